@@ -1,0 +1,3 @@
+//! The `pagelayer` command.
+
+fn main() {}

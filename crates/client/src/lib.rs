@@ -1,0 +1,1 @@
+//! Metadata client, page and log I/O, snapshot reads, cache and leases.

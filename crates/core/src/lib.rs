@@ -1,0 +1,1 @@
+//! Identifiers, page geometry, checksums, configuration, clock and disk traits.

@@ -1,0 +1,1 @@
+//! Flight SQL and HTTP, sequencer, writable volume, seal and failover.

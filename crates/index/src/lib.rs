@@ -1,0 +1,1 @@
+//! Layer format, lookup and merge, without I/O.

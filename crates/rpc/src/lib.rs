@@ -1,0 +1,1 @@
+//! Protocol definitions, transport, TLS and authentication.

@@ -1,0 +1,1 @@
+//! Page store, log replica, reconciliation and compaction.
