@@ -1,1 +1,23 @@
 //! Identifiers, page geometry, checksums, configuration, clock and disk traits.
+
+mod checksum;
+pub mod config;
+pub mod disk;
+pub mod encoding;
+mod environment;
+mod geometry;
+mod identifiers;
+mod page;
+mod snapshot;
+mod timestamp;
+mod token;
+
+pub use checksum::{Checksum, TableDigest};
+pub use config::Config;
+pub use environment::{Environment, Platform};
+pub use geometry::{FileId, FileSizes, Geometry, PageKey, PageSpan};
+pub use identifiers::*;
+pub use page::{CorruptPage, EncodedPage, MAX_PAGE_BYTES, PageRef};
+pub use snapshot::{LayerRef, Manifest, RecoveryPoint, SnapshotRecord, SnapshotSelector};
+pub use timestamp::Timestamp;
+pub use token::{Role, Token, TokenRecord};

@@ -1,1 +1,26 @@
 //! Protocol definitions, transport, TLS and authentication.
+
+mod authentication;
+mod client;
+mod context;
+mod frame;
+pub mod listener;
+pub mod memory;
+pub mod protocol;
+mod request;
+mod router;
+mod tcp_client;
+mod tcp_server;
+pub mod tls;
+
+pub use authentication::{Authenticator, Principal};
+pub use client::{RpcClient, Transport};
+pub use context::{ListenOptions, ProcessContext};
+pub use frame::{MAX_MESSAGE_BYTES, PROTOCOL_VERSION};
+pub use request::{Lane, Request, RpcError};
+pub use router::Router;
+pub use tcp_client::TcpTransport;
+pub use tcp_server::serve_connections;
+
+#[doc(hidden)]
+pub use pagelayer_core::Role;

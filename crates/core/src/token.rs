@@ -1,0 +1,101 @@
+//! Bearer tokens and roles.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+/// Each role includes the rights of the roles before it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Role {
+    Reader,
+    Writer,
+    Administrator,
+}
+
+impl Role {
+    pub const ALL: [Self; 3] = [Self::Reader, Self::Writer, Self::Administrator];
+
+    pub const fn name(self) -> &'static str {
+        match self {
+            Self::Reader => "reader",
+            Self::Writer => "writer",
+            Self::Administrator => "administrator",
+        }
+    }
+}
+
+impl fmt::Display for Role {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(self.name())
+    }
+}
+
+impl std::str::FromStr for Role {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        Self::ALL
+            .into_iter()
+            .find(|role| role.name() == text)
+            .ok_or_else(|| {
+                format!("invalid role {text:?}: expected reader, writer or administrator")
+            })
+    }
+}
+
+/// A secret. It has no `Display`, and `Debug` hides it.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(transparent)]
+pub struct Token(String);
+
+impl Token {
+    /// Draws 256 bits from the operating system's generator.
+    #[allow(
+        clippy::disallowed_methods,
+        reason = "a secret must not come from a seeded generator"
+    )]
+    pub fn generate() -> Self {
+        Self(format!("plt_{}", hex::encode(rand::random::<[u8; 32]>())))
+    }
+
+    pub fn from_secret(secret: impl Into<String>) -> Self {
+        Self(secret.into())
+    }
+
+    pub fn expose_secret(&self) -> &str {
+        &self.0
+    }
+
+    /// The hexadecimal BLAKE3 hash, which is all that servers store.
+    pub fn hash(&self) -> String {
+        blake3::hash(self.0.as_bytes()).to_hex().to_string()
+    }
+}
+
+impl fmt::Debug for Token {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("Token(..)")
+    }
+}
+
+/// What servers know of a token.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TokenRecord {
+    pub name: String,
+    pub role: Role,
+    pub hash: String,
+    #[serde(default)]
+    pub is_revoked: bool,
+}
+
+impl TokenRecord {
+    pub fn new(name: &str, role: Role, token: &Token) -> Self {
+        Self {
+            name: name.to_owned(),
+            role,
+            hash: token.hash(),
+            is_revoked: false,
+        }
+    }
+}

@@ -1,0 +1,83 @@
+//! Token checks. Every request is checked, so a revocation also stops open connections.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use pagelayer_core::{Role, Token, TokenRecord};
+use parking_lot::RwLock;
+
+use crate::RpcError;
+
+/// The holder of a valid token.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Principal {
+    pub token_name: String,
+    pub role: Role,
+}
+
+/// The known tokens, by hash. Clones share them.
+#[derive(Clone, Default)]
+pub struct Authenticator(Arc<RwLock<BTreeMap<String, TokenRecord>>>);
+
+impl Authenticator {
+    pub fn new(records: &[TokenRecord]) -> Self {
+        let authenticator = Self::default();
+        authenticator.update_tokens(records);
+        authenticator
+    }
+
+    /// Adds tokens and applies revocations. A revoked token never becomes valid again.
+    pub fn update_tokens(&self, records: &[TokenRecord]) {
+        let mut tokens = self.0.write();
+        for record in records {
+            tokens
+                .entry(record.hash.clone())
+                .or_insert_with(|| record.clone())
+                .is_revoked |= record.is_revoked;
+        }
+    }
+
+    pub fn authorize(&self, token: &Token, required_role: Role) -> Result<Principal, RpcError> {
+        self.authorize_hash(&token.hash(), required_role)
+    }
+
+    /// Checks the value of an HTTP or gRPC `authorization` header.
+    pub fn authorize_header(
+        &self,
+        header: Option<&str>,
+        required_role: Role,
+    ) -> Result<Principal, RpcError> {
+        match header.and_then(|header| header.split_once(' ')) {
+            Some((scheme, secret)) if scheme.eq_ignore_ascii_case("bearer") => {
+                self.authorize(&Token::from_secret(secret.trim()), required_role)
+            }
+            _ => Err(RpcError::Denied(
+                "expected the header `authorization: Bearer TOKEN`".to_owned(),
+            )),
+        }
+    }
+
+    pub(crate) fn authorize_hash(
+        &self,
+        token_hash: &str,
+        required_role: Role,
+    ) -> Result<Principal, RpcError> {
+        let reason = match self.0.read().get(token_hash) {
+            None => "unknown token".to_owned(),
+            Some(record) if record.is_revoked => format!("token {:?} is revoked", record.name),
+            Some(record) if record.role < required_role => {
+                format!(
+                    "token {:?} has the role {}, but the request requires {required_role}",
+                    record.name, record.role
+                )
+            }
+            Some(record) => {
+                return Ok(Principal {
+                    token_name: record.name.clone(),
+                    role: record.role,
+                });
+            }
+        };
+        Err(RpcError::Denied(reason))
+    }
+}

@@ -1,0 +1,115 @@
+//! Nodes, placement, tokens and status.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use pagelayer_core::config::MetadataNode;
+use pagelayer_core::{BootId, DatabaseId, NodeId, PageId, TokenRecord};
+use serde::{Deserialize, Serialize};
+
+use super::{GatewayInfo, define_metadata_request};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum StorageNodeState {
+    Active,
+    /// Still serves reads, and has no placement groups.
+    Draining,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StorageNode {
+    pub name: String,
+    pub address: String,
+    pub failure_domain: String,
+    pub boot_id: BootId,
+    pub state: StorageNodeState,
+    /// Whether heartbeats arrive. A hint: it never affects correctness.
+    pub is_up: bool,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClusterView {
+    /// Increases with every change of this view.
+    pub version: u64,
+    pub metadata_nodes: Vec<MetadataNode>,
+    pub storage_nodes: BTreeMap<NodeId, StorageNode>,
+    /// The three nodes of each placement group. Empty until three failure domains have registered.
+    pub placement: Vec<[NodeId; 3]>,
+    pub databases: BTreeMap<String, DatabaseId>,
+    /// Every token, the bootstrap tokens included.
+    pub tokens: Vec<TokenRecord>,
+}
+
+impl ClusterView {
+    pub fn get_replicas(&self, page_id: PageId) -> Option<[NodeId; 3]> {
+        self.placement
+            .get(usize::from(page_id.placement_group().0))
+            .copied()
+    }
+}
+
+/// Returns the view once its version exceeds `known_version`, or `None` after `max_wait`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct WatchCluster {
+    pub known_version: Option<u64>,
+    pub max_wait: Duration,
+}
+define_metadata_request!(WatchCluster => Option<ClusterView>, "watch_cluster", Reader);
+
+/// Sent at each start. A known `name` keeps its id.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RegisterStorageNode {
+    pub name: String,
+    pub address: String,
+    pub failure_domain: String,
+    pub boot_id: BootId,
+}
+define_metadata_request!(RegisterStorageNode => NodeId, "register_storage_node", Administrator);
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StorageReport {
+    pub page_count: u64,
+    pub used_bytes: u64,
+    pub available_bytes: u64,
+    /// Live pages that are assigned to the node and missing from it. `None` before its first pass.
+    pub missing_page_count: Option<u64>,
+    /// Pages that the node holds outside its placement groups.
+    pub surplus_page_count: u64,
+    /// The cluster view that the two counts are based on.
+    pub cluster_version: u64,
+}
+
+/// Sent every 500 ms. The leader keeps it in memory.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReportStorageNode {
+    pub node_id: NodeId,
+    pub boot_id: BootId,
+    pub report: StorageReport,
+}
+define_metadata_request!(ReportStorageNode => (), "report_storage_node", Administrator);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DatabaseStatus {
+    pub name: String,
+    pub latest_snapshot: Option<pagelayer_core::SnapshotRecord>,
+    pub retained_snapshot_count: u64,
+    pub layer_count: u64,
+    pub log_segment_count: u64,
+    pub active_gateway: Option<String>,
+    /// Every gateway that has recently asked for or renewed the lease.
+    pub gateways: Vec<GatewayInfo>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ClusterStatus {
+    pub leader_name: String,
+    /// The metadata nodes that the leader cannot reach.
+    pub unreachable_metadata_nodes: Vec<String>,
+    pub view: ClusterView,
+    pub storage_reports: BTreeMap<NodeId, StorageReport>,
+    pub databases: Vec<DatabaseStatus>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetStatus;
+define_metadata_request!(GetStatus => ClusterStatus, "get_status", Reader);

@@ -1,0 +1,148 @@
+//! The gateway lease, log segments and seals. A request under a replaced epoch fails with
+//! `EpochEnded` (I6).
+
+use std::time::Duration;
+
+use pagelayer_core::{
+    BootId, CommitSequence, DatabaseId, Epoch, LayerRef, Manifest, NodeId, RecoveryPoint,
+    SegmentId, SnapshotId, SnapshotRecord,
+};
+use serde::{Deserialize, Serialize};
+
+use super::define_metadata_request;
+use crate::protocol::storage::SegmentHeader;
+
+/// Creates an empty database without snapshots, or returns the one with this name.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CreateDatabase {
+    pub name: String,
+}
+define_metadata_request!(CreateDatabase => DatabaseId, "create_database", Administrator);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GatewayInfo {
+    pub name: String,
+    pub rpc_address: String,
+    pub flight_uri: String,
+    pub http_uri: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LogSegment {
+    pub header: SegmentHeader,
+    /// Two or three nodes, each with the boot id under which it accepts appends (I8).
+    pub replicas: Vec<(NodeId, BootId)>,
+    /// Exclusive. `None` while the segment is open; only the last segment can be.
+    pub end_position: Option<CommitSequence>,
+}
+
+/// What a new gateway recovers from, as of the Raft entry that started its epoch.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GatewayGrant {
+    pub epoch: Epoch,
+    pub lease_duration: Duration,
+    /// Changes with each import, clone and restore.
+    pub lineage: u64,
+    /// The newest committed snapshot, published or not.
+    pub snapshot: Option<SnapshotRecord>,
+    pub manifest: Manifest,
+    /// For a new database, no files and both positions 1.
+    pub recovery_point: RecoveryPoint,
+    /// Contiguous and in order. If there is none, the log ends at `recovery_point.file_position`.
+    pub segments: Vec<LogSegment>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Acquisition {
+    Granted(Box<GatewayGrant>),
+    /// Ask again after `remaining`, or sooner to notice a release.
+    Held {
+        holder: GatewayInfo,
+        remaining: Duration,
+    },
+}
+
+/// Starts a new epoch if the lease is free, expired, or held by a gateway of the same name.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AcquireGateway {
+    pub database_id: DatabaseId,
+    pub gateway: GatewayInfo,
+    /// Random for each attempt; a retry with the same value gets the same epoch.
+    pub request_id: u64,
+}
+define_metadata_request!(AcquireGateway => Acquisition, "acquire_gateway", Administrator);
+
+/// Restarts the lease's timer. Success also confirms that `epoch` was current during the call.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RenewGateway {
+    pub database_id: DatabaseId,
+    pub epoch: Epoch,
+}
+define_metadata_request!(RenewGateway => (), "renew_gateway", Administrator);
+
+/// Ends the epoch, so that a standby need not wait for the lease to expire.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReleaseGateway {
+    pub database_id: DatabaseId,
+    pub epoch: Epoch,
+}
+define_metadata_request!(ReleaseGateway => (), "release_gateway", Administrator);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetActiveGateway {
+    pub database_id: DatabaseId,
+}
+define_metadata_request!(GetActiveGateway => Option<GatewayInfo>, "get_active_gateway", Writer);
+
+/// Ends the open segment, if any, at `first_position` and opens the next one there.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct StartLogSegment {
+    pub database_id: DatabaseId,
+    pub epoch: Epoch,
+    /// The last segment that the caller knows. It makes a retry recognizable.
+    pub previous_segment_id: Option<SegmentId>,
+    pub first_position: CommitSequence,
+    pub replicas: Vec<(NodeId, BootId)>,
+}
+define_metadata_request!(StartLogSegment => LogSegment, "start_log_segment", Administrator);
+
+/// A snapshot and its difference from the previous one.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NewSnapshot {
+    /// Its id is one above the newest committed snapshot's.
+    pub record: SnapshotRecord,
+    pub layer: LayerRef,
+}
+
+/// Commits a snapshot and a recovery point in one entry, drops the log segments below the recovery
+/// point, and settles the database's earlier gateway epochs (I7).
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CommitSeal {
+    pub database_id: DatabaseId,
+    pub epoch: Epoch,
+    /// `None` advances only the recovery point and the watermark.
+    pub snapshot: Option<NewSnapshot>,
+    pub recovery_point: RecoveryPoint,
+    /// Every page of `epoch` with a lower sequence number is named by the manifest or the recovery
+    /// point, or is abandoned.
+    pub watermark: u64,
+}
+define_metadata_request!(CommitSeal => (), "commit_seal", Administrator);
+
+/// What keeps the pages of a replacement alive until it commits. Raft checks that it still does.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum ReplacementOrigin {
+    Uploader(Epoch),
+    Snapshot(SnapshotId),
+}
+
+/// Commits an import or restore: adds the snapshot, starts a new lineage and an empty log above
+/// the snapshot's commit sequence, and ends and settles every gateway epoch of the database.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CommitReplacement {
+    pub database_id: DatabaseId,
+    pub epoch: Epoch,
+    pub origin: ReplacementOrigin,
+    pub snapshot: NewSnapshot,
+}
+define_metadata_request!(CommitReplacement => (), "commit_replacement", Administrator);

@@ -1,0 +1,102 @@
+//! Finding, listing, tagging and cloning snapshots.
+
+use std::time::Duration;
+
+use pagelayer_core::{
+    DatabaseId, LayerRef, Manifest, RaftIndex, SnapshotId, SnapshotRecord, SnapshotSelector,
+};
+use serde::{Deserialize, Serialize};
+
+use super::define_metadata_request;
+
+/// A snapshot, with a manifest read at a Raft index where the snapshot was retained (I3).
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SnapshotView {
+    pub raft_index: RaftIndex,
+    pub record: SnapshotRecord,
+    pub manifest: Manifest,
+}
+
+/// Fails with `SnapshotGone` for a deleted snapshot and `NotFound` for one that never existed.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetSnapshot {
+    pub database_id: DatabaseId,
+    pub selector: SnapshotSelector,
+    /// Whether an id may name a staged snapshot. User interfaces pass `false` (I12).
+    pub allow_staged: bool,
+}
+define_metadata_request!(GetSnapshot => SnapshotView, "get_snapshot", Reader);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LatestSnapshot {
+    pub snapshot_id: Option<SnapshotId>,
+    /// Nothing newer is published until this long after the caller sent the request.
+    pub valid_for: Duration,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetLatest {
+    pub database_id: DatabaseId,
+}
+define_metadata_request!(GetLatest => LatestSnapshot, "get_latest", Reader);
+
+/// The head of a database. Its snapshots were all retained when `manifest` was read.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DatabaseView {
+    /// Increases when a snapshot is staged or published.
+    pub version: u64,
+    pub raft_index: RaftIndex,
+    pub manifest: Manifest,
+    pub latest: Option<SnapshotRecord>,
+    /// Oldest first, each with the layer that its seal wrote, which compaction may have deleted.
+    pub staged: Vec<(SnapshotRecord, LayerRef)>,
+}
+
+/// Returns the view once its version exceeds `known_version`, or as it is after `max_wait`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct WatchDatabase {
+    pub database_id: DatabaseId,
+    pub known_version: Option<u64>,
+    pub max_wait: Duration,
+}
+define_metadata_request!(WatchDatabase => DatabaseView, "watch_database", Reader);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SnapshotListing {
+    /// The retained, published snapshots, oldest first.
+    pub snapshots: Vec<SnapshotRecord>,
+    pub tags: Vec<(String, SnapshotId)>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListSnapshots {
+    pub database_id: DatabaseId,
+}
+define_metadata_request!(ListSnapshots => SnapshotListing, "list_snapshots", Reader);
+
+/// Fails if `name` already tags another snapshot.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct TagSnapshot {
+    pub database_id: DatabaseId,
+    pub snapshot_id: SnapshotId,
+    pub name: String,
+}
+define_metadata_request!(TagSnapshot => (), "tag_snapshot", Administrator);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct UntagSnapshot {
+    pub database_id: DatabaseId,
+    pub name: String,
+}
+define_metadata_request!(UntagSnapshot => (), "untag_snapshot", Administrator);
+
+/// Creates a database whose first snapshot is `snapshot_id` of `source_database_id`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CloneDatabase {
+    pub source_database_id: DatabaseId,
+    pub snapshot_id: SnapshotId,
+    pub name: String,
+    /// Random; it makes a retry recognizable.
+    pub request_id: u64,
+}
+define_metadata_request!(CloneDatabase => DatabaseId, "clone_database", Administrator);

@@ -1,0 +1,134 @@
+//! Requests to a storage node.
+
+use bytes::Bytes;
+use pagelayer_core::{
+    BootId, CommitSequence, DatabaseId, EncodedPage, Epoch, PageId, PageRef, SegmentId,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::define_request;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum StorageError {
+    /// Stop writing: a later gateway has fenced the segment.
+    #[error("log segment {segment_id} is fenced by epoch {epoch}")]
+    Fenced { segment_id: SegmentId, epoch: Epoch },
+    /// Start a new segment: the node has restarted since this one was created (I8).
+    #[error("the storage node has restarted since log segment {0} was created")]
+    Restarted(SegmentId),
+    /// Resend from `expected_position`.
+    #[error("the log replica expects position {expected_position}")]
+    Gap { expected_position: CommitSequence },
+    /// Use another node, or retry once space has returned.
+    #[error("the storage node's disk is full")]
+    DiskFull,
+    /// Use another node.
+    #[error("the storage node failed: {0}")]
+    Failed(String),
+    /// A retry fails too.
+    #[error("invalid storage request: {0}")]
+    Invalid(String),
+}
+
+/// Stores pages, and replies after `fsync`. Idempotent.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PutPages {
+    pub pages: Vec<(PageRef, EncodedPage)>,
+}
+define_request!(PutPages => Result<(), StorageError>, "storage.put_pages", Administrator, Bulk);
+
+/// Who waits for a read. A node serves higher priorities first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum ReadPriority {
+    Background,
+    Prefetch,
+    Demand,
+}
+
+/// Returns one element for each id; `None` means try another replica (I1).
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetPages {
+    pub page_ids: Vec<PageId>,
+    pub priority: ReadPriority,
+}
+
+impl crate::Request for GetPages {
+    type Response = Result<Vec<Option<EncodedPage>>, StorageError>;
+    const METHOD: &'static str = "storage.get_pages";
+    const REQUIRED_ROLE: pagelayer_core::Role = pagelayer_core::Role::Reader;
+
+    fn lane(&self) -> crate::Lane {
+        if self.priority == ReadPriority::Demand {
+            crate::Lane::Demand
+        } else {
+            crate::Lane::Bulk
+        }
+    }
+}
+
+/// Identifies a log segment to a replica, which creates its copy on first use.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SegmentHeader {
+    pub segment_id: SegmentId,
+    pub database_id: DatabaseId,
+    /// The epoch of the segment's only writer.
+    pub epoch: Epoch,
+    pub first_position: CommitSequence,
+}
+
+/// Appends records, and returns the replica's durable end position (exclusive) after `fsync`.
+///
+/// Records that the replica already holds are skipped. An empty append confirms that the segment
+/// is not fenced. Requests may be handled out of order.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AppendLog {
+    pub segment: SegmentHeader,
+    /// The replica's boot id in the segment's Raft record.
+    pub boot_id: BootId,
+    pub position: CommitSequence,
+    pub records: Vec<Bytes>,
+}
+define_request!(AppendLog => Result<CommitSequence, StorageError>, "storage.append_log", Administrator, Log);
+
+/// Durably refuses all later [`AppendLog`] requests, also for a segment that the node has not seen.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FenceLog {
+    pub segment: SegmentHeader,
+    pub fencing_epoch: Epoch,
+}
+define_request!(FenceLog => Result<ReplicaState, StorageError>, "storage.fence_log", Administrator, Control);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReplicaState {
+    /// The node's current boot id.
+    pub boot_id: BootId,
+    /// The end (exclusive) of the contiguous, durable records.
+    pub end_position: CommitSequence,
+}
+
+/// Returns consecutive verified records from `position`: at least one if the replica has it, and
+/// then up to `max_bytes`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadLog {
+    pub segment_id: SegmentId,
+    pub position: CommitSequence,
+    pub max_bytes: u32,
+}
+define_request!(ReadLog => Result<Vec<Bytes>, StorageError>, "storage.read_log", Administrator, Log);
+
+/// Like [`AppendLog`], for re-replicating a fenced or closed segment: no fence or boot id applies.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RepairLog {
+    pub segment: SegmentHeader,
+    pub position: CommitSequence,
+    pub records: Vec<Bytes>,
+}
+define_request!(RepairLog => Result<CommitSequence, StorageError>, "storage.repair_log", Administrator, Log);
+
+/// Returns whether the node durably holds each page. With `verify`, it reads and checks the bytes.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CheckPages {
+    pub page_ids: Vec<PageId>,
+    pub verify: bool,
+}
+define_request!(CheckPages => Result<Vec<bool>, StorageError>, "storage.check_pages", Administrator, Bulk);

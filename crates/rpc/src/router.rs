@@ -1,0 +1,83 @@
+//! Dispatches requests to handlers after checking the caller's role.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use pagelayer_core::{Role, encoding};
+
+use crate::{Authenticator, Request, RpcError};
+
+type Handler = dyn Fn(Bytes) -> BoxFuture<'static, Result<Bytes, RpcError>> + Send + Sync;
+
+#[derive(Clone)]
+pub struct Router {
+    authenticator: Authenticator,
+    routes: BTreeMap<&'static str, (Role, Arc<Handler>)>,
+}
+
+impl Router {
+    pub fn new(authenticator: Authenticator) -> Self {
+        Self {
+            authenticator,
+            routes: BTreeMap::new(),
+        }
+    }
+
+    /// Registers `handler` for `R`. Each request runs in its own task, with a clone of `state`.
+    pub fn add_route<R, S, F>(
+        &mut self,
+        state: &S,
+        handler: impl Fn(S, R) -> F + Send + Sync + 'static,
+    ) -> &mut Self
+    where
+        R: Request,
+        S: Clone + Send + Sync + 'static,
+        F: Future<Output = R::Response> + Send + 'static,
+    {
+        let state = state.clone();
+        let decode_and_handle = move |body: Bytes| {
+            let response = encoding::decode(&body).map(|request| handler(state.clone(), request));
+            async move {
+                let response = response.map_err(|error| {
+                    RpcError::Protocol(format!("request {}: {error}", R::METHOD))
+                })?;
+                Ok(encoding::encode(&response.await).into())
+            }
+            .boxed()
+        };
+        let previous = self
+            .routes
+            .insert(R::METHOD, (R::REQUIRED_ROLE, Arc::new(decode_and_handle)));
+        assert!(previous.is_none(), "method {} has two handlers", R::METHOD);
+        self
+    }
+
+    /// Lists each method with the role that it requires.
+    pub fn list_methods(&self) -> impl Iterator<Item = (&'static str, Role)> {
+        self.routes
+            .iter()
+            .map(|(method, (role, _))| (*method, *role))
+    }
+
+    pub(crate) fn authenticator(&self) -> &Authenticator {
+        &self.authenticator
+    }
+
+    pub async fn dispatch(
+        &self,
+        token_hash: &str,
+        method: &str,
+        body: Bytes,
+    ) -> Result<Bytes, RpcError> {
+        let (required_role, handler) = self
+            .routes
+            .get(method)
+            .ok_or_else(|| RpcError::Protocol(format!("this server has no method {method:?}")))?;
+        self.authenticator
+            .authorize_hash(token_hash, *required_role)?;
+        handler(body).await
+    }
+}
