@@ -32,7 +32,7 @@ impl Tls {
                 .add(certificate)
                 .map_err(|error| create_file_error(&files.ca_file, error))?;
         }
-        let provider = Arc::new(rustls::crypto::ring::default_provider());
+        let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
         let client = ClientConfig::builder_with_provider(provider.clone())
             .with_safe_default_protocol_versions()
             .map_err(io::Error::other)?
