@@ -1,0 +1,105 @@
+//! The durable state of one gateway term, as the sequencer uses it.
+//!
+//! The engine's writes and `fsync` calls return before anything is durable. File contents enter
+//! the log only through [`Store::log_files`] and [`Store::capture_files`], so a WAL that a
+//! checkpoint removes before either call is never sent to a storage node.
+
+use std::path::Path;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use futures::stream::BoxStream;
+use pagelayer_core::{CommitSequence, Epoch, SnapshotId, SnapshotRecord, Timestamp};
+
+pub use crate::volume::record::SequencerRecord;
+
+/// The largest plain size of a sequencer record.
+pub const MAX_RECORD_BYTES: usize = 16 * 1024 * 1024;
+
+/// The term is over. The outcome of every write that was not yet durable is unknown.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the gateway term has ended: {0}")]
+pub struct TermEnded(pub String);
+
+/// Which files a snapshot shows. The recovery point always holds all of them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SnapshotFiles {
+    /// After a checkpoint. The WAL may hold commits above the cut.
+    DatabaseOnly,
+    /// After a refused checkpoint. No commit above the cut may have started.
+    DatabaseAndWal,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct SealRequest {
+    pub files: SnapshotFiles,
+    pub sealed_at: Timestamp,
+    /// The cut. It must be below [`Store::get_next_position`].
+    pub commit_sequence: CommitSequence,
+    /// R: recovery returns the sequencer records from this position on.
+    pub append_position: CommitSequence,
+}
+
+/// The inputs of backpressure.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct StoreLoad {
+    /// The total size of the engine's WAL files.
+    pub wal_bytes: u64,
+    /// Database blocks that the engine has written and that are not yet durable.
+    pub dirty_bytes: u64,
+    /// Whether storage nodes refuse writes for lack of space. Pending writes are retried.
+    pub is_disk_full: bool,
+}
+
+/// The result of work that was queued by the call and proceeds whether or not this is polled.
+pub type Pending<T> = BoxFuture<'static, Result<T, TermEnded>>;
+
+#[async_trait]
+pub trait Store: Send + Sync + 'static {
+    fn epoch(&self) -> Epoch;
+
+    /// Changes with each import, clone and restore.
+    fn lineage(&self) -> u64;
+
+    /// The database file that the engine opens.
+    fn database_path(&self) -> &Path;
+
+    /// The newest committed snapshot, published or not. `None` until a new database's first seal.
+    fn get_newest_snapshot(&self) -> Option<SnapshotRecord>;
+
+    /// The payloads of the sequencer records that earlier terms logged from R on, in log order.
+    /// The engine's files may already hold any of them. Only the first call returns records.
+    fn take_recovered_records(
+        &self,
+    ) -> BoxStream<'static, Result<(CommitSequence, Bytes), TermEnded>>;
+
+    /// The position that the next record gets. The volume's own records take positions too.
+    fn get_next_position(&self) -> CommitSequence;
+
+    /// Assigns `record` its position at once, ahead of file contents that are still uploading.
+    /// The caller bounds the bytes that are not yet durable.
+    fn append_record(&self, record: SequencerRecord) -> Result<CommitSequence, TermEnded>;
+
+    /// Waits until every record up to and including `position` is durable (I5). For a record of
+    /// this term, that also proves that the epoch was current after it was appended.
+    async fn wait_until_durable(&self, position: CommitSequence) -> Result<(), TermEnded>;
+
+    /// Proves that no later term had acknowledged a write when the call started.
+    async fn confirm_epoch(&self) -> Result<(), TermEnded>;
+
+    /// Logs the engine's files as they are at the call. Resolves once they have entered the log,
+    /// so that a record appended afterwards is durable only if they are.
+    fn log_files(&self) -> Pending<()>;
+
+    /// Captures the engine's files as they are at the call, without blocking, and commits them as
+    /// a seal in the background. Seals commit in call order.
+    ///
+    /// Resolves to the newest committed snapshot. That is the previous one if neither a page nor a
+    /// sequencer record lies between the two cuts.
+    fn capture_files(&self, request: SealRequest) -> Pending<SnapshotRecord>;
+
+    async fn wait_until_published(&self, snapshot_id: SnapshotId) -> Result<(), TermEnded>;
+
+    fn get_load(&self) -> StoreLoad;
+}

@@ -1,0 +1,3 @@
+//! The engine's files: dirty pages over the newest snapshot.
+
+pub(crate) mod record;
