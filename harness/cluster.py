@@ -1,0 +1,344 @@
+"""A local cluster of separate processes, started with `pagelayer up`."""
+
+import contextlib
+import json
+import os
+import shutil
+import signal
+import subprocess
+import sys
+import tempfile
+import urllib.request
+import uuid
+from collections.abc import Iterator, Mapping, Sequence
+from pathlib import Path
+from typing import Any, Literal, Self
+
+import adbc_driver_flightsql.dbapi as flight_sql
+import duckdb
+import psutil
+
+from harness import reaper
+from harness.endpoints import Endpoints, Rows
+from harness.tools import get_binary_path, wait_until
+
+CRASH_POINT_VARIABLE = "PAGELAYER_CRASH_POINT_DIR"
+START_TIMEOUT_SECONDS = 120
+
+
+class CommandError(Exception):
+    """A `pagelayer` command exited with a nonzero status."""
+
+
+class Cluster:
+    """Use it as a context manager: leaving it kills every process and deletes the directory.
+
+    `arguments` are passed to `pagelayer up`. A keyword such as `seal_interval="1s"` becomes
+    `--seal-interval=1s`. The directory is created under `TMPDIR`.
+    """
+
+    def __init__(
+        self, *arguments: str, environment: Mapping[str, str] | None = None, **options: object
+    ) -> None:
+        self.up_arguments = [
+            *arguments,
+            *(f"--{name.replace('_', '-')}={value}" for name, value in options.items()),
+        ]
+        self.directory = Path(tempfile.mkdtemp(prefix="pagelayer-")).resolve()
+        self.data_directory = self.directory / "data"
+        self.description: dict[str, Any] = {}
+        self.up_process: subprocess.Popen[bytes] | None = None
+        self._owner = uuid.uuid4().hex
+        self._environment = {
+            **os.environ,
+            **(environment or {}),
+            reaper.OWNER_VARIABLE: self._owner,
+        }
+        self._children: list[subprocess.Popen[bytes]] = []
+        self._reaper = subprocess.Popen(
+            [sys.executable, "-I", reaper.__file__, self._owner, self.directory],
+            stdin=subprocess.PIPE,
+            start_new_session=True,
+        )
+
+    def __enter__(self) -> Self:
+        try:
+            self.start()
+        except BaseException:
+            self.close()
+            raise
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    # Life cycle
+
+    def start(self) -> None:
+        """Runs `pagelayer up` and waits for cluster.json. Reuses the data of an earlier run."""
+        description_path = self.data_directory / "cluster.json"
+        description_path.unlink(missing_ok=True)
+        up_process = self.up_process = self.spawn_process(
+            "up",
+            [get_binary_path(), "up", "--data-dir", self.data_directory, *self.up_arguments],
+            {CRASH_POINT_VARIABLE: str(self.directory / "crash-points")},
+        )
+        with contextlib.suppress(TimeoutError):
+            wait_until(
+                lambda: description_path.exists() or up_process.poll() is not None,
+                "`pagelayer up` is ready",
+                START_TIMEOUT_SECONDS,
+            )
+        if not description_path.exists():
+            raise CommandError(
+                f"`pagelayer up` did not become ready (exit status {up_process.poll()})\n"
+                + self.format_logs()
+            )
+        self.description = json.loads(description_path.read_text())
+
+    def stop(self) -> int:
+        """Sends SIGTERM to `pagelayer up` and returns its exit status. Keeps the data."""
+        assert self.up_process is not None
+        self.up_process.terminate()
+        return self.up_process.wait(START_TIMEOUT_SECONDS)
+
+    def kill_all(self) -> None:
+        """Sends SIGKILL to every process at once. Keeps the data and the dead mounts."""
+        reaper.kill_processes(self._owner)
+        while self._children:
+            self._children.pop().wait(30)
+
+    def close(self) -> None:
+        try:
+            self.kill_all()
+        finally:
+            self._reaper.communicate()
+            shutil.rmtree(self.directory, ignore_errors=True)
+
+    def spawn_process(
+        self, name: str, command: Sequence[object], environment: Mapping[str, str] | None = None
+    ) -> subprocess.Popen[bytes]:
+        """Starts a process that logs to logs/`name`.log and is killed with the cluster."""
+        log_path = self.get_log_path(name)
+        log_path.parent.mkdir(parents=True, exist_ok=True)
+        with log_path.open("ab") as log_file:
+            process = subprocess.Popen(
+                list(map(str, command)),
+                env={
+                    **self._environment,
+                    CRASH_POINT_VARIABLE: str(self.directory / "crash-points" / name),
+                    **(environment or {}),
+                },
+                stdin=subprocess.DEVNULL,
+                stdout=log_file,
+                stderr=log_file,
+                start_new_session=True,
+            )
+        self._children.append(process)
+        return process
+
+    # Clients
+
+    @property
+    def endpoints(self) -> Endpoints:
+        return Endpoints.from_description(self.description)
+
+    def connect_writer(
+        self, autocommit: bool = True, options: Mapping[str, str] | None = None
+    ) -> flight_sql.Connection:
+        """Connects with ADBC to the active gateway."""
+        return self.endpoints.connect_writer(self.get_active_gateway_index(), autocommit, options)
+
+    def execute(self, *statements: str) -> Rows:
+        """Runs each statement on the gateway, and returns the rows of the last."""
+        rows: Rows = []
+        with self.connect_writer() as connection, connection.cursor() as cursor:
+            for statement in statements:
+                cursor.execute(statement)
+                rows = cursor.fetchall()
+        return rows
+
+    def ingest(
+        self,
+        table_name: str,
+        data: Any,
+        mode: Literal["create", "append", "replace", "create_append"] = "create_append",
+    ) -> int:
+        """Sends Arrow data with ADBC bulk ingest, and returns the row count."""
+        with self.connect_writer() as connection, connection.cursor() as cursor:
+            return cursor.adbc_ingest(table_name, data, mode=mode)
+
+    def connect_reader(
+        self, snapshot: int | str = "latest", mount_index: int = 0
+    ) -> duckdb.DuckDBPyConnection:
+        return self.endpoints.connect_reader(snapshot, mount_index)
+
+    def query(self, statement: str, snapshot: int | str = "latest", mount_index: int = 0) -> Rows:
+        """Runs `statement` in a new DuckDB connection through a mount."""
+        with self.connect_reader(snapshot, mount_index) as connection:
+            return connection.execute(statement).fetchall()
+
+    # Commands
+
+    def run_cli(
+        self,
+        *arguments: object,
+        check: bool = True,
+        standard_input: str = "",
+        timeout_seconds: float = 120,
+    ) -> subprocess.CompletedProcess[str]:
+        """Runs `pagelayer` with administrator rights."""
+        result = subprocess.run(
+            [get_binary_path(), *map(str, arguments)],
+            env={**self._environment, "PAGELAYER_CONFIG": self.description["config"]},
+            input=standard_input,
+            capture_output=True,
+            text=True,
+            timeout=timeout_seconds,
+        )
+        if check and result.returncode != 0:
+            raise CommandError(f"{arguments} exited with {result.returncode}: {result.stderr}")
+        return result
+
+    def run_cli_json(self, *arguments: object, timeout_seconds: float = 120) -> Any:
+        result = self.run_cli(*arguments, "--json", timeout_seconds=timeout_seconds)
+        return json.loads(result.stdout)
+
+    def seal(self) -> int:
+        """Seals now, and returns the id of the published snapshot."""
+        return int(self.run_cli_json("seal")["snapshot_id"])
+
+    def get_status(self) -> dict[str, Any]:
+        return dict(self.run_cli_json("status"))
+
+    def list_snapshots(self) -> list[dict[str, Any]]:
+        return list(self.run_cli_json("snapshot", "list"))
+
+    def get_active_gateway(self) -> str:
+        """Returns the name of the active gateway, once a running one holds the lease."""
+
+        def find_running_gateway() -> str | None:
+            name = self.get_status()["active_gateway"]
+            return name if name and self.get_process_state(name) == "running" else None
+
+        return wait_until(find_running_gateway, "a gateway is active")
+
+    def get_active_gateway_index(self) -> int:
+        names = [gateway["name"] for gateway in self.description["gateways"]]
+        return names.index(self.get_active_gateway())
+
+    # Processes
+
+    def get_process_names(self, role: str | None = None) -> list[str]:
+        processes = self.description["processes"]
+        return [process["name"] for process in processes if role in (None, process["role"])]
+
+    def get_process(self, name: str) -> dict[str, Any]:
+        """Returns the entry of cluster.json, whose `pid` follows restarts."""
+        return index_by_name(self.description["processes"])[name]
+
+    def get_process_state(self, name: str) -> Literal["running", "paused", "exited"]:
+        try:
+            process = psutil.Process(self.get_process(name)["pid"])
+            status = process.status()
+            # Other threads keep sockets and locks open after the main thread has become a zombie.
+            if status == psutil.STATUS_ZOMBIE and process.num_threads() <= 1:
+                return "exited"
+        except psutil.NoSuchProcess:
+            return "exited"
+        return "paused" if status == psutil.STATUS_STOPPED else "running"
+
+    def wait_for_process_state(self, name: str, state: str) -> None:
+        wait_until(lambda: self.get_process_state(name) == state, f"{name} is {state}", 60, 0.01)
+
+    def get_process_tree(self, name: str) -> list[psutil.Process]:
+        """Returns the process and then its descendants, such as a gateway's engine."""
+        try:
+            process = psutil.Process(self.get_process(name)["pid"])
+            return [process, *process.children(recursive=True)]
+        except psutil.NoSuchProcess:
+            return []
+
+    def signal_process(self, name: str, signal_number: int, descendants: bool = True) -> None:
+        processes = self.get_process_tree(name)[: None if descendants else 1]
+        reaper.send_signal([process.pid for process in processes], signal_number)
+
+    def kill_process(self, name: str, descendants: bool = True) -> None:
+        self.signal_process(name, signal.SIGKILL, descendants)
+        self.wait_for_process_state(name, "exited")
+
+    def terminate_process(self, name: str) -> None:
+        self.signal_process(name, signal.SIGTERM, descendants=False)
+        self.wait_for_process_state(name, "exited")
+
+    def pause_process(self, name: str) -> None:
+        self.signal_process(name, signal.SIGSTOP)
+
+    def resume_process(self, name: str) -> None:
+        self.signal_process(name, signal.SIGCONT)
+
+    def restart_process(self, name: str, environment: Mapping[str, str] | None = None) -> None:
+        """Kills the process if it runs, and runs its command again. Does not wait for readiness."""
+        self.kill_process(name)
+        entry = self.get_process(name)
+        entry["pid"] = self.spawn_process(name, entry["command"], environment).pid
+
+    def wipe_process(self, name: str) -> None:
+        """Kills the process and empties its data directory."""
+        self.kill_process(name)
+        directory = Path(self.get_process(name)["data_dir"])
+        reaper.detach_mounts(directory)
+        shutil.rmtree(directory)
+        directory.mkdir()
+
+    def arm_crash_point(self, name: str, crash_point: str, action: Literal["kill", "stop"]) -> Path:
+        """Makes process `name` send itself SIGKILL or SIGSTOP when it next passes `crash_point`.
+
+        The process deletes the returned file at that moment.
+        """
+        path = self.directory / "crash-points" / name / f"{crash_point}.{action}"
+        path.parent.mkdir(parents=True, exist_ok=True)
+        path.touch()
+        return path
+
+    # Observation
+
+    def get_metrics(self, name: str) -> dict[str, float]:
+        """Returns each Prometheus series of a process, keyed by `name{labels}`."""
+        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+        with opener.open(self.get_process(name)["metrics_uri"], timeout=30) as response:
+            return dict(parse_metrics(response.read().decode()))
+
+    def sum_metric(self, metric_name: str, *process_names: str) -> float:
+        """Sums a metric over its labels and over the processes. An absent metric counts as 0."""
+        return sum(
+            value
+            for process_name in process_names
+            for series, value in self.get_metrics(process_name).items()
+            if series.partition("{")[0] == metric_name
+        )
+
+    def get_log_path(self, name: str) -> Path:
+        return self.data_directory / "logs" / f"{name}.log"
+
+    def read_log(self, name: str) -> str:
+        return self.get_log_path(name).read_text(errors="replace")
+
+    def format_logs(self, line_count: int = 25) -> str:
+        """Returns the last `line_count` lines of every process's log."""
+        return "\n".join(
+            f"--- {path.name} ---\n"
+            + "\n".join(self.read_log(path.stem).splitlines()[-line_count:])
+            for path in sorted((self.data_directory / "logs").glob("*.log"))
+        )
+
+
+def index_by_name(entries: list[dict[str, Any]]) -> dict[str, dict[str, Any]]:
+    return {entry["name"]: entry for entry in entries}
+
+
+def parse_metrics(text: str) -> Iterator[tuple[str, float]]:
+    for line in text.splitlines():
+        if line and not line.startswith("#"):
+            series, _, value = line.rpartition(" ")
+            yield series, float(value)

@@ -1,0 +1,66 @@
+"""Paths of the built programs, and helpers that need no cluster."""
+
+import os
+import subprocess
+import sys
+import time
+from collections.abc import Callable
+from pathlib import Path
+from typing import TypeVar
+
+REPOSITORY_ROOT = Path(__file__).resolve().parent.parent
+
+Value = TypeVar("Value")
+
+
+def get_binary_path() -> Path:
+    """Returns `PAGELAYER_BINARY`, or the release build."""
+    path = Path(os.environ.get("PAGELAYER_BINARY", REPOSITORY_ROOT / "target/release/pagelayer"))
+    if not path.exists():
+        raise FileNotFoundError(f"{path} does not exist: run `make build`")
+    return path
+
+
+def wait_until(
+    predicate: Callable[[], Value | None],
+    description: str,
+    timeout_seconds: float = 60,
+    interval_seconds: float = 0.05,
+) -> Value:
+    """Polls `predicate` and returns its first truthy result, or raises `TimeoutError`."""
+    deadline = time.monotonic() + timeout_seconds
+    while not (value := predicate()):
+        if time.monotonic() > deadline:
+            raise TimeoutError(f"timed out after {timeout_seconds} s waiting until {description}")
+        time.sleep(interval_seconds)
+    return value
+
+
+def get_python_environment(duckdb_version: str | None = None) -> dict[str, str]:
+    """Returns environment variables under which Python imports the given DuckDB version."""
+    import_paths = [REPOSITORY_ROOT]
+    if duckdb_version is not None:
+        directory = REPOSITORY_ROOT / ".tools" / f"duckdb-{duckdb_version}"
+        if not directory.exists():
+            raise FileNotFoundError(f"{directory} does not exist: run `make tools`")
+        import_paths.insert(0, directory)
+    return {**os.environ, "PYTHONPATH": os.pathsep.join(map(str, import_paths))}
+
+
+def run_python(
+    source: str, *arguments: object, duckdb_version: str | None = None, timeout_seconds: float = 180
+) -> str:
+    """Runs `source` in a new interpreter and returns its standard output.
+
+    `duckdb_version` is "1.4.5", "1.5.6", or None for the current version.
+    """
+    result = subprocess.run(
+        [sys.executable, "-c", source, *map(str, arguments)],
+        env=get_python_environment(duckdb_version),
+        capture_output=True,
+        text=True,
+        timeout=timeout_seconds,
+    )
+    if result.returncode != 0:
+        raise RuntimeError(f"Python exited with status {result.returncode}:\n{result.stderr}")
+    return result.stdout
