@@ -1,4 +1,5 @@
 //! Flight SQL and HTTP, sequencer, writable volume, seal and failover.
 
+pub mod engine;
 pub mod store;
 pub mod volume;

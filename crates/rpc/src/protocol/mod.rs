@@ -1,5 +1,6 @@
 //! The messages of each service. Changing an encoding requires a new `PROTOCOL_VERSION`.
 
+pub mod engine;
 pub mod gateway;
 pub mod metadata;
 pub mod storage;

@@ -1,0 +1,170 @@
+//! The gateway's interface to DuckDB, which runs in a child process.
+//!
+//! - Every method that takes a writer's SQL applies the guard and fails with `Denied`. Only
+//!   [`EngineConnection::execute_trusted`] does not.
+//! - The engine never checkpoints unless [`EngineConnection::checkpoint`] is called.
+//! - Dropping a connection interrupts its statement and rolls its transaction back.
+//! - Dropping the future of a call leaves its outcome unknown, and every later call on that
+//!   connection fails. To cancel a call and keep the connection, use its [`Interrupter`].
+
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use arrow::array::RecordBatch;
+use arrow::datatypes::SchemaRef;
+use async_trait::async_trait;
+pub use pagelayer_rpc::protocol::engine::*;
+
+pub type EngineResult<T> = Result<T, EngineError>;
+
+/// The operator's settings for the engine.
+#[derive(Clone, Debug, Default, clap::Args)]
+pub struct EngineOptions {
+    /// DuckDB's memory limit; it spills to disk beyond that [default: a quarter of the memory].
+    #[arg(long, value_name = "SIZE")]
+    pub engine_memory_limit: Option<bytesize::ByteSize>,
+    /// DuckDB's thread count [default: the core count].
+    #[arg(long, value_name = "COUNT")]
+    pub engine_threads: Option<usize>,
+    /// The oldest DuckDB release that can read a new database, such as v1.5.0 [default: v2.0.0].
+    /// An existing or imported database keeps its version.
+    #[arg(long, value_name = "VERSION")]
+    pub storage_version: Option<String>,
+}
+
+/// The files of one engine.
+#[derive(Clone, Debug)]
+pub struct EngineFiles {
+    /// `<directory>/<database>.duckdb`. Created if it is missing and `is_read_only` is false.
+    pub database_file: PathBuf,
+    /// A directory on local disk for this engine alone. It is created and emptied at start.
+    pub spill_directory: PathBuf,
+    /// For a second engine that runs long queries on a snapshot.
+    pub is_read_only: bool,
+}
+
+#[async_trait]
+pub trait EngineLauncher: Send + Sync + 'static {
+    /// Returns once the database is open and its WAL is replayed.
+    async fn launch(&self, files: EngineFiles) -> EngineResult<Arc<dyn Engine>>;
+}
+
+/// One DuckDB instance. Dropping it kills the process.
+#[async_trait]
+pub trait Engine: Send + Sync + 'static {
+    async fn connect(&self) -> EngineResult<Box<dyn EngineConnection>>;
+
+    /// Converts `batch` to exactly `table.schema`: matches columns by name, casts them, fills in
+    /// constant defaults and checks NOT NULL. If the table supports the append path, appending
+    /// the result cannot fail. Never waits for a checkpoint, a commit or the database file.
+    async fn cast_batch(
+        &self,
+        table: &TableDescription,
+        batch: RecordBatch,
+    ) -> EngineResult<RecordBatch>;
+
+    /// Returns once the process has answered. Never waits for a statement or a checkpoint.
+    async fn ping(&self) -> EngineResult<()>;
+
+    /// Returns the cause once the process has exited. It exits after any fatal error.
+    async fn wait_for_exit(&self) -> EngineError;
+
+    /// Sends SIGKILL, so nothing more is written. The process exits only once its pending file
+    /// operations are answered or aborted.
+    fn kill(&self);
+}
+
+/// Interrupts the call in progress on one connection, which then fails with `Interrupted` unless
+/// it completes first. Has no effect on later calls.
+pub type Interrupter = Arc<dyn Fn() + Send + Sync>;
+
+/// One DuckDB connection, in autocommit mode outside `begin` and `commit`. After an error in a
+/// transaction, call `rollback`.
+#[async_trait]
+pub trait EngineConnection: Send + 'static {
+    /// Splits a writer's SQL into statements. Only parses.
+    async fn split(&mut self, sql: &str) -> EngineResult<Vec<String>>;
+
+    /// Binds one statement without running it. The result holds until the catalog changes.
+    async fn analyze(&mut self, statement: &str) -> EngineResult<AnalyzedStatement>;
+
+    /// Runs one statement of a writer, once for each row of `parameters` if there are any. A write
+    /// is complete on return. Rows follow through `fetch_batch`, until any other call discards
+    /// them. Refuses BEGIN, COMMIT and ROLLBACK.
+    async fn execute(
+        &mut self,
+        statement: &str,
+        parameters: Option<RecordBatch>,
+    ) -> EngineResult<Execution>;
+
+    /// The next rows of the last `execute`, or `None` at the end.
+    async fn fetch_batch(&mut self) -> EngineResult<Option<RecordBatch>>;
+
+    /// Runs the gateway's own statements, and returns the rows of the last. With `parameters`,
+    /// `sql` is one statement, which runs once for each row.
+    async fn execute_trusted(
+        &mut self,
+        sql: &str,
+        parameters: Option<RecordBatch>,
+    ) -> EngineResult<Vec<RecordBatch>>;
+
+    /// Starts a transaction. DuckDB takes its snapshot at the first access to the database.
+    async fn begin(&mut self) -> EngineResult<()>;
+
+    /// After an error the transaction is rolled back.
+    async fn commit(&mut self) -> EngineResult<()>;
+
+    /// Succeeds also if no transaction is open.
+    async fn rollback(&mut self) -> EngineResult<()>;
+
+    /// `None` if no table has that name. Fails with `Denied` in the protected schema.
+    async fn describe_table(
+        &mut self,
+        table: &TableReference,
+    ) -> EngineResult<Option<TableDescription>>;
+
+    /// Inserts `batches`, which share one schema, in order, and returns the row count. Columns are
+    /// matched by name and cast; missing ones take their defaults. It works on every table, also
+    /// a protected one, so pass a writer's table through `describe_table` first.
+    async fn append(&mut self, table: &TableName, batches: Vec<RecordBatch>) -> EngineResult<u64>;
+
+    /// Creates a writer's table with the DuckDB types of `schema`. Catalog `temp` makes it temporary.
+    async fn create_table(
+        &mut self,
+        table: &TableReference,
+        schema: SchemaRef,
+        mode: CreateMode,
+    ) -> EngineResult<TableDescription>;
+
+    /// The name that `table` has if it exists, or would have once created.
+    async fn resolve_table(&mut self, table: &TableReference) -> EngineResult<TableName>;
+
+    /// Runs CHECKPOINT. The connection must have no open transaction.
+    async fn checkpoint(&mut self) -> EngineResult<CheckpointOutcome>;
+
+    fn get_interrupter(&self) -> Interrupter;
+}
+
+#[derive(Clone, Debug)]
+pub struct AnalyzedStatement {
+    pub analysis: StatementAnalysis,
+    /// One field for each parameter; of the null type where the statement does not determine it.
+    pub parameter_schema: SchemaRef,
+    /// Has no fields unless the statement returns rows whose types are known before it runs.
+    pub result_schema: SchemaRef,
+}
+
+#[derive(Clone, Debug)]
+pub struct Execution {
+    /// The rows inserted, updated or deleted, summed over the parameter rows.
+    pub changed_row_count: u64,
+    /// The schema of the rows that `fetch_batch` returns, if the statement returns rows.
+    pub result_schema: Option<SchemaRef>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct TableDescription {
+    pub definition: TableDefinition,
+    /// One field for each stored column, in an Arrow type that holds every value exactly.
+    pub schema: SchemaRef,
+}

@@ -1,0 +1,244 @@
+//! The types that the gateway and its engine process share.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+/// The schema of the gateway's own tables. Writers' SQL may read it but not change it.
+pub const PROTECTED_SCHEMA: &str = "__pagelayer";
+
+/// What the caller should do about an [`EngineError`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum EngineErrorKind {
+    /// Another transaction interfered. Roll back and retry.
+    Conflict,
+    /// The data violates a key, a check or NOT NULL.
+    Constraint,
+    /// The SQL or the data is wrong. A retry fails too.
+    Invalid,
+    /// The table does not exist.
+    NotFound,
+    /// The table exists already.
+    AlreadyExists,
+    /// Writers may not run this statement.
+    Denied,
+    /// The statement was interrupted.
+    Interrupted,
+    /// The engine ran out of memory or spill space. A retry may succeed.
+    ResourceExhausted,
+    /// The engine exited or is unusable. End the term: a commit in progress has an unknown outcome.
+    Fatal,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[error("{message}")]
+pub struct EngineError {
+    pub kind: EngineErrorKind,
+    pub message: String,
+}
+
+impl EngineError {
+    pub fn new(kind: EngineErrorKind, message: impl ToString) -> Self {
+        Self {
+            kind,
+            message: message.to_string(),
+        }
+    }
+
+    pub fn invalid(message: impl ToString) -> Self {
+        Self::new(EngineErrorKind::Invalid, message)
+    }
+
+    pub fn denied(message: impl ToString) -> Self {
+        Self::new(EngineErrorKind::Denied, message)
+    }
+
+    pub fn fatal(message: impl ToString) -> Self {
+        Self::new(EngineErrorKind::Fatal, message)
+    }
+
+    pub fn is_fatal(&self) -> bool {
+        self.kind == EngineErrorKind::Fatal
+    }
+}
+
+/// A table or view as a client names it. Missing parts resolve as they do in SQL.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct TableReference {
+    pub catalog: Option<String>,
+    pub schema: Option<String>,
+    pub name: String,
+}
+
+impl TableReference {
+    pub fn unqualified(name: impl Into<String>) -> Self {
+        Self {
+            catalog: None,
+            schema: None,
+            name: name.into(),
+        }
+    }
+
+    /// The quoted name, for use in SQL.
+    pub fn to_sql(&self) -> String {
+        let parts = [
+            self.catalog.as_ref(),
+            self.schema.as_ref(),
+            Some(&self.name),
+        ];
+        let parts: Vec<_> = parts
+            .into_iter()
+            .flatten()
+            .map(|part| quote_identifier(part))
+            .collect();
+        parts.join(".")
+    }
+}
+
+/// A resolved table or view. The parts are ASCII-lowercased, as DuckDB compares them, so equal
+/// values name the same object.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct TableName {
+    /// The database's name, or `temp`.
+    pub catalog: String,
+    pub schema: String,
+    pub name: String,
+}
+
+impl TableName {
+    pub fn new(catalog: &str, schema: &str, name: &str) -> Self {
+        Self {
+            catalog: catalog.to_ascii_lowercase(),
+            schema: schema.to_ascii_lowercase(),
+            name: name.to_ascii_lowercase(),
+        }
+    }
+
+    /// Whether the object belongs to one connection and is never stored.
+    pub fn is_temporary(&self) -> bool {
+        self.catalog == "temp"
+    }
+
+    pub fn to_reference(&self) -> TableReference {
+        TableReference {
+            catalog: Some(self.catalog.clone()),
+            schema: Some(self.schema.clone()),
+            name: self.name.clone(),
+        }
+    }
+
+    /// The quoted and fully qualified name, for use in SQL.
+    pub fn to_sql(&self) -> String {
+        self.to_reference().to_sql()
+    }
+}
+
+impl fmt::Display for TableName {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}.{}", self.schema, self.name)
+    }
+}
+
+pub fn quote_identifier(identifier: &str) -> String {
+    format!("\"{}\"", identifier.replace('"', "\"\""))
+}
+
+pub fn quote_string(text: &str) -> String {
+    format!("'{}'", text.replace('\'', "''"))
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum StatementKind {
+    /// SELECT, DESCRIBE, SHOW, EXPLAIN and the like. May still advance a sequence.
+    Query,
+    /// Only adds rows: INSERT without a conflict clause.
+    Insert,
+    /// UPDATE, DELETE, TRUNCATE, MERGE, or INSERT with a conflict clause.
+    Modify,
+    /// CREATE TABLE ... AS.
+    CreateTableAs,
+    /// Every other CREATE, ALTER, DROP and COMMENT, and ANALYZE.
+    Definition,
+    /// Changes only the connection: SET VARIABLE, USE, SET TimeZone.
+    Session,
+    Begin,
+    Commit,
+    Rollback,
+}
+
+/// What one statement would do on the connection that analyzed it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StatementAnalysis {
+    pub kind: StatementKind,
+    /// The tables and views that it inserts into, modifies, creates, alters or drops. A rename
+    /// lists the old and the new name.
+    pub written_tables: Vec<TableName>,
+    /// It may change tables beyond `written_tables`, as DROP SCHEMA ... CASCADE does.
+    pub writes_unknown_tables: bool,
+    /// The base tables that it scans, also through views and macros.
+    pub read_tables: Vec<TableName>,
+    /// It may read tables or the catalog beyond `read_tables`.
+    pub reads_unknown_tables: bool,
+    /// It may write to the database file or the WAL. False if it changes only temporary objects.
+    pub writes_database: bool,
+    pub uses_temporary_objects: bool,
+    pub uses_sequences: bool,
+    /// Its result depends on the connection's variables, search path or time zone, or changes them.
+    pub uses_connection_state: bool,
+    /// It returns rows, and not only a count: a query, or RETURNING.
+    pub returns_rows: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ColumnDescription {
+    pub name: String,
+    /// The type as SQL.
+    pub duckdb_type: String,
+    pub is_nullable: bool,
+    /// The DEFAULT expression as SQL.
+    pub default_expression: Option<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TableDefinition {
+    pub name: TableName,
+    /// The stored columns in order, without generated ones.
+    pub columns: Vec<ColumnDescription>,
+    /// A primary, unique or foreign key.
+    pub has_keys: bool,
+    pub has_checks: bool,
+    pub has_indexes: bool,
+    pub has_generated_columns: bool,
+    pub has_non_constant_defaults: bool,
+    pub has_triggers: bool,
+}
+
+impl TableDefinition {
+    /// Whether nothing can reject rows of the right types that respect NOT NULL.
+    pub fn supports_append_path(&self) -> bool {
+        !(self.name.is_temporary()
+            || self.has_keys
+            || self.has_checks
+            || self.has_indexes
+            || self.has_generated_columns
+            || self.has_non_constant_defaults
+            || self.has_triggers)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum CreateMode {
+    /// Fails with `AlreadyExists` if the table exists.
+    Create,
+    CreateIfMissing,
+    Replace,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum CheckpointOutcome {
+    Done,
+    /// An open transaction prevents it. The WAL still holds the commits.
+    Refused {
+        reason: String,
+    },
+}
