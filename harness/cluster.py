@@ -301,11 +301,19 @@ class Cluster:
         path.touch()
         return path
 
+    def set_clock_offset(self, name: str, offset_seconds: int) -> None:
+        """Shifts the wall clock of one process."""
+        path = self.directory / "crash-points" / name / "wall_clock_offset_seconds"
+        path.parent.mkdir(parents=True, exist_ok=True)
+        path.with_suffix(".new").write_text(str(offset_seconds))
+        path.with_suffix(".new").replace(path)
+
     # Observation
 
     def get_metrics(self, name: str) -> dict[str, float]:
         """Returns each Prometheus series of a process, keyed by `name{labels}`."""
         opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+        opener.addheaders = [("authorization", f"Bearer {self.description['token']}")]
         with opener.open(self.get_process(name)["metrics_uri"], timeout=30) as response:
             return dict(parse_metrics(response.read().decode()))
 
