@@ -8,6 +8,11 @@ use serde::{Deserialize, Serialize};
 
 use crate::define_request;
 
+/// The most pages in one [`PutPages`], [`GetPages`] or [`CheckPages`] request.
+pub const MAX_REQUEST_PAGE_COUNT: usize = 65_536;
+/// The most stored bytes that one [`GetPages`] request may name.
+pub const MAX_READ_BYTES: usize = 128 * 1024 * 1024;
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum StorageError {
     /// Stop writing: a later gateway has fenced the segment.
@@ -16,6 +21,10 @@ pub enum StorageError {
     /// Start a new segment: the node has restarted since this one was created (I8).
     #[error("the storage node has restarted since log segment {0} was created")]
     Restarted(SegmentId),
+    /// Stop using the segment: Raft no longer lists it. For a writer's open segment this means
+    /// the same as `Fenced`.
+    #[error("log segment {0} has been trimmed")]
+    Trimmed(SegmentId),
     /// Resend from `expected_position`.
     #[error("the log replica expects position {expected_position}")]
     Gap { expected_position: CommitSequence },
@@ -79,7 +88,8 @@ pub struct SegmentHeader {
 /// Appends records, and returns the replica's durable end position (exclusive) after `fsync`.
 ///
 /// Records that the replica already holds are skipped. An empty append confirms that the segment
-/// is not fenced. Requests may be handled out of order.
+/// is not fenced. Requests may be handled out of order: one that starts beyond the replica's end
+/// waits up to 250 ms for its predecessors, and then fails with `Gap`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct AppendLog {
     pub segment: SegmentHeader,
@@ -104,6 +114,10 @@ pub struct ReplicaState {
     pub boot_id: BootId,
     /// The end (exclusive) of the contiguous, durable records.
     pub end_position: CommitSequence,
+    /// The replica has lost records from `end_position` on, or an `fsync` failed. Its records are
+    /// valid, but it is no evidence that a record is absent: it counts as the one rolled-back disk
+    /// that I8 allows.
+    pub is_damaged: bool,
 }
 
 /// Returns consecutive verified records from `position`: at least one if the replica has it, and
