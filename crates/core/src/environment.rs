@@ -34,6 +34,7 @@ impl Environment {
     ///
     /// If `PAGELAYER_CRASH_POINT_DIR` is set, a file `<name>.kill` or `<name>.stop` in that
     /// directory makes the process remove the file and send itself SIGKILL or SIGSTOP at that point.
+    /// A file `wall_clock_offset_seconds` there shifts the wall clock.
     pub fn system() -> Self {
         let crash_point_directory =
             std::env::var_os("PAGELAYER_CRASH_POINT_DIR").map(PathBuf::from);
@@ -91,7 +92,14 @@ struct SystemPlatform {
 )]
 impl Platform for SystemPlatform {
     fn wall_time(&self) -> Timestamp {
-        Timestamp(jiff::Timestamp::now().as_microsecond())
+        let offset_seconds = self.crash_point_directory.as_ref().and_then(|directory| {
+            std::fs::read_to_string(directory.join("wall_clock_offset_seconds"))
+                .ok()?
+                .trim()
+                .parse::<i64>()
+                .ok()
+        });
+        Timestamp(jiff::Timestamp::now().as_microsecond() + offset_seconds.unwrap_or(0) * 1_000_000)
     }
 
     fn boot_time(&self) -> Duration {

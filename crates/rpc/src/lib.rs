@@ -4,6 +4,7 @@ mod authentication;
 mod client;
 mod context;
 mod frame;
+pub mod http;
 pub mod listener;
 pub mod memory;
 pub mod protocol;

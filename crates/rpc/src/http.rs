@@ -1,0 +1,92 @@
+//! Serves HTTP/1.1, HTTP/2 and gRPC on a [`Listener`], with the limits that every port shares.
+
+use std::io;
+use std::time::Duration;
+
+use axum::extract::{Request, State};
+use axum::http::{StatusCode, header};
+use axum::middleware::Next;
+use axum::response::{IntoResponse, Response};
+use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
+use hyper_util::server::conn::auto::Builder;
+use hyper_util::service::TowerToHyperService;
+use pagelayer_core::Role;
+use tokio::io::{AsyncBufReadExt, BufReader};
+
+use crate::Authenticator;
+use crate::listener::{HANDSHAKE_TIMEOUT, Listener, Stream};
+
+pub const HTTP_ALPN_PROTOCOLS: &[&str] = &["h2", "http/1.1"];
+/// The flow-control windows bound what one stream and one connection can have buffered.
+pub const STREAM_WINDOW_BYTES: u32 = 4 * 1024 * 1024;
+pub const CONNECTION_WINDOW_BYTES: u32 = 16 * 1024 * 1024;
+pub const MAX_FRAME_BYTES: u32 = 1024 * 1024;
+const MAX_STREAM_COUNT: u32 = 1024;
+/// An idle HTTP/1.1 connection is closed after this long, and an idle HTTP/2 one is pinged.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// Serves `router` until the future is dropped.
+pub async fn serve_http(listener: Listener, router: axum::Router) -> std::convert::Infallible {
+    listener
+        .serve(move |stream| serve_http_connection(stream, router.clone()))
+        .await
+}
+
+pub async fn serve_http_connection(
+    stream: Box<dyn Stream>,
+    router: axum::Router,
+) -> io::Result<()> {
+    // The protocol detection below has no timeout of its own.
+    let mut stream = BufReader::with_capacity(64, stream);
+    tokio::time::timeout(HANDSHAKE_TIMEOUT, stream.fill_buf()).await??;
+    let mut builder = Builder::new(TokioExecutor::new());
+    builder
+        .http1()
+        .timer(TokioTimer::new())
+        .header_read_timeout(IDLE_TIMEOUT);
+    builder
+        .http2()
+        .timer(TokioTimer::new())
+        .initial_stream_window_size(STREAM_WINDOW_BYTES)
+        .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
+        .max_frame_size(MAX_FRAME_BYTES)
+        .max_concurrent_streams(MAX_STREAM_COUNT)
+        .keep_alive_interval(IDLE_TIMEOUT)
+        .keep_alive_timeout(IDLE_TIMEOUT * 10);
+    builder
+        .serve_connection(TokioIo::new(stream), TowerToHyperService::new(router))
+        .await
+        .map_err(io::Error::other)
+}
+
+/// Middleware for `axum::middleware::from_fn_with_state`. It answers 401 without a valid token and
+/// 403 with a lesser role, and otherwise adds the [`crate::Principal`] to the request's extensions.
+pub async fn require_role(
+    State((authenticator, required_role)): State<(Authenticator, Role)>,
+    mut request: Request,
+    next: Next,
+) -> Response {
+    let authorization = request
+        .headers()
+        .get(header::AUTHORIZATION)
+        .and_then(|value| value.to_str().ok());
+    match authenticator.authorize_header(authorization, required_role) {
+        Ok(principal) => {
+            request.extensions_mut().insert(principal);
+            next.run(request).await
+        }
+        Err(error)
+            if authenticator
+                .authorize_header(authorization, Role::Reader)
+                .is_ok() =>
+        {
+            (StatusCode::FORBIDDEN, format!("{error}\n")).into_response()
+        }
+        Err(error) => (
+            StatusCode::UNAUTHORIZED,
+            [(header::WWW_AUTHENTICATE, "Bearer")],
+            format!("{error}\n"),
+        )
+            .into_response(),
+    }
+}
