@@ -1,1 +1,5 @@
 //! Metadata client, page and log I/O, snapshot reads, cache and leases.
+
+mod cache;
+
+pub use cache::PageCache;

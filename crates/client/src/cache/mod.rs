@@ -1,0 +1,184 @@
+//! The page cache that all snapshots and databases of one process share.
+//!
+//! Invariants:
+//! - The key is the page's checksum, and callers insert only bytes that match it (I2). A hit is
+//!   therefore the requested version, whichever snapshot or page id first brought it in.
+//! - The memory tier never exceeds its budget.
+//! - At most one fetch of a page runs at a time.
+
+mod memory;
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use pagelayer_core::{Checksum, PageRef};
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use tokio::sync::OnceCell;
+
+use memory::MemoryTier;
+
+/// Clones share the contents.
+#[derive(Clone)]
+pub struct PageCache(Arc<Shared>);
+
+struct Shared {
+    memory: Mutex<MemoryTier>,
+    fetches: Mutex<FxHashMap<Checksum, PendingFetch>>,
+}
+
+#[derive(Default)]
+struct PendingFetch {
+    result: Arc<OnceCell<Bytes>>,
+    waiter_count: usize,
+}
+
+/// One caller's share of a [`PendingFetch`]. The last one to be dropped removes it.
+struct FetchWaiter<'a> {
+    shared: &'a Shared,
+    key: Checksum,
+    result: Arc<OnceCell<Bytes>>,
+}
+
+impl<'a> FetchWaiter<'a> {
+    fn new(shared: &'a Shared, key: Checksum) -> Self {
+        let mut fetches = shared.fetches.lock();
+        let fetch = fetches.entry(key).or_default();
+        fetch.waiter_count += 1;
+        let result = fetch.result.clone();
+        Self {
+            shared,
+            key,
+            result,
+        }
+    }
+}
+
+impl Drop for FetchWaiter<'_> {
+    fn drop(&mut self) {
+        let mut fetches = self.shared.fetches.lock();
+        if let Some(fetch) = fetches.get_mut(&self.key) {
+            fetch.waiter_count -= 1;
+            if fetch.waiter_count == 0 {
+                fetches.remove(&self.key);
+            }
+        }
+    }
+}
+
+impl PageCache {
+    /// A cache in memory only. With a budget of 0 it only merges concurrent fetches.
+    pub fn new(memory_budget_bytes: u64) -> Self {
+        Self(Arc::new(Shared {
+            memory: Mutex::new(MemoryTier::new(memory_budget_bytes)),
+            fetches: Mutex::default(),
+        }))
+    }
+
+    /// Returns the plain bytes if they are in memory, and counts one read. Never waits for I/O.
+    pub fn get(&self, page: &PageRef) -> Option<Bytes> {
+        self.0.memory.lock().get(&page.checksum)
+    }
+
+    /// Like [`Self::get`], without counting a read towards the page's retention.
+    pub fn peek(&self, page: &PageRef) -> Option<Bytes> {
+        self.0.memory.lock().peek(&page.checksum)
+    }
+
+    /// Adds a page. `plain` must match `page.checksum`.
+    pub fn insert(&self, page: &PageRef, plain: Bytes) {
+        debug_assert_eq!(Checksum::compute(&plain), page.checksum);
+        let mut memory = self.0.memory.lock();
+        let evicted = memory.insert(page.checksum, plain);
+        let used_bytes = memory.used_bytes();
+        drop(memory);
+        drop(evicted);
+        metrics::gauge!("pagelayer_cache_memory_bytes").set(used_bytes as f64);
+    }
+
+    pub fn used_bytes(&self) -> u64 {
+        self.0.memory.lock().used_bytes()
+    }
+
+    /// Returns the page from the cache, or else from `fetch`, which must verify the checksum.
+    ///
+    /// Concurrent callers share one fetch. If it fails or is cancelled, the next caller runs its own.
+    pub async fn get_or_fetch<E>(
+        &self,
+        page: &PageRef,
+        fetch: impl Future<Output = Result<Bytes, E>>,
+    ) -> Result<Bytes, E> {
+        if let Some(plain) = self.get(page) {
+            return Ok(plain);
+        }
+        let plain = self.prefetch(page, fetch).await?;
+        self.get(page);
+        Ok(plain)
+    }
+
+    /// Like [`Self::get_or_fetch`], without counting a read towards the page's retention.
+    pub async fn prefetch<E>(
+        &self,
+        page: &PageRef,
+        fetch: impl Future<Output = Result<Bytes, E>>,
+    ) -> Result<Bytes, E> {
+        let waiter = FetchWaiter::new(&self.0, page.checksum);
+        let load = || async {
+            if let Some(plain) = self.peek(page) {
+                return Ok(plain);
+            }
+            metrics::counter!("pagelayer_cache_misses_total").increment(1);
+            let plain = fetch.await?;
+            self.insert(page, plain.clone());
+            Ok(plain)
+        };
+        waiter.result.get_or_try_init(load).await.cloned()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use futures::FutureExt;
+    use futures::future::join_all;
+    use pagelayer_core::PageId;
+
+    use super::*;
+
+    fn create_page() -> (PageRef, Bytes) {
+        let plain = Bytes::from(vec![7; 4096]);
+        (PageRef::new(PageId::default(), &plain), plain)
+    }
+
+    #[tokio::test]
+    async fn concurrent_misses_share_one_fetch_and_a_failure_affects_one_caller() {
+        let (cache, (page, plain)) = (PageCache::new(1 << 20), create_page());
+        let fetch_count = Cell::new(0);
+        let results = join_all((0..10).map(|_| {
+            cache.get_or_fetch(&page, async {
+                tokio::task::yield_now().await;
+                match fetch_count.replace(fetch_count.get() + 1) {
+                    0 => Err("unreachable"),
+                    _ => Ok(plain.clone()),
+                }
+            })
+        }))
+        .await;
+        assert_eq!(fetch_count.get(), 2);
+        assert_eq!(results[0], Err("unreachable"));
+        assert_eq!(results[1..], vec![Ok(plain.clone()); 9]);
+        assert_eq!(cache.get(&page), Some(plain));
+        assert!(cache.0.fetches.lock().is_empty());
+    }
+
+    #[tokio::test]
+    async fn cancelled_fetch_does_not_block_the_next_one() {
+        let (cache, (page, plain)) = (PageCache::new(0), create_page());
+        let cancelled = cache.get_or_fetch::<()>(&page, std::future::pending());
+        assert_eq!(cancelled.now_or_never(), None);
+        let fetched = cache.get_or_fetch::<()>(&page, async { Ok(plain.clone()) });
+        assert_eq!(fetched.await, Ok(plain.clone()));
+        assert!(cache.0.fetches.lock().is_empty());
+    }
+}
