@@ -19,15 +19,12 @@ import duckdb
 import psutil
 
 from harness import reaper
+from harness.commands import CommandError, run_cli, run_cli_json
 from harness.endpoints import Endpoints, Rows
 from harness.tools import get_binary_path, wait_until
 
 CRASH_POINT_VARIABLE = "PAGELAYER_CRASH_POINT_DIR"
 START_TIMEOUT_SECONDS = 120
-
-
-class CommandError(Exception):
-    """A `pagelayer` command exited with a nonzero status."""
 
 
 class Cluster:
@@ -188,21 +185,17 @@ class Cluster:
         timeout_seconds: float = 120,
     ) -> subprocess.CompletedProcess[str]:
         """Runs `pagelayer` with administrator rights."""
-        result = subprocess.run(
-            [get_binary_path(), *map(str, arguments)],
-            env={**self._environment, "PAGELAYER_CONFIG": self.description["config"]},
-            input=standard_input,
-            capture_output=True,
-            text=True,
-            timeout=timeout_seconds,
+        return run_cli(
+            self.description["config"],
+            *arguments,
+            check=check,
+            standard_input=standard_input,
+            timeout_seconds=timeout_seconds,
+            environment=self._environment,
         )
-        if check and result.returncode != 0:
-            raise CommandError(f"{arguments} exited with {result.returncode}: {result.stderr}")
-        return result
 
     def run_cli_json(self, *arguments: object, timeout_seconds: float = 120) -> Any:
-        result = self.run_cli(*arguments, "--json", timeout_seconds=timeout_seconds)
-        return json.loads(result.stdout)
+        return run_cli_json(self.description["config"], *arguments, timeout_seconds=timeout_seconds)
 
     def seal(self) -> int:
         """Seals now, and returns the id of the published snapshot."""

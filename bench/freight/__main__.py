@@ -1,0 +1,181 @@
+"""The freight benchmark. docs/benchmark.md describes the method.
+
+`run` does everything on this machine. For a cluster that is already running: `setup` once,
+`host` on each client host with the same --start-time, and `merge` on the result files.
+"""
+
+import argparse
+import json
+import os
+import sys
+import tempfile
+from pathlib import Path
+from typing import Any
+
+from bench.freight import clients, local
+from bench.freight.host import HostOptions, create_pagelayer_tasks, run_host
+from bench.freight.records import Result, load_result, merge_results
+from bench.freight.report import create_report, format_report
+from bench.freight.systems import GatewaySink
+from bench.freight.workload import Workload
+from harness import Cluster, Endpoints
+
+CORE_COUNT = len(os.sched_getaffinity(0))
+
+
+def create_parser() -> argparse.ArgumentParser:
+    workload = argparse.ArgumentParser(add_help=False)
+    add = workload.add_argument
+    add("--seed", type=int, default=Workload.seed)
+    add("--jobs", type=int, default=Workload.job_count)
+    add("--rows-per-second", type=int, default=Workload.rows_per_second)
+    add("--max-batch-rows", type=int, default=Workload.max_batch_rows)
+    add("--history-seconds", type=int, default=Workload.history_seconds, help="preloaded rows")
+
+    load = argparse.ArgumentParser(add_help=False)
+    add = load.add_argument
+    add("--duration", type=float, default=120, help="seconds")
+    add("--readers", type=int, default=min(50, 2 * CORE_COUNT), help="reader processes")
+    add("--refresh-interval", type=float, default=2.5, help="seconds, for each reader")
+    add("--reader-threads", type=int, default=min(4, CORE_COUNT))
+    add("--scan-fraction", type=float, default=0.05, help="share of full-scan refreshes")
+    add("--long-lived", action="store_true", help="attach snapshots to one DuckDB instance")
+    add("--synchronize", action="store_true", help="all readers refresh when latest changes")
+    add("--floor-directory", type=Path, default=get_default_floor_directory())
+    add("--no-floor", action="store_true")
+    add("--output", type=Path, help="result file with every record")
+
+    gateway = argparse.ArgumentParser(add_help=False)
+    gateway.add_argument("--flight-uri", action="append", default=[], help="token: PAGELAYER_TOKEN")
+    gateway.add_argument("--database", default="freight")
+
+    parser = argparse.ArgumentParser(prog="python -m bench.freight", description=__doc__)
+    commands = parser.add_subparsers(required=True)
+
+    command = commands.add_parser("run", parents=[workload, load], help="start a cluster and run")
+    command.set_defaults(function=run_locally)
+    add = command.add_argument
+    add("--mounts", type=int, default=3, help="mounts that the readers share")
+    add("--up-arg", action="append", default=[], help="for example --up-arg=--seal-interval=1s")
+
+    command = commands.add_parser("setup", parents=[workload, gateway], help="create the tables")
+    command.set_defaults(function=set_up_tables)
+
+    command = commands.add_parser("host", parents=[workload, load, gateway], help="run one host")
+    command.set_defaults(function=run_one_host)
+    add = command.add_argument
+    add("--start-time", type=float, help="Unix time, equal on all hosts")
+    add("--host-index", type=int, default=0)
+    add("--writer-hosts", type=int, default=1, help="hosts with a lower index share the jobs")
+    add("--mount", type=Path, action="append", default=[])
+    add("--observer-mount", type=Path, help="for the floor's copy and the snapshot checks")
+    add("--config", type=Path, help="check every snapshot; pass it on one host")
+
+    command = commands.add_parser("merge", help="check and summarize result files")
+    command.set_defaults(function=merge_files)
+    command.add_argument("files", type=Path, nargs="+")
+    return parser
+
+
+def get_default_floor_directory() -> Path:
+    """Prefers memory, so that writing the copy does not delay the storage nodes' fsync."""
+    return Path("/dev/shm" if os.path.isdir("/dev/shm") else tempfile.gettempdir())
+
+
+def get_workload(arguments: argparse.Namespace) -> Workload:
+    return Workload(
+        arguments.seed,
+        arguments.jobs,
+        arguments.rows_per_second,
+        arguments.max_batch_rows,
+        max(1, arguments.history_seconds),
+    )
+
+
+def get_host_options(arguments: argparse.Namespace, **overrides: Any) -> HostOptions:
+    return HostOptions(
+        workload=get_workload(arguments),
+        duration_seconds=arguments.duration,
+        reader_count=arguments.readers,
+        reader_options=clients.ReaderOptions(
+            arguments.refresh_interval, arguments.scan_fraction, arguments.synchronize
+        ),
+        reader_thread_count=arguments.reader_threads,
+        is_long_lived=arguments.long_lived,
+        floor_directory=None if arguments.no_floor else arguments.floor_directory,
+        **overrides,
+    )
+
+
+def create_sink(arguments: argparse.Namespace) -> GatewaySink:
+    token = os.environ.get("PAGELAYER_TOKEN", "")
+    return GatewaySink(Endpoints(arguments.database, token, tuple(arguments.flight_uri), (), ()))
+
+
+def print_report(result: Result, **additions: Any) -> int:
+    """Prints a table and one JSON line, and returns the exit status."""
+    report = create_report(result) | additions
+    print(format_report(report), file=sys.stderr, flush=True)
+    print(json.dumps(report))
+    return 1 if report["violation_count"] else 0
+
+
+def run_locally(arguments: argparse.Namespace) -> int:
+    options = get_host_options(arguments)
+    mount_count = arguments.mounts + local.AUXILIARY_MOUNT_COUNT
+    with Cluster(*arguments.up_arg, database="freight", mounts=mount_count) as cluster:
+        try:
+            result = local.run_on_cluster(cluster, local.load_history(cluster, options), options)
+        except Exception:
+            print(cluster.format_logs(), file=sys.stderr)
+            raise
+        load_average = os.getloadavg()[0]
+        storage_bytes = local.measure_storage_bytes(cluster)
+    if arguments.output:
+        result.save(arguments.output)
+    return print_report(
+        result,
+        storage_bytes=storage_bytes,
+        reader_count=options.reader_count,
+        core_count=CORE_COUNT,
+        load_average=round(load_average, 1),
+    )
+
+
+def set_up_tables(arguments: argparse.Namespace) -> int:
+    clients.create_tables(create_sink(arguments), get_workload(arguments))
+    print("The tables are loaded. Run `pagelayer seal` before starting the hosts.", file=sys.stderr)
+    return 0
+
+
+def run_one_host(arguments: argparse.Namespace) -> int:
+    if arguments.output is None:
+        sys.exit("host requires --output")
+    if (arguments.readers or arguments.config) and not arguments.mount:
+        sys.exit("--mount is required unless --readers is 0 and --config is absent")
+    if arguments.host_index < arguments.writer_hosts and not arguments.flight_uri:
+        sys.exit("--flight-uri is required when --host-index is below --writer-hosts")
+    options = get_host_options(
+        arguments,
+        start_time=arguments.start_time,
+        host_index=arguments.host_index,
+        writer_host_count=arguments.writer_hosts,
+    )
+    database = arguments.database
+    sources = [options.create_file_source(mount / database, database) for mount in arguments.mount]
+    observer_source = next(iter(sources), None)
+    if arguments.observer_mount:
+        observer_source = options.create_file_source(arguments.observer_mount / database, database)
+    sink = create_sink(arguments)
+    with create_pagelayer_tasks(options, sink, sources, observer_source, arguments.config) as tasks:
+        run_host(options, tasks).save(arguments.output)
+    return 0
+
+
+def merge_files(arguments: argparse.Namespace) -> int:
+    return print_report(merge_results(map(load_result, arguments.files)))
+
+
+if __name__ == "__main__":
+    parsed_arguments = create_parser().parse_args()
+    sys.exit(parsed_arguments.function(parsed_arguments))

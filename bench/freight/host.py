@@ -1,0 +1,106 @@
+"""One host's share of a run: its ingest jobs, its readers and its observers."""
+
+import contextlib
+import math
+import socket
+import tempfile
+from collections.abc import Callable, Iterator, Sequence
+from dataclasses import dataclass
+from pathlib import Path
+
+from bench.freight import clients, observers
+from bench.freight.progress import ProgressPrinter
+from bench.freight.records import Period, Record, Result
+from bench.freight.systems import FileSource, Sink, Source
+from bench.freight.workers import Task, run_tasks
+from bench.freight.workload import Workload
+
+ROWS_PER_SECOND_PER_WRITER_PROCESS = 100_000
+
+
+@dataclass(frozen=True)
+class HostOptions:
+    workload: Workload
+    duration_seconds: float
+    reader_count: int
+    reader_options: clients.ReaderOptions
+    reader_thread_count: int
+    is_long_lived: bool
+    # Where the floor's private copy is kept. None: the floor is not timed.
+    floor_directory: Path | None
+    start_time: float | None = None
+    host_index: int = 0
+    # Hosts 0 to `writer_host_count` - 1 share the ingest jobs.
+    writer_host_count: int = 1
+
+    def create_file_source(self, directory: Path, database: str) -> FileSource:
+        return FileSource(directory, database, self.reader_thread_count, self.is_long_lived)
+
+
+def create_client_tasks(
+    options: HostOptions, sink: Sink, sources: Sequence[Source], floor: Source | None
+) -> list[Task]:
+    """Spreads this host's readers over `sources`."""
+    workload = options.workload
+    jobs = [
+        job for job in workload.jobs if job.index % options.writer_host_count == options.host_index
+    ]
+    rows_per_second = sum(job.rows_per_second for job in jobs)
+    process_count = min(
+        len(jobs),
+        max(math.ceil(len(jobs) / 30), rows_per_second // ROWS_PER_SECOND_PER_WRITER_PROCESS),
+    )
+    tasks = [
+        Task(clients.run_jobs, (sink, workload, jobs[index::process_count]))
+        for index in range(process_count)
+    ]
+    for index in range(options.reader_count):
+        reader_index = options.host_index * options.reader_count + index
+        source = sources[index % len(sources)]
+        arguments = (source, floor, workload, options.reader_options, reader_index)
+        tasks.append(Task(clients.run_reader, arguments))
+    return tasks
+
+
+@contextlib.contextmanager
+def create_pagelayer_tasks(
+    options: HostOptions,
+    sink: Sink,
+    sources: Sequence[FileSource],
+    observer_source: FileSource | None,
+    config_path: Path | None,
+) -> Iterator[list[Task]]:
+    """The floor's copy and, given `config_path`, the snapshot checks read `observer_source`."""
+    tasks = [
+        Task(observers.watch_publications, (source, f"{socket.gethostname()}:{source.directory}"))
+        for source in sources
+    ]
+    floor = None
+    with contextlib.ExitStack() as stack:
+        if observer_source and config_path:
+            arguments = (observer_source, config_path, options.workload)
+            tasks.append(Task(observers.audit_snapshots, arguments))
+        if observer_source and options.floor_directory and options.reader_count:
+            directory = stack.enter_context(
+                tempfile.TemporaryDirectory(prefix="pagelayer-floor-", dir=options.floor_directory)
+            )
+            floor = options.create_file_source(Path(directory), observer_source.database)
+            observers.copy_latest_snapshot(observer_source, floor.directory)
+            tasks.append(Task(observers.update_floor, (observer_source, floor)))
+        yield tasks + create_client_tasks(options, sink, sources, floor)
+
+
+def run_host(
+    options: HostOptions,
+    tasks: Sequence[Task],
+    sample: Callable[[Period], Sequence[Record]] = lambda _: [],
+) -> Result:
+    """`sample` is called about once a second during the period, and returns more records."""
+    printer = ProgressPrinter(options.workload)
+
+    def on_progress(period: Period, records: list[Record]) -> None:
+        records += sample(period)
+        printer.print_progress(period, records)
+
+    period, records = run_tasks(tasks, options.duration_seconds, options.start_time, on_progress)
+    return Result(options.workload, period, records)

@@ -1,0 +1,114 @@
+"""What the clients observe, and the result file that holds it. Times are Unix seconds."""
+
+import dataclasses
+import json
+from collections.abc import Callable, Iterable
+from pathlib import Path
+from typing import NamedTuple, TypeVar
+
+from bench.freight.workload import Workload
+
+
+class Write(NamedTuple):
+    job_index: int
+    # The table's row count once it holds this batch.
+    end_event_id: int
+    scheduled_at: float
+    sent_at: float
+    acknowledged_at: float
+    attempt_count: int
+
+
+class Refresh(NamedTuple):
+    # "warm", "first_after_seal", "cold_host" or "floor".
+    category: str
+    dashboard: tuple[str, int, int]
+    snapshot_id: int | None
+    row_counts: list[int]
+    answer_digest: str
+    scheduled_at: float
+    finished_at: float
+
+
+class Snapshot(NamedTuple):
+    snapshot_id: int
+    sealed_at: float
+    size_bytes: int
+    row_counts: list[int]
+
+
+class Publication(NamedTuple):
+    """The first time at which `latest` named the snapshot on a mount."""
+
+    mount: str
+    snapshot_id: int
+    observed_at: float
+
+
+class ProcessSample(NamedTuple):
+    name: str
+    sampled_at: float
+    resident_bytes: int
+    cpu_seconds: float
+
+
+class Failure(NamedTuple):
+    message: str
+
+
+Record = Write | Refresh | Snapshot | Publication | ProcessSample | Failure
+Emit = Callable[[Record], None]
+RECORD_TYPES = {
+    record_type.__name__: record_type
+    for record_type in (Write, Refresh, Snapshot, Publication, ProcessSample, Failure)
+}
+SelectedRecord = TypeVar("SelectedRecord")
+
+
+@dataclasses.dataclass(frozen=True)
+class Period:
+    start_time: float
+    duration_seconds: float
+
+    @property
+    def end_time(self) -> float:
+        return self.start_time + self.duration_seconds
+
+
+@dataclasses.dataclass
+class Result:
+    workload: Workload
+    period: Period
+    records: list[Record]
+
+    def select(self, record_type: type[SelectedRecord]) -> list[SelectedRecord]:
+        return [record for record in self.records if isinstance(record, record_type)]
+
+    def save(self, path: Path) -> None:
+        document = {
+            "workload": dataclasses.asdict(self.workload),
+            "period": dataclasses.asdict(self.period),
+            "records": [[type(record).__name__, *record] for record in self.records],
+        }
+        path.write_text(json.dumps(document))
+
+
+def load_result(path: Path) -> Result:
+    document = json.loads(path.read_text())
+    return Result(
+        Workload(**document["workload"]),
+        Period(**document["period"]),
+        [RECORD_TYPES[name](*fields) for name, *fields in document["records"]],
+    )
+
+
+def merge_results(results: Iterable[Result]) -> Result:
+    merged, *others = results
+    for other in others:
+        if (other.workload, other.period) != (merged.workload, merged.period):
+            raise ValueError(
+                f"results of different runs: {other.workload}, {other.period} "
+                f"and {merged.workload}, {merged.period}"
+            )
+        merged.records += other.records
+    return merged

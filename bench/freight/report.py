@@ -1,0 +1,235 @@
+"""Checks a result's records against the promises, and summarizes them."""
+
+import bisect
+import dataclasses
+import itertools
+import math
+from collections import defaultdict
+from collections.abc import Iterator, Sequence
+from typing import Any
+
+from bench.freight.dashboards import Dashboard, compute_digest, compute_expected_answers
+from bench.freight.records import (
+    Failure,
+    ProcessSample,
+    Publication,
+    Refresh,
+    Result,
+    Snapshot,
+    Write,
+)
+from bench.freight.workload import Workload
+from bench.measure import compute_ratio, summarize_latencies
+
+VISIBILITY_LIMIT_SECONDS = 15
+
+
+def is_answer_correct(workload: Workload, refresh: Refresh) -> bool:
+    expected = compute_expected_answers(workload, Dashboard(*refresh.dashboard), refresh.row_counts)
+    return compute_digest(expected) == refresh.answer_digest
+
+
+def check_refreshes(result: Result) -> Iterator[str]:
+    snapshots = {snapshot.snapshot_id: snapshot for snapshot in result.select(Snapshot)}
+    for refresh in result.select(Refresh):
+        if not is_answer_correct(result.workload, refresh):
+            yield f"wrong answer: {refresh}"
+        # DuckDB can name one floor copy and open the next while a plain symlink changes.
+        if refresh.category != "floor" and refresh.snapshot_id in snapshots:
+            row_counts = snapshots[refresh.snapshot_id].row_counts
+            jobs = Dashboard(*refresh.dashboard).get_jobs(result.workload)
+            if refresh.row_counts != [row_counts[job.index] for job in jobs]:
+                yield f"two readers saw different rows in one snapshot: {refresh}"
+
+
+def check_prefixes(result: Result) -> Iterator[str]:
+    """Every snapshot holds whole writes, in acknowledgment order, up to `sealed_at` at least."""
+    writes = result.select(Write)
+    boundaries = {(write.job_index, write.end_event_id) for write in writes}
+    boundaries |= {(job.index, job.history_row_count) for job in result.workload.jobs}
+    for snapshot in result.select(Snapshot):
+        name = f"snapshot {snapshot.snapshot_id}"
+        for job_index, row_count in set(enumerate(snapshot.row_counts)) - boundaries:
+            yield f"{name}: job {job_index} has {row_count} rows, which no write ends at"
+        last_included_sent_at = -math.inf
+        missing = []
+        for write in writes:
+            if write.end_event_id <= snapshot.row_counts[write.job_index]:
+                last_included_sent_at = max(last_included_sent_at, write.sent_at)
+            else:
+                missing.append(write)
+        if missing:
+            first = min(missing, key=lambda write: write.acknowledged_at)
+            if first.acknowledged_at < snapshot.sealed_at:
+                yield f"{name}, sealed at {snapshot.sealed_at}, lacks {first}"
+            if first.acknowledged_at < last_included_sent_at:
+                yield f"{name} holds a write sent at {last_included_sent_at}, but lacks {first}"
+
+
+def compute_visibility_times(result: Result) -> list[tuple[Snapshot, float]]:
+    """Returns each snapshot of the period with the time from which every mount showed it.
+
+    Omits snapshots that were still within `VISIBILITY_LIMIT_SECONDS` when the period ended.
+    """
+    publications = defaultdict(list)
+    for publication in result.select(Publication):
+        publications[publication.mount].append(publication)
+    times = []
+    for snapshot in sorted(result.select(Snapshot)):
+        if snapshot.sealed_at < result.period.start_time:
+            continue
+        visible_at = max(
+            (
+                min(
+                    (one.observed_at for one in seen if one.snapshot_id >= snapshot.snapshot_id),
+                    default=math.inf,
+                )
+                for seen in publications.values()
+            ),
+            default=math.inf,
+        )
+        if visible_at < math.inf:
+            times.append((snapshot, visible_at))
+        elif snapshot.sealed_at + VISIBILITY_LIMIT_SECONDS < result.period.end_time:
+            times.append((snapshot, result.period.end_time))
+    return times
+
+
+def summarize_freshness(result: Result) -> dict[str, Any]:
+    times = compute_visibility_times(result)
+    delays = []
+    for write in result.select(Write):
+        index = bisect.bisect_left(
+            times, write.end_event_id, key=lambda pair: pair[0].row_counts[write.job_index]
+        )
+        if index < len(times):
+            delays.append(times[index][1] - write.acknowledged_at)
+    return {
+        "seal_interval": summarize_latencies(
+            second.sealed_at - first.sealed_at
+            for (first, _), (second, _) in itertools.pairwise(times)
+        ),
+        "seal_to_visible": summarize_latencies(at - snapshot.sealed_at for snapshot, at in times),
+        "acknowledgment_to_visible": summarize_latencies(delays),
+    }
+
+
+def summarize_refreshes(refreshes: Sequence[Refresh]) -> dict[str, Any]:
+    def summarize(*categories: str) -> dict[str, float | None]:
+        return summarize_latencies(
+            refresh.finished_at - refresh.scheduled_at
+            for refresh in refreshes
+            if refresh.category in categories
+        )
+
+    summaries = {
+        "all": summarize("warm", "first_after_seal"),
+        **{name: summarize(name) for name in ["warm", "first_after_seal", "cold_host"]},
+    }
+    floor = summarize("floor")
+    for summary in summaries.values():
+        for percentile in ["p50", "p99"]:
+            key = f"{percentile}_ms"
+            summary[f"{percentile}_floor_ratio"] = compute_ratio(summary[key], floor[key])
+    return {
+        name: summary for name, summary in {**summaries, "floor": floor}.items() if summary["count"]
+    }
+
+
+def summarize_processes(result: Result) -> dict[str, Any]:
+    """Returns each process's mean core use and its peak memory in each fifth of the run."""
+    samples_by_name = defaultdict(list)
+    for sample in result.select(ProcessSample):
+        samples_by_name[sample.name].append(sample)
+    summaries = {}
+    for name, samples in sorted(samples_by_name.items()):
+        first, last, step = samples[0], samples[-1], math.ceil(len(samples) / 5)
+        summaries[name] = {
+            "cores": compute_ratio(
+                last.cpu_seconds - first.cpu_seconds, last.sampled_at - first.sampled_at
+            ),
+            "resident_mb": [
+                max(sample.resident_bytes for sample in samples[start : start + step]) // 10**6
+                for start in range(0, len(samples), step)
+            ],
+        }
+    return summaries
+
+
+def find_violations(result: Result) -> list[str]:
+    return [
+        *(failure.message for failure in result.select(Failure)),
+        *check_refreshes(result),
+        *check_prefixes(result),
+        *(
+            f"snapshot {snapshot.snapshot_id} was visible after {at - snapshot.sealed_at:.1f} s"
+            for snapshot, at in compute_visibility_times(result)
+            if at - snapshot.sealed_at > VISIBILITY_LIMIT_SECONDS
+        ),
+    ]
+
+
+def create_report(result: Result) -> dict[str, Any]:
+    writes, refreshes = result.select(Write), result.select(Refresh)
+    period, jobs = result.period, result.workload.jobs
+    violations = find_violations(result)
+    row_count = sum(jobs[write.job_index].batch_row_count for write in writes)
+    end_time = max([period.end_time, *(write.acknowledged_at for write in writes)])
+    return {
+        "workload": dataclasses.asdict(result.workload),
+        "duration_seconds": period.duration_seconds,
+        "violation_count": len(violations),
+        "first_violations": violations[:10],
+        "checked_answer_count": len(refreshes),
+        "checked_snapshot_count": len(result.select(Snapshot)),
+        "database_bytes": max((one.size_bytes for one in result.select(Snapshot)), default=None),
+        "rows_per_second": round(row_count / (end_time - period.start_time)),
+        "retried_write_count": sum(write.attempt_count > 1 for write in writes),
+        "acknowledgment": summarize_latencies(
+            write.acknowledged_at - write.scheduled_at for write in writes
+        ),
+        **summarize_freshness(result),
+        "refresh": summarize_refreshes(refreshes),
+        **{
+            f"{kind}_refresh": summarize_refreshes(
+                [refresh for refresh in refreshes if refresh.dashboard[0] == kind]
+            )
+            for kind in ["recent", "scan"]
+        },
+        "processes": summarize_processes(result),
+    }
+
+
+def format_report(report: dict[str, Any]) -> str:
+    """Returns the latencies as a table, followed by the violations."""
+    rows = {
+        name: report[name]
+        for name in [
+            "acknowledgment",
+            "seal_interval",
+            "seal_to_visible",
+            "acknowledgment_to_visible",
+        ]
+    }
+    for group in ["refresh", "recent_refresh", "scan_refresh"]:
+        rows |= {f"{group}: {name}": summary for name, summary in report[group].items()}
+    columns = [
+        "count",
+        "p50_ms",
+        "p90_ms",
+        "p99_ms",
+        "max_ms",
+        "p50_floor_ratio",
+        "p99_floor_ratio",
+    ]
+    lines = [" " * 34 + "".join(f"{column:>{len(column) + 4}}" for column in columns)]
+    lines += [
+        f"{name:34}" + "".join(f"{summary.get(key) or '-':>{len(key) + 4}}" for key in columns)
+        for name, summary in rows.items()
+        if summary["count"]
+    ]
+    lines.append(
+        f"{report['rows_per_second']:,} rows/s; checked {report['checked_answer_count']:,} answers "
+        f"and {report['checked_snapshot_count']} snapshots: {report['violation_count']} violations"
+    )
+    return "\n".join([*lines, *report["first_violations"]])

@@ -1,0 +1,91 @@
+"""Runs tasks in processes of their own, and collects their records."""
+
+import ctypes
+import multiprocessing
+import multiprocessing.connection
+import os
+import signal
+import threading
+import time
+import traceback
+from collections.abc import Callable, Sequence
+from multiprocessing.connection import Connection
+from typing import Any, NamedTuple
+
+from bench.freight.records import Failure, Period, Record
+
+PR_SET_PDEATHSIG = 1
+# Time for the tasks to connect and warm up.
+START_DELAY_SECONDS = 5
+EXIT_TIMEOUT_SECONDS = 180
+
+
+class Task(NamedTuple):
+    """Called as `function(emit, period, *arguments)`."""
+
+    function: Callable[..., None]
+    arguments: tuple[Any, ...]
+
+
+def run_task(task: Task, pipe: Connection) -> None:
+    ctypes.CDLL(None).prctl(PR_SET_PDEATHSIG, signal.SIGKILL)
+    signal.signal(signal.SIGINT, signal.SIG_IGN)
+    lock = threading.Lock()
+
+    def emit(record: Record) -> None:
+        with lock:
+            pipe.send(record)
+
+    pipe.send("ready")
+    try:
+        task.function(emit, pipe.recv(), *task.arguments)
+    except Exception:
+        emit(Failure(f"{task.function.__name__} failed: {traceback.format_exc()}"))
+
+
+def run_tasks(
+    tasks: Sequence[Task],
+    duration_seconds: float,
+    start_time: float | None,
+    on_progress: Callable[[Period, list[Record]], None],
+) -> tuple[Period, list[Record]]:
+    """Calls `on_progress` about once a second. Without `start_time`, starts when all are ready."""
+    # NumPy's BLAS would start one idle thread for each core in every worker.
+    os.environ["OPENBLAS_NUM_THREADS"] = "1"
+    context = multiprocessing.get_context("spawn")
+    workers = {}
+    records: list[Record] = []
+    try:
+        for task in tasks:
+            pipe, child_pipe = context.Pipe()
+            workers[pipe] = context.Process(target=run_task, args=(task, child_pipe))
+            workers[pipe].start()
+            child_pipe.close()
+        for pipe in workers:
+            pipe.recv()
+        period = Period(start_time or time.time() + START_DELAY_SECONDS, duration_seconds)
+        if period.start_time < time.time():
+            raise ValueError(f"the start time {start_time} passed before the workers were ready")
+        for pipe in workers:
+            pipe.send(period)
+        open_pipes = list(workers)
+        next_progress_at = period.start_time
+        while open_pipes and time.time() < period.end_time + EXIT_TIMEOUT_SECONDS:
+            ready_pipes = multiprocessing.connection.wait(open_pipes, 0.2)
+            for pipe in [pipe for pipe in open_pipes if pipe in ready_pipes]:
+                try:
+                    records.append(pipe.recv())
+                except EOFError:
+                    open_pipes.remove(pipe)
+            if time.time() >= next_progress_at:
+                next_progress_at = time.time() + 1
+                on_progress(period, records)
+        for task, worker in zip(tasks, workers.values(), strict=True):
+            worker.join(5)
+            if worker.exitcode != 0:
+                records.append(Failure(f"{task.function.__name__}: exit code {worker.exitcode}"))
+    finally:
+        for worker in workers.values():
+            if worker.pid is not None:
+                worker.kill()
+    return period, records

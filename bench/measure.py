@@ -1,0 +1,36 @@
+"""Timing and statistics that all benchmarks share."""
+
+import math
+import time
+from collections.abc import Iterable
+
+# A p99 of fewer samples is mostly noise, so it is reported as None.
+MINIMUM_P99_SAMPLE_COUNT = 1000
+
+Summary = dict[str, float | None]
+
+
+def sleep_until(wall_time: float) -> None:
+    time.sleep(max(0.0, wall_time - time.time()))
+
+
+def summarize_latencies(latencies_seconds: Iterable[float]) -> Summary:
+    """Returns the sample count and nearest-rank percentiles in milliseconds."""
+    values = sorted(latencies_seconds)
+
+    def get_percentile_ms(fraction: float, minimum_count: int = 1) -> float | None:
+        if len(values) < minimum_count:
+            return None
+        return round(values[math.ceil(fraction * len(values)) - 1] * 1000, 2)
+
+    return {
+        "count": len(values),
+        "p50_ms": get_percentile_ms(0.5),
+        "p90_ms": get_percentile_ms(0.9),
+        "p99_ms": get_percentile_ms(0.99, MINIMUM_P99_SAMPLE_COUNT),
+        "max_ms": get_percentile_ms(1),
+    }
+
+
+def compute_ratio(numerator: float | None, denominator: float | None) -> float | None:
+    return round(numerator / denominator, 3) if numerator and denominator else None
