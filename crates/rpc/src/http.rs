@@ -3,24 +3,27 @@
 use std::io;
 use std::time::Duration;
 
+use axum::body::Body;
 use axum::extract::{Request, State};
 use axum::http::{StatusCode, header};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
+use hyper::client::conn::http2::SendRequest;
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use hyper_util::server::conn::auto::Builder;
 use hyper_util::service::TowerToHyperService;
 use pagelayer_core::Role;
 use tokio::io::{AsyncBufReadExt, BufReader};
 
-use crate::Authenticator;
 use crate::listener::{HANDSHAKE_TIMEOUT, Listener, Stream};
+use crate::tls::Tls;
+use crate::{Authenticator, Principal};
 
 pub const HTTP_ALPN_PROTOCOLS: &[&str] = &["h2", "http/1.1"];
 /// The flow-control windows bound what one stream and one connection can have buffered.
-pub const STREAM_WINDOW_BYTES: u32 = 4 * 1024 * 1024;
-pub const CONNECTION_WINDOW_BYTES: u32 = 16 * 1024 * 1024;
-pub const MAX_FRAME_BYTES: u32 = 1024 * 1024;
+const STREAM_WINDOW_BYTES: u32 = 4 * 1024 * 1024;
+const CONNECTION_WINDOW_BYTES: u32 = 16 * 1024 * 1024;
+const MAX_FRAME_BYTES: u32 = 1024 * 1024;
 const MAX_STREAM_COUNT: u32 = 1024;
 /// An idle HTTP/1.1 connection is closed after this long, and an idle HTTP/2 one is pinged.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
@@ -59,8 +62,47 @@ pub async fn serve_http_connection(
         .map_err(io::Error::other)
 }
 
-/// Middleware for `axum::middleware::from_fn_with_state`. It answers 401 without a valid token and
-/// 403 with a lesser role, and otherwise adds the [`crate::Principal`] to the request's extensions.
+/// Opens an HTTP/2 connection to `address` (`host:port`). It closes when the last sender is dropped.
+pub async fn connect_http2(tls: &Tls, address: &str) -> io::Result<SendRequest<Body>> {
+    let stream = tokio::time::timeout(HANDSHAKE_TIMEOUT, tls.connect(address, &["h2"])).await??;
+    let mut builder = hyper::client::conn::http2::Builder::new(TokioExecutor::new());
+    builder
+        .initial_stream_window_size(STREAM_WINDOW_BYTES)
+        .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
+        .max_frame_size(MAX_FRAME_BYTES);
+    let (sender, connection) = builder
+        .handshake(TokioIo::new(stream))
+        .await
+        .map_err(io::Error::other)?;
+    tokio::spawn(connection);
+    Ok(sender)
+}
+
+/// Checks an `authorization` header. The error is 401 without a valid token and 403 with a lesser role.
+pub fn authorize(
+    authenticator: &Authenticator,
+    authorization: Option<&str>,
+    required_role: Role,
+) -> Result<Principal, (StatusCode, String)> {
+    authenticator
+        .authorize_header(authorization, required_role)
+        .map_err(|error| {
+            let is_valid = authenticator
+                .authorize_header(authorization, Role::Reader)
+                .is_ok();
+            (
+                if is_valid {
+                    StatusCode::FORBIDDEN
+                } else {
+                    StatusCode::UNAUTHORIZED
+                },
+                error.to_string(),
+            )
+        })
+}
+
+/// Middleware for `axum::middleware::from_fn_with_state` that applies [`authorize`] and adds the
+/// [`Principal`] to the request's extensions.
 pub async fn require_role(
     State((authenticator, required_role)): State<(Authenticator, Role)>,
     mut request: Request,
@@ -70,22 +112,15 @@ pub async fn require_role(
         .headers()
         .get(header::AUTHORIZATION)
         .and_then(|value| value.to_str().ok());
-    match authenticator.authorize_header(authorization, required_role) {
+    match authorize(&authenticator, authorization, required_role) {
         Ok(principal) => {
             request.extensions_mut().insert(principal);
             next.run(request).await
         }
-        Err(error)
-            if authenticator
-                .authorize_header(authorization, Role::Reader)
-                .is_ok() =>
-        {
-            (StatusCode::FORBIDDEN, format!("{error}\n")).into_response()
-        }
-        Err(error) => (
-            StatusCode::UNAUTHORIZED,
+        Err((status, message)) => (
+            status,
             [(header::WWW_AUTHENTICATE, "Bearer")],
-            format!("{error}\n"),
+            message + "\n",
         )
             .into_response(),
     }
