@@ -7,6 +7,7 @@ pub mod encoding;
 mod environment;
 mod geometry;
 mod identifiers;
+pub mod memory_disk;
 pub mod mount_table;
 mod page;
 mod snapshot;
