@@ -1,0 +1,224 @@
+//! The request handlers of a storage node.
+
+use std::sync::Arc;
+
+use pagelayer_core::disk::Disk;
+use pagelayer_core::{BootId, EncodedPage, Environment, PageId};
+use pagelayer_rpc::protocol::storage::{
+    AppendLog, CheckPages, FenceLog, GetPages, MAX_READ_BYTES, MAX_REQUEST_PAGE_COUNT, PutPages,
+    ReadLog, ReadPriority, RepairLog, StorageError,
+};
+use pagelayer_rpc::{Authenticator, Router};
+use parking_lot::Mutex;
+use tokio::sync::Semaphore;
+use tokio::time::Instant;
+
+use crate::log::{LOG_RESERVED_BYTES, LogStore};
+use crate::page_set::PageSet;
+use crate::pages::{PageStore, StoredPage, WriteKind};
+use crate::peer_protocol::{ConfirmPages, CopyPages, ListUnsettledPages, PEER_BATCH_BYTES};
+
+/// The requests of each priority that may use the disk at a time. A demand read never queues
+/// behind another priority, and shares the disk with few such requests.
+const CONCURRENT_READ_COUNTS: [(ReadPriority, usize); 3] = [
+    (ReadPriority::Background, 2),
+    (ReadPriority::Prefetch, 8),
+    (ReadPriority::Demand, 64),
+];
+/// Page writes leave this much space to the log.
+pub const PAGE_RESERVED_BYTES: u64 = 2 * LOG_RESERVED_BYTES;
+
+/// What the reconciler shows to peers and to the metadata leader.
+#[derive(Default)]
+pub struct ReconciliationStatus {
+    /// The cluster view under which the node now removes surplus pages.
+    pub adopted_version: Option<u64>,
+    pub unsettled_pages: PageSet,
+    pub missing_page_count: Option<u64>,
+    pub surplus_page_count: u64,
+    /// The cluster view that the two counts are based on.
+    pub counted_version: u64,
+}
+
+/// The state that handlers and background tasks share.
+pub struct Service {
+    pub environment: Environment,
+    pub disk: Arc<dyn Disk>,
+    pub boot_id: BootId,
+    pub pages: Arc<PageStore>,
+    pub log: LogStore,
+    pub status: Mutex<ReconciliationStatus>,
+    read_permits: [Semaphore; 3],
+}
+
+impl Service {
+    pub fn new(
+        environment: Environment,
+        disk: Arc<dyn Disk>,
+        boot_id: BootId,
+        pages: Arc<PageStore>,
+        log: LogStore,
+    ) -> Self {
+        Self {
+            environment,
+            disk,
+            boot_id,
+            pages,
+            log,
+            status: Mutex::default(),
+            read_permits: CONCURRENT_READ_COUNTS.map(|(_, count)| Semaphore::new(count)),
+        }
+    }
+
+    pub fn create_router(self: &Arc<Self>, authenticator: Authenticator) -> Router {
+        let mut router = Router::new(authenticator);
+        router
+            .add_route(self, Self::put_pages)
+            .add_route(self, Self::get_pages)
+            .add_route(self, Self::check_pages)
+            .add_route(self, Self::copy_pages)
+            .add_route(self, Self::confirm_pages)
+            .add_route(self, |service, ListUnsettledPages| async move {
+                service.status.lock().unsettled_pages.clone()
+            })
+            .add_route(self, |service, request: AppendLog| async move {
+                service.log.append(request).await
+            })
+            .add_route(self, |service, request: RepairLog| async move {
+                service.log.repair(request).await
+            })
+            .add_route(self, |service, request: FenceLog| async move {
+                service.log.fence(request).await
+            })
+            .add_route(self, |service, request: ReadLog| async move {
+                Ok(service.log.read(request).await)
+            });
+        router
+    }
+
+    /// Runs `work` on the page store, off the async worker threads.
+    pub async fn run_on_pages<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&PageStore) -> T + Send + 'static,
+    ) -> T {
+        let pages = self.pages.clone();
+        self.environment.run_blocking(move || work(&pages)).await
+    }
+
+    /// Like [`Self::run_on_pages`], within the concurrency limit of `priority`.
+    pub async fn run_read<T: Send + 'static>(
+        &self,
+        priority: ReadPriority,
+        read: impl FnOnce(&PageStore) -> T + Send + 'static,
+    ) -> T {
+        let _permit = self.read_permits[priority as usize].acquire().await;
+        self.run_on_pages(read).await
+    }
+
+    async fn put_pages(self: Arc<Self>, request: PutPages) -> Result<(), StorageError> {
+        check_page_count(request.pages.len())?;
+        let started_at = Instant::now();
+        let kind = WriteKind::Arrival {
+            reserved_bytes: PAGE_RESERVED_BYTES,
+        };
+        self.pages.put_pages(request.pages, kind).await?;
+        metrics::histogram!("pagelayer_storage_put_seconds").record(started_at.elapsed());
+        Ok(())
+    }
+
+    async fn get_pages(
+        self: Arc<Self>,
+        request: GetPages,
+    ) -> Result<Vec<Option<EncodedPage>>, StorageError> {
+        let GetPages { page_ids, priority } = request;
+        check_page_count(page_ids.len())?;
+        let read = move |pages: &PageStore| {
+            let stored_bytes = pages.get_stored_bytes(&page_ids);
+            if stored_bytes > MAX_READ_BYTES {
+                return Err(StorageError::Invalid(format!(
+                    "the pages have {stored_bytes} bytes, but the limit for one request is {MAX_READ_BYTES}"
+                )));
+            }
+            let label = match priority {
+                ReadPriority::Background => "background",
+                ReadPriority::Prefetch => "prefetch",
+                ReadPriority::Demand => "demand",
+            };
+            metrics::counter!("pagelayer_storage_read_pages_total", "priority" => label)
+                .increment(page_ids.len() as u64);
+            metrics::counter!("pagelayer_storage_read_bytes_total", "priority" => label)
+                .increment(stored_bytes as u64);
+            Ok(page_ids
+                .into_iter()
+                .map(|id| Some(pages.read_page(id)?.1))
+                .collect())
+        };
+        self.run_read(priority, read).await
+    }
+
+    async fn check_pages(self: Arc<Self>, request: CheckPages) -> Result<Vec<bool>, StorageError> {
+        let CheckPages { page_ids, verify } = request;
+        check_page_count(page_ids.len())?;
+        let check = move |pages: &PageStore| {
+            let is_held = |id| {
+                if verify {
+                    pages.read_page(id).is_some()
+                } else {
+                    pages.holds_page(id)
+                }
+            };
+            page_ids.into_iter().map(is_held).collect()
+        };
+        Ok(self.run_read(ReadPriority::Prefetch, check).await)
+    }
+
+    async fn copy_pages(
+        self: Arc<Self>,
+        request: CopyPages,
+    ) -> Result<Vec<Option<StoredPage>>, StorageError> {
+        check_page_count(request.page_ids.len())?;
+        Ok(self.read_batch(request.page_ids).await)
+    }
+
+    async fn confirm_pages(
+        self: Arc<Self>,
+        request: ConfirmPages,
+    ) -> Result<Vec<bool>, StorageError> {
+        check_page_count(request.page_ids.len())?;
+        if self.status.lock().adopted_version != Some(request.cluster_version) {
+            return Ok(Vec::new());
+        }
+        Ok(self
+            .read_batch(request.page_ids)
+            .await
+            .iter()
+            .map(Option::is_some)
+            .collect())
+    }
+
+    /// Reads a prefix of `page_ids` of about [`PEER_BATCH_BYTES`], at background priority.
+    pub async fn read_batch(&self, page_ids: Vec<PageId>) -> Vec<Option<StoredPage>> {
+        let read = move |pages: &PageStore| {
+            let (mut batch, mut batch_bytes) = (Vec::new(), 0);
+            for id in page_ids {
+                let page = pages.read_page(id);
+                batch_bytes += page.as_ref().map_or(0, |(_, encoded)| encoded.0.len());
+                batch.push(page);
+                if batch_bytes >= PEER_BATCH_BYTES {
+                    break;
+                }
+            }
+            batch
+        };
+        self.run_read(ReadPriority::Background, read).await
+    }
+}
+
+fn check_page_count(page_count: usize) -> Result<(), StorageError> {
+    if page_count > MAX_REQUEST_PAGE_COUNT {
+        return Err(StorageError::Invalid(format!(
+            "the request names {page_count} pages, but the limit is {MAX_REQUEST_PAGE_COUNT}"
+        )));
+    }
+    Ok(())
+}
