@@ -30,6 +30,8 @@ pub enum WriteKind {
     Relocation,
 }
 
+type EncodedRecords = (Vec<u8>, Vec<RecordEntry>);
+
 pub struct PendingWrite {
     records: Vec<u8>,
     /// Offsets are relative to `records` until the write has a position in a segment.
@@ -73,7 +75,7 @@ impl PageStore {
         &self,
         mut pages: Vec<StoredPage>,
         kind: WriteKind,
-    ) -> Result<Vec<(Vec<u8>, Vec<RecordEntry>)>, StorageError> {
+    ) -> Result<Vec<EncodedRecords>, StorageError> {
         if let WriteKind::Arrival { reserved_bytes } = kind {
             pages.retain(|(page, _)| !self.holds_page(page.id));
             pages.iter().try_for_each(verify_page)?;

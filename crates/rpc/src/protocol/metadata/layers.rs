@@ -70,11 +70,15 @@ pub struct LiveRoots {
 impl LiveRoots {
     /// Whether no later commit can name the page unless these roots do (I7).
     pub fn is_settled(&self, page_id: PageId) -> bool {
-        page_id.epoch < self.next_epoch
-            && self
-                .watermarks
-                .get(&page_id.epoch)
-                .is_none_or(|watermark| page_id.sequence < *watermark)
+        page_id.sequence < self.get_watermark(page_id.epoch)
+    }
+
+    /// The sequence number below which the pages of `epoch` are settled.
+    pub fn get_watermark(&self, epoch: Epoch) -> u64 {
+        if epoch >= self.next_epoch {
+            return 0;
+        }
+        self.watermarks.get(&epoch).copied().unwrap_or(u64::MAX)
     }
 }
 
