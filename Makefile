@@ -7,14 +7,14 @@ PYTHON_SOURCES := harness bench $(wildcard clients/python/src)
 # Each test worker runs a cluster of ten processes.
 TEST_WORKERS ?= $(shell n=$$(nproc); echo $$((n < 3 ? 3 : n > 8 ? 8 : n)))
 
-.PHONY: build test test-rust test-python demo bench lint tools check-prerequisites
+.PHONY: build test test-rust test-python demo bench lint tools libduckdb check-prerequisites
 
-build: check-prerequisites
+build: libduckdb
 	cargo build --release --locked
 
 test: test-rust test-python
 
-test-rust: check-prerequisites
+test-rust: libduckdb
 	cargo test --workspace --locked
 
 test-python: build tools
@@ -34,6 +34,9 @@ lint: check-prerequisites .venv/installed
 	$(VENV)/mypy $(PYTHON_SOURCES)
 
 tools: .venv/installed $(OLD_DUCKDB_VERSIONS:%=.tools/duckdb-%/installed)
+
+libduckdb: check-prerequisites
+	@scripts/fetch-libduckdb
 
 check-prerequisites:
 	@PYTHON=$(PYTHON) scripts/check-prerequisites

@@ -7,15 +7,18 @@
 //! - Dropping the future of a call leaves its outcome unknown, and every later call on that
 //!   connection fails. To cancel a call and keep the connection, use its [`Interrupter`].
 
+mod connection;
+mod local_cast;
+mod process;
+
 use std::path::PathBuf;
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
 use async_trait::async_trait;
-pub use pagelayer_rpc::protocol::engine::*;
-
-pub type EngineResult<T> = Result<T, EngineError>;
+pub use pagelayer_engine_protocol::types::*;
+pub use process::ProcessLauncher;
 
 /// The operator's settings for the engine.
 #[derive(Clone, Debug, Default, clap::Args)]

@@ -1,6 +1,5 @@
 //! The messages of each service. Changing an encoding requires a new `PROTOCOL_VERSION`.
 
-pub mod engine;
 pub mod gateway;
 pub mod metadata;
 pub mod storage;

@@ -222,7 +222,9 @@ impl TableDefinition {
             || self.has_indexes
             || self.has_generated_columns
             || self.has_non_constant_defaults
-            || self.has_triggers)
+            || self.has_triggers
+            // Arrow cannot tell a NULL union from one whose member is NULL.
+            || self.columns.iter().any(|column| column.duckdb_type.contains("UNION(")))
     }
 }
 
@@ -241,4 +243,18 @@ pub enum CheckpointOutcome {
     Refused {
         reason: String,
     },
+}
+
+impl From<arrow::error::ArrowError> for EngineError {
+    fn from(error: arrow::error::ArrowError) -> Self {
+        Self::invalid(error)
+    }
+}
+
+pub type EngineResult<T> = Result<T, EngineError>;
+
+impl StatementAnalysis {
+    pub fn writes_or_changes_state(&self) -> bool {
+        self.kind != StatementKind::Query || self.writes_database
+    }
 }

@@ -1,0 +1,6 @@
+//! The messages between a gateway and its engine process.
+
+pub mod columns;
+pub mod frame;
+pub mod messages;
+pub mod types;

@@ -1,0 +1,75 @@
+//! The engine's standard input is a Unix packet socket that carries [`ControlMessage`]s. Each
+//! connection is a Unix stream socket on which a [`Request`] frame and a `Result<Reply>` frame
+//! alternate. The comments name the Arrow streams that follow the header.
+
+use std::path::PathBuf;
+
+use serde::{Deserialize, Serialize};
+
+use crate::types::*;
+
+/// The gateway passes this as the engine's only argument.
+pub const PROTOCOL_VERSION: u32 = 1;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum ControlMessage {
+    /// Carries the descriptor of a new connection.
+    Connect { connection_id: u64 },
+    /// Interrupts the calls up to `call_number`. A connection numbers its calls from 1.
+    Interrupt {
+        connection_id: u64,
+        call_number: u64,
+    },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct InstanceSettings {
+    pub spill_directory: PathBuf,
+    pub memory_limit_bytes: u64,
+    pub thread_count: Option<usize>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Request {
+    Open {
+        database_file: PathBuf,
+        is_read_only: bool,
+        storage_version: Option<String>,
+        settings: InstanceSettings,
+    },
+    Ping,
+    Split(String),
+    Analyze(String),
+    /// Optionally the parameters.
+    Execute(String),
+    FetchBatch,
+    /// Optionally the parameters.
+    ExecuteTrusted(String),
+    Begin,
+    Commit,
+    Rollback,
+    DescribeTable(TableReference),
+    ResolveTable(TableReference),
+    /// The rows.
+    Append(TableName),
+    /// The schema.
+    CreateTable(TableReference, CreateMode),
+    /// One batch.
+    CastBatch(TableDefinition),
+    Checkpoint,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Reply {
+    /// The rows, if the request yields any.
+    Done,
+    Statements(Vec<String>),
+    /// The parameter schema and the result schema.
+    Analysis(StatementAnalysis),
+    /// The result schema, if the statement returns rows.
+    RowCount(u64),
+    /// The schema, if the table exists.
+    Table(Option<TableDefinition>),
+    Name(TableName),
+    Checkpoint(CheckpointOutcome),
+}

@@ -1,0 +1,104 @@
+//! Opens the database with the settings that the gateway's invariants depend on.
+//!
+//! - DuckDB never checkpoints by itself, at a WAL size or at shutdown.
+//! - DuckDB opens only the database's files and the spill directory, and no setting but a
+//!   connection's time zone and search path can change.
+
+use std::path::Path;
+
+use pagelayer_engine_protocol::messages::InstanceSettings;
+use pagelayer_engine_protocol::types::{EngineError, EngineResult, quote_string};
+
+use crate::duckdb::Instance;
+use crate::guard::{Guard, SESSION_SETTINGS};
+
+pub struct Database {
+    pub instance: Instance,
+    /// Has no database file, so casts on it never wait for a checkpoint or for storage.
+    pub cast_instance: Instance,
+    pub guard: Guard,
+}
+
+impl Database {
+    pub fn open(
+        database_file: &Path,
+        is_read_only: bool,
+        storage_version: Option<&str>,
+        settings: &InstanceSettings,
+    ) -> EngineResult<Self> {
+        let mut attach_options = Vec::new();
+        if is_read_only {
+            attach_options.push(("read_only", "true"));
+        }
+        // On an existing file this option would upgrade the format.
+        if let Some(version) = storage_version.filter(|_| !database_file.exists()) {
+            attach_options.push(("storage_version", version));
+        }
+        let instance = create_instance(settings)?;
+        let name = database_file
+            .file_stem()
+            .map(Path::new)
+            .map(convert_path)
+            .transpose()?;
+        instance.attach(name, convert_path(database_file)?, &attach_options)?;
+        lock_instance(&instance)?;
+
+        let cast_settings = InstanceSettings {
+            thread_count: Some(1),
+            ..settings.clone()
+        };
+        let cast_instance = create_instance(&cast_settings)?;
+        cast_instance.attach(None, ":memory:", &[])?;
+        cast_instance
+            .connect()?
+            .run("SET GLOBAL temp_directory = ''; SET GLOBAL arrow_lossless_conversion = true")?;
+        lock_instance(&cast_instance)?;
+        let guard = Guard::new(&cast_instance.connect()?)?;
+        Ok(Self {
+            instance,
+            cast_instance,
+            guard,
+        })
+    }
+}
+
+pub fn convert_path(path: &Path) -> EngineResult<&str> {
+    path.to_str()
+        .ok_or_else(|| EngineError::invalid(format!("path {} is not UTF-8", path.display())))
+}
+
+pub fn create_instance(settings: &InstanceSettings) -> EngineResult<Instance> {
+    let mut options = vec![
+        (
+            "memory_limit",
+            format!("{} bytes", settings.memory_limit_bytes),
+        ),
+        (
+            "temp_directory",
+            convert_path(&settings.spill_directory)?.to_owned(),
+        ),
+        ("checkpoint_threshold", "1000TB".to_owned()),
+        ("autoinstall_known_extensions", "false".to_owned()),
+        ("autoload_known_extensions", "false".to_owned()),
+        ("allow_persistent_secrets", "false".to_owned()),
+    ];
+    options.extend(
+        settings
+            .thread_count
+            .map(|count| ("threads", count.to_string())),
+    );
+    let instance = Instance::create(&options)?;
+    // Casts must not depend on the host that runs the gateway.
+    instance.connect()?.run(
+        "PRAGMA disable_checkpoint_on_shutdown; SET GLOBAL TimeZone = 'UTC'; SET GLOBAL Calendar = 'gregorian'",
+    )?;
+    Ok(instance)
+}
+
+pub fn lock_instance(instance: &Instance) -> EngineResult<()> {
+    let allowed_settings = SESSION_SETTINGS.map(quote_string).join(", ");
+    instance.connect()?.run(&format!(
+        "SET allowed_configs = [{allowed_settings}]; SET enable_external_access = false; SET lock_configuration = true"
+    ))?;
+    Ok(())
+}

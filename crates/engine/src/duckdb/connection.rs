@@ -1,0 +1,220 @@
+//! Runs statements on a DuckDB connection.
+
+use std::marker::PhantomData;
+use std::ptr::{null, null_mut};
+use std::sync::Arc;
+
+use arrow::array::{AsArray, RecordBatch};
+use arrow::datatypes::DataType;
+use libduckdb_sys::v2::*;
+use pagelayer_engine_protocol::frame::Rows;
+use pagelayer_engine_protocol::types::{EngineError, EngineResult};
+
+use super::error::report_result;
+use super::{Input, Owned, QueryResult, Statement, catalog};
+
+/// The rows in each Arrow batch of a result.
+const BATCH_ROW_COUNT: u64 = 8192;
+
+struct SharedHandle(Owned<_duckdb_v2_connection>);
+
+// SAFETY: only `InterruptHandle` uses it from a second thread, which DuckDB permits.
+unsafe impl Sync for SharedHandle {}
+
+pub struct Connection {
+    shared: Arc<SharedHandle>,
+    not_sync: PhantomData<std::cell::Cell<()>>,
+}
+
+#[derive(Clone)]
+pub struct InterruptHandle(Arc<SharedHandle>);
+
+impl InterruptHandle {
+    /// Has no effect between statements.
+    pub fn interrupt(&self) {
+        // SAFETY: this function may be called from any thread while the connection is alive.
+        unsafe { duckdb_v2_connection_interrupt(self.0.0.handle, null_mut()) };
+    }
+}
+
+/// One value of a parameter.
+pub struct Value(Owned<_duckdb_v2_value>);
+
+impl Connection {
+    pub(super) fn new(handle: Owned<_duckdb_v2_connection>) -> Self {
+        Self {
+            shared: Arc::new(SharedHandle(handle)),
+            not_sync: PhantomData,
+        }
+    }
+
+    pub(super) fn as_raw(&self) -> duckdb_v2_connection_handle {
+        self.shared.0.handle
+    }
+
+    pub(super) fn get_factory(&self) -> EngineResult<duckdb_v2_factory_handle> {
+        // SAFETY: the connection is alive.
+        unsafe { get!(duckdb_v2_connection_get_factory(self.as_raw())) }
+    }
+
+    pub fn get_interrupt_handle(&self) -> InterruptHandle {
+        InterruptHandle(self.shared.clone())
+    }
+
+    /// Starts `statement`, which runs as its result is read. `values` are in parameter order.
+    pub fn start(&self, statement: &Statement, values: &[Value]) -> EngineResult<QueryResult> {
+        let parameter_names = statement.get_parameter_names()?;
+        if parameter_names.len() != values.len() {
+            return Err(EngineError::invalid(format!(
+                "the statement has {} parameters, but {} values were bound",
+                parameter_names.len(),
+                values.len()
+            )));
+        }
+        let names: Vec<duckdb_v2_str> = parameter_names.iter().map(Into::into).collect();
+        let handles: Vec<_> = values.iter().map(|value| value.0.handle).collect();
+        let (names, handles) = if values.is_empty() {
+            (null(), null())
+        } else {
+            (names.as_ptr(), handles.as_ptr())
+        };
+        // SAFETY: both arrays have `values.len()` live elements, and the new handle is owned.
+        let handle = unsafe {
+            let handle = get!(duckdb_v2_statement_execute_arrow(
+                self.as_raw(),
+                statement.as_raw(),
+                names,
+                handles,
+                values.len() as u64,
+                BATCH_ROW_COUNT
+            ))?;
+            Owned::new(handle, duckdb_v2_arrow_result_destroy)
+        };
+        Ok(QueryResult::new(handle))
+    }
+
+    /// Runs the statements of `sql`, and returns the changed row count of the last.
+    pub fn run(&self, sql: &str) -> EngineResult<u64> {
+        let mut changed_row_count = 0;
+        for statement in self.parse(sql)? {
+            changed_row_count = self.start(&statement, &[])?.drain()?;
+        }
+        Ok(changed_row_count)
+    }
+
+    pub fn query(&self, sql: &str) -> EngineResult<Rows> {
+        self.start(&self.parse_one(sql)?, &[])?.collect_rows()
+    }
+
+    /// Runs a query with text parameters, and returns its rows as text.
+    pub fn query_text(
+        &self,
+        sql: &str,
+        parameters: &[&str],
+    ) -> EngineResult<Vec<Vec<Option<String>>>> {
+        let factory = self.get_factory()?;
+        let mut values = Vec::new();
+        for &parameter in parameters {
+            // SAFETY: the text outlives the call, and the new handle is owned.
+            values.push(Value(unsafe {
+                Owned::new(
+                    get!(duckdb_v2_value_create_varchar(factory, &parameter.into()))?,
+                    duckdb_v2_value_destroy,
+                )
+            }));
+        }
+        let mut rows = Vec::new();
+        for batch in self
+            .start(&self.parse_one(sql)?, &values)?
+            .collect_rows()?
+            .batches
+        {
+            let first_row_index = rows.len();
+            rows.resize(first_row_index + batch.num_rows(), Vec::new());
+            for column in batch.columns() {
+                let column = arrow::compute::cast(column, &DataType::Utf8)?;
+                for (row, text) in rows[first_row_index..]
+                    .iter_mut()
+                    .zip(column.as_string::<i32>())
+                {
+                    row.push(text.map(str::to_owned));
+                }
+            }
+        }
+        Ok(rows)
+    }
+
+    /// Converts each row of `batch` to parameter values.
+    pub fn convert_parameters(&self, batch: RecordBatch) -> EngineResult<Vec<Vec<Value>>> {
+        let column_count = batch.num_columns() as u64;
+        let input = Input::register(batch.into())?;
+        let statement = self.parse_one(&format!("FROM {}", input.to_sql()))?;
+        let mut rows = Vec::new();
+        // SAFETY: each vector is used while its chunk is alive, with indexes below the chunk's sizes.
+        unsafe {
+            let result = get!(duckdb_v2_statement_execute(
+                self.as_raw(),
+                statement.as_raw(),
+                null(),
+                null(),
+                0
+            ))?;
+            let result = Owned::new(result, duckdb_v2_result_destroy);
+            loop {
+                let chunk = get!(duckdb_v2_result_fetch_chunk(result.handle))?;
+                if chunk.is_null() {
+                    return Ok(rows);
+                }
+                let chunk = Owned::new(chunk, duckdb_v2_data_chunk_destroy);
+                for row_index in 0..get!(duckdb_v2_data_chunk_get_size(chunk.handle))? {
+                    let mut row = Vec::new();
+                    for column_index in 0..column_count {
+                        let vector =
+                            get!(duckdb_v2_data_chunk_get_vector(chunk.handle, column_index))?;
+                        let value = get!(duckdb_v2_vector_get_value(vector, row_index))?;
+                        row.push(Value(Owned::new(value, duckdb_v2_value_destroy)));
+                    }
+                    rows.push(row);
+                }
+            }
+        }
+    }
+
+    /// Makes `FROM 'path'` fail before DuckDB's own replacement scans open the file.
+    pub fn deny_file_references(&self) -> EngineResult<()> {
+        unsafe extern "C" fn deny_path(
+            info: duckdb_v2_replacement_scan_info_handle,
+            _context: duckdb_v2_context_handle,
+            error: *mut duckdb_v2_error_info_handle,
+        ) {
+            // SAFETY: DuckDB passes live handles, and the name is owned.
+            unsafe {
+                let parts = get!(duckdb_v2_replacement_scan_get_name(info)).and_then(|name| {
+                    catalog::get_name_parts(&Owned::new(name, duckdb_v2_qname_destroy))
+                });
+                let result = parts.and_then(|parts| match parts.iter().find(|part| part.contains(['/', '\\', '*'])) {
+                    Some(path) => Err(EngineError::denied(format!(
+                        "no table is named '{path}', and writers may not read the gateway's files"
+                    ))),
+                    None => Ok(()),
+                });
+                report_result(error, result);
+            }
+        }
+        // SAFETY: the connection is alive, and registration copies the scan.
+        unsafe {
+            let scan = Owned::new(
+                get!(duckdb_v2_replacement_scan_create(self.get_factory()?))?,
+                duckdb_v2_replacement_scan_destroy,
+            );
+            call!(duckdb_v2_replacement_scan_set_callback(
+                scan.handle,
+                Some(deny_path)
+            ))?;
+            call!(duckdb_v2_connection_register_replacement_scan(
+                self.as_raw(),
+                scan.handle
+            ))
+        }
+    }
+}

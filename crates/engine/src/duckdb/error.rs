@@ -1,0 +1,94 @@
+//! Converts errors between DuckDB and the protocol.
+
+use libduckdb_sys::v2::DUCKDB_V2_ERROR::*;
+use libduckdb_sys::v2::*;
+use pagelayer_engine_protocol::types::{EngineError, EngineErrorKind, EngineResult};
+
+use super::{Owned, copy_string};
+
+/// # Safety
+/// `error_info` is null, or is owned by the caller and passes to this function.
+pub(super) unsafe fn check_code(
+    code: DUCKDB_V2_ERROR,
+    error_info: duckdb_v2_error_info_handle,
+) -> EngineResult<()> {
+    if code == DUCKDB_V2_ERROR_NONE {
+        return Ok(());
+    }
+    // SAFETY: the text is copied before its owner is destroyed.
+    let message = unsafe {
+        let error_info = Owned::new(error_info, duckdb_v2_error_info_destroy);
+        let mut text = duckdb_v2_str::default();
+        duckdb_v2_error_info_get_text(error_info.handle, &mut text);
+        copy_string(text)
+    };
+    Err(EngineError::new(classify_error(code, &message), message))
+}
+
+/// Messages can quote a writer's values, so only their fixed beginnings decide that one is fatal.
+fn classify_error(code: DUCKDB_V2_ERROR, message: &str) -> EngineErrorKind {
+    let reason = message
+        .split_once("Error: ")
+        .map_or(message, |(_, reason)| reason);
+    let reason = reason.strip_prefix("Failed to commit: ").unwrap_or(reason);
+    let first_line = reason.lines().next().unwrap_or_default();
+    let is_file_error = [
+        "Could not write",
+        "Could not read",
+        "Could not fsync",
+        "Could not truncate",
+        "Cannot open file",
+    ]
+    .iter()
+    .any(|prefix| reason.starts_with(prefix));
+    let is_spill_error = first_line.contains("duckdb_temp_");
+    match code {
+        DUCKDB_V2_ERROR_RUNTIME_FATAL => EngineErrorKind::Fatal,
+        DUCKDB_V2_ERROR_IO_GENERAL | DUCKDB_V2_ERROR_DATABASE_TRANSACTION if is_file_error => {
+            if is_spill_error {
+                EngineErrorKind::ResourceExhausted
+            } else {
+                EngineErrorKind::Fatal
+            }
+        }
+        DUCKDB_V2_ERROR_RUNTIME_INTERRUPT => EngineErrorKind::Interrupted,
+        DUCKDB_V2_ERROR_RESOURCE_OUT_OF_MEMORY => EngineErrorKind::ResourceExhausted,
+        DUCKDB_V2_ERROR_CONFIGURATION_PERMISSION => EngineErrorKind::Denied,
+        DUCKDB_V2_ERROR_DATABASE_CONSTRAINT => EngineErrorKind::Constraint,
+        DUCKDB_V2_ERROR_DATABASE_TRANSACTION
+            if reason.starts_with("Current transaction is aborted") =>
+        {
+            EngineErrorKind::Invalid
+        }
+        // Also a key that a concurrent transaction committed first: a retry reports or merges it.
+        DUCKDB_V2_ERROR_DATABASE_TRANSACTION => EngineErrorKind::Conflict,
+        DUCKDB_V2_ERROR_DATABASE_CATALOG if first_line.contains("already exists") => {
+            EngineErrorKind::AlreadyExists
+        }
+        DUCKDB_V2_ERROR_DATABASE_CATALOG if reason.starts_with("Table with name") => {
+            EngineErrorKind::NotFound
+        }
+        _ => EngineErrorKind::Invalid,
+    }
+}
+
+/// Reports the result of a callback to DuckDB.
+///
+/// # Safety
+/// `slot` is the callback's error parameter.
+pub(super) unsafe fn report_result(
+    slot: *mut duckdb_v2_error_info_handle,
+    result: EngineResult<()>,
+) {
+    let Err(error) = result else { return };
+    let code = match error.kind {
+        EngineErrorKind::Denied => DUCKDB_V2_ERROR_CONFIGURATION_PERMISSION,
+        EngineErrorKind::ResourceExhausted => DUCKDB_V2_ERROR_RESOURCE_OUT_OF_MEMORY,
+        _ => DUCKDB_V2_ERROR_INPUT_INVALID,
+    };
+    // SAFETY: DuckDB passes callbacks a slot that holds a live handle.
+    unsafe {
+        duckdb_v2_error_info_set_code(*slot, code);
+        duckdb_v2_error_info_set_text(*slot, &(&error.message).into());
+    }
+}

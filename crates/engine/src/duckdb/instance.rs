@@ -1,0 +1,80 @@
+//! A DuckDB instance.
+
+use std::ptr::null;
+
+use libduckdb_sys::v2::*;
+use pagelayer_engine_protocol::types::EngineResult;
+
+use super::{Connection, Owned, input};
+
+/// Never destroyed, because closing a database may write to it. The process exits instead.
+pub struct Instance(duckdb_v2_instance_handle);
+
+// SAFETY: DuckDB synchronizes the calls on an instance.
+unsafe impl Send for Instance {}
+// SAFETY: as above.
+unsafe impl Sync for Instance {}
+
+impl Instance {
+    pub fn create(options: &[(&str, String)]) -> EngineResult<Self> {
+        let (names, values): (Vec<duckdb_v2_str>, Vec<duckdb_v2_str>) = options
+            .iter()
+            .map(|(name, value)| (duckdb_v2_str::from(*name), duckdb_v2_str::from(value)))
+            .unzip();
+        // SAFETY: both arrays have `options.len()` views of live strings.
+        let instance = Self(unsafe {
+            let environment = get!(duckdb_v2_environment_create())?;
+            get!(duckdb_v2_instance_create_with_options(
+                environment,
+                names.as_ptr(),
+                values.as_ptr(),
+                options.len() as u64
+            ))?
+        });
+        input::register_function(&instance.connect()?)?;
+        Ok(instance)
+    }
+
+    /// Attaches `path` as the default database of later connections.
+    pub fn attach(
+        &self,
+        name: Option<&str>,
+        path: &str,
+        options: &[(&str, &str)],
+    ) -> EngineResult<()> {
+        let name = name.map(duckdb_v2_str::from);
+        // SAFETY: the handles and the strings outlive the calls.
+        unsafe {
+            let attach_options = Owned::new(
+                get!(duckdb_v2_attach_options_create(self.0))?,
+                duckdb_v2_attach_options_destroy,
+            );
+            for &(key, value) in options {
+                call!(duckdb_v2_attach_options_set(
+                    attach_options.handle,
+                    &key.into(),
+                    &value.into()
+                ))?;
+            }
+            let name = name.as_ref().map_or(null(), |name| name);
+            call!(duckdb_v2_instance_attach(
+                self.0,
+                name,
+                &path.into(),
+                attach_options.handle,
+                true
+            ))
+        }
+    }
+
+    pub fn connect(&self) -> EngineResult<Connection> {
+        // SAFETY: the instance is alive, and the new handle is owned.
+        let handle = unsafe {
+            Owned::new(
+                get!(duckdb_v2_connection_create(self.0))?,
+                duckdb_v2_connection_destroy,
+            )
+        };
+        Ok(Connection::new(handle))
+    }
+}

@@ -1,0 +1,95 @@
+//! The streaming result of a statement, as Arrow.
+
+use std::sync::Arc;
+
+use arrow::array::{RecordBatch, RecordBatchOptions, StructArray};
+use arrow::datatypes::{DataType, Schema, SchemaRef};
+use arrow::ffi::{FFI_ArrowArray, FFI_ArrowSchema, from_ffi_and_data_type};
+use libduckdb_sys::v2::*;
+use pagelayer_engine_protocol::frame::Rows;
+use pagelayer_engine_protocol::types::EngineResult;
+
+use super::Owned;
+
+pub struct QueryResult {
+    handle: Owned<_duckdb_v2_arrow_result>,
+    schema: Option<SchemaRef>,
+    /// Fetched early, because some statements have a schema only once they run.
+    first_array: Option<FFI_ArrowArray>,
+}
+
+impl QueryResult {
+    pub(super) fn new(handle: Owned<_duckdb_v2_arrow_result>) -> Self {
+        Self {
+            handle,
+            schema: None,
+            first_array: None,
+        }
+    }
+
+    /// Runs the statement to its end, and returns the changed row count.
+    pub fn drain(self) -> EngineResult<u64> {
+        // SAFETY: the result is alive.
+        unsafe { get!(duckdb_v2_arrow_result_drain(self.handle.handle)) }
+    }
+
+    /// Runs the statement up to its first batch.
+    pub fn get_schema(&mut self) -> EngineResult<SchemaRef> {
+        if let Some(schema) = &self.schema {
+            return Ok(schema.clone());
+        }
+        self.first_array = Some(self.fetch_array()?);
+        let mut schema = FFI_ArrowSchema::empty();
+        // SAFETY: both types are the C data interface's `ArrowSchema`.
+        unsafe {
+            call!(duckdb_v2_arrow_result_get_schema(
+                self.handle.handle,
+                (&raw mut schema).cast()
+            ))?
+        };
+        Ok(self
+            .schema
+            .insert(Arc::new(Schema::try_from(&schema)?))
+            .clone())
+    }
+
+    fn fetch_array(&self) -> EngineResult<FFI_ArrowArray> {
+        let mut array = FFI_ArrowArray::empty();
+        // SAFETY: both types are the C data interface's `ArrowArray`.
+        unsafe {
+            call!(duckdb_v2_arrow_result_fetch_array(
+                self.handle.handle,
+                (&raw mut array).cast()
+            ))?
+        };
+        Ok(array)
+    }
+
+    pub fn fetch_batch(&mut self) -> EngineResult<Option<RecordBatch>> {
+        let schema = self.get_schema()?;
+        let array = match self.first_array.take() {
+            Some(array) => array,
+            None => self.fetch_array()?,
+        };
+        if array.is_released() {
+            return Ok(None);
+        }
+        // SAFETY: DuckDB exported the array with this schema.
+        let mut data =
+            unsafe { from_ffi_and_data_type(array, DataType::Struct(schema.fields().clone()))? };
+        data.align_buffers();
+        let options = RecordBatchOptions::new().with_row_count(Some(data.len()));
+        let (_, columns, _) = StructArray::from(data).into_parts();
+        Ok(Some(RecordBatch::try_new_with_options(
+            schema, columns, &options,
+        )?))
+    }
+
+    pub fn collect_rows(mut self) -> EngineResult<Rows> {
+        let mut rows = Rows::empty(self.get_schema()?);
+        while let Some(batch) = self.fetch_batch()? {
+            rows.batches.push(batch);
+        }
+        Ok(rows)
+    }
+}

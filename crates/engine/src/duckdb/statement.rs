@@ -1,0 +1,175 @@
+//! DuckDB's tokenizer, parser and binder.
+
+use std::ffi::CString;
+use std::ops::Range;
+use std::ptr::null_mut;
+
+use libduckdb_sys::v2::*;
+pub use libduckdb_sys::v2::{
+    DUCKDB_V2_STATEMENT_TYPE as StatementType, DUCKDB_V2_TOKEN_TYPE as TokenType,
+};
+use pagelayer_engine_protocol::types::{EngineError, EngineResult};
+
+use super::catalog::{TypedName, get_fields};
+use super::error::check_code;
+use super::{Connection, Owned, copy_string};
+
+pub struct Statement(Owned<_duckdb_v2_sql_statement>);
+
+pub struct Signature {
+    pub parameters: Vec<TypedName>,
+    pub columns: Vec<TypedName>,
+}
+
+pub struct Token<'a> {
+    pub token_type: TokenType,
+    pub text: &'a str,
+    pub range: Range<usize>,
+}
+
+impl Token<'_> {
+    /// Whether this is the unquoted word or the operator `text`, in any case.
+    pub fn is(&self, text: &str) -> bool {
+        self.text.eq_ignore_ascii_case(text)
+    }
+
+    pub fn is_any(&self, texts: &[&str]) -> bool {
+        texts.iter().any(|text| self.is(text))
+    }
+}
+
+impl Statement {
+    pub(super) fn as_raw(&self) -> duckdb_v2_sql_statement_handle {
+        self.0.handle
+    }
+
+    pub fn get_type(&self) -> EngineResult<StatementType> {
+        // SAFETY: the statement is alive, and the zero value is a variant.
+        unsafe { get!(duckdb_v2_sql_statement_get_type(self.0.handle)) }
+    }
+
+    pub fn get_text(&self) -> EngineResult<String> {
+        // SAFETY: the statement owns the text.
+        unsafe {
+            Ok(copy_string(get!(duckdb_v2_sql_statement_get_text(
+                self.0.handle
+            ))?))
+        }
+    }
+
+    pub fn get_parameter_names(&self) -> EngineResult<Vec<String>> {
+        // SAFETY: the statement owns the names.
+        unsafe {
+            (0..get!(duckdb_v2_sql_statement_get_parameter_count(self.0.handle))?)
+                .map(|index| {
+                    Ok(copy_string(get!(
+                        duckdb_v2_sql_statement_get_parameter_name(self.0.handle, index)
+                    )?))
+                })
+                .collect()
+        }
+    }
+}
+
+impl Connection {
+    pub fn parse(&self, sql: &str) -> EngineResult<Vec<Statement>> {
+        let sql = CString::new(sql).map_err(|error| {
+            EngineError::invalid(format!(
+                "the SQL has a NUL character at byte {}",
+                error.nul_position()
+            ))
+        })?;
+        let mut statements = Vec::new();
+        // SAFETY: the iterator and each statement are owned.
+        unsafe {
+            let iterator = get!(duckdb_v2_parse_sql(self.as_raw(), sql.as_ptr(), false))?;
+            let iterator = Owned::new(iterator, duckdb_v2_statement_iterator_destroy);
+            loop {
+                let statement = get!(duckdb_v2_statement_iterator_next(iterator.handle))?;
+                if statement.is_null() {
+                    return Ok(statements);
+                }
+                statements.push(Statement(Owned::new(
+                    statement,
+                    duckdb_v2_sql_statement_destroy,
+                )));
+            }
+        }
+    }
+
+    pub fn parse_one(&self, sql: &str) -> EngineResult<Statement> {
+        let [statement] = self.parse(sql)?.try_into().map_err(|statements: Vec<_>| {
+            EngineError::invalid(format!(
+                "expected one statement, found {}",
+                statements.len()
+            ))
+        })?;
+        Ok(statement)
+    }
+
+    /// The tokens of `sql`, without comments and semicolons.
+    pub fn tokenize<'a>(&self, sql: &'a str) -> EngineResult<Vec<Token<'a>>> {
+        let mut tokens = Vec::new();
+        // SAFETY: the iterator is owned, and the outputs are local variables.
+        unsafe {
+            let iterator = get!(duckdb_v2_tokenize_sql(self.as_raw(), &sql.into()))?;
+            let iterator = Owned::new(iterator, duckdb_v2_token_iterator_destroy);
+            loop {
+                let (mut token_type, mut start) = (TokenType::DUCKDB_V2_TOKEN_TYPE_INVALID, 0);
+                let length = get!(duckdb_v2_token_iterator_next(
+                    iterator.handle,
+                    &mut token_type,
+                    &mut start
+                ))?;
+                let range = start as usize..(start + length) as usize;
+                match token_type {
+                    TokenType::DUCKDB_V2_TOKEN_TYPE_END_OF_INPUT => return Ok(tokens),
+                    TokenType::DUCKDB_V2_TOKEN_TYPE_COMMENT
+                    | TokenType::DUCKDB_V2_TOKEN_TYPE_TERMINATOR => {}
+                    _ => {
+                        let text = sql.get(range.clone()).ok_or_else(|| {
+                            EngineError::invalid(format!(
+                                "the token at byte {start} of the SQL splits a character"
+                            ))
+                        })?;
+                        tokens.push(Token {
+                            token_type,
+                            text,
+                            range,
+                        });
+                    }
+                }
+            }
+        }
+    }
+
+    /// Binds without running. `None` if the statement expands into several, as PIVOT does.
+    pub fn bind(&self, statement: &Statement) -> EngineResult<Option<Signature>> {
+        let (mut columns, mut parameters, mut error_info) = (null_mut(), null_mut(), null_mut());
+        // SAFETY: the handles are alive, and both schemas are owned.
+        unsafe {
+            let code = duckdb_v2_statement_bind(
+                self.as_raw(),
+                statement.as_raw(),
+                &mut columns,
+                &mut parameters,
+                &mut error_info,
+            );
+            let [columns, parameters] =
+                [columns, parameters].map(|schema| Owned::new(schema, duckdb_v2_schema_destroy));
+            let result = check_code(code, error_info);
+            if matches!(
+                code,
+                DUCKDB_V2_ERROR::DUCKDB_V2_ERROR_INPUT_METADATA_DEFERRED
+                    | DUCKDB_V2_ERROR::DUCKDB_V2_ERROR_QUERY_PARAMETER_NOT_RESOLVED
+            ) {
+                return Ok(None);
+            }
+            result?;
+            Ok(Some(Signature {
+                parameters: get_fields(&parameters)?,
+                columns: get_fields(&columns)?,
+            }))
+        }
+    }
+}

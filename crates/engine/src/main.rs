@@ -1,0 +1,44 @@
+//! `pagelayer-engine`: the gateway's child process, and the only binary that links DuckDB.
+//!
+//! It ends only by `_exit` or a signal, so DuckDB never runs its shutdown code against the volume.
+
+mod cast;
+mod database;
+mod duckdb;
+mod guard;
+mod interrupt;
+mod normalize;
+mod server;
+mod session;
+mod tables;
+
+use pagelayer_engine_protocol::messages::PROTOCOL_VERSION;
+
+fn main() {
+    let version = std::env::args()
+        .nth(1)
+        .and_then(|argument| argument.parse::<u32>().ok());
+    match version {
+        Some(PROTOCOL_VERSION) => {}
+        Some(version) => exit_with_error(&format!(
+            "the gateway uses protocol version {version}, but this engine supports version {PROTOCOL_VERSION}"
+        )),
+        None => exit_with_error(&"this program is started by `pagelayer gateway`"),
+    }
+    match server::serve_control_socket(std::io::stdin()) {
+        Ok(()) => exit_immediately(0),
+        Err(error) => exit_with_error(&error),
+    }
+}
+
+fn exit_with_error(error: &dyn std::fmt::Display) -> ! {
+    use std::io::Write;
+    // Standard error may be a pipe whose reader has exited.
+    let _ = writeln!(std::io::stderr(), "pagelayer-engine: {error}");
+    exit_immediately(1)
+}
+
+fn exit_immediately(status: i32) -> ! {
+    // SAFETY: `_exit` has no preconditions.
+    unsafe { libc::_exit(status) }
+}

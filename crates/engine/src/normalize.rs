@@ -1,0 +1,130 @@
+//! Converts the Arrow types that DuckDB's importer refuses or misreads to equivalent ones.
+
+use std::sync::Arc;
+
+use arrow::array::{Array, AsArray, RecordBatch, make_array};
+use arrow::compute::{CastOptions, cast_with_options};
+use arrow::datatypes::*;
+use arrow::error::ArrowError;
+use pagelayer_engine_protocol::frame::Rows;
+use pagelayer_engine_protocol::types::{EngineError, EngineResult, quote_identifier};
+
+const MAX_DECIMAL_PRECISION: u8 = 38;
+
+pub fn normalize_rows(rows: Rows) -> EngineResult<Rows> {
+    for batch in &rows.batches {
+        for (column, field) in batch.columns().iter().zip(rows.schema.fields()) {
+            check_ranges(column).map_err(|error| create_column_error(field, error))?;
+        }
+    }
+    let fields: Vec<_> = rows.schema.fields().iter().map(normalize_field).collect();
+    if fields[..] == rows.schema.fields()[..] {
+        return Ok(rows);
+    }
+    let schema = Arc::new(Schema::new(fields));
+    let options = CastOptions {
+        safe: false,
+        ..CastOptions::default()
+    };
+    let mut batches = Vec::new();
+    for batch in &rows.batches {
+        let columns = batch
+            .columns()
+            .iter()
+            .zip(schema.fields())
+            .map(|(column, field)| {
+                cast_with_options(column, field.data_type(), &options)
+                    .map_err(|error| create_column_error(field, error))
+            });
+        batches.push(RecordBatch::try_new(
+            schema.clone(),
+            columns.collect::<EngineResult<_>>()?,
+        )?);
+    }
+    Ok(Rows { schema, batches })
+}
+
+fn create_column_error(field: &Field, error: ArrowError) -> EngineError {
+    EngineError::invalid(format!(
+        "column {}: {error}",
+        quote_identifier(field.name())
+    ))
+}
+
+/// Refuses the values that an Arrow array can hold but its type forbids. DuckDB would silently
+/// truncate such a decimal, and store such a time.
+fn check_ranges(array: &dyn Array) -> Result<(), ArrowError> {
+    fn check_decimals<T: DecimalType>(array: &dyn Array, precision: u8) -> Result<(), ArrowError> {
+        array
+            .as_primitive::<T>()
+            .validate_decimal_precision(precision)
+    }
+    match array.data_type() {
+        DataType::Decimal32(precision, _) => check_decimals::<Decimal32Type>(array, *precision),
+        DataType::Decimal64(precision, _) => check_decimals::<Decimal64Type>(array, *precision),
+        DataType::Decimal128(precision, _) => check_decimals::<Decimal128Type>(array, *precision),
+        DataType::Decimal256(precision, _) => check_decimals::<Decimal256Type>(array, *precision),
+        DataType::Time32(unit) | DataType::Time64(unit) => {
+            let day = 86_400
+                * match unit {
+                    TimeUnit::Second => 1,
+                    TimeUnit::Millisecond => 1_000,
+                    TimeUnit::Microsecond => 1_000_000,
+                    TimeUnit::Nanosecond => 1_000_000_000,
+                };
+            let values = arrow::compute::cast(array, &DataType::Int64)?;
+            match values
+                .as_primitive::<Int64Type>()
+                .iter()
+                .flatten()
+                .find(|value| !(0..=day).contains(value))
+            {
+                Some(value) => Err(ArrowError::InvalidArgumentError(format!(
+                    "time {value} ({unit:?}) is outside 0 to {day}"
+                ))),
+                None => Ok(()),
+            }
+        }
+        _ => array
+            .to_data()
+            .child_data()
+            .iter()
+            .try_for_each(|child| check_ranges(&make_array(child.clone()))),
+    }
+}
+
+fn normalize_field(field: &FieldRef) -> FieldRef {
+    Arc::new(
+        field
+            .as_ref()
+            .clone()
+            .with_data_type(normalize_type(field.data_type())),
+    )
+}
+
+fn normalize_type(data_type: &DataType) -> DataType {
+    match data_type {
+        DataType::Float16 => DataType::Float32,
+        DataType::Decimal32(precision, scale)
+        | DataType::Decimal64(precision, scale)
+        | DataType::Decimal128(precision, scale)
+        | DataType::Decimal256(precision, scale) => {
+            // A negative scale counts trailing zeros. A value beyond 38 digits fails the cast.
+            let precision = precision.saturating_add(scale.min(&0).unsigned_abs());
+            DataType::Decimal128(precision.min(MAX_DECIMAL_PRECISION), *scale.max(&0))
+        }
+        DataType::Dictionary(_, value_type) => normalize_type(value_type),
+        DataType::RunEndEncoded(_, values) => normalize_type(values.data_type()),
+        DataType::List(item) => DataType::List(normalize_field(item)),
+        DataType::LargeList(item) => DataType::LargeList(normalize_field(item)),
+        DataType::ListView(item) | DataType::LargeListView(item) => {
+            DataType::LargeList(normalize_field(item))
+        }
+        DataType::FixedSizeList(item, length) => {
+            DataType::FixedSizeList(normalize_field(item), *length)
+        }
+        DataType::Struct(fields) => DataType::Struct(fields.iter().map(normalize_field).collect()),
+        DataType::Map(entries, is_sorted) => DataType::Map(normalize_field(entries), *is_sorted),
+        other => other.clone(),
+    }
+}

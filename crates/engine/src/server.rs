@@ -1,0 +1,188 @@
+//! Accepts connections from the gateway, and serves each on its own thread.
+
+use std::collections::BTreeMap;
+use std::io::{self, BufReader, IoSlice, IoSliceMut, Read, Write};
+use std::mem::MaybeUninit;
+use std::os::fd::{AsFd, OwnedFd};
+use std::os::unix::net::UnixStream;
+use std::sync::{Arc, OnceLock};
+
+use pagelayer_core::encoding;
+use pagelayer_engine_protocol::frame::{Frame, Rows, decode_frame};
+use pagelayer_engine_protocol::messages::{ControlMessage, Reply, Request};
+use pagelayer_engine_protocol::types::{EngineError, EngineResult};
+use parking_lot::Mutex;
+use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, recvmsg};
+
+use crate::database::Database;
+use crate::interrupt::CallState;
+use crate::session::Session;
+
+/// DuckDB's parser and binder recurse. Only the pages that are touched take memory.
+const STACK_BYTES: usize = 256 << 20;
+
+static DATABASE: OnceLock<Database> = OnceLock::new();
+static CONNECTIONS: Mutex<BTreeMap<u64, Arc<CallState>>> = Mutex::new(BTreeMap::new());
+
+/// Returns when the gateway closes the control socket, as it does by exiting.
+pub fn serve_control_socket(socket: impl AsFd) -> io::Result<()> {
+    while let Some((message, descriptor)) = receive_control_message(&socket)? {
+        match (message, descriptor) {
+            (ControlMessage::Connect { connection_id }, Some(descriptor)) => {
+                let calls = Arc::new(CallState::default());
+                CONNECTIONS.lock().insert(connection_id, calls.clone());
+                std::thread::Builder::new()
+                    .name("connection".to_owned())
+                    .stack_size(STACK_BYTES)
+                    .spawn(move || {
+                        // An error here means that the gateway dropped the connection.
+                        let _ = serve_connection(&UnixStream::from(descriptor), &calls);
+                        calls.close();
+                        CONNECTIONS.lock().remove(&connection_id);
+                    })?;
+            }
+            (ControlMessage::Connect { .. }, None) => {
+                return Err(io::Error::other(
+                    "a connection arrived without its descriptor",
+                ));
+            }
+            (
+                ControlMessage::Interrupt {
+                    connection_id,
+                    call_number,
+                },
+                _,
+            ) => {
+                let calls = CONNECTIONS.lock().get(&connection_id).cloned();
+                calls
+                    .into_iter()
+                    .for_each(|calls| calls.interrupt(call_number));
+            }
+        }
+    }
+    Ok(())
+}
+
+fn receive_control_message(
+    socket: impl AsFd,
+) -> io::Result<Option<(ControlMessage, Option<OwnedFd>)>> {
+    let mut bytes = [0; 64];
+    let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
+    let mut ancillary = RecvAncillaryBuffer::new(&mut space);
+    let length = rustix::io::retry_on_intr(|| {
+        recvmsg(
+            &socket,
+            &mut [IoSliceMut::new(&mut bytes)],
+            &mut ancillary,
+            RecvFlags::CMSG_CLOEXEC,
+        )
+    })?
+    .bytes;
+    if length == 0 {
+        return Ok(None);
+    }
+    let descriptor = ancillary.drain().find_map(|message| match message {
+        RecvAncillaryMessage::ScmRights(mut descriptors) => descriptors.next(),
+        _ => None,
+    });
+    Ok(Some((
+        encoding::decode(&bytes[..length]).map_err(io::Error::other)?,
+        descriptor,
+    )))
+}
+
+fn serve_connection(mut socket: &UnixStream, calls: &Arc<CallState>) -> io::Result<()> {
+    let mut reader = BufReader::new(socket);
+    let mut session = None;
+    for call_number in 1.. {
+        let (request, mut streams): (Request, _) = decode_frame(read_segments(&mut reader)?)?;
+        // An interrupt inside these could leave a transaction open, or invalidate the database.
+        let is_interruptible = !matches!(
+            request,
+            Request::Commit | Request::Rollback | Request::Checkpoint
+        );
+        calls.set_running_call(is_interruptible.then_some(call_number));
+        let result = handle_request(&mut session, calls, request, streams.pop());
+        calls.set_running_call(None);
+
+        let fatal_error = result
+            .as_ref()
+            .err()
+            .filter(|error| error.is_fatal())
+            .cloned();
+        let frame = result
+            .and_then(|(reply, streams)| Ok(Frame::encode(&EngineResult::Ok(reply), &streams)?))
+            .or_else(|error| Frame::encode(&EngineResult::<Reply>::Err(error), &[]))
+            .map_err(io::Error::other)?;
+        let write_result = write_slices(&mut socket, &mut frame.as_slices());
+        if let Some(error) = fatal_error {
+            crate::exit_with_error(&error);
+        }
+        write_result?;
+    }
+    Ok(())
+}
+
+fn handle_request(
+    session: &mut Option<Session>,
+    calls: &Arc<CallState>,
+    request: Request,
+    rows: Option<Rows>,
+) -> EngineResult<(Reply, Vec<Rows>)> {
+    calls.check_interrupt()?;
+    match request {
+        Request::Ping => {}
+        Request::Open {
+            database_file,
+            is_read_only,
+            storage_version,
+            settings,
+        } => {
+            let database = Database::open(
+                &database_file,
+                is_read_only,
+                storage_version.as_deref(),
+                &settings,
+            )?;
+            DATABASE
+                .set(database)
+                .map_err(|_| EngineError::fatal("a database is open already"))?;
+        }
+        request => {
+            let database = DATABASE
+                .get()
+                .ok_or_else(|| EngineError::fatal("no database is open"))?;
+            let session = match session {
+                Some(session) => session,
+                None => session.insert(Session::new(database, calls.clone())?),
+            };
+            return session.handle(request, rows);
+        }
+    }
+    Ok((Reply::Done, Vec::new()))
+}
+
+fn read_segments(reader: &mut impl Read) -> io::Result<Vec<Vec<u8>>> {
+    let mut segments = Vec::new();
+    loop {
+        let mut length = [0; 8];
+        reader.read_exact(&mut length)?;
+        let mut segment = vec![0; u64::from_le_bytes(length) as usize];
+        if segment.is_empty() {
+            return Ok(segments);
+        }
+        reader.read_exact(&mut segment)?;
+        segments.push(segment);
+    }
+}
+
+fn write_slices(writer: &mut impl Write, mut slices: &mut [IoSlice]) -> io::Result<()> {
+    while !slices.is_empty() {
+        match writer.write_vectored(slices) {
+            Ok(length) => IoSlice::advance_slices(&mut slices, length),
+            Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
+            Err(error) => return Err(error),
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,337 @@
+//! Handles the requests of one connection.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use arrow::array::RecordBatch;
+use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
+use pagelayer_engine_protocol::frame::Rows;
+use pagelayer_engine_protocol::messages::{Reply, Request};
+use pagelayer_engine_protocol::types::*;
+
+use crate::cast::Caster;
+use crate::database::Database;
+use crate::duckdb::{Connection, QueryResult, Statement, TypedName};
+use crate::guard::ApprovedStatement;
+use crate::interrupt::CallState;
+use crate::tables;
+
+/// The most rows that a write with RETURNING, or a query with several parameter rows, may return.
+const MAX_BUFFERED_RESULT_BYTES: usize = 1 << 30;
+
+enum OpenResult {
+    Streaming(QueryResult),
+    Buffered(VecDeque<RecordBatch>),
+}
+
+pub struct Session {
+    result: Option<OpenResult>,
+    /// The statement of the previous request, if that was `Analyze`.
+    analyzed: Option<(String, ApprovedStatement)>,
+    connection: Connection,
+    caster: Caster,
+    database: &'static Database,
+    calls: Arc<CallState>,
+    has_changed_settings: bool,
+    has_temporary_definitions: bool,
+}
+
+impl Session {
+    pub fn new(database: &'static Database, calls: Arc<CallState>) -> EngineResult<Self> {
+        let connection = database.instance.connect()?;
+        connection.deny_file_references()?;
+        calls.set_interrupt_handle(connection.get_interrupt_handle());
+        Ok(Self {
+            result: None,
+            analyzed: None,
+            connection,
+            caster: Caster(database.cast_instance.connect()?),
+            database,
+            calls,
+            has_changed_settings: false,
+            has_temporary_definitions: false,
+        })
+    }
+
+    pub fn handle(
+        &mut self,
+        request: Request,
+        rows: Option<Rows>,
+    ) -> EngineResult<(Reply, Vec<Rows>)> {
+        let (result, analyzed) = (self.result.take(), self.analyzed.take());
+        let result = result.filter(|_| matches!(request, Request::FetchBatch));
+        let connection = &self.connection;
+        let require_rows = |rows: Option<Rows>| {
+            rows.ok_or_else(|| EngineError::invalid("the request has no rows"))
+        };
+        let get_batch = |rows: Option<Rows>| rows.and_then(|mut rows| rows.batches.pop());
+        let mut streams = Vec::new();
+        let reply = match request {
+            Request::Open { .. } | Request::Ping => Reply::Done,
+            Request::Split(sql) => Reply::Statements(
+                connection
+                    .parse(&sql)?
+                    .iter()
+                    .map(Statement::get_text)
+                    .collect::<EngineResult<_>>()?,
+            ),
+            Request::Analyze(sql) => {
+                let approved = self.approve(&sql)?;
+                streams = self.get_schemas(&approved)?.map(Rows::empty).into();
+                let reply = Reply::Analysis(approved.analysis.clone());
+                self.analyzed = Some((sql, approved));
+                reply
+            }
+            Request::Execute(sql) => {
+                let approved = match analyzed {
+                    Some((analyzed_sql, approved)) if analyzed_sql == sql => approved,
+                    _ => self.approve(&sql)?,
+                };
+                let (changed_row_count, schema) = self.execute(&approved, get_batch(rows))?;
+                streams.extend(schema.map(Rows::empty));
+                Reply::RowCount(changed_row_count)
+            }
+            Request::FetchBatch => {
+                streams.extend(self.fetch_batch(result)?.map(Rows::from));
+                Reply::Done
+            }
+            Request::ExecuteTrusted(sql) => {
+                let parameters = get_batch(rows);
+                for statement in connection.parse(&sql)? {
+                    streams =
+                        Vec::from_iter(self.run_buffered(&statement, parameters.clone(), true)?.1);
+                }
+                Reply::Done
+            }
+            Request::Begin => connection.run("BEGIN").map(|_| Reply::Done)?,
+            Request::Commit => self.commit().map(|()| Reply::Done)?,
+            Request::Rollback => self.rollback().map(|()| Reply::Done)?,
+            Request::DescribeTable(table) => self.describe_table(&table, &mut streams)?,
+            Request::ResolveTable(table) => Reply::Name(tables::resolve_table(connection, &table)?),
+            Request::Append(table) => Reply::RowCount(tables::append_rows(
+                connection,
+                &table,
+                require_rows(rows)?,
+            )?),
+            Request::CreateTable(table, mode) => {
+                let table =
+                    tables::create_table(connection, &table, require_rows(rows)?.schema, mode)?;
+                self.describe_table(&table, &mut streams)?
+            }
+            Request::CastBatch(table) => {
+                for batch in require_rows(rows)?.batches {
+                    streams.push(self.caster.cast_batch(&table, batch)?.into());
+                }
+                Reply::Done
+            }
+            Request::Checkpoint => Reply::Checkpoint(match connection.run("CHECKPOINT") {
+                Ok(_) => CheckpointOutcome::Done,
+                Err(error) if error.kind == EngineErrorKind::Conflict => {
+                    CheckpointOutcome::Refused {
+                        reason: error.message,
+                    }
+                }
+                Err(error) => return Err(error),
+            }),
+        };
+        Ok((reply, streams))
+    }
+
+    fn approve(&self, sql: &str) -> EngineResult<ApprovedStatement> {
+        let mut approved = self.database.guard.approve(&self.connection, sql)?;
+        approved.analysis.uses_connection_state |= self.has_changed_settings;
+        approved.analysis.uses_temporary_objects |= self.has_temporary_definitions;
+        Ok(approved)
+    }
+
+    /// The parameter schema and the result schema.
+    fn get_schemas(&self, approved: &ApprovedStatement) -> EngineResult<[SchemaRef; 2]> {
+        let signature = approved.signature.as_ref();
+        let parameter_types = signature.map_or(&[][..], |signature| &signature.parameters);
+        let parameter_types = self.convert_fields(parameter_types)?;
+        let parameters = approved
+            .statement
+            .get_parameter_names()?
+            .into_iter()
+            .map(|name| {
+                let field = parameter_types.iter().find(|field| *field.name() == name);
+                field
+                    .cloned()
+                    .unwrap_or_else(|| Field::new(name, DataType::Null, true))
+            });
+        let columns = match signature.filter(|_| approved.analysis.returns_rows) {
+            Some(signature) => self.convert_fields(&signature.columns)?,
+            None => Vec::new(),
+        };
+        Ok([
+            Arc::new(Schema::new(Vec::from_iter(parameters))),
+            Arc::new(Schema::new(columns)),
+        ])
+    }
+
+    /// The Arrow fields that a result with these columns has on this connection.
+    fn convert_fields(&self, columns: &[TypedName]) -> EngineResult<Vec<Field>> {
+        if columns.is_empty() {
+            return Ok(Vec::new());
+        }
+        let is_undetermined = |column: &TypedName| {
+            ["UNKNOWN", "INVALID", "ANY", "\"NULL\""].contains(&column.duckdb_type.as_str())
+        };
+        let expressions: Vec<_> = columns
+            .iter()
+            .map(|column| {
+                if is_undetermined(column) {
+                    "NULL".to_owned()
+                } else {
+                    format!("CAST(NULL AS {})", column.duckdb_type)
+                }
+            })
+            .collect();
+        let statement = match self
+            .connection
+            .parse_one(&format!("SELECT {}", expressions.join(", ")))
+        {
+            Ok(statement) if self.connection.bind(&statement).is_ok() => statement,
+            // Some types have no SQL spelling. The schema is then known only at execution.
+            _ => return Ok(Vec::new()),
+        };
+        let schema = self
+            .connection
+            .start(&statement, &[])?
+            .collect_rows()?
+            .schema;
+        let fields =
+            columns.iter().zip(schema.fields()).map(|(column, field)| {
+                match is_undetermined(column) {
+                    true if column.duckdb_type != "\"NULL\"" => {
+                        Field::new(&column.name, DataType::Null, true)
+                    }
+                    _ => field.as_ref().clone().with_name(&column.name),
+                }
+            });
+        Ok(fields.collect())
+    }
+
+    fn execute(
+        &mut self,
+        approved: &ApprovedStatement,
+        parameters: Option<RecordBatch>,
+    ) -> EngineResult<(u64, Option<SchemaRef>)> {
+        let analysis = &approved.analysis;
+        if matches!(
+            analysis.kind,
+            StatementKind::Begin | StatementKind::Commit | StatementKind::Rollback
+        ) {
+            return Err(EngineError::invalid(
+                "a transaction statement cannot run here",
+            ));
+        }
+        self.has_changed_settings |= analysis.kind == StatementKind::Session;
+        self.has_temporary_definitions |= approved.defines_temporary_object;
+        let parameters = parameters.filter(|batch| batch.num_columns() > 0);
+        if !analysis.writes_or_changes_state()
+            && parameters
+                .as_ref()
+                .is_none_or(|batch| batch.num_rows() == 1)
+        {
+            let values = parameters
+                .map(|batch| self.connection.convert_parameters(batch))
+                .transpose()?;
+            let mut result = self.connection.start(
+                &approved.statement,
+                values.as_ref().map_or(&[], |rows| &rows[0]),
+            )?;
+            let schema = result.get_schema()?;
+            self.result = Some(OpenResult::Streaming(result));
+            return Ok((0, Some(schema)));
+        }
+        let (mut changed_row_count, rows) =
+            self.run_buffered(&approved.statement, parameters, analysis.returns_rows)?;
+        let Some(rows) = rows else {
+            return Ok((changed_row_count, None));
+        };
+        if analysis.kind != StatementKind::Query {
+            changed_row_count = rows
+                .batches
+                .iter()
+                .map(|batch| batch.num_rows() as u64)
+                .sum();
+        }
+        self.result = Some(OpenResult::Buffered(rows.batches.into()));
+        Ok((changed_row_count, Some(rows.schema)))
+    }
+
+    /// Runs `statement` to its end for each row of `parameters`, or once.
+    fn run_buffered(
+        &self,
+        statement: &Statement,
+        parameters: Option<RecordBatch>,
+        returns_rows: bool,
+    ) -> EngineResult<(u64, Option<Rows>)> {
+        let value_rows = match parameters {
+            Some(batch) => self.connection.convert_parameters(batch)?,
+            None => vec![Vec::new()],
+        };
+        let (mut changed_row_count, mut buffered_bytes, mut all_rows) = (0, 0, None);
+        for values in value_rows {
+            self.calls.check_interrupt()?;
+            let mut result = self.connection.start(statement, &values)?;
+            if !returns_rows {
+                changed_row_count += result.drain()?;
+                continue;
+            }
+            let schema = result.get_schema()?;
+            let rows = all_rows.get_or_insert_with(|| Rows::empty(schema));
+            while let Some(batch) = result.fetch_batch()? {
+                buffered_bytes += batch.get_array_memory_size();
+                if buffered_bytes > MAX_BUFFERED_RESULT_BYTES {
+                    return Err(EngineError::invalid(format!(
+                        "the statement returns more than the limit of {MAX_BUFFERED_RESULT_BYTES} bytes for a write or a batch of parameters"
+                    )));
+                }
+                rows.batches.push(batch);
+            }
+        }
+        Ok((changed_row_count, all_rows))
+    }
+
+    fn fetch_batch(&mut self, mut result: Option<OpenResult>) -> EngineResult<Option<RecordBatch>> {
+        let batch = match &mut result {
+            Some(OpenResult::Streaming(result)) => result.fetch_batch()?,
+            Some(OpenResult::Buffered(batches)) => batches.pop_front(),
+            None => None,
+        };
+        self.result = result.filter(|_| batch.is_some());
+        Ok(batch)
+    }
+
+    fn describe_table(
+        &self,
+        table: &TableReference,
+        streams: &mut Vec<Rows>,
+    ) -> EngineResult<Reply> {
+        let (definition, schema) =
+            tables::describe_table(&self.connection, &self.caster, table)?.unzip();
+        streams.extend(schema.map(Rows::empty));
+        Ok(Reply::Table(definition))
+    }
+
+    fn commit(&self) -> EngineResult<()> {
+        // COMMIT of an aborted transaction would roll it back and report success.
+        let result = self
+            .connection
+            .run("SELECT 1")
+            .and_then(|_| self.connection.run("COMMIT"));
+        if result.as_ref().is_err_and(|error| !error.is_fatal()) {
+            self.rollback()?;
+        }
+        result.map(drop)
+    }
+
+    fn rollback(&self) -> EngineResult<()> {
+        match self.connection.run("ROLLBACK") {
+            Err(error) if !error.message.contains("no transaction is active") => Err(error),
+            _ => Ok(()),
+        }
+    }
+}

@@ -1,0 +1,180 @@
+//! Describes, creates and fills tables.
+
+use arrow::datatypes::{Schema, SchemaRef};
+use pagelayer_engine_protocol::columns::create_duplicate_error;
+use pagelayer_engine_protocol::frame::Rows;
+use pagelayer_engine_protocol::types::*;
+
+use crate::cast::Caster;
+use crate::duckdb::{Connection, Input};
+use crate::guard::{check_table_is_writable, create_table_name};
+
+fn find_table(
+    connection: &Connection,
+    table: &TableReference,
+) -> EngineResult<Option<(TableName, Vec<String>)>> {
+    if table.name.is_empty() {
+        return Err(EngineError::invalid("the table name is empty"));
+    }
+    let Some(path) = connection.find_table(table)? else {
+        return Ok(None);
+    };
+    let name = create_table_name(&path).ok_or_else(|| {
+        EngineError::invalid(format!(
+            "table {} is in a nested schema, which is not supported",
+            path.join(".")
+        ))
+    })?;
+    Ok(Some((name, path)))
+}
+
+pub fn resolve_table(connection: &Connection, table: &TableReference) -> EngineResult<TableName> {
+    match find_table(connection, table)? {
+        Some((name, _)) => Ok(name),
+        None => resolve_new_table(connection, table),
+    }
+}
+
+fn resolve_new_table(connection: &Connection, table: &TableReference) -> EngineResult<TableName> {
+    let defaults = connection.query_text(
+        "SELECT system.main.current_database(), system.main.current_schema()",
+        &[],
+    )?;
+    let [default_catalog, default_schema] =
+        [0, 1].map(|index| defaults[0][index].as_deref().unwrap_or_default());
+    let (catalog, schema) = match (table.catalog.as_deref(), table.schema.as_deref()) {
+        (Some(catalog), schema) => (catalog, schema.unwrap_or("main")),
+        // As in SQL, a single qualifier may name a catalog.
+        (None, Some(name))
+            if name.eq_ignore_ascii_case("temp") || name.eq_ignore_ascii_case(default_catalog) =>
+        {
+            (name, "main")
+        }
+        (None, schema) => (default_catalog, schema.unwrap_or(default_schema)),
+    };
+    Ok(TableName::new(catalog, schema, &table.name))
+}
+
+pub fn describe_table(
+    connection: &Connection,
+    caster: &Caster,
+    table: &TableReference,
+) -> EngineResult<Option<(TableDefinition, SchemaRef)>> {
+    let Some((name, path)) = find_table(connection, table)? else {
+        return Ok(None);
+    };
+    check_table_is_writable(&name)?;
+    let path: Vec<&str> = path.iter().map(String::as_str).collect();
+    let filter = "WHERE database_name = $1 AND schema_name = $2 AND table_name = $3";
+    // One statement, so that all parts come from one version of the catalog.
+    let sql = format!(
+        "SELECT 'COLUMN', column_name, data_type, is_nullable, column_default, is_generated, column_index
+             FROM system.main.duckdb_columns() {filter}
+         UNION ALL SELECT constraint_type, NULL, NULL, NULL, NULL, NULL, 0 FROM system.main.duckdb_constraints() {filter}
+         UNION ALL SELECT 'INDEX', NULL, NULL, NULL, NULL, NULL, 0 FROM system.main.duckdb_indexes() {filter}
+         UNION ALL SELECT 'TRIGGER', NULL, NULL, NULL, NULL, NULL, 0 FROM system.main.duckdb_triggers() {filter}
+         ORDER BY 7"
+    );
+    let mut definition = TableDefinition {
+        name,
+        columns: Vec::new(),
+        has_keys: false,
+        has_checks: false,
+        has_indexes: false,
+        has_generated_columns: false,
+        has_non_constant_defaults: false,
+        has_triggers: false,
+    };
+    for row in connection.query_text(&sql, &path)? {
+        let get_text = |index: usize| row[index].as_deref().unwrap_or_default();
+        match get_text(0) {
+            "COLUMN" if get_text(5) == "true" => definition.has_generated_columns = true,
+            "COLUMN" => definition.columns.push(ColumnDescription {
+                name: get_text(1).to_owned(),
+                duckdb_type: get_text(2).to_owned(),
+                is_nullable: get_text(3) == "true",
+                default_expression: row[4].clone(),
+            }),
+            "NOT NULL" => {}
+            "CHECK" => definition.has_checks = true,
+            "INDEX" => definition.has_indexes = true,
+            "TRIGGER" => definition.has_triggers = true,
+            _ => definition.has_keys = true,
+        }
+    }
+    if definition.columns.is_empty() {
+        return Ok(None);
+    }
+    definition.has_non_constant_defaults = !definition
+        .columns
+        .iter()
+        .all(|column| caster.has_constant_default(column));
+    let schema = caster.get_schema(&definition)?;
+    Ok(Some((definition, schema)))
+}
+
+fn get_column_names(schema: &Schema) -> EngineResult<Vec<String>> {
+    let mut seen_names = std::collections::BTreeSet::new();
+    let names = schema.fields().iter().enumerate().map(|(index, field)| {
+        if field.name().is_empty() {
+            return Err(EngineError::invalid(format!(
+                "column {} of the input has no name",
+                index + 1
+            )));
+        }
+        if !seen_names.insert(field.name().to_ascii_lowercase()) {
+            return Err(create_duplicate_error(field.name()));
+        }
+        Ok(quote_identifier(field.name()))
+    });
+    names.collect()
+}
+
+pub fn append_rows(connection: &Connection, table: &TableName, rows: Rows) -> EngineResult<u64> {
+    let column_list = get_column_names(&rows.schema)?.join(", ");
+    let input = Input::register(rows)?;
+    connection.run(&format!(
+        "INSERT INTO {} ({column_list}) FROM {}",
+        table.to_sql(),
+        input.to_sql()
+    ))
+}
+
+/// Creates the table, and returns a reference that names exactly it.
+pub fn create_table(
+    connection: &Connection,
+    table: &TableReference,
+    schema: SchemaRef,
+    mode: CreateMode,
+) -> EngineResult<TableReference> {
+    let name = resolve_new_table(connection, table)?;
+    check_table_is_writable(&name)?;
+    let columns: Vec<_> = get_column_names(&schema)?
+        .iter()
+        .enumerate()
+        .map(|(index, name)| format!("c{index} AS {name}"))
+        .collect();
+    let reference = TableReference {
+        name: table.name.clone(),
+        ..name.to_reference()
+    };
+    let input = Input::register(Rows::empty(schema))?;
+    connection.run(&format!(
+        "CREATE {} {} TABLE {} {} AS SELECT {} FROM {}",
+        if mode == CreateMode::Replace {
+            "OR REPLACE"
+        } else {
+            ""
+        },
+        if name.is_temporary() { "TEMPORARY" } else { "" },
+        if mode == CreateMode::CreateIfMissing {
+            "IF NOT EXISTS"
+        } else {
+            ""
+        },
+        reference.to_sql(),
+        columns.join(", "),
+        input.to_sql()
+    ))?;
+    Ok(reference)
+}

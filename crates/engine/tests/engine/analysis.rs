@@ -1,0 +1,223 @@
+use arrow::array::{ArrayRef, Int64Array, StringArray};
+use arrow::datatypes::DataType;
+
+use super::*;
+
+const SETUP: &str = "CREATE TABLE t (a INTEGER PRIMARY KEY, b VARCHAR); CREATE TABLE \"U\" (a INTEGER); CREATE VIEW v AS FROM u;
+    CREATE MACRO m() AS TABLE FROM v; CREATE SEQUENCE s; CREATE TABLE counted (id BIGINT DEFAULT nextval('s'), a INTEGER);
+    CREATE TEMPORARY TABLE staging (a INTEGER)";
+
+fn summarize(analysis: &StatementAnalysis) -> String {
+    let join = |tables: &[TableName]| {
+        Vec::from_iter(tables.iter().map(|table| table.name.as_str())).join(",")
+    };
+    let flags = [
+        (analysis.writes_unknown_tables, " writes_unknown"),
+        (analysis.reads_unknown_tables, " reads_unknown"),
+        (analysis.writes_database, " durable"),
+        (analysis.uses_temporary_objects, " temporary"),
+        (analysis.uses_sequences, " sequence"),
+        (analysis.returns_rows, " rows"),
+    ];
+    let flags: String = flags
+        .iter()
+        .filter(|(is_set, _)| *is_set)
+        .map(|(_, name)| *name)
+        .collect();
+    format!(
+        "{:?} [{}] [{}]{flags}",
+        analysis.kind,
+        join(&analysis.written_tables),
+        join(&analysis.read_tables)
+    )
+}
+
+#[tokio::test]
+async fn analysis_names_the_tables_and_effects() {
+    let mut fixture = Fixture::start(SETUP).await;
+    let mut failures = Vec::new();
+    for (sql, expected) in [
+        ("FROM m() WHERE false", "Query [] [u] rows"),
+        (
+            "SELECT (SELECT max(a) FROM v) + 'inf'::DOUBLE + 1e999",
+            "Query [] [u] rows",
+        ),
+        ("SELECT nextval('s')", "Query [] [] durable sequence rows"),
+        ("FROM duckdb_tables()", "Query [] [] reads_unknown rows"),
+        (
+            "INSERT INTO u VALUES (1) RETURNING a",
+            "Insert [u] [] durable rows",
+        ),
+        ("INSERT INTO t SELECT ?, ?", "Insert [t] [] durable"),
+        (
+            "INSERT INTO t SELECT $a, $b FROM v",
+            "Insert [t] [u] durable",
+        ),
+        (
+            "INSERT INTO counted (a) VALUES (1)",
+            "Insert [counted] [] durable sequence",
+        ),
+        (
+            "INSERT INTO staging FROM v",
+            "Insert [staging] [u] temporary",
+        ),
+        (
+            "INSERT OR REPLACE INTO t VALUES (1, 'x')",
+            "Modify [t] [t] durable",
+        ),
+        (
+            "MERGE INTO t USING staging USING (a) WHEN MATCHED THEN DELETE",
+            "Modify [t] [t,staging] durable temporary",
+        ),
+        ("TRUNCATE u", "Modify [u] [u] durable"),
+        (
+            "WITH gone AS (DELETE FROM u RETURNING a) FROM gone",
+            "Modify [u] [u] durable rows",
+        ),
+        (
+            "CREATE OR REPLACE TABLE u AS FROM v",
+            "CreateTableAs [u] [u] durable",
+        ),
+        (
+            "CREATE TEMPORARY TABLE copy (a INTEGER)",
+            "Definition [copy] [] temporary",
+        ),
+        ("ALTER TABLE u RENAME TO w", "Definition [u,w] [] durable"),
+        (
+            "ALTER TABLE u ADD COLUMN c TIMESTAMP DEFAULT now()",
+            "Definition [u] [] durable",
+        ),
+        (
+            "ALTER TABLE u ADD PRIMARY KEY (a)",
+            "Definition [u] [u] durable",
+        ),
+        ("CREATE INDEX i ON u (a)", "Definition [u] [u] durable"),
+        ("DROP TABLE u", "Definition [u] [] durable"),
+        (
+            "DROP TABLE IF EXISTS missing",
+            "Definition [] [] writes_unknown durable",
+        ),
+        ("CREATE SCHEMA other", "Definition [] [] durable"),
+        (
+            "DROP SCHEMA IF EXISTS other CASCADE",
+            "Definition [] [] writes_unknown durable",
+        ),
+        ("SET VARIABLE x = (SELECT max(a) FROM v)", "Session [] [u]"),
+        ("BEGIN TRANSACTION", "Begin [] []"),
+        ("END", "Commit [] []"),
+        ("ABORT", "Rollback [] []"),
+    ] {
+        let actual = fixture
+            .connection
+            .analyze(sql)
+            .await
+            .map(|statement| summarize(&statement.analysis));
+        if actual.as_deref() != Ok(expected) {
+            failures.push(format!("{sql}: {actual:?}, expected {expected}"));
+        }
+    }
+    assert!(failures.is_empty(), "{failures:#?}");
+    assert_eq!(
+        fixture
+            .run("SELECT nextval('s'), (SELECT count(*) FROM u)")
+            .await
+            .unwrap(),
+        "1,0"
+    );
+}
+
+#[tokio::test]
+async fn scripts_split_into_statements_that_run_alone() {
+    let mut fixture = Fixture::start(SETUP).await;
+    let script = "-- first\nINSERT INTO t VALUES (1, ';é'); ;\nALTER TABLE t ADD COLUMN c TIMESTAMP DEFAULT now();\n PIVOT t ON b; SELECT\u{a0}b FROM t -- end";
+    let statements = fixture.connection.split(script).await.unwrap();
+    assert_eq!(statements.len(), 4, "{statements:?}");
+    let mut rows = String::new();
+    for statement in statements {
+        rows = fixture
+            .run(&statement)
+            .await
+            .unwrap_or_else(|error| panic!("{statement}: {error}"));
+    }
+    assert_eq!(rows, ";é");
+    assert_eq!(
+        fixture.run("SELECT 1; SELECT 2").await.unwrap_err().kind,
+        EngineErrorKind::Invalid
+    );
+}
+
+#[tokio::test]
+async fn statements_run_once_for_each_parameter_row() {
+    let mut fixture = Fixture::start(SETUP).await;
+    let analyzed = fixture
+        .connection
+        .analyze("INSERT INTO t VALUES (?, ?) RETURNING b")
+        .await
+        .unwrap();
+    let get_types = |schema: &arrow::datatypes::Schema| {
+        Vec::from_iter(
+            schema
+                .fields()
+                .iter()
+                .map(|field| field.data_type().clone()),
+        )
+    };
+    assert_eq!(
+        get_types(&analyzed.parameter_schema),
+        [DataType::Int32, DataType::Utf8]
+    );
+    assert_eq!(get_types(&analyzed.result_schema), [DataType::Utf8]);
+    assert_eq!(
+        get_types(
+            &fixture
+                .connection
+                .analyze("SELECT ?")
+                .await
+                .unwrap()
+                .parameter_schema
+        ),
+        [DataType::Null]
+    );
+
+    let parameters = RecordBatch::try_from_iter([
+        ("0", Arc::new(Int64Array::from(vec![1, 2])) as ArrayRef),
+        ("1", Arc::new(StringArray::from(vec![Some("it's"), None]))),
+    ])
+    .unwrap();
+    let execution = fixture
+        .connection
+        .execute("INSERT INTO t VALUES (?, ?)", Some(parameters.clone()))
+        .await
+        .unwrap();
+    assert_eq!(
+        (execution.changed_row_count, execution.result_schema),
+        (2, None)
+    );
+    let keys = parameters.project(&[0]).unwrap();
+    assert_eq!(
+        fixture
+            .run_with_parameters("FROM t WHERE a = $key", Some(keys))
+            .await
+            .unwrap(),
+        "1,it's;2,"
+    );
+    assert_eq!(
+        fixture.run("SELECT ?").await.unwrap_err().kind,
+        EngineErrorKind::Invalid
+    );
+}
+
+#[tokio::test]
+async fn a_write_is_complete_before_its_rows_are_fetched() {
+    let mut fixture = Fixture::start(SETUP).await;
+    let execution = fixture
+        .connection
+        .execute("INSERT INTO u FROM range(100000) RETURNING a", None)
+        .await
+        .unwrap();
+    assert_eq!(execution.changed_row_count, 100_000);
+    assert_eq!(
+        fixture.run("SELECT count(*) FROM u").await.unwrap(),
+        "100000"
+    );
+}

@@ -1,0 +1,278 @@
+//! One connection to the engine process.
+
+use std::io::{self, IoSlice};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use pagelayer_engine_protocol::frame::{Frame, Rows, decode_frame};
+use pagelayer_engine_protocol::messages::{ControlMessage, Reply, Request};
+use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
+use tokio::net::UnixStream;
+
+use super::process::ControlSocket;
+use super::*;
+
+pub(super) struct ProcessConnection {
+    socket: BufReader<UnixStream>,
+    call_count: u64,
+    calls: Arc<Calls>,
+}
+
+struct Calls {
+    connection_id: u64,
+    control: Arc<ControlSocket>,
+    runtime: tokio::runtime::Handle,
+    /// The number of the call whose reply has not been read, or 0.
+    running_call: AtomicU64,
+}
+
+impl Calls {
+    fn interrupt(&self) {
+        let call_number = self.running_call.load(Ordering::Acquire);
+        if call_number == 0 {
+            return;
+        }
+        let message = ControlMessage::Interrupt {
+            connection_id: self.connection_id,
+            call_number,
+        };
+        let control = self.control.clone();
+        // The send fails only if the engine has exited, which ends the call too.
+        self.runtime
+            .spawn(async move { control.send(&message, None).await });
+    }
+}
+
+impl Drop for ProcessConnection {
+    fn drop(&mut self) {
+        self.calls.interrupt();
+    }
+}
+
+impl ProcessConnection {
+    pub(super) fn new(socket: UnixStream, connection_id: u64, control: Arc<ControlSocket>) -> Self {
+        let runtime = tokio::runtime::Handle::current();
+        let calls = Arc::new(Calls {
+            connection_id,
+            control,
+            runtime,
+            running_call: AtomicU64::new(0),
+        });
+        Self {
+            socket: BufReader::new(socket),
+            call_count: 0,
+            calls,
+        }
+    }
+
+    pub(super) async fn call(
+        &mut self,
+        request: Request,
+        streams: &[Rows],
+    ) -> EngineResult<(Reply, Vec<Rows>)> {
+        if self.calls.running_call.load(Ordering::Acquire) != 0 {
+            return Err(EngineError::new(
+                EngineErrorKind::Interrupted,
+                "an earlier call on this engine connection did not complete",
+            ));
+        }
+        let frame = Frame::encode(&request, streams)?;
+        self.call_count += 1;
+        self.calls
+            .running_call
+            .store(self.call_count, Ordering::Release);
+        let result = self.exchange_frames(frame).await;
+        self.calls.running_call.store(0, Ordering::Release);
+        let (reply, streams) = result
+            .map_err(|error| EngineError::fatal(format!("the engine is unreachable: {error}")))?;
+        Ok((reply?, streams))
+    }
+
+    async fn exchange_frames(
+        &mut self,
+        frame: Frame,
+    ) -> io::Result<(EngineResult<Reply>, Vec<Rows>)> {
+        let mut slices = &mut frame.as_slices()[..];
+        while !slices.is_empty() {
+            let length = self.socket.write_vectored(slices).await?;
+            IoSlice::advance_slices(&mut slices, length);
+        }
+        let mut segments = Vec::new();
+        loop {
+            let mut segment = vec![0; self.socket.read_u64_le().await? as usize];
+            if segment.is_empty() {
+                return decode_frame(segments);
+            }
+            self.socket.read_exact(&mut segment).await?;
+            segments.push(segment);
+        }
+    }
+
+    pub(super) async fn call_for_batches(
+        &mut self,
+        request: Request,
+        batch: Option<RecordBatch>,
+    ) -> EngineResult<Vec<RecordBatch>> {
+        let (_, streams) = self.call(request, batch.map(Rows::from).as_slice()).await?;
+        Ok(streams.into_iter().flat_map(|rows| rows.batches).collect())
+    }
+
+    async fn call_for_table(
+        &mut self,
+        request: Request,
+        streams: &[Rows],
+    ) -> EngineResult<Option<TableDescription>> {
+        match self.call(request, streams).await? {
+            (Reply::Table(definition), mut streams) => {
+                Ok(definition
+                    .zip(streams.pop())
+                    .map(|(definition, rows)| TableDescription {
+                        definition,
+                        schema: rows.schema,
+                    }))
+            }
+            (reply, _) => Err(create_reply_error(reply)),
+        }
+    }
+}
+
+fn create_reply_error(reply: Reply) -> EngineError {
+    EngineError::fatal(format!("the engine sent an unexpected reply: {reply:?}"))
+}
+
+#[async_trait]
+impl EngineConnection for ProcessConnection {
+    async fn split(&mut self, sql: &str) -> EngineResult<Vec<String>> {
+        match self.call(Request::Split(sql.to_owned()), &[]).await?.0 {
+            Reply::Statements(statements) => Ok(statements),
+            reply => Err(create_reply_error(reply)),
+        }
+    }
+
+    async fn analyze(&mut self, statement: &str) -> EngineResult<AnalyzedStatement> {
+        let (reply, streams) = self
+            .call(Request::Analyze(statement.to_owned()), &[])
+            .await?;
+        match (reply, &streams[..]) {
+            (Reply::Analysis(analysis), [parameters, result]) => Ok(AnalyzedStatement {
+                analysis,
+                parameter_schema: parameters.schema.clone(),
+                result_schema: result.schema.clone(),
+            }),
+            (reply, _) => Err(create_reply_error(reply)),
+        }
+    }
+
+    async fn execute(
+        &mut self,
+        statement: &str,
+        parameters: Option<RecordBatch>,
+    ) -> EngineResult<Execution> {
+        match self
+            .call(
+                Request::Execute(statement.to_owned()),
+                parameters.map(Rows::from).as_slice(),
+            )
+            .await?
+        {
+            (Reply::RowCount(changed_row_count), mut streams) => Ok(Execution {
+                changed_row_count,
+                result_schema: streams.pop().map(|rows| rows.schema),
+            }),
+            (reply, _) => Err(create_reply_error(reply)),
+        }
+    }
+
+    async fn fetch_batch(&mut self) -> EngineResult<Option<RecordBatch>> {
+        Ok(self
+            .call_for_batches(Request::FetchBatch, None)
+            .await?
+            .pop())
+    }
+
+    async fn execute_trusted(
+        &mut self,
+        sql: &str,
+        parameters: Option<RecordBatch>,
+    ) -> EngineResult<Vec<RecordBatch>> {
+        self.call_for_batches(Request::ExecuteTrusted(sql.to_owned()), parameters)
+            .await
+    }
+
+    async fn begin(&mut self) -> EngineResult<()> {
+        self.call(Request::Begin, &[]).await.map(drop)
+    }
+
+    async fn commit(&mut self) -> EngineResult<()> {
+        self.call(Request::Commit, &[]).await.map(drop)
+    }
+
+    async fn rollback(&mut self) -> EngineResult<()> {
+        self.call(Request::Rollback, &[]).await.map(drop)
+    }
+
+    async fn describe_table(
+        &mut self,
+        table: &TableReference,
+    ) -> EngineResult<Option<TableDescription>> {
+        self.call_for_table(Request::DescribeTable(table.clone()), &[])
+            .await
+    }
+
+    async fn append(&mut self, table: &TableName, batches: Vec<RecordBatch>) -> EngineResult<u64> {
+        let Some(schema) = batches.first().map(RecordBatch::schema) else {
+            return Ok(0);
+        };
+        match self
+            .call(Request::Append(table.clone()), &[Rows { schema, batches }])
+            .await?
+            .0
+        {
+            Reply::RowCount(row_count) => Ok(row_count),
+            reply => Err(create_reply_error(reply)),
+        }
+    }
+
+    async fn create_table(
+        &mut self,
+        table: &TableReference,
+        schema: SchemaRef,
+        mode: CreateMode,
+    ) -> EngineResult<TableDescription> {
+        let description = self
+            .call_for_table(
+                Request::CreateTable(table.clone(), mode),
+                &[Rows::empty(schema)],
+            )
+            .await?;
+        description.ok_or_else(|| {
+            EngineError::new(
+                EngineErrorKind::AlreadyExists,
+                format!("{} exists and is not a table", table.to_sql()),
+            )
+        })
+    }
+
+    async fn resolve_table(&mut self, table: &TableReference) -> EngineResult<TableName> {
+        match self
+            .call(Request::ResolveTable(table.clone()), &[])
+            .await?
+            .0
+        {
+            Reply::Name(name) => Ok(name),
+            reply => Err(create_reply_error(reply)),
+        }
+    }
+
+    async fn checkpoint(&mut self) -> EngineResult<CheckpointOutcome> {
+        match self.call(Request::Checkpoint, &[]).await?.0 {
+            Reply::Checkpoint(outcome) => Ok(outcome),
+            reply => Err(create_reply_error(reply)),
+        }
+    }
+
+    fn get_interrupter(&self) -> Interrupter {
+        let calls = self.calls.clone();
+        Arc::new(move || calls.interrupt())
+    }
+}

@@ -1,0 +1,333 @@
+//! Starts and supervises `pagelayer-engine`.
+//!
+//! The child gets no environment variables, and no descriptor but its control socket and standard
+//! error. It exits when the control socket closes, so it never outlives the gateway.
+
+use std::io::{self, IoSlice};
+use std::mem::MaybeUninit;
+use std::os::fd::{AsFd, BorrowedFd};
+use std::path::PathBuf;
+use std::process::Stdio;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use arrow::array::RecordBatch;
+use async_trait::async_trait;
+use pagelayer_core::encoding;
+use pagelayer_engine_protocol::messages::{
+    ControlMessage, InstanceSettings, PROTOCOL_VERSION, Request,
+};
+use parking_lot::Mutex;
+use rustix::net::{
+    AddressFamily, SendAncillaryBuffer, SendAncillaryMessage, SendFlags, SocketFlags, SocketType,
+};
+use tokio::io::Interest;
+use tokio::net::UnixDatagram;
+use tokio::sync::{Semaphore, watch};
+use tokio_util::sync::CancellationToken;
+
+use super::connection::ProcessConnection;
+use super::local_cast::cast_locally;
+use super::*;
+
+const BINARY_NAME: &str = "pagelayer-engine";
+const MAX_CONCURRENT_CASTS: usize = 16;
+
+#[derive(Clone, Debug)]
+pub struct ProcessLauncher {
+    options: EngineOptions,
+    binary: Option<PathBuf>,
+}
+
+impl ProcessLauncher {
+    /// Runs the `pagelayer-engine` that is beside the current executable.
+    pub fn new(options: EngineOptions) -> Self {
+        Self {
+            options,
+            binary: None,
+        }
+    }
+
+    pub fn with_binary(self, binary: PathBuf) -> Self {
+        Self {
+            binary: Some(binary),
+            ..self
+        }
+    }
+
+    /// Fails with the reason if the binary is missing.
+    pub fn find_binary(&self) -> EngineResult<PathBuf> {
+        let binary = match &self.binary {
+            Some(binary) => binary.clone(),
+            None => std::env::current_exe()
+                .map_err(EngineError::fatal)?
+                .with_file_name(BINARY_NAME),
+        };
+        if !binary.is_file() {
+            return Err(EngineError::fatal(format!(
+                "{} is missing: install {BINARY_NAME} and libduckdb.so beside pagelayer",
+                binary.display()
+            )));
+        }
+        Ok(binary)
+    }
+
+    /// Starts a process that has no database yet.
+    pub(super) fn spawn(&self) -> EngineResult<EngineProcess> {
+        let binary = self.find_binary()?;
+        EngineProcess::spawn(&binary).map_err(|error| {
+            EngineError::fatal(format!("cannot start {}: {error}", binary.display()))
+        })
+    }
+
+    pub(super) async fn prepare_instance(
+        &self,
+        spill_directory: PathBuf,
+    ) -> EngineResult<InstanceSettings> {
+        let spill_directory = std::path::absolute(spill_directory).map_err(EngineError::fatal)?;
+        let create_error = |error| {
+            EngineError::fatal(format!(
+                "cannot prepare {}: {error}",
+                spill_directory.display()
+            ))
+        };
+        match tokio::fs::remove_dir_all(&spill_directory).await {
+            Err(error) if error.kind() != io::ErrorKind::NotFound => {
+                return Err(create_error(error));
+            }
+            _ => tokio::fs::DirBuilder::new()
+                .recursive(true)
+                .mode(0o700)
+                .create(&spill_directory)
+                .await
+                .map_err(create_error)?,
+        }
+        let memory_limit_bytes = self
+            .options
+            .engine_memory_limit
+            .map_or_else(|| get_memory_bytes() / 4, |limit| limit.as_u64());
+        Ok(InstanceSettings {
+            spill_directory,
+            memory_limit_bytes,
+            thread_count: self.options.engine_threads,
+        })
+    }
+}
+
+/// The host's memory, or the limit of this control group if that is lower.
+fn get_memory_bytes() -> u64 {
+    let system = rustix::system::sysinfo();
+    let limits = [
+        "/sys/fs/cgroup/memory.max",
+        "/sys/fs/cgroup/memory/memory.limit_in_bytes",
+    ]
+    .into_iter()
+    .filter_map(|path| std::fs::read_to_string(path).ok()?.trim().parse().ok());
+    limits.fold(system.totalram * u64::from(system.mem_unit), u64::min)
+}
+
+#[async_trait]
+impl EngineLauncher for ProcessLauncher {
+    async fn launch(&self, files: EngineFiles) -> EngineResult<Arc<dyn Engine>> {
+        let request = Request::Open {
+            database_file: std::path::absolute(files.database_file).map_err(EngineError::fatal)?,
+            is_read_only: files.is_read_only,
+            storage_version: self.options.storage_version.clone(),
+            settings: self.prepare_instance(files.spill_directory).await?,
+        };
+        let process = self.spawn()?;
+        if let Err(error) = process.open_connection().await?.call(request, &[]).await {
+            return Err(EngineError::fatal(format!(
+                "the engine cannot open the database: {error}"
+            )));
+        }
+        Ok(Arc::new(process))
+    }
+}
+
+pub(super) struct ControlSocket(UnixDatagram);
+
+impl ControlSocket {
+    pub(super) async fn send(
+        &self,
+        message: &ControlMessage,
+        descriptor: Option<BorrowedFd<'_>>,
+    ) -> io::Result<()> {
+        let bytes = encoding::encode(message);
+        let send_message = || {
+            let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
+            let mut ancillary = SendAncillaryBuffer::new(&mut space);
+            if descriptor.is_some() {
+                ancillary.push(SendAncillaryMessage::ScmRights(descriptor.as_slice()));
+            }
+            rustix::net::sendmsg(
+                &self.0,
+                &[IoSlice::new(&bytes)],
+                &mut ancillary,
+                SendFlags::DONTWAIT | SendFlags::NOSIGNAL,
+            )?;
+            Ok(())
+        };
+        self.0.async_io(Interest::WRITABLE, send_message).await
+    }
+}
+
+pub(super) struct EngineProcess {
+    control: Arc<ControlSocket>,
+    next_connection_id: AtomicU64,
+    /// For casts and pings.
+    idle_connections: Mutex<Vec<ProcessConnection>>,
+    cast_permits: Semaphore,
+    kill_request: CancellationToken,
+    exit_cause: watch::Receiver<Option<EngineError>>,
+}
+
+impl EngineProcess {
+    fn spawn(binary: &std::path::Path) -> io::Result<Self> {
+        let (control, child_control) = rustix::net::socketpair(
+            AddressFamily::UNIX,
+            SocketType::SEQPACKET,
+            SocketFlags::CLOEXEC,
+            None,
+        )?;
+        rustix::io::ioctl_fionbio(&control, true)?;
+        // Its own process group, so that Ctrl-C reaches only the gateway, which hands over first.
+        let mut child = tokio::process::Command::new(binary)
+            .arg(PROTOCOL_VERSION.to_string())
+            .env_clear()
+            .current_dir("/")
+            .process_group(0)
+            .stdin(child_control)
+            .stdout(Stdio::null())
+            .kill_on_drop(true)
+            .spawn()?;
+        let kill_request = CancellationToken::new();
+        let (exit_sender, exit_cause) = watch::channel(None);
+        tracing::debug!(process_id = child.id(), "started an engine");
+        tokio::spawn({
+            let kill_request = kill_request.clone();
+            async move {
+                if kill_request
+                    .run_until_cancelled(child.wait())
+                    .await
+                    .is_none()
+                {
+                    // Fails only if the process has exited.
+                    let _ = child.start_kill();
+                }
+                let status = child
+                    .wait()
+                    .await
+                    .map_or_else(|error| error.to_string(), |status| status.to_string());
+                exit_sender.send_replace(Some(EngineError::fatal(format!(
+                    "the engine exited ({status})"
+                ))));
+            }
+        });
+        Ok(Self {
+            control: Arc::new(ControlSocket(UnixDatagram::from_std(control.into())?)),
+            next_connection_id: AtomicU64::new(0),
+            idle_connections: Mutex::default(),
+            cast_permits: Semaphore::new(MAX_CONCURRENT_CASTS),
+            kill_request,
+            exit_cause,
+        })
+    }
+
+    pub(super) async fn open_connection(&self) -> EngineResult<ProcessConnection> {
+        let connection_id = self.next_connection_id.fetch_add(1, Ordering::Relaxed);
+        let (socket, child_socket) = std::os::unix::net::UnixStream::pair().map_err(|error| {
+            EngineError::new(
+                EngineErrorKind::ResourceExhausted,
+                format!("cannot open an engine connection: {error}"),
+            )
+        })?;
+        let connect = async {
+            self.control
+                .send(
+                    &ControlMessage::Connect { connection_id },
+                    Some(child_socket.as_fd()),
+                )
+                .await?;
+            socket.set_nonblocking(true)?;
+            tokio::net::UnixStream::from_std(socket)
+        };
+        let socket = connect
+            .await
+            .map_err(|error| EngineError::fatal(format!("the engine is unreachable: {error}")))?;
+        Ok(ProcessConnection::new(
+            socket,
+            connection_id,
+            self.control.clone(),
+        ))
+    }
+
+    async fn call_on_idle_connection(
+        &self,
+        request: Request,
+        batch: Option<RecordBatch>,
+    ) -> EngineResult<Option<RecordBatch>> {
+        let idle_connection = self.idle_connections.lock().pop();
+        let mut connection = match idle_connection {
+            Some(connection) => connection,
+            None => self.open_connection().await?,
+        };
+        let result = connection.call_for_batches(request, batch).await;
+        self.idle_connections.lock().push(connection);
+        Ok(result?.pop())
+    }
+}
+
+impl Drop for EngineProcess {
+    fn drop(&mut self) {
+        self.kill();
+    }
+}
+
+#[async_trait]
+impl Engine for EngineProcess {
+    async fn connect(&self) -> EngineResult<Box<dyn EngineConnection>> {
+        Ok(Box::new(self.open_connection().await?))
+    }
+
+    async fn cast_batch(
+        &self,
+        table: &TableDescription,
+        batch: RecordBatch,
+    ) -> EngineResult<RecordBatch> {
+        if let Some(batch) = cast_locally(table, &batch)? {
+            return Ok(batch);
+        }
+        metrics::counter!("pagelayer_gateway_engine_casts_total").increment(1);
+        let _permit = self.cast_permits.acquire().await;
+        let output = self
+            .call_on_idle_connection(Request::CastBatch(table.definition.clone()), Some(batch))
+            .await?;
+        let output = output
+            .ok_or_else(|| EngineError::fatal("the engine answered a cast without a batch"))?;
+        Ok(RecordBatch::try_new(
+            table.schema.clone(),
+            output.columns().to_vec(),
+        )?)
+    }
+
+    async fn ping(&self) -> EngineResult<()> {
+        self.call_on_idle_connection(Request::Ping, None)
+            .await
+            .map(drop)
+    }
+
+    async fn wait_for_exit(&self) -> EngineError {
+        let mut exit_cause = self.exit_cause.clone();
+        let cause = exit_cause
+            .wait_for(Option::is_some)
+            .await
+            .ok()
+            .and_then(|cause| cause.clone());
+        cause.unwrap_or_else(|| EngineError::fatal("the runtime is shutting down"))
+    }
+
+    fn kill(&self) {
+        self.kill_request.cancel();
+    }
+}
