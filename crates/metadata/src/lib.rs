@@ -1,1 +1,13 @@
-//! Raft state machine and metadata service.
+//! The metadata service: a Raft group that holds nodes, placement, epochs, manifests, snapshots
+//! and leases.
+//!
+//! `state` is the pure state machine, `raft` replicates it, and `service` adds the leader's timers
+//! and the request handlers.
+
+mod raft;
+mod server;
+mod service;
+mod state;
+pub mod testing;
+
+pub use server::{MetadataServer, Options, run, start};

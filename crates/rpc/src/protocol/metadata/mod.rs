@@ -2,12 +2,14 @@
 //!
 //! A client retries a request whose reply was lost, so every request is idempotent.
 
+mod administration;
 mod cluster;
 mod gateway;
 mod layers;
 mod leases;
 mod snapshots;
 
+pub use administration::*;
 pub use cluster::*;
 pub use gateway::*;
 pub use layers::*;

@@ -1,0 +1,257 @@
+//! The start-up gate (I8). A member cannot tell whether its disk is old or empty, so after every
+//! start it learns from its peers what it may have forgotten.
+//!
+//! Invariants:
+//! - It handles no Raft request until enough peers have answered that every quorum that it was in
+//!   includes one of them, and it has adopted their highest vote.
+//! - It never votes for a log behind the best one that they reported, its own included.
+//! - It answers its peers' queries from the start, so a cold start needs no operator.
+
+use std::collections::BTreeMap;
+use std::sync::OnceLock;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use openraft::EntryPayload;
+use openraft::raft::VoteRequest;
+use openraft::storage::RaftLogStorage;
+use pagelayer_rpc::{ProcessContext, define_request};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::time::sleep;
+
+use super::log_store::LogStore;
+use super::state_machine::StateMachine;
+use super::{Entry, LogId, Member, Membership, Raft, StoredMembership, Types, Vote};
+
+const QUERY_TIMEOUT: Duration = Duration::from_secs(1);
+const QUERY_INTERVAL: Duration = Duration::from_millis(50);
+const CATCH_UP_QUERY_INTERVAL: Duration = Duration::from_millis(500);
+
+#[derive(Serialize, Deserialize)]
+pub struct GetMemberState;
+define_request!(GetMemberState => MemberState, "raft.get_member_state", Administrator, Control);
+
+/// Includes changes that are not durable yet: a leader may still count them toward a commit.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct MemberState {
+    pub node_id: u64,
+    vote: Option<Vote>,
+    last_log_id: Option<LogId>,
+    membership: StoredMembership,
+}
+
+/// What one round of queries found.
+struct Survey {
+    highest_vote: Option<Vote>,
+    best_log_id: Option<LogId>,
+    missing_members: Vec<Member>,
+    is_sufficient: bool,
+}
+
+pub struct Gate {
+    pub node_id: u64,
+    context: ProcessContext,
+    log_store: LogStore,
+    state_machine: StateMachine,
+    raft: OnceLock<Raft>,
+    /// The best log that the last sufficient survey found.
+    min_log_id: Mutex<Option<LogId>>,
+    missing_members: Mutex<Vec<Member>>,
+}
+
+impl Gate {
+    pub fn new(
+        node_id: u64,
+        context: ProcessContext,
+        log_store: LogStore,
+        state_machine: StateMachine,
+    ) -> Self {
+        Self {
+            node_id,
+            context,
+            log_store,
+            state_machine,
+            raft: OnceLock::new(),
+            min_log_id: Mutex::default(),
+            missing_members: Mutex::default(),
+        }
+    }
+
+    /// Waits for the peers, or with `trusts_disk` asks them once, and then starts Raft.
+    pub async fn start_raft(&self, trusts_disk: bool) -> anyhow::Result<&Raft> {
+        let mut survey = self.query_peers().await;
+        for round_count in 1u64.. {
+            if survey.is_sufficient || trusts_disk {
+                break;
+            }
+            *self.missing_members.lock() = survey.missing_members;
+            if round_count % 200 == 40 {
+                tracing::warn!("{}", self.describe_wait());
+            }
+            sleep(QUERY_INTERVAL).await;
+            survey = self.query_peers().await;
+        }
+        let mut log_store = self.log_store.clone();
+        let first_entry = self.create_first_entry();
+        if self.get_last_log_id().is_none() && survey.best_log_id <= Some(first_entry.log_id) {
+            log_store.append_durably(first_entry).await?;
+        }
+        if let Some(vote) = survey.highest_vote {
+            // Without the committed flag, a former leader cannot resume its term with an old log.
+            let leader_id = vote.leader_id();
+            (log_store.save_vote(&Vote::new(leader_id.term, leader_id.node_id))).await?;
+        }
+        *self.min_log_id.lock() = survey.best_log_id;
+        let raft = Raft::new(
+            self.node_id,
+            super::create_config().validate()?.into(),
+            super::network::Network(self.context.clone()),
+            log_store,
+            self.state_machine.clone(),
+        )
+        .await?;
+        Ok(self.raft.get_or_init(|| raft))
+    }
+
+    /// Repeats the survey until the log has caught up. The best log may have had a tail that its
+    /// holder has lost since; then only a later survey lets this node vote again.
+    pub async fn wait_until_caught_up(&self) {
+        while !self.is_caught_up() {
+            sleep(CATCH_UP_QUERY_INTERVAL).await;
+            let survey = self.query_peers().await;
+            if survey.is_sufficient {
+                let mut min_log_id = self.min_log_id.lock();
+                *min_log_id = survey.best_log_id.min(*min_log_id);
+            }
+        }
+        // From here on, Raft's own comparison of logs is sufficient.
+        *self.min_log_id.lock() = None;
+    }
+
+    pub fn is_caught_up(&self) -> bool {
+        self.get_last_log_id() >= *self.min_log_id.lock()
+    }
+
+    /// Returns Raft once the gate has opened, or else what it waits for.
+    pub fn get_raft(&self) -> Result<&Raft, String> {
+        self.raft.get().ok_or_else(|| self.describe_wait())
+    }
+
+    pub fn admit_request(&self, recipient_id: u64) -> Result<&Raft, String> {
+        if recipient_id != self.node_id {
+            let node_id = self.node_id;
+            return Err(format!("this is node {node_id}, not node {recipient_id}"));
+        }
+        self.get_raft()
+    }
+
+    pub fn check_candidate(&self, request: &VoteRequest<Types>) -> Result<(), String> {
+        if request.last_log_id < *self.min_log_id.lock() {
+            return Err("the candidate's log is behind one that a peer reported".to_owned());
+        }
+        Ok(())
+    }
+
+    pub fn get_local_state(&self) -> MemberState {
+        let applied_membership = self.state_machine.read(|state| state.membership.clone());
+        let membership = (self.log_store.find_last_membership())
+            .filter(|membership| membership.log_id() > applied_membership.log_id())
+            .unwrap_or(applied_membership);
+        MemberState {
+            node_id: self.node_id,
+            vote: self.log_store.get_vote(),
+            last_log_id: self.get_last_log_id(),
+            membership,
+        }
+    }
+
+    fn get_last_log_id(&self) -> Option<LogId> {
+        let applied_id = self.state_machine.read(|applied| applied.log_id);
+        self.log_store.get_last_log_id().max(applied_id)
+    }
+
+    fn describe_wait(&self) -> String {
+        let names: Vec<_> = (self.missing_members.lock().iter())
+            .map(|member| format!("{} ({})", member.name, member.address))
+            .collect();
+        if names.is_empty() {
+            return "a metadata node is starting".to_owned();
+        }
+        format!(
+            "a restarted metadata node is waiting for {} to confirm that its disk is current; if that node is lost for good and this disk was not restored or replaced, restart the waiting node with --trust-disk",
+            names.join(" and ")
+        )
+    }
+
+    fn create_configured_membership(&self) -> Membership {
+        let nodes = self.context.config.metadata_nodes.iter();
+        let members: BTreeMap<_, _> = nodes.map(|node| (node.id, Member::from(node))).collect();
+        members.into()
+    }
+
+    /// Every founding member writes the same entry, so none has a special role.
+    fn create_first_entry(&self) -> Entry {
+        Entry {
+            log_id: LogId::new(*Vote::new(0, 0).leader_id(), 0),
+            payload: EntryPayload::Membership(self.create_configured_membership()),
+        }
+    }
+
+    /// Queries the members of the newest membership that any answer holds.
+    async fn query_peers(&self) -> Survey {
+        let mut best_state = self.get_local_state();
+        let mut votes = BTreeMap::from([(self.node_id, best_state.vote)]);
+        let mut queried_ids = vec![self.node_id];
+        let mut queries = FuturesUnordered::new();
+        let configured_membership = self.create_configured_membership();
+        loop {
+            let membership = match best_state.membership.log_id() {
+                Some(_) => best_state.membership.membership(),
+                None => &configured_membership,
+            };
+            // An old disk may name only members that have left; the configuration names others.
+            for (id, member) in configured_membership.nodes().chain(membership.nodes()) {
+                if !queried_ids.contains(id) {
+                    queried_ids.push(*id);
+                    let (rpc, address) = (&self.context.rpc, member.address.clone());
+                    queries.push(async move {
+                        rpc.call(&address, &GetMemberState, QUERY_TIMEOUT).await
+                    });
+                }
+            }
+            match queries.next().await {
+                Some(Ok(state)) => {
+                    votes.insert(state.node_id, state.vote);
+                    if state.last_log_id > best_state.last_log_id {
+                        best_state = state;
+                    }
+                }
+                Some(Err(_)) => {}
+                None => {
+                    let is_missing = |id: &u64| !votes.contains_key(id);
+                    return Survey {
+                        highest_vote: (votes.values().flatten().copied())
+                            .max_by_key(|vote| *vote.leader_id()),
+                        best_log_id: best_state.last_log_id,
+                        missing_members: (membership.voter_ids().filter(is_missing))
+                            .filter_map(|id| {
+                                configured_membership
+                                    .get_node(&id)
+                                    .or(membership.get_node(&id))
+                                    .cloned()
+                            })
+                            .collect(),
+                        // The peers that it shared a quorum with cannot all be missing.
+                        is_sufficient: membership.get_joint_config().iter().all(|voters| {
+                            let missing_count = voters.iter().filter(|id| is_missing(id)).count();
+                            let own_count = usize::from(voters.contains(&self.node_id));
+                            missing_count == 0 || missing_count + own_count <= voters.len() / 2
+                        }),
+                    };
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,182 @@
+//! Status, Raft membership and token revocation.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use openraft::async_runtime::WatchReceiver;
+use openraft::{ChangeMembers, Instant};
+use pagelayer_core::validate_name;
+use pagelayer_rpc::protocol::metadata::*;
+use tokio::time::timeout;
+
+use super::{Service, WRITE_TIMEOUT};
+use crate::raft::gate::GetMemberState;
+use crate::raft::{Member, Membership, Raft};
+use crate::state::Command;
+
+const UNREACHABLE_TIMEOUT: Duration = Duration::from_millis(1500);
+
+/// The leader's knowledge of the Raft members.
+struct Members {
+    membership: Membership,
+    reachable_ids: BTreeSet<u64>,
+    /// The members that hold the entry with the current membership.
+    caught_up_ids: BTreeSet<u64>,
+}
+
+impl Members {
+    fn inspect(raft: &Raft) -> Self {
+        let receiver = raft.metrics();
+        let metrics = receiver.borrow_watched();
+        let reachable_ids = (metrics.heartbeat.iter().flatten())
+            .filter(|(_, time)| time.is_some_and(|time| time.elapsed() < UNREACHABLE_TIMEOUT))
+            .map(|(id, _)| *id);
+        Self {
+            membership: metrics.membership_config.membership().clone(),
+            reachable_ids: reachable_ids.chain([metrics.id]).collect(),
+            caught_up_ids: (metrics.replication.iter().flatten())
+                .filter(|(_, log_id)| *log_id >= metrics.membership_config.log_id())
+                .map(|(id, _)| *id)
+                .collect(),
+        }
+    }
+}
+
+impl Service {
+    pub(super) async fn get_status(&self, _: GetStatus) -> MetadataResult<ClusterStatus> {
+        let members = Members::inspect(self.get_leader_raft()?);
+        self.read_with_timers(|state, timers| {
+            let databases = state.databases.iter().map(|(id, database)| DatabaseStatus {
+                name: database.name.clone(),
+                latest_snapshot: database.get_latest().copied(),
+                retained_snapshot_count: (database.history.list_records().len()
+                    - database.staged.len()) as u64,
+                layer_count: database.manifest.layers.len() as u64,
+                log_segment_count: database.segments.len() as u64,
+                active_gateway: (timers.find_active_gateway(database))
+                    .map(|gateway| gateway.name.clone()),
+                gateways: (timers.gateways.iter())
+                    .filter(|((database_id, _), _)| database_id == id)
+                    .map(|(_, (gateway, _))| gateway.clone())
+                    .collect(),
+            });
+            let databases = databases.collect();
+            let leader = members.membership.get_node(&self.gate.node_id);
+            Ok(ClusterStatus {
+                leader_name: leader.map(|node| node.name.clone()).unwrap_or_default(),
+                unreachable_metadata_nodes: (members.membership.nodes())
+                    .filter(|(id, _)| !members.reachable_ids.contains(id))
+                    .map(|(_, member)| member.name.clone())
+                    .collect(),
+                view: self.create_cluster_view(state),
+                storage_reports: (timers.heartbeats.iter())
+                    .filter(|(id, heartbeat)| {
+                        (state.cluster.view.storage_nodes.get(id))
+                            .is_some_and(|node| node.boot_id == heartbeat.boot_id)
+                    })
+                    .map(|(id, heartbeat)| (*id, heartbeat.report.clone()))
+                    .collect(),
+                databases,
+            })
+        })
+        .await
+    }
+
+    pub(super) async fn revoke_token(&self, request: RevokeToken) -> MetadataResult<()> {
+        let own_hash = self.context.config.token.hash();
+        let is_own_token = self.read(|state| {
+            let mut tokens = state.cluster.view.tokens.iter();
+            Ok(tokens.any(|token| token.name == request.name && token.hash == own_hash))
+        });
+        if is_own_token.await? {
+            return Err(MetadataError::Invalid(format!(
+                "the metadata nodes use token {:?}: restart every server with another administrator token first",
+                request.name
+            )));
+        }
+        self.write(Command::RevokeToken(request)).await
+    }
+
+    pub(super) async fn add_metadata_node(&self, request: AddMetadataNode) -> MetadataResult<()> {
+        let node = &request.node;
+        validate_name("metadata node", &node.name).map_err(MetadataError::Invalid)?;
+        self.confirm_leadership().await?;
+        let members = Members::inspect(self.get_leader_raft()?);
+        let member = Member::from(node);
+        if let Some((id, other)) = members.membership.nodes().find(|(id, other)| {
+            (**id == node.id || other.name == node.name || other.address == node.address)
+                && (**id != node.id || **other != member)
+        }) {
+            return Err(MetadataError::Invalid(format!(
+                "metadata node {:?} already has id {id} and address {}: a new node needs its own id, name and address",
+                other.name, other.address
+            )));
+        }
+        let create_conflict = |reason| {
+            let (name, address) = (&node.name, &node.address);
+            MetadataError::Conflict(format!("metadata node {name:?} at {address} {reason}"))
+        };
+        if members.membership.get_node(&node.id).is_none() {
+            let query =
+                (self.context.rpc).call(&node.address, &GetMemberState, UNREACHABLE_TIMEOUT);
+            if !query.await.is_ok_and(|state| state.node_id == node.id) {
+                return Err(create_conflict("is not running"));
+            }
+            let change = ChangeMembers::AddNodes([(node.id, member)].into());
+            self.change_membership(change).await?;
+        }
+        let configurations = members.membership.get_joint_config();
+        if matches!(&configurations[..], [voters] if voters.contains(&node.id)) {
+            return Ok(());
+        }
+        if !members.caught_up_ids.contains(&node.id) {
+            return Err(create_conflict("is catching up"));
+        }
+        let change = ChangeMembers::AddVoterIds([node.id].into());
+        self.change_membership(change).await
+    }
+
+    pub(super) async fn remove_metadata_node(
+        &self,
+        request: RemoveMetadataNode,
+    ) -> MetadataResult<()> {
+        self.confirm_leadership().await?;
+        let raft = self.get_leader_raft()?;
+        let members = Members::inspect(raft);
+        let mut nodes = members.membership.nodes();
+        let Some((&node_id, _)) = nodes.find(|(_, member)| member.name == request.name) else {
+            return Ok(());
+        };
+        let mut voter_ids: BTreeSet<_> = members.membership.voter_ids().collect();
+        if !voter_ids.remove(&node_id) {
+            let change = ChangeMembers::RemoveNodes([node_id].into());
+            return self.change_membership(change).await;
+        }
+        let reachable_ids: Vec<_> = voter_ids.intersection(&members.reachable_ids).collect();
+        if reachable_ids.len() <= voter_ids.len() / 2 {
+            return Err(MetadataError::Invalid(format!(
+                "without metadata node {:?}, {} of {} voters are reachable, which is not a majority",
+                request.name,
+                reachable_ids.len(),
+                voter_ids.len()
+            )));
+        }
+        if node_id == self.gate.node_id {
+            let _ = raft.trigger().transfer_leader(*reachable_ids[0]).await;
+            return Err(MetadataError::Conflict(
+                "the node is handing over Raft leadership".to_owned(),
+            ));
+        }
+        let change = ChangeMembers::RemoveVoters([node_id].into());
+        self.change_membership(change).await
+    }
+
+    async fn change_membership(&self, change: ChangeMembers<u64, Member>) -> MetadataResult<()> {
+        let commit = self.get_leader_raft()?.change_membership(change, false);
+        match timeout(WRITE_TIMEOUT, commit).await {
+            Ok(Ok(_)) => Ok(()),
+            Ok(Err(error)) => Err(MetadataError::Unavailable(error.to_string())),
+            Err(_) => Err(self.create_redirect()),
+        }
+    }
+}

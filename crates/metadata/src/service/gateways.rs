@@ -1,0 +1,99 @@
+//! The timer of the gateway lease. It decides only when a standby takes over: epochs, not clocks,
+//! fence the old gateway.
+
+use std::time::Duration;
+
+use pagelayer_core::DatabaseId;
+use pagelayer_rpc::protocol::metadata::*;
+use tokio::time::Instant;
+
+use super::Service;
+use super::timers::Timers;
+use crate::state::{Command, Database};
+
+/// A gateway that has been silent for this long is no longer listed.
+const GATEWAY_LISTING_TIMEOUT: Duration = Duration::from_secs(5);
+
+impl Timers {
+    pub(super) fn find_active_gateway<'a>(
+        &mut self,
+        database: &'a Database,
+    ) -> Option<&'a GatewayInfo> {
+        let lease = database.gateway.as_ref()?;
+        (self.gateway_epochs.get_elapsed(lease.epoch) < lease.duration).then_some(&lease.holder)
+    }
+
+    fn record_gateway(&mut self, database_id: DatabaseId, gateway: &GatewayInfo) {
+        let key = (database_id, gateway.name.clone());
+        self.gateways.insert(key, (gateway.clone(), Instant::now()));
+    }
+
+    pub(super) fn forget_silent_gateways(&mut self) {
+        (self.gateways).retain(|_, (_, seen_at)| seen_at.elapsed() < GATEWAY_LISTING_TIMEOUT);
+    }
+}
+
+impl Service {
+    pub(super) async fn acquire_gateway(
+        &self,
+        request: AcquireGateway,
+    ) -> MetadataResult<Acquisition> {
+        let (term, replaced_epoch, answer) = self
+            .read_with_timers(|state, timers| {
+                let database = state.get_database(request.database_id)?;
+                timers.record_gateway(request.database_id, &request.gateway);
+                let Some(lease) = &database.gateway else {
+                    return Ok((timers.term, None, None));
+                };
+                let remaining = (timers.gateway_epochs).get_remaining(lease.epoch, lease.duration);
+                let answer = if lease.is_granted_for(&request) {
+                    timers.gateway_epochs.renew(lease.epoch);
+                    Some(database.create_grant(lease))
+                } else if remaining.is_zero() || lease.holder.name == request.gateway.name {
+                    None
+                } else {
+                    let holder = lease.holder.clone();
+                    Some(Acquisition::Held { holder, remaining })
+                };
+                Ok((timers.term, Some(lease.epoch), answer))
+            })
+            .await?;
+        if let Some(answer) = answer {
+            return Ok(answer);
+        }
+        let gateway_name = request.gateway.name.clone();
+        let command = Command::AcquireGateway {
+            request,
+            replaced_epoch,
+            lease_duration: self.get_settings().gateway_lease_duration,
+        };
+        let acquisition = self.write_in_term(term, command).await?;
+        if let Acquisition::Granted(grant) = &acquisition {
+            tracing::info!(gateway = gateway_name, epoch = %grant.epoch, "granted the gateway lease");
+            metrics::counter!("pagelayer_metadata_gateway_epochs_total").increment(1);
+        }
+        Ok(acquisition)
+    }
+
+    pub(super) async fn renew_gateway(&self, request: RenewGateway) -> MetadataResult<()> {
+        self.read_with_timers(|state, timers| {
+            let database = state.get_database(request.database_id)?;
+            let lease = database.get_gateway_lease(request.epoch)?;
+            timers.gateway_epochs.renew(request.epoch);
+            timers.record_gateway(request.database_id, &lease.holder);
+            Ok(())
+        })
+        .await
+    }
+
+    pub(super) async fn get_active_gateway(
+        &self,
+        request: GetActiveGateway,
+    ) -> MetadataResult<Option<GatewayInfo>> {
+        self.read_with_timers(|state, timers| {
+            let database = state.get_database(request.database_id)?;
+            Ok(timers.find_active_gateway(database).cloned())
+        })
+        .await
+    }
+}

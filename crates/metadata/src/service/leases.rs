@@ -1,0 +1,94 @@
+//! The timers of reader leases and uploader epochs.
+//!
+//! Invariant: a lease expires no earlier than its duration after the last renewal that succeeded
+//! (I11). The timer is marked before the expiry is proposed, so no renewal succeeds in between.
+
+use std::time::Duration;
+
+use pagelayer_rpc::protocol::metadata::*;
+
+use super::Service;
+use crate::state::Command;
+
+/// Covers a holder's clock that runs up to 1.5% slower than the leader's.
+fn add_drift_margin(duration: Duration) -> Duration {
+    duration + duration / 64
+}
+
+impl Service {
+    pub(super) async fn create_lease(&self, request: CreateLease) -> MetadataResult<LeaseGrant> {
+        let (secret, duration) = (request.secret, self.get_settings().lease_duration);
+        let grant: LeaseGrant = (self.write(Command::CreateLease { request, duration })).await?;
+        // A retry finds a lease whose timer started before the retry was sent.
+        let lease_id = grant.lease_id;
+        self.renew_lease(RenewLease { lease_id, secret }).await?;
+        Ok(grant)
+    }
+
+    pub(super) async fn renew_lease(&self, request: RenewLease) -> MetadataResult<Duration> {
+        self.read_with_timers(|state, timers| {
+            let lease = state.get_valid_lease(request.lease_id, request.secret)?;
+            (timers.leases.renew(request.lease_id))
+                .then_some(lease.duration)
+                .ok_or(MetadataError::LeaseEnded(request.lease_id))
+        })
+        .await
+    }
+
+    pub(super) async fn list_leases(&self, request: ListLeases) -> MetadataResult<Vec<LeaseInfo>> {
+        self.read_with_timers(|state, timers| {
+            state.get_database(request.database_id)?;
+            let leases = (state.leases.iter())
+                .filter(|(_, lease)| lease.database_id == request.database_id)
+                .map(|(lease_id, lease)| LeaseInfo {
+                    lease_id: *lease_id,
+                    holder: lease.holder.clone(),
+                    peer_address: lease.peer_address.clone(),
+                    created_at: lease.created_at,
+                    pins: lease.pins.clone(),
+                    is_revoked: lease.is_revoked,
+                    expires_in: timers.leases.get_remaining(*lease_id, lease.duration),
+                });
+            Ok(leases.collect())
+        })
+        .await
+    }
+
+    pub(super) async fn renew_upload(&self, request: RenewUpload) -> MetadataResult<()> {
+        self.read_with_timers(|state, timers| {
+            state.check_upload(request.epoch)?;
+            (timers.uploads.renew(request.epoch))
+                .then_some(())
+                .ok_or(MetadataError::EpochEnded(request.epoch))
+        })
+        .await
+    }
+
+    pub(super) async fn expire_leases(&self) -> MetadataResult<()> {
+        let (term, lease_ids, epochs) = self
+            .read_with_timers(|state, timers| {
+                timers.leases.retain(|id| state.leases.contains_key(id));
+                (timers.uploads).retain(|epoch| state.uploads.contains_key(epoch));
+                let mut lease_ids = Vec::new();
+                for (lease_id, lease) in &state.leases {
+                    if (timers.leases).expire_after(*lease_id, add_drift_margin(lease.duration)) {
+                        tracing::info!(%lease_id, holder = lease.holder, "a lease expired");
+                        lease_ids.push(*lease_id);
+                    }
+                }
+                let epochs: Vec<_> = (state.uploads.iter())
+                    .filter(|(epoch, timeout)| timers.uploads.expire_after(**epoch, **timeout))
+                    .map(|(epoch, _)| *epoch)
+                    .collect();
+                Ok((timers.term, lease_ids, epochs))
+            })
+            .await?;
+        if !lease_ids.is_empty() {
+            (self.write_in_term::<()>(term, Command::ExpireLeases(lease_ids))).await?;
+        }
+        if !epochs.is_empty() {
+            (self.write_in_term::<()>(term, Command::EndUploads(epochs))).await?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,73 @@
+//! Maps each request to a Raft command, a read or a handler.
+
+use std::sync::Arc;
+
+use pagelayer_rpc::Router;
+use pagelayer_rpc::protocol::metadata::*;
+
+use super::Service;
+use crate::state::Command;
+
+pub fn add_routes(router: &mut Router, service: &Arc<Service>) {
+    /// Requests that are one command each.
+    macro_rules! add_writes {
+        ($($name:ident),*) => {$(
+            router.add_route(service, async |service, request: $name| {
+                service.write(Command::$name(request.into())).await
+            });
+        )*};
+    }
+    macro_rules! add_handlers {
+        ($($name:ident => $method:ident),* $(,)?) => {$(
+            router.add_route(service, async |service, request: $name| {
+                service.$method(request).await
+            });
+        )*};
+    }
+    add_writes!(
+        DrainStorageNode,
+        CreateToken,
+        CreateDatabase,
+        CloneDatabase,
+        ReleaseGateway,
+        StartLogSegment,
+        CommitSeal,
+        CommitReplacement,
+        TagSnapshot,
+        UntagSnapshot,
+        BeginUpload,
+        CommitCompaction,
+        UpdateLease,
+        ReleaseLease,
+        RevokeLease
+    );
+    add_handlers!(
+        WatchCluster => watch_cluster,
+        RegisterStorageNode => register_storage_node,
+        ReportStorageNode => report_storage_node,
+        CheckStorageNodeDrained => check_storage_node_drained,
+        RemoveStorageNode => remove_storage_node,
+        AddMetadataNode => add_metadata_node,
+        RemoveMetadataNode => remove_metadata_node,
+        RevokeToken => revoke_token,
+        GetStatus => get_status,
+        AcquireGateway => acquire_gateway,
+        RenewGateway => renew_gateway,
+        GetActiveGateway => get_active_gateway,
+        GetSnapshot => get_snapshot,
+        GetLatest => get_latest,
+        WatchDatabase => watch_database,
+        ListSnapshots => list_snapshots,
+        CreateLease => create_lease,
+        RenewLease => renew_lease,
+        ListLeases => list_leases,
+        RenewUpload => renew_upload,
+    );
+    router
+        .add_route(service, async |service, request: EndUpload| {
+            (service.write(Command::EndUploads(vec![request.epoch]))).await
+        })
+        .add_route(service, async |service, _: GetLiveRoots| {
+            service.read(|state| Ok(state.get_live_roots())).await
+        });
+}

@@ -1,0 +1,248 @@
+//! Heartbeats of storage nodes, and the changes of placement that follow from them.
+
+use std::time::Duration;
+
+use pagelayer_core::NodeId;
+use pagelayer_rpc::protocol::metadata::*;
+use tokio::time::Instant;
+
+use super::Service;
+use super::timers::{Heartbeat, Timers};
+use crate::state::placement::{
+    NodeHealth, PlacementNode, PlacementNodes, plan_initial_placement, plan_next_placement,
+};
+use crate::state::{Command, State};
+
+/// Three missed heartbeats.
+const HEARTBEAT_TIMEOUT: Duration = Duration::from_millis(1500);
+
+/// Everything that a placement plan depends on.
+#[derive(Default, PartialEq)]
+pub(super) struct PlacementInputs {
+    cluster_version: u64,
+    nodes: PlacementNodes,
+}
+
+impl Timers {
+    fn get_heartbeat(&self, node_id: NodeId, node: &StorageNode) -> Option<&Heartbeat> {
+        let heartbeat = self.heartbeats.get(&node_id);
+        heartbeat.filter(|heartbeat| heartbeat.boot_id == node.boot_id)
+    }
+
+    fn get_node_health(
+        &mut self,
+        state: &State,
+        node_id: NodeId,
+        rereplication_delay: Duration,
+    ) -> NodeHealth {
+        let node = &state.cluster.view.storage_nodes[&node_id];
+        if node.is_up {
+            let heartbeat = self.get_heartbeat(node_id, node);
+            let complete_version = heartbeat.and_then(|heartbeat| heartbeat.complete_version);
+            if complete_version >= Some(state.cluster.placement_version) {
+                NodeHealth::CaughtUp
+            } else {
+                NodeHealth::Repairing
+            }
+        } else if node.state == StorageNodeState::Draining
+            || self.storage_outages.get_elapsed(node_id) >= rereplication_delay
+        {
+            NodeHealth::Lost
+        } else {
+            NodeHealth::Down
+        }
+    }
+}
+
+impl Service {
+    pub(super) async fn watch_cluster(
+        &self,
+        request: WatchCluster,
+    ) -> MetadataResult<Option<ClusterView>> {
+        let is_newer = |state: &State| Some(state.cluster.view.version) > request.known_version;
+        let changes = self.state_machine.watch_cluster();
+        (self.wait_for_state(changes, request.max_wait, is_newer)).await;
+        self.read(|state| Ok(is_newer(state).then(|| self.create_cluster_view(state))))
+            .await
+    }
+
+    pub(super) async fn register_storage_node(
+        &self,
+        request: RegisterStorageNode,
+    ) -> MetadataResult<NodeId> {
+        let node_id = self.write(Command::RegisterStorageNode(request)).await?;
+        // If this fails, the maintenance task repeats it.
+        let _ = self.update_placement(&mut PlacementInputs::default()).await;
+        Ok(node_id)
+    }
+
+    pub(super) async fn report_storage_node(
+        &self,
+        request: ReportStorageNode,
+    ) -> MetadataResult<()> {
+        let ReportStorageNode {
+            node_id,
+            boot_id,
+            report,
+        } = request;
+        self.read_with_timers(|state, timers| {
+            let node = (state.cluster.view.storage_nodes.get(&node_id))
+                .ok_or_else(|| MetadataError::NotFound(format!("storage node {node_id}")))?;
+            if node.boot_id != boot_id {
+                return Err(MetadataError::Conflict(format!(
+                    "another process has registered as storage node {:?}",
+                    node.name
+                )));
+            }
+            let previous = timers.get_heartbeat(node_id, node);
+            let complete_version = (report.missing_page_count == Some(0))
+                .then_some(report.cluster_version)
+                .max(previous.and_then(|heartbeat| heartbeat.complete_version));
+            let heartbeat = Heartbeat {
+                boot_id,
+                report,
+                received_at: Instant::now(),
+                complete_version,
+            };
+            timers.heartbeats.insert(node_id, heartbeat);
+            timers.storage_processes.renew((node_id, boot_id));
+            Ok(())
+        })
+        .await
+    }
+
+    pub(super) async fn update_node_liveness(&self) -> MetadataResult<()> {
+        let (term, commands) = self
+            .read_with_timers(|state, timers| {
+                let mut commands = Vec::new();
+                for (node_id, node) in &state.cluster.view.storage_nodes {
+                    let is_up = if node.is_up {
+                        let process = (*node_id, node.boot_id);
+                        timers.storage_processes.get_elapsed(process) < HEARTBEAT_TIMEOUT
+                    } else {
+                        (timers.get_heartbeat(*node_id, node))
+                            .is_some_and(|last| last.received_at.elapsed() < HEARTBEAT_TIMEOUT)
+                    };
+                    if is_up != node.is_up {
+                        tracing::warn!(node = node.name, is_up, "storage node liveness changed");
+                        let node_id = *node_id;
+                        commands.push(Command::SetStorageNodeUp { node_id, is_up });
+                    }
+                    if !is_up {
+                        // It misses the pages that are written from now on.
+                        timers.heartbeats.remove(node_id);
+                    }
+                }
+                Ok((timers.term, commands))
+            })
+            .await?;
+        self.write_all_in_term(term, commands).await
+    }
+
+    /// Commits the next step of placement, unless the inputs equal `last_inputs`.
+    pub(super) async fn update_placement(
+        &self,
+        last_inputs: &mut PlacementInputs,
+    ) -> MetadataResult<()> {
+        let delay = self.get_settings().rereplication_delay;
+        let (inputs, placement, may_have_pages) = self
+            .read_with_timers(|state, timers| {
+                let view = &state.cluster.view;
+                let nodes = view.storage_nodes.iter().map(|(node_id, node)| {
+                    let node = PlacementNode {
+                        failure_domain: node.failure_domain.clone(),
+                        health: timers.get_node_health(state, *node_id, delay),
+                        is_draining: node.state == StorageNodeState::Draining,
+                    };
+                    (*node_id, node)
+                });
+                let inputs = PlacementInputs {
+                    cluster_version: view.version,
+                    nodes: nodes.collect(),
+                };
+                Ok((inputs, view.placement.clone(), state.may_have_pages()))
+            })
+            .await?;
+        if inputs == *last_inputs {
+            return Ok(());
+        }
+        let nodes = inputs.nodes.clone();
+        let assumes_no_pages = !may_have_pages;
+        let plan = self.context.environment.run_blocking(move || {
+            if assumes_no_pages || placement.is_empty() {
+                plan_initial_placement(&nodes).filter(|plan| *plan != placement)
+            } else {
+                plan_next_placement(&nodes, &placement)
+            }
+        });
+        if let Some(placement) = plan.await {
+            let command = Command::SetPlacement {
+                cluster_version: inputs.cluster_version,
+                assumes_no_pages,
+                placement,
+            };
+            self.write::<()>(command).await?;
+            tracing::info!(node_count = inputs.nodes.len(), "changed the placement");
+        }
+        *last_inputs = inputs;
+        Ok(())
+    }
+
+    /// Returns the node's id once no data depends on it.
+    async fn find_drained_node(&self, name: &str) -> MetadataResult<Option<NodeId>> {
+        let delay = self.get_settings().rereplication_delay;
+        self.read_with_timers(|state, timers| {
+            let Some((node_id, node)) = state.cluster.find_node(name) else {
+                return Ok(None);
+            };
+            if node.state != StorageNodeState::Draining {
+                return Err(MetadataError::Invalid(format!(
+                    "storage node {name:?} is not draining"
+                )));
+            }
+            state.check_node_is_unused(node_id)?;
+            for (other_id, other) in &state.cluster.view.storage_nodes {
+                let health = timers.get_node_health(state, *other_id, delay);
+                if *other_id != node_id && health == NodeHealth::Repairing {
+                    return Err(MetadataError::Conflict(format!(
+                        "storage node {:?} is still copying pages",
+                        other.name
+                    )));
+                }
+            }
+            // Only the node itself knows of the unsettled pages that it has yet to hand over.
+            let report = (timers.get_heartbeat(node_id, node)).map(|heartbeat| &heartbeat.report);
+            let is_empty = report.is_some_and(|report| {
+                report.surplus_page_count == 0
+                    && report.missing_page_count.is_some()
+                    && report.cluster_version >= state.cluster.placement_version
+            });
+            if node.is_up && !is_empty {
+                return Err(MetadataError::Conflict(
+                    "the node is still handing over its pages".to_owned(),
+                ));
+            }
+            Ok(Some(node_id))
+        })
+        .await
+    }
+
+    pub(super) async fn check_storage_node_drained(
+        &self,
+        request: CheckStorageNodeDrained,
+    ) -> MetadataResult<()> {
+        let node_id = self.find_drained_node(&request.name).await?;
+        (node_id.map(drop))
+            .ok_or_else(|| MetadataError::NotFound(format!("storage node {:?}", request.name)))
+    }
+
+    pub(super) async fn remove_storage_node(
+        &self,
+        request: RemoveStorageNode,
+    ) -> MetadataResult<()> {
+        match self.find_drained_node(&request.name).await? {
+            Some(node_id) => self.write(Command::RemoveStorageNode(node_id)).await,
+            None => Ok(()),
+        }
+    }
+}

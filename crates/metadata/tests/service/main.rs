@@ -1,0 +1,4 @@
+//! Tests of the metadata service through its RPCs, in virtual time.
+
+mod fixtures;
+mod raft;
