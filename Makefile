@@ -7,7 +7,7 @@ PYTHON_SOURCES := harness bench $(wildcard clients/python/src)
 # Each test worker runs a cluster of ten processes.
 TEST_WORKERS ?= $(shell n=$$(nproc); echo $$((n < 3 ? 3 : n > 8 ? 8 : n)))
 
-.PHONY: build test test-rust test-python demo bench lint tools libduckdb check-prerequisites
+.PHONY: build test test-rust test-python demo bench history lint tools libduckdb check-prerequisites
 
 build: libduckdb
 	cargo build --release --locked
@@ -25,6 +25,9 @@ demo: build .venv/installed
 
 bench: build .venv/installed
 	$(VENV)/python -m bench.freight run $(ARGS)
+
+history: build .venv/installed
+	$(VENV)/python -m tests.history $(ARGS)
 
 lint: check-prerequisites .venv/installed
 	cargo fmt --check

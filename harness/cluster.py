@@ -281,23 +281,29 @@ class Cluster:
         self.kill_process(name)
         directory = Path(self.get_process(name)["data_dir"])
         reaper.detach_mounts(directory)
-        shutil.rmtree(directory)
-        directory.mkdir()
+        for path in directory.iterdir():
+            if path.is_dir() and not path.is_symlink():
+                shutil.rmtree(path)
+            else:
+                path.unlink()
+
+    def create_crash_point_directory(self, name: str) -> Path:
+        directory = self.directory / "crash-points" / name
+        directory.mkdir(parents=True, exist_ok=True)
+        return directory
 
     def arm_crash_point(self, name: str, crash_point: str, action: Literal["kill", "stop"]) -> Path:
         """Makes process `name` send itself SIGKILL or SIGSTOP when it next passes `crash_point`.
 
         The process deletes the returned file at that moment.
         """
-        path = self.directory / "crash-points" / name / f"{crash_point}.{action}"
-        path.parent.mkdir(parents=True, exist_ok=True)
+        path = self.create_crash_point_directory(name) / f"{crash_point}.{action}"
         path.touch()
         return path
 
     def set_clock_offset(self, name: str, offset_seconds: int) -> None:
         """Shifts the wall clock of one process."""
-        path = self.directory / "crash-points" / name / "wall_clock_offset_seconds"
-        path.parent.mkdir(parents=True, exist_ok=True)
+        path = self.create_crash_point_directory(name) / "wall_clock_offset_seconds"
         path.with_suffix(".new").write_text(str(offset_seconds))
         path.with_suffix(".new").replace(path)
 

@@ -12,12 +12,13 @@ import numpy as np
 
 from bench.freight import workload as data
 from bench.freight.dashboards import Dashboard, compute_digest, draw_dashboard, run_dashboard
-from bench.freight.records import Emit, Failure, Period, Refresh, Write
+from bench.freight.records import Emit, Overrun, Refresh, Write
 from bench.freight.systems import FileSource, Sink, Source
 from bench.freight.workload import Job, Workload
 from bench.measure import sleep_until
+from bench.workers import Failure, Period
 
-# A client that is further behind at the end of the period gives up and reports a failure.
+# A client that has not finished this long after the end of the period gives up.
 OVERRUN_LIMIT_SECONDS = 30
 GOLDEN_RATIO = 0.6180339887
 
@@ -52,7 +53,7 @@ def run_job(emit: Emit, period: Period, sink: Sink, workload: Workload, job: Job
             if scheduled_at >= period.end_time:
                 return
             if time.time() > period.end_time + OVERRUN_LIMIT_SECONDS:
-                emit(Failure(f"job {job.index} ended {time.time() - scheduled_at:.0f} s behind"))
+                emit(Overrun(f"job {job.index}", time.time() - scheduled_at))
                 return
             first_event_id = job.history_row_count + batch_index * job.batch_row_count
             batch = workload.create_events(job, first_event_id, job.batch_row_count)
@@ -60,8 +61,8 @@ def run_job(emit: Emit, period: Period, sink: Sink, workload: Workload, job: Job
             sent_at = time.time()
             key = f"{period.start_time}-{job.index}-{batch_index}"
             attempt_count = sink.append(job.table_name, batch, key)
-            end_event_id = first_event_id + job.batch_row_count
-            emit(Write(job.index, end_event_id, scheduled_at, sent_at, time.time(), attempt_count))
+            position = first_event_id + job.batch_row_count
+            emit(Write(job.index, position, scheduled_at, sent_at, time.time(), attempt_count))
 
 
 def run_jobs(
@@ -119,7 +120,7 @@ def run_reader(
         time_refresh(warmed_source, workload, Dashboard("recent", 0, 0), "warm", 0)
     while scheduled_at < period.end_time:
         if time.time() > period.end_time + OVERRUN_LIMIT_SECONDS:
-            emit(Failure(f"reader {reader_index} ended {time.time() - scheduled_at:.0f} s behind"))
+            emit(Overrun(f"reader {reader_index}", time.time() - scheduled_at))
             return
         dashboard = draw_dashboard(workload, generator, options.scan_fraction)
         refresh = time_refresh(source, workload, dashboard, "warm", scheduled_at)

@@ -10,10 +10,10 @@ from pathlib import Path
 
 from bench.freight import clients, observers
 from bench.freight.progress import ProgressPrinter
-from bench.freight.records import Period, Record, Result
+from bench.freight.records import Record, Result
 from bench.freight.systems import FileSource, Sink, Source
-from bench.freight.workers import Task, run_tasks
 from bench.freight.workload import Workload
+from bench.workers import Period, Task, run_tasks
 
 ROWS_PER_SECOND_PER_WRITER_PROCESS = 100_000
 

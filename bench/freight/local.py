@@ -15,9 +15,10 @@ import psutil
 from bench.freight import clients, observers
 from bench.freight.dashboards import draw_dashboard
 from bench.freight.host import HostOptions, create_pagelayer_tasks, run_host
-from bench.freight.records import Period, ProcessSample, Record, Refresh, Result, Snapshot
+from bench.freight.records import ProcessSample, Record, Refresh, Result, Snapshot
 from bench.freight.systems import FileSource, GatewaySink
 from bench.measure import sleep_until
+from bench.workers import Period
 from harness import Cluster, wait_until
 
 # One mount serves the observers and one the cold refreshes, so that neither warms a reader's cache.

@@ -9,10 +9,11 @@ from pathlib import Path
 import duckdb
 
 from bench.freight.dashboards import are_events_intact, count_rows
-from bench.freight.records import Emit, Failure, Period, Publication, Snapshot
+from bench.freight.records import Emit, Publication, Snapshot
 from bench.freight.systems import FileSource, create_execute
 from bench.freight.workload import Workload
 from bench.measure import sleep_until
+from bench.workers import Failure, Period
 from harness.commands import run_cli_json
 
 # Copying the database may take at most this fraction of one core.

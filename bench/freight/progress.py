@@ -3,10 +3,11 @@
 import sys
 import time
 
-from bench.freight.records import Failure, Period, Publication, Record, Refresh, Write
+from bench.freight.records import Publication, Record, Refresh, Write
 from bench.freight.report import is_answer_correct
 from bench.freight.workload import Workload
 from bench.measure import summarize_latencies
+from bench.workers import Failure, Period
 
 LINE_INTERVAL_SECONDS = 5
 

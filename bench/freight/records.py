@@ -4,15 +4,16 @@ import dataclasses
 import json
 from collections.abc import Callable, Iterable
 from pathlib import Path
-from typing import NamedTuple, TypeVar
+from typing import NamedTuple, TypeVar, get_args
 
 from bench.freight.workload import Workload
+from bench.workers import Failure, Period
 
 
 class Write(NamedTuple):
     job_index: int
     # The table's row count once it holds this batch.
-    end_event_id: int
+    position: int
     scheduled_at: float
     sent_at: float
     acknowledged_at: float
@@ -52,27 +53,17 @@ class ProcessSample(NamedTuple):
     cpu_seconds: float
 
 
-class Failure(NamedTuple):
-    message: str
+class Overrun(NamedTuple):
+    """A client gave up, because it was too far behind its schedule at the end of the period."""
+
+    client_name: str
+    backlog_seconds: float
 
 
-Record = Write | Refresh | Snapshot | Publication | ProcessSample | Failure
+Record = Write | Refresh | Snapshot | Publication | ProcessSample | Overrun | Failure
 Emit = Callable[[Record], None]
-RECORD_TYPES = {
-    record_type.__name__: record_type
-    for record_type in (Write, Refresh, Snapshot, Publication, ProcessSample, Failure)
-}
+RECORD_TYPES = {record_type.__name__: record_type for record_type in get_args(Record)}
 SelectedRecord = TypeVar("SelectedRecord")
-
-
-@dataclasses.dataclass(frozen=True)
-class Period:
-    start_time: float
-    duration_seconds: float
-
-    @property
-    def end_time(self) -> float:
-        return self.start_time + self.duration_seconds
 
 
 @dataclasses.dataclass

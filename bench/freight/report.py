@@ -10,7 +10,7 @@ from typing import Any
 
 from bench.freight.dashboards import Dashboard, compute_digest, compute_expected_answers
 from bench.freight.records import (
-    Failure,
+    Overrun,
     ProcessSample,
     Publication,
     Refresh,
@@ -20,6 +20,7 @@ from bench.freight.records import (
 )
 from bench.freight.workload import Workload
 from bench.measure import compute_ratio, summarize_latencies
+from bench.workers import Failure
 
 VISIBILITY_LIMIT_SECONDS = 15
 
@@ -42,28 +43,42 @@ def check_refreshes(result: Result) -> Iterator[str]:
                 yield f"two readers saw different rows in one snapshot: {refresh}"
 
 
+def split_writes(
+    writes: Sequence[Write], positions: Sequence[int]
+) -> tuple[list[Write], list[Write]]:
+    """Returns the writes at or below their job's position, and the others."""
+    included = [write for write in writes if write.position <= positions[write.job_index]]
+    missing = [write for write in writes if write.position > positions[write.job_index]]
+    return included, missing
+
+
+def check_completeness(name: str, missing: Sequence[Write], cut_time: float) -> Iterator[str]:
+    """No write that was acknowledged before `cut_time` is missing."""
+    for write in [write for write in missing if write.acknowledged_at < cut_time][:1]:
+        yield f"{name} lacks {write}, acknowledged before {cut_time}"
+
+
+def check_order(name: str, included: Sequence[Write], missing: Sequence[Write]) -> Iterator[str]:
+    """No missing write was acknowledged before an included one was sent."""
+    if included and missing:
+        last = max(included, key=lambda write: write.sent_at)
+        first = min(missing, key=lambda write: write.acknowledged_at)
+        if first.acknowledged_at < last.sent_at:
+            yield f"{name} holds a write sent at {last.sent_at}, but lacks {first}"
+
+
 def check_prefixes(result: Result) -> Iterator[str]:
     """Every snapshot holds whole writes, in acknowledgment order, up to `sealed_at` at least."""
     writes = result.select(Write)
-    boundaries = {(write.job_index, write.end_event_id) for write in writes}
+    boundaries = {(write.job_index, write.position) for write in writes}
     boundaries |= {(job.index, job.history_row_count) for job in result.workload.jobs}
     for snapshot in result.select(Snapshot):
         name = f"snapshot {snapshot.snapshot_id}"
         for job_index, row_count in set(enumerate(snapshot.row_counts)) - boundaries:
             yield f"{name}: job {job_index} has {row_count} rows, which no write ends at"
-        last_included_sent_at = -math.inf
-        missing = []
-        for write in writes:
-            if write.end_event_id <= snapshot.row_counts[write.job_index]:
-                last_included_sent_at = max(last_included_sent_at, write.sent_at)
-            else:
-                missing.append(write)
-        if missing:
-            first = min(missing, key=lambda write: write.acknowledged_at)
-            if first.acknowledged_at < snapshot.sealed_at:
-                yield f"{name}, sealed at {snapshot.sealed_at}, lacks {first}"
-            if first.acknowledged_at < last_included_sent_at:
-                yield f"{name} holds a write sent at {last_included_sent_at}, but lacks {first}"
+        included, missing = split_writes(writes, snapshot.row_counts)
+        yield from check_completeness(name, missing, snapshot.sealed_at)
+        yield from check_order(name, included, missing)
 
 
 def compute_visibility_times(result: Result) -> list[tuple[Snapshot, float]]:
@@ -100,7 +115,7 @@ def summarize_freshness(result: Result) -> dict[str, Any]:
     delays = []
     for write in result.select(Write):
         index = bisect.bisect_left(
-            times, write.end_event_id, key=lambda pair: pair[0].row_counts[write.job_index]
+            times, write.position, key=lambda pair: pair[0].row_counts[write.job_index]
         )
         if index < len(times):
             delays.append(times[index][1] - write.acknowledged_at)
@@ -159,6 +174,7 @@ def summarize_processes(result: Result) -> dict[str, Any]:
 def find_violations(result: Result) -> list[str]:
     return [
         *(failure.message for failure in result.select(Failure)),
+        *map(str, result.select(Overrun)),
         *check_refreshes(result),
         *check_prefixes(result),
         *(

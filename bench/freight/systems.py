@@ -3,7 +3,7 @@
 import contextlib
 import os
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Protocol
@@ -15,7 +15,10 @@ import pyarrow as pa
 from bench.freight.dashboards import Execute
 from harness.endpoints import CALL_HEADER_PREFIX, Endpoints, parse_snapshot_id
 
-RETRY_TIMEOUT_SECONDS = 60
+RETRY_TIMEOUT_SECONDS = 120
+# CANCELLED, DEADLINE_EXCEEDED, RESOURCE_EXHAUSTED, ABORTED and UNAVAILABLE.
+RETRYABLE_GRPC_CODES = {1, 4, 8, 10, 14}
+IDEMPOTENCY_KEY_OPTION = f"{CALL_HEADER_PREFIX}idempotency-key"
 
 
 class Sink(Protocol):
@@ -43,39 +46,49 @@ class GatewaySink:
 
     endpoints: Endpoints
     gateway_index: int = 0
+    call_timeout_seconds: float = RETRY_TIMEOUT_SECONDS
     connection: flight_sql.Connection | None = None
 
     def create_cursor(self) -> flight_sql.Cursor:
         if self.connection is None:
-            self.connection = self.endpoints.connect_writer(self.gateway_index)
+            options = {
+                f"adbc.flight.sql.rpc.timeout_seconds.{name}": str(self.call_timeout_seconds)
+                for name in ["query", "fetch", "update"]
+            }
+            self.connection = self.endpoints.connect_writer(self.gateway_index, options=options)
         return self.connection.cursor()
 
     def execute(self, statement: str) -> None:
-        with self.create_cursor() as cursor:
-            cursor.execute(statement)
+        """`statement` must be idempotent."""
+        self.call_with_retries(lambda cursor: cursor.execute(statement))
 
     def load(self, table_name: str, data: pa.RecordBatchReader) -> None:
         with self.create_cursor() as cursor:
             cursor.adbc_ingest(table_name, data, mode="create_append")
 
     def append(self, table_name: str, batch: pa.RecordBatch, idempotency_key: str) -> int:
+        def ingest(cursor: flight_sql.Cursor) -> None:
+            cursor.adbc_statement.set_options(**{IDEMPOTENCY_KEY_OPTION: idempotency_key})
+            cursor.adbc_ingest(table_name, batch, mode="append")
+
+        return self.call_with_retries(ingest)
+
+    def call_with_retries(self, call: Callable[[flight_sql.Cursor], object]) -> int:
+        """Returns the number of attempts."""
         deadline = time.monotonic() + RETRY_TIMEOUT_SECONDS
         attempt_count = 1
         while True:
             try:
                 with self.create_cursor() as cursor:
-                    cursor.adbc_statement.set_options(
-                        **{f"{CALL_HEADER_PREFIX}idempotency-key": idempotency_key}
-                    )
-                    cursor.adbc_ingest(table_name, batch, mode="append")
+                    call(cursor)
                 return attempt_count
-            except flight_sql.OperationalError:
-                if time.monotonic() > deadline:
+            except flight_sql.Error as error:
+                if error.vendor_code not in RETRYABLE_GRPC_CODES or time.monotonic() > deadline:
                     raise
             self.close()
             self.gateway_index = (self.gateway_index + 1) % len(self.endpoints.flight_uris)
+            time.sleep(min(0.02 * attempt_count, 0.2))
             attempt_count += 1
-            time.sleep(0.05)
 
     def close(self) -> None:
         connection, self.connection = self.connection, None

@@ -9,15 +9,30 @@ import threading
 import time
 import traceback
 from collections.abc import Callable, Sequence
+from dataclasses import dataclass
 from multiprocessing.connection import Connection
 from typing import Any, NamedTuple
-
-from bench.freight.records import Failure, Period, Record
 
 PR_SET_PDEATHSIG = 1
 # Time for the tasks to connect and warm up.
 START_DELAY_SECONDS = 5
 EXIT_TIMEOUT_SECONDS = 180
+
+
+@dataclass(frozen=True)
+class Period:
+    """Times are Unix seconds."""
+
+    start_time: float
+    duration_seconds: float
+
+    @property
+    def end_time(self) -> float:
+        return self.start_time + self.duration_seconds
+
+
+class Failure(NamedTuple):
+    message: str
 
 
 class Task(NamedTuple):
@@ -32,7 +47,7 @@ def run_task(task: Task, pipe: Connection) -> None:
     signal.signal(signal.SIGINT, signal.SIG_IGN)
     lock = threading.Lock()
 
-    def emit(record: Record) -> None:
+    def emit(record: object) -> None:
         with lock:
             pipe.send(record)
 
@@ -47,14 +62,14 @@ def run_tasks(
     tasks: Sequence[Task],
     duration_seconds: float,
     start_time: float | None,
-    on_progress: Callable[[Period, list[Record]], None],
-) -> tuple[Period, list[Record]]:
+    on_progress: Callable[[Period, list[Any]], None],
+) -> tuple[Period, list[Any]]:
     """Calls `on_progress` about once a second. Without `start_time`, starts when all are ready."""
     # NumPy's BLAS would start one idle thread for each core in every worker.
     os.environ["OPENBLAS_NUM_THREADS"] = "1"
     context = multiprocessing.get_context("spawn")
     workers = {}
-    records: list[Record] = []
+    records: list[Any] = []
     try:
         for task in tasks:
             pipe, child_pipe = context.Pipe()

@@ -1,0 +1,188 @@
+"""One round: a new cluster, the clients and the faults of one seed, and a final audit."""
+
+import contextlib
+import datetime
+import pickle
+import shutil
+import tempfile
+import threading
+import traceback
+from collections import Counter
+
+from bench.freight import clients
+from bench.freight.records import Write
+from bench.freight.systems import GatewaySink, create_execute
+from bench.freight.workload import Workload
+from bench.workers import Failure, Task, run_tasks
+from harness import Cluster, wait_until
+from tests.history import isolation, operations, readers, writers
+from tests.history.checkers import find_violations
+from tests.history.faults import FaultInjector, is_role_healthy
+from tests.history.records import Fault, History, PinnedRead, SnapshotRead
+
+MOUNT_COUNT = 2
+LEASE_SECONDS = 20
+RETENTION_SECONDS = 8
+JOBS_PER_PROCESS = 30
+UP_ARGUMENTS = [
+    "--seal-interval=3s",
+    f"--retention={RETENTION_SECONDS}s",
+    f"--lease-duration={LEASE_SECONDS}s",
+    f"--mounts={MOUNT_COUNT}",
+    # A small cache, so that pinned readers fetch old page versions from the storage nodes.
+    "--mount-arg=--memory-cache-size=64MiB",
+]
+
+
+def list_process_names(storage_node_count):
+    counts = {"metadata": 3, "storage": storage_node_count, "gateway": 2, "mount": MOUNT_COUNT}
+    return [f"{role}-{index}" for role, count in counts.items() for index in range(count)]
+
+
+def create_tasks(cluster, workload):
+    endpoints, config_path, seed = cluster.endpoints, cluster.description["config"], workload.seed
+    process_count = max(2, workload.job_count // JOBS_PER_PROCESS)
+    tasks = [
+        Task(writers.run_mover, (endpoints, writers.get_mover_index(workload))),
+        Task(writers.run_rebuilder, (endpoints,)),
+        Task(readers.poll_command, (config_path, "status", 0.3)),
+        Task(readers.poll_command, (config_path, "list", 1)),
+        Task(readers.poll_command, (config_path, "seal", 7)),
+        Task(readers.audit_snapshots, (endpoints, workload, 0)),
+    ]
+    for index in range(process_count):
+        sink = GatewaySink(endpoints, index // 2 % 2, writers.get_call_timeout_seconds(index))
+        tasks.append(Task(clients.run_jobs, (sink, workload, workload.jobs[index::process_count])))
+    for index in writers.get_model_job_indexes(workload):
+        tasks.append(Task(writers.run_model_job, (endpoints, seed, index)))
+    for index in writers.get_producer_indexes(workload):
+        tasks.append(Task(writers.run_producer, (endpoints, index)))
+    for index in range(MOUNT_COUNT):
+        tasks.append(Task(readers.poll_mount, (endpoints, index)))
+        for hold_seconds in [2, 6 * RETENTION_SECONDS]:
+            tasks.append(Task(readers.read_pinned_ranges, (endpoints, seed, index, hold_seconds)))
+            arguments = (endpoints, workload, index, hold_seconds)
+            tasks.append(Task(readers.query_pinned_snapshots, arguments))
+    return tasks
+
+
+def create_tables(cluster, workload):
+    clients.create_tables(GatewaySink(cluster.endpoints), workload)
+    for index in writers.get_model_job_indexes(workload):
+        cluster.execute(*operations.format_setup(f"model_{index}"))
+    cluster.execute(*writers.QUEUE_SETUP)
+    cluster.seal()
+
+
+def audit_final_state(emit, cluster, injector, workload):
+    """Checks every row of a last snapshot, and that every replica is repaired."""
+    snapshot_id = readers.run_command(emit, cluster.description["config"], "seal")
+    with cluster.connect_reader(snapshot_id, MOUNT_COUNT - 1) as connection:
+        execute = create_execute(connection)
+        first_event_ids = dict.fromkeys(range(workload.job_count), 0)
+        states, defects = readers.read_states(execute, workload, first_event_ids)
+        emit(SnapshotRead(snapshot_id, f"mount-{MOUNT_COUNT - 1}", states, defects))
+        for archival in readers.read_archivals(execute):
+            emit(archival)
+
+    def is_healthy():
+        status = injector.get_status()
+        return status and all(is_role_healthy(status, role) for role in ["metadata", "storage"])
+
+    wait_until(is_healthy, "`status` reports every node healthy", 90, 0.5)
+    # The first pass finds corrupt copies that nothing has read yet, which starts their repair.
+    for _ in range(5):
+        result = cluster.run_cli("verify", check=False)
+        if result.returncode == 0:
+            return
+        wait_until(is_healthy, "corrupt copies are repaired", 90, 3)
+    emit(Failure(f"`pagelayer verify` failed: {result.stdout[-2000:]}{result.stderr[-2000:]}"))
+
+
+def record_history(cluster, network, workload, arguments):
+    create_tables(cluster, workload)
+    injector = FaultInjector(cluster, network, workload.seed, LEASE_SECONDS, arguments.fault_kind)
+    threads = []
+
+    def inject_faults(period):
+        with record_exception(injector.records.append, "fault injection"):
+            injector.run_lanes(period)
+
+    def start_injector(period, _records):
+        if not threads:
+            threads.append(threading.Thread(target=inject_faults, args=(period,), daemon=True))
+            threads[0].start()
+
+    tasks = create_tasks(cluster, workload)
+    period, records = run_tasks(tasks, arguments.duration, None, start_injector)
+    threads[0].join()
+    with record_exception(records.append, "the final audit"):
+        audit_final_state(records.append, cluster, injector, workload)
+    mount_names = cluster.get_process_names("mount")
+    return History(workload, period, mount_names, LEASE_SECONDS, records + injector.records)
+
+
+@contextlib.contextmanager
+def record_exception(emit, description):
+    try:
+        yield
+    except Exception:
+        emit(Failure(f"{description} failed: {traceback.format_exc()}"))
+
+
+def summarize_history(history, violations):
+    writes = history.select(Write)
+    jobs = history.workload.jobs
+    row_count = sum(jobs[w.job_index].batch_row_count for w in writes if w.job_index < len(jobs))
+    return {
+        "seed": history.workload.seed,
+        "faults": Counter(fault.kind for fault in history.select(Fault)),
+        "counts": {
+            **Counter(type(record).__name__ for record in history.records),
+            "snapshots": len({read.snapshot_id for read in history.select(SnapshotRead)}),
+            "freight_rows": row_count,
+            "retried_writes": sum(write.attempt_count > 1 for write in writes),
+            "failed_pinned_reads": sum(bool(read.error) for read in history.select(PinnedRead)),
+        },
+        "violation_count": sum(map(len, violations.values())),
+        "violations": {promise: messages[:3] for promise, messages in violations.items()},
+    }
+
+
+def run_round(arguments, seed):
+    """Returns a summary. Saves the history and the logs under `arguments.output_directory`."""
+    workload = Workload(seed, arguments.jobs, arguments.rows_per_second, history_seconds=1)
+    # With 4 nodes, log segments move and pages have different replica sets.
+    storage_node_count = 3 + seed % 2
+    process_names = list_process_names(storage_node_count)
+    output_directory = arguments.output_directory / f"seed-{seed}"
+    shutil.rmtree(output_directory, ignore_errors=True)
+    with tempfile.TemporaryDirectory() as library_directory:
+        cluster = Cluster(
+            *UP_ARGUMENTS,
+            storage_nodes=storage_node_count,
+            environment={"LD_PRELOAD": str(isolation.build_preload_library(library_directory))},
+        )
+        network = isolation.Network(cluster, process_names)
+        for name in process_names:
+            if name.startswith(("metadata", "storage")):
+                isolation.mount_disk(cluster.data_directory / name)
+        with cluster:
+            try:
+                history = record_history(cluster, network, workload, arguments)
+            finally:
+                shutil.copytree(cluster.data_directory / "logs", output_directory)
+    (output_directory / "history.pickle").write_bytes(pickle.dumps(history))
+    (output_directory / "faults.txt").write_text(format_faults(history))
+    return summarize_history(history, find_violations(history))
+
+
+def format_faults(history):
+    def format_time(seconds):
+        return datetime.datetime.fromtimestamp(seconds, datetime.UTC).strftime("%T.%f")[:-3]
+
+    return "".join(
+        f"{format_time(fault.started_at)} to {format_time(fault.ended_at)} {fault.kind} "
+        f"{','.join(fault.targets)} {fault.detail}\n"
+        for fault in sorted(history.select(Fault), key=lambda fault: fault.started_at)
+    )

@@ -1,0 +1,131 @@
+"""A short run of the history checker, and proof that each checker detects a planted bug."""
+
+import dataclasses
+import pickle
+import subprocess
+import sys
+
+import pytest
+
+from bench.freight.records import Write
+from harness import REPOSITORY_ROOT
+from tests.history.checkers import find_violations, get_trusted_seal_times
+from tests.history.records import (
+    Archival,
+    Fault,
+    GatewayRead,
+    LatestRead,
+    PinnedRead,
+    SnapshotRead,
+)
+
+
+def get_final_read(history):
+    return max(history.select(SnapshotRead), key=lambda read: read.snapshot_id)
+
+
+def change_final_state(history, job_index, state):
+    """Returns a read of a later snapshot, sealed on demand, in which one job has another state."""
+    read, now = get_final_read(history), history.period.end_time + 1000
+    states = [*read.states[:job_index], state, *read.states[job_index + 1 :]]
+    snapshot_id = read.snapshot_id + 1
+    return [
+        read._replace(snapshot_id=snapshot_id, states=states),
+        LatestRead("seal", snapshot_id, now, now + 1),
+    ]
+
+
+def lose_acknowledged_write(history):
+    job = history.workload.jobs[0]
+    return change_final_state(history, 0, get_final_read(history).states[0] - job.batch_row_count)
+
+
+def tear_write(history):
+    return change_final_state(history, 0, get_final_read(history).states[0] - 1)
+
+
+def apply_statement_twice(history):
+    index = history.workload.job_count
+    row_count, *rest = get_final_read(history).states[index]
+    return change_final_state(history, index, (row_count + 200, *rest))
+
+
+def acknowledge_without_commit(history):
+    write = history.select(Write)[0]
+    return [write._replace(position=10**12)]
+
+
+def let_delete_miss_an_append(history):
+    archival = next(one for one in history.select(Archival) if one.move_position)
+    return [archival._replace(move_position=archival.move_position + 1)]
+
+
+def serve_another_page_version(history):
+    read = next(read for read in history.select(PinnedRead) if read.digest)
+    return [read._replace(digest="0")]
+
+
+def serve_stale_latest(history):
+    read = max(history.select(LatestRead), key=lambda read: read.snapshot_id)
+    return [LatestRead("mount-0", read.snapshot_id - 1, read.finished_at + 1, read.finished_at + 2)]
+
+
+def stop_following_seals(history):
+    history.records[:] = [
+        record
+        for record in history.records
+        if not isinstance(record, Fault | LatestRead) or record[0] == "seal"
+    ]
+    assert get_trusted_seal_times(history)
+    return []
+
+
+def collect_pinned_snapshot(history):
+    time = history.period.start_time - 100
+    return [PinnedRead("mount-0", 1, time, time + 1, time + 2, error="Stale file handle")]
+
+
+def serve_after_lease_expiry(history):
+    time, lease_seconds = history.period.start_time - 100, history.lease_seconds
+    return [
+        Fault("expire_lease", ("mount-0",), time, time + lease_seconds + 3),
+        PinnedRead("mount-0", 1, time - 1, time + lease_seconds + 1, time + lease_seconds + 2),
+    ]
+
+
+def read_from_replaced_gateway(history):
+    read = next(read for read in history.select(GatewayRead) if read.position)
+    return [read._replace(position=read.position - 1)]
+
+
+PLANTED_BUGS = [
+    ("P1", lose_acknowledged_write),
+    ("P1", tear_write),
+    ("P1", apply_statement_twice),
+    ("P1", acknowledge_without_commit),
+    ("P1", let_delete_miss_an_append),
+    ("P2", serve_another_page_version),
+    ("P3", serve_stale_latest),
+    ("P3", stop_following_seals),
+    ("P4", collect_pinned_snapshot),
+    ("P4", serve_after_lease_expiry),
+    ("P5", lose_acknowledged_write),
+    ("P5", read_from_replaced_gateway),
+]
+
+
+@pytest.mark.timeout(480)
+def test_promises_hold_under_faults_and_checkers_detect_planted_bugs(tmp_path):
+    arguments = ["--faults=1", "--duration=45", "--jobs=8", "--rows-per-second=5000"]
+    result = subprocess.run(
+        [sys.executable, "-m", "tests.history", *arguments, f"--output-directory={tmp_path}"],
+        cwd=REPOSITORY_ROOT,
+    )
+    assert result.returncode == 0, f"the logs and the faults are in {tmp_path}"
+
+    history = pickle.loads((tmp_path / "seed-1/history.pickle").read_bytes())
+    assert history.select(Fault)
+    for promise, plant_bug in PLANTED_BUGS:
+        changed_history = dataclasses.replace(history, records=list(history.records))
+        changed_history.records.extend(plant_bug(changed_history))
+        assert promise in find_violations(changed_history), plant_bug.__name__
