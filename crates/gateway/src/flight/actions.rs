@@ -1,0 +1,102 @@
+//! `DoAction`: prepared statements and transactions.
+
+use arrow_flight::Action;
+use arrow_flight::sql::{
+    ActionBeginTransactionResult, ActionCreatePreparedStatementRequest,
+    ActionCreatePreparedStatementResult, ActionEndTransactionRequest, Any, EndTransaction,
+    ProstMessageExt,
+};
+use bytes::Bytes;
+use prost::Message;
+use tonic::{Response, Status};
+
+use super::session::{decode_transaction_id, encode_transaction_id};
+use super::statement::Statement;
+use super::{Call, create_invalid_status, create_response, encode_schema};
+
+const CREATE_PREPARED_STATEMENT: &str = "CreatePreparedStatement";
+const CLOSE_PREPARED_STATEMENT: &str = "ClosePreparedStatement";
+const BEGIN_TRANSACTION: &str = "BeginTransaction";
+const END_TRANSACTION: &str = "EndTransaction";
+pub(super) const ACTION_NAMES: [&str; 4] = [
+    CREATE_PREPARED_STATEMENT,
+    CLOSE_PREPARED_STATEMENT,
+    BEGIN_TRANSACTION,
+    END_TRANSACTION,
+];
+
+/// Returns the body of the action's result, if it has one.
+pub(super) async fn run_action(
+    call: &Call,
+    action: &Action,
+) -> Result<Response<Option<Bytes>>, Status> {
+    match action.r#type.as_str() {
+        CREATE_PREPARED_STATEMENT => {
+            let request: ActionCreatePreparedStatementRequest = decode_body(action)?;
+            let statement = Statement::new(request.query, request.transaction_id.as_deref())?;
+            let description = statement.describe(call).await?;
+            Ok(encode_result(&ActionCreatePreparedStatementResult {
+                prepared_statement_handle: statement.to_handle(),
+                // JDBC runs a statement without a result schema as an update.
+                dataset_schema: if description.is_query {
+                    encode_schema(&description.result_schema)?
+                } else {
+                    Bytes::new()
+                },
+                parameter_schema: encode_schema(&description.parameter_schema)?,
+            }))
+        }
+        // A handle holds its whole statement, so there is nothing to free.
+        CLOSE_PREPARED_STATEMENT => Ok(Response::new(None)),
+        BEGIN_TRANSACTION => {
+            let transaction_id = call.sequencer.begin_transaction().await?;
+            call.session.add_transaction(transaction_id);
+            Ok(encode_result(&ActionBeginTransactionResult {
+                transaction_id: encode_transaction_id(transaction_id),
+            }))
+        }
+        END_TRANSACTION => end_transaction(call, &decode_body(action)?).await,
+        name => Err(Status::unimplemented(format!(
+            "unsupported action {name:.100}"
+        ))),
+    }
+}
+
+async fn end_transaction(
+    call: &Call,
+    request: &ActionEndTransactionRequest,
+) -> Result<Response<Option<Bytes>>, Status> {
+    let transaction_id = decode_transaction_id(Some(&request.transaction_id))?
+        .ok_or_else(|| Status::invalid_argument("transaction_id is empty"))?;
+    call.session.remove_transaction(transaction_id);
+    let commit_sequence = match request.action() {
+        EndTransaction::Commit => {
+            call.sequencer
+                .commit_transaction(transaction_id, call.idempotency_key.clone())
+                .await?
+        }
+        EndTransaction::Rollback => call
+            .sequencer
+            .rollback_transaction(transaction_id)
+            .await
+            .map(|()| None)?,
+        EndTransaction::Unspecified => {
+            return Err(Status::invalid_argument(
+                "EndTransaction needs the action commit or rollback",
+            ));
+        }
+    };
+    Ok(create_response(None, commit_sequence))
+}
+
+fn decode_body<M: ProstMessageExt>(action: &Action) -> Result<M, Status> {
+    let message = Any::decode(action.body.clone())
+        .map_err(create_invalid_status)?
+        .unpack()
+        .map_err(create_invalid_status)?;
+    message.ok_or_else(|| Status::invalid_argument(format!("expected a {} message", M::type_url())))
+}
+
+fn encode_result(result: &impl ProstMessageExt) -> Response<Option<Bytes>> {
+    Response::new(Some(result.as_any().encode_to_vec().into()))
+}

@@ -1,0 +1,285 @@
+//! Flight SQL's catalog commands, answered from DuckDB's catalog. Names are passed as parameters.
+
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, AsArray, RecordBatch, StringArray};
+use arrow::compute::cast;
+use arrow::datatypes::{DataType, Field, Schema};
+use arrow::error::ArrowError;
+use arrow_flight::sql::metadata::{SqlInfoData, SqlInfoDataBuilder, XdbcTypeInfoDataBuilder};
+use arrow_flight::sql::{Command, CommandGetTables, SqlInfo, SqlSupportedTransaction};
+use futures::{StreamExt, TryStreamExt, stream};
+use tonic::Status;
+
+use super::{Call, create_invalid_status};
+use crate::engine::{PROTECTED_SCHEMA, quote_identifier};
+use crate::sequencer::{RequestContext, Rows};
+
+const TABLE_TYPES: [&str; 3] = ["LOCAL TEMPORARY", "TABLE", "VIEW"];
+
+/// The catalog, schema and name of a table. `None` matches any.
+type TableFilter = [Option<String>; 3];
+
+pub(super) async fn run_catalog_command(call: &Call, command: Command) -> Result<Rows, Status> {
+    let batch = match command {
+        Command::CommandGetSqlInfo(command) => command.into_builder(&create_sql_info()?).build()?,
+        Command::CommandGetXdbcTypeInfo(command) => command
+            .into_builder(&XdbcTypeInfoDataBuilder::new().build()?)
+            .build()?,
+        Command::CommandGetCatalogs(command) => {
+            let mut builder = command.into_builder();
+            for [catalog] in query_text(call, "SELECT current_database()", &[]).await? {
+                builder.append(catalog);
+            }
+            builder.build()?
+        }
+        Command::CommandGetDbSchemas(command) => {
+            let mut builder = command.into_builder();
+            let sql = "SELECT catalog_name, schema_name FROM information_schema.schemata WHERE catalog_name = current_database() AND schema_name <> $1";
+            for [catalog, schema] in
+                query_text(call, sql, &[Some(PROTECTED_SCHEMA.to_owned())]).await?
+            {
+                builder.append(catalog, schema);
+            }
+            builder.build()?
+        }
+        Command::CommandGetTableTypes(command) => {
+            let mut builder = command.into_builder();
+            TABLE_TYPES
+                .into_iter()
+                .for_each(|table_type| builder.append(table_type));
+            builder.build()?
+        }
+        Command::CommandGetTables(command) => list_tables(call, command).await?,
+        Command::CommandGetPrimaryKeys(command) => {
+            list_primary_keys(
+                call,
+                [command.catalog, command.db_schema, Some(command.table)],
+            )
+            .await?
+        }
+        Command::CommandGetExportedKeys(command) => {
+            list_foreign_keys(
+                call,
+                [command.catalog, command.db_schema, Some(command.table)],
+                TableFilter::default(),
+            )
+            .await?
+        }
+        Command::CommandGetImportedKeys(command) => {
+            list_foreign_keys(
+                call,
+                TableFilter::default(),
+                [command.catalog, command.db_schema, Some(command.table)],
+            )
+            .await?
+        }
+        Command::CommandGetCrossReference(command) => {
+            let referenced_table = [
+                command.pk_catalog,
+                command.pk_db_schema,
+                Some(command.pk_table),
+            ];
+            list_foreign_keys(
+                call,
+                referenced_table,
+                [
+                    command.fk_catalog,
+                    command.fk_db_schema,
+                    Some(command.fk_table),
+                ],
+            )
+            .await?
+        }
+        command => {
+            return Err(Status::unimplemented(format!(
+                "GetFlightInfo does not support {}",
+                command.type_url()
+            )));
+        }
+    };
+    Ok(Rows {
+        schema: batch.schema(),
+        batches: stream::iter([Ok(batch)]).boxed(),
+    })
+}
+
+fn create_sql_info() -> Result<SqlInfoData, Status> {
+    let mut builder = SqlInfoDataBuilder::new();
+    builder.append(SqlInfo::FlightSqlServerName, "pagelayer");
+    builder.append(SqlInfo::FlightSqlServerVersion, env!("CARGO_PKG_VERSION"));
+    builder.append(SqlInfo::FlightSqlServerArrowVersion, arrow::ARROW_VERSION);
+    builder.append(SqlInfo::FlightSqlServerReadOnly, false);
+    builder.append(SqlInfo::FlightSqlServerSql, true);
+    builder.append(SqlInfo::FlightSqlServerSubstrait, false);
+    builder.append(
+        SqlInfo::FlightSqlServerTransaction,
+        SqlSupportedTransaction::Transaction as i32,
+    );
+    builder.append(SqlInfo::FlightSqlServerBulkIngestion, true);
+    builder.append(SqlInfo::FlightSqlServerIngestTransactionsSupported, true);
+    builder.append(SqlInfo::SqlDdlCatalog, false);
+    builder.append(SqlInfo::SqlDdlSchema, true);
+    builder.append(SqlInfo::SqlDdlTable, true);
+    builder.append(SqlInfo::SqlIdentifierQuoteChar, "\"");
+    Ok(builder.build()?)
+}
+
+async fn list_tables(call: &Call, command: CommandGetTables) -> Result<RecordBatch, Status> {
+    let sql = r"SELECT table_catalog, table_schema, table_name, replace(table_type, 'BASE ', '') FROM information_schema.tables
+        WHERE table_schema <> $1 AND table_schema LIKE coalesce($2, '%') ESCAPE '\' AND table_name LIKE coalesce($3, '%') ESCAPE '\'";
+    let parameters = [
+        Some(PROTECTED_SCHEMA.to_owned()),
+        command.db_schema_filter_pattern.clone(),
+        command.table_name_filter_pattern.clone(),
+    ];
+    let mut builder = command.into_builder();
+    for [catalog, schema, table, table_type] in query_text(call, sql, &parameters).await? {
+        let mut table_schema = Arc::new(Schema::empty());
+        if builder.include_schema() {
+            let sql = format!(
+                "SELECT * FROM {}",
+                [&catalog, &schema, &table]
+                    .map(|name| quote_identifier(name))
+                    .join(".")
+            );
+            // A view over a dropped table has no schema, and must not hide the other tables.
+            match call.sequencer.describe(&create_context(call), &sql).await {
+                Ok(description) => table_schema = description.result_schema,
+                Err(crate::sequencer::SequencerError::Invalid(_)) => {}
+                Err(error) => return Err(error.into()),
+            }
+        }
+        builder.append(catalog, schema, table, table_type, &table_schema)?;
+    }
+    Ok(builder.build()?)
+}
+
+async fn list_primary_keys(call: &Call, table: TableFilter) -> Result<RecordBatch, Status> {
+    let sql = "SELECT database_name, schema_name, table_name, unnest(constraint_column_names), constraint_name,
+            unnest(range(1, len(constraint_column_names) + 1)) AS key_sequence
+        FROM duckdb_constraints()
+        WHERE constraint_type = 'PRIMARY KEY' AND database_name = coalesce($1, database_name) AND schema_name = coalesce($2, schema_name) AND table_name = $3
+        ORDER BY 1, 2, 3, key_sequence";
+    let fields = vec![
+        Field::new("catalog_name", DataType::Utf8, true),
+        Field::new("db_schema_name", DataType::Utf8, true),
+        Field::new("table_name", DataType::Utf8, false),
+        Field::new("column_name", DataType::Utf8, false),
+        Field::new("key_name", DataType::Utf8, true),
+        Field::new("key_sequence", DataType::Int32, false),
+    ];
+    query_batch(call, sql, &table, fields).await
+}
+
+async fn list_foreign_keys(
+    call: &Call,
+    referenced_table: TableFilter,
+    referencing_table: TableFilter,
+) -> Result<RecordBatch, Status> {
+    // A DuckDB foreign key stays within its schema, and its rule is always NO ACTION (3).
+    let sql = "SELECT database_name, schema_name, referenced_table, unnest(referenced_column_names), database_name, schema_name, table_name,
+            unnest(constraint_column_names), unnest(range(1, len(constraint_column_names) + 1)) AS key_sequence, constraint_name, NULL::VARCHAR, 3, 3
+        FROM duckdb_constraints()
+        WHERE constraint_type = 'FOREIGN KEY'
+            AND database_name = coalesce($1, database_name) AND schema_name = coalesce($2, schema_name) AND referenced_table = coalesce($3, referenced_table)
+            AND database_name = coalesce($4, database_name) AND schema_name = coalesce($5, schema_name) AND table_name = coalesce($6, table_name)
+        ORDER BY 1, 2, 3, 7, constraint_name, key_sequence";
+    let mut fields = Vec::new();
+    for side in ["pk", "fk"] {
+        for (name, is_nullable) in [
+            ("catalog_name", true),
+            ("db_schema_name", true),
+            ("table_name", false),
+            ("column_name", false),
+        ] {
+            fields.push(Field::new(
+                format!("{side}_{name}"),
+                DataType::Utf8,
+                is_nullable,
+            ));
+        }
+    }
+    fields.push(Field::new("key_sequence", DataType::Int32, false));
+    fields
+        .extend(["fk_key_name", "pk_key_name"].map(|name| Field::new(name, DataType::Utf8, true)));
+    fields.extend(
+        ["update_rule", "delete_rule"].map(|name| Field::new(name, DataType::UInt8, false)),
+    );
+    query_batch(
+        call,
+        sql,
+        &[referenced_table, referencing_table].concat(),
+        fields,
+    )
+    .await
+}
+
+fn create_context(call: &Call) -> RequestContext {
+    RequestContext {
+        idempotency_key: None,
+        ..call.create_context(None)
+    }
+}
+
+/// Runs `sql` and returns its rows with the names and types of `fields`.
+async fn query_batch(
+    call: &Call,
+    sql: &str,
+    parameters: &[Option<String>],
+    fields: Vec<Field>,
+) -> Result<RecordBatch, Status> {
+    let columns = parameters.iter().enumerate().map(|(index, value)| {
+        (
+            (index + 1).to_string(),
+            Arc::new(StringArray::from(vec![value.clone()])) as ArrayRef,
+        )
+    });
+    let parameters = if parameters.is_empty() {
+        Vec::new()
+    } else {
+        vec![RecordBatch::try_from_iter(columns).map_err(create_invalid_status)?]
+    };
+    let rows = call
+        .sequencer
+        .execute(&create_context(call), sql, parameters)
+        .await?
+        .rows
+        .ok_or_else(|| Status::internal("a catalog query returned no result"))?;
+    let batches: Vec<_> = rows.batches.try_collect().await?;
+    let convert_batches = || {
+        let batch = arrow::compute::concat_batches(&rows.schema, &batches)?;
+        let columns = batch
+            .columns()
+            .iter()
+            .zip(&fields)
+            .map(|(column, field)| cast(column, field.data_type()))
+            .collect::<Result<_, ArrowError>>()?;
+        RecordBatch::try_new(Arc::new(Schema::new(fields.clone())), columns)
+    };
+    convert_batches().map_err(|error| Status::internal(error.to_string()))
+}
+
+async fn query_text<const N: usize>(
+    call: &Call,
+    sql: &str,
+    parameters: &[Option<String>],
+) -> Result<Vec<[String; N]>, Status> {
+    let batch = query_batch(
+        call,
+        sql,
+        parameters,
+        vec![Field::new("text", DataType::Utf8, false); N],
+    )
+    .await?;
+    let get_row = |row_index| {
+        std::array::from_fn(|column_index| {
+            batch
+                .column(column_index)
+                .as_string::<i32>()
+                .value(row_index)
+                .to_owned()
+        })
+    };
+    Ok((0..batch.num_rows()).map(get_row).collect())
+}

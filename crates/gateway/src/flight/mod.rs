@@ -1,0 +1,249 @@
+//! Flight SQL.
+//!
+//! A statement runs, and commits, inside `GetFlightInfo`: ADBC returns to its caller after that
+//! call, and sends `DoGet` only to fetch rows.
+
+mod actions;
+mod catalog;
+mod session;
+mod statement;
+mod upload;
+
+use std::sync::Arc;
+
+use arrow::datatypes::SchemaRef;
+use arrow_flight::encode::{DictionaryHandling, FlightDataEncoderBuilder};
+use arrow_flight::error::FlightError;
+use arrow_flight::flight_service_server::{FlightService, FlightServiceServer};
+use arrow_flight::sql::{Any, Command};
+use arrow_flight::{
+    Action, ActionType, Criteria, Empty, FlightData, FlightDescriptor, FlightInfo,
+    HandshakeRequest, HandshakeResponse, PollInfo, PutResult, SchemaResult, Ticket,
+};
+use futures::stream::{self, BoxStream};
+use futures::{StreamExt, TryStreamExt};
+use pagelayer_core::CommitSequence;
+use prost::Message;
+use tonic::{Request, Response, Status, Streaming};
+
+pub use self::session::FlightSession;
+use crate::sequencer::{RequestContext, Rows, Sequencer, SequencerError, TransactionId};
+
+/// The largest gRPC message, and so the largest record batch.
+pub const MAX_MESSAGE_BYTES: usize = 256 * 1024 * 1024;
+pub const IDEMPOTENCY_KEY_HEADER: &str = "idempotency-key";
+pub const COMMIT_SEQUENCE_HEADER: &str = "commit-sequence";
+
+type ResponseStream<T> = BoxStream<'static, Result<T, Status>>;
+
+/// The service. Each request needs a [`Sequencer`] and an `Arc<FlightSession>` in its extensions.
+pub fn create_router() -> axum::Router {
+    axum::Router::new().fallback_service(
+        FlightServiceServer::new(Service).max_decoding_message_size(MAX_MESSAGE_BYTES),
+    )
+}
+
+/// What every handler needs from a request besides its message.
+struct Call {
+    sequencer: Sequencer,
+    session: Arc<FlightSession>,
+    idempotency_key: Option<String>,
+}
+
+impl Call {
+    fn split_request<T>(request: Request<T>) -> Result<(Self, T), Status> {
+        let (metadata, mut extensions, message) = request.into_parts();
+        let idempotency_key = metadata
+            .get(IDEMPOTENCY_KEY_HEADER)
+            .map(|key| key.to_str().map(str::to_owned))
+            .transpose();
+        let idempotency_key = idempotency_key.map_err(|_| {
+            Status::invalid_argument("the idempotency-key header must be printable ASCII")
+        })?;
+        let (sequencer, session) = extensions
+            .remove()
+            .zip(extensions.remove())
+            .ok_or_else(|| Status::internal("the request has no sequencer"))?;
+        Ok((
+            Self {
+                sequencer,
+                session,
+                idempotency_key,
+            },
+            message,
+        ))
+    }
+
+    fn create_context(&self, transaction_id: Option<TransactionId>) -> RequestContext {
+        RequestContext {
+            session: self.session.engine_session.clone(),
+            transaction_id,
+            idempotency_key: self.idempotency_key.clone(),
+        }
+    }
+}
+
+impl From<SequencerError> for Status {
+    fn from(error: SequencerError) -> Self {
+        let code = match error {
+            SequencerError::OutcomeUnknown(_) => tonic::Code::Unavailable,
+            SequencerError::Conflict(_) => tonic::Code::Aborted,
+            SequencerError::Invalid(_) => tonic::Code::InvalidArgument,
+            SequencerError::Denied(_) => tonic::Code::PermissionDenied,
+            SequencerError::ResourceExhausted(_) => tonic::Code::ResourceExhausted,
+            SequencerError::Cancelled(_) => tonic::Code::Cancelled,
+        };
+        // The message travels in a header, and clients limit headers to 8 KiB or more.
+        let message = error.to_string();
+        Self::new(code, &message[..message.floor_char_boundary(2000)])
+    }
+}
+
+fn create_invalid_status(error: impl std::fmt::Display) -> Status {
+    Status::invalid_argument(error.to_string())
+}
+
+fn decode_command(bytes: &[u8]) -> Result<Command, Status> {
+    Command::try_from(Any::decode(bytes).map_err(create_invalid_status)?)
+        .map_err(create_invalid_status)
+}
+
+fn create_response<T>(message: T, commit_sequence: Option<CommitSequence>) -> Response<T> {
+    let mut response = Response::new(message);
+    if let Some(commit_sequence) = commit_sequence {
+        response
+            .metadata_mut()
+            .insert(COMMIT_SEQUENCE_HEADER, commit_sequence.0.into());
+    }
+    response
+}
+
+/// The schema as an encapsulated IPC message.
+fn encode_schema(schema: &SchemaRef) -> Result<bytes::Bytes, Status> {
+    Ok(FlightInfo::new()
+        .try_with_schema(schema)
+        .map_err(create_invalid_status)?
+        .schema)
+}
+
+fn encode_rows(rows: Rows) -> ResponseStream<FlightData> {
+    let batches = rows
+        .batches
+        .map_err(|error| FlightError::from(Status::from(error)));
+    let encoder = FlightDataEncoderBuilder::new()
+        .with_dictionary_handling(DictionaryHandling::Resend)
+        .with_schema(rows.schema);
+    encoder.build(batches).map_err(Status::from).boxed()
+}
+
+struct Service;
+
+#[tonic::async_trait]
+impl FlightService for Service {
+    type HandshakeStream = ResponseStream<HandshakeResponse>;
+    type ListFlightsStream = ResponseStream<FlightInfo>;
+    type DoGetStream = ResponseStream<FlightData>;
+    type DoPutStream = ResponseStream<PutResult>;
+    type DoExchangeStream = ResponseStream<FlightData>;
+    type DoActionStream = ResponseStream<arrow_flight::Result>;
+    type ListActionsStream = ResponseStream<ActionType>;
+
+    /// Has nothing to negotiate: every call carries its token.
+    async fn handshake(
+        &self,
+        _: Request<Streaming<HandshakeRequest>>,
+    ) -> Result<Response<Self::HandshakeStream>, Status> {
+        Ok(Response::new(
+            stream::iter([Ok(HandshakeResponse::default())]).boxed(),
+        ))
+    }
+
+    async fn list_flights(
+        &self,
+        _: Request<Criteria>,
+    ) -> Result<Response<Self::ListFlightsStream>, Status> {
+        Ok(Response::new(stream::empty().boxed()))
+    }
+
+    async fn get_flight_info(
+        &self,
+        request: Request<FlightDescriptor>,
+    ) -> Result<Response<FlightInfo>, Status> {
+        let (call, descriptor) = Call::split_request(request)?;
+        statement::get_flight_info(&call, descriptor).await
+    }
+
+    async fn poll_flight_info(
+        &self,
+        request: Request<FlightDescriptor>,
+    ) -> Result<Response<PollInfo>, Status> {
+        let response = self.get_flight_info(request).await?;
+        Ok(response.map(|info| PollInfo {
+            info: Some(info),
+            progress: Some(1.0),
+            ..PollInfo::default()
+        }))
+    }
+
+    async fn get_schema(
+        &self,
+        request: Request<FlightDescriptor>,
+    ) -> Result<Response<SchemaResult>, Status> {
+        let (call, descriptor) = Call::split_request(request)?;
+        let schema = statement::get_result_schema(&call, decode_command(&descriptor.cmd)?).await?;
+        Ok(Response::new(SchemaResult {
+            schema: encode_schema(&schema)?,
+        }))
+    }
+
+    async fn do_get(
+        &self,
+        request: Request<Ticket>,
+    ) -> Result<Response<Self::DoGetStream>, Status> {
+        let (call, ticket) = Call::split_request(request)?;
+        Ok(Response::new(encode_rows(
+            call.session.take_result(&ticket.ticket)?,
+        )))
+    }
+
+    async fn do_put(
+        &self,
+        request: Request<Streaming<FlightData>>,
+    ) -> Result<Response<Self::DoPutStream>, Status> {
+        let (call, messages) = Call::split_request(request)?;
+        let response = upload::handle_upload(&call, messages).await?;
+        Ok(response.map(|app_metadata| stream::iter([Ok(PutResult { app_metadata })]).boxed()))
+    }
+
+    async fn do_exchange(
+        &self,
+        _: Request<Streaming<FlightData>>,
+    ) -> Result<Response<Self::DoExchangeStream>, Status> {
+        Err(Status::unimplemented(
+            "DoExchange is not part of Flight SQL",
+        ))
+    }
+
+    async fn do_action(
+        &self,
+        request: Request<Action>,
+    ) -> Result<Response<Self::DoActionStream>, Status> {
+        let (call, action) = Call::split_request(request)?;
+        let response = actions::run_action(&call, &action).await?;
+        Ok(response
+            .map(|body| stream::iter(body.map(|body| Ok(arrow_flight::Result { body }))).boxed()))
+    }
+
+    async fn list_actions(
+        &self,
+        _: Request<Empty>,
+    ) -> Result<Response<Self::ListActionsStream>, Status> {
+        let action_types = actions::ACTION_NAMES.map(|name| {
+            Ok(ActionType {
+                r#type: name.to_owned(),
+                description: String::new(),
+            })
+        });
+        Ok(Response::new(stream::iter(action_types).boxed()))
+    }
+}

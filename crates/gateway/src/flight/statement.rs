@@ -1,0 +1,158 @@
+//! Statements, prepared or not, and `GetFlightInfo`.
+
+use arrow::array::RecordBatch;
+use arrow::datatypes::{Schema, SchemaRef};
+use arrow::ipc::reader::StreamReader;
+use arrow::ipc::writer::StreamWriter;
+use arrow_flight::sql::Command;
+use arrow_flight::{FlightDescriptor, FlightEndpoint, FlightInfo, Ticket};
+use bytes::Bytes;
+use pagelayer_core::encoding::StoredFormat;
+use serde::{Deserialize, Serialize};
+use tonic::{Response, Status};
+
+use super::session::decode_transaction_id;
+use super::{Call, catalog, create_invalid_status, create_response, decode_command, encode_schema};
+use crate::sequencer::{Description, Outcome, TransactionId};
+
+const HANDLE_FORMAT: StoredFormat = StoredFormat {
+    name: "the prepared statement handle",
+    version: 1,
+};
+
+/// A statement with everything needed to run it. Its encoding is the prepared statement handle, so
+/// handles hold no gateway memory and stay valid across failover.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Statement {
+    sql: String,
+    transaction_id: Option<u64>,
+    /// The bound parameters as an Arrow IPC stream.
+    parameters: Option<Bytes>,
+}
+
+impl Statement {
+    pub fn new(sql: String, transaction_id: Option<&[u8]>) -> Result<Self, Status> {
+        Ok(Self {
+            sql,
+            transaction_id: decode_transaction_id(transaction_id)?.map(|id| id.0),
+            parameters: None,
+        })
+    }
+
+    pub fn from_handle(call: &Call, handle: &[u8]) -> Result<Self, Status> {
+        let statement: Self = HANDLE_FORMAT
+            .decode(handle)
+            .map_err(create_invalid_status)?;
+        let transaction_id = statement.transaction_id.map(|id| {
+            call.session
+                .resolve_prepared_transaction(TransactionId(id))
+                .0
+        });
+        Ok(Self {
+            transaction_id,
+            ..statement
+        })
+    }
+
+    pub fn to_handle(&self) -> Bytes {
+        HANDLE_FORMAT.encode(self).into()
+    }
+
+    pub fn bind_parameters(
+        &mut self,
+        schema: &Schema,
+        batches: &[RecordBatch],
+    ) -> Result<(), Status> {
+        let mut writer =
+            StreamWriter::try_new(Vec::new(), schema).map_err(create_invalid_status)?;
+        batches
+            .iter()
+            .try_for_each(|batch| writer.write(batch))
+            .map_err(create_invalid_status)?;
+        self.parameters = Some(writer.into_inner().map_err(create_invalid_status)?.into());
+        Ok(())
+    }
+
+    pub async fn describe(&self, call: &Call) -> Result<Description, Status> {
+        Ok(call
+            .sequencer
+            .describe(
+                &call.create_context(self.transaction_id.map(TransactionId)),
+                &self.sql,
+            )
+            .await?)
+    }
+
+    /// Runs the statement once for each row of `parameters`, or else of the bound parameters.
+    pub async fn execute(
+        &self,
+        call: &Call,
+        parameters: Option<Vec<RecordBatch>>,
+    ) -> Result<Outcome, Status> {
+        let parameters = match (parameters, &self.parameters) {
+            (Some(parameters), _) => parameters,
+            (None, Some(stream)) => StreamReader::try_new(&stream[..], None)
+                .and_then(Iterator::collect)
+                .map_err(create_invalid_status)?,
+            (None, None) => Vec::new(),
+        };
+        Ok(call
+            .sequencer
+            .execute(
+                &call.create_context(self.transaction_id.map(TransactionId)),
+                &self.sql,
+                parameters,
+            )
+            .await?)
+    }
+}
+
+/// The statement of a query command; `None` for any other command.
+fn get_query_statement(call: &Call, command: &Command) -> Result<Option<Statement>, Status> {
+    match command {
+        Command::CommandStatementQuery(query) => {
+            Statement::new(query.query.clone(), query.transaction_id.as_deref()).map(Some)
+        }
+        Command::CommandPreparedStatementQuery(query) => {
+            Statement::from_handle(call, &query.prepared_statement_handle).map(Some)
+        }
+        _ => Ok(None),
+    }
+}
+
+pub(super) async fn get_flight_info(
+    call: &Call,
+    descriptor: FlightDescriptor,
+) -> Result<Response<FlightInfo>, Status> {
+    let command = decode_command(&descriptor.cmd)?;
+    let (rows, row_count, commit_sequence) = match get_query_statement(call, &command)? {
+        Some(statement) => {
+            let outcome = statement.execute(call, None).await?;
+            (outcome.rows, outcome.row_count, outcome.commit_sequence)
+        }
+        None => (
+            Some(catalog::run_catalog_command(call, command).await?),
+            None,
+            None,
+        ),
+    };
+    let mut info = FlightInfo::new()
+        .with_total_records(row_count.map_or(-1, |count| count as i64))
+        .with_ordered(true);
+    info.schema = encode_schema(
+        &rows
+            .as_ref()
+            .map_or_else(|| Schema::empty().into(), |rows| rows.schema.clone()),
+    )?;
+    info.endpoint.extend(rows.map(|rows| {
+        FlightEndpoint::new().with_ticket(Ticket::new(call.session.store_result(rows)))
+    }));
+    Ok(create_response(info, commit_sequence))
+}
+
+pub(super) async fn get_result_schema(call: &Call, command: Command) -> Result<SchemaRef, Status> {
+    match get_query_statement(call, &command)? {
+        Some(statement) => Ok(statement.describe(call).await?.result_schema),
+        None => Ok(catalog::run_catalog_command(call, command).await?.schema),
+    }
+}
