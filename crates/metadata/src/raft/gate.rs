@@ -5,6 +5,8 @@
 //! - It handles no Raft request until enough peers have answered that every quorum that it was in
 //!   includes one of them, and it has adopted their highest vote.
 //! - It never votes for a log behind the best one that they reported, its own included.
+//! - A missing peer, which five members permit, cannot combine a forgotten acknowledgment or vote
+//!   with later ones: the peers that answer have left its term, and its vote requests have timed out.
 //! - It answers its peers' queries from the start, so a cold start needs no operator.
 
 use std::collections::BTreeMap;
@@ -19,9 +21,10 @@ use openraft::storage::RaftLogStorage;
 use pagelayer_rpc::{ProcessContext, define_request};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use super::log_store::LogStore;
+use super::network::VOTE_TIMEOUT;
 use super::state_machine::StateMachine;
 use super::{Entry, LogId, Member, Membership, Raft, StoredMembership, Types, Vote};
 
@@ -30,7 +33,10 @@ const QUERY_INTERVAL: Duration = Duration::from_millis(50);
 const CATCH_UP_QUERY_INTERVAL: Duration = Duration::from_millis(500);
 
 #[derive(Serialize, Deserialize)]
-pub struct GetMemberState;
+pub struct GetMemberState {
+    /// Asks the peer to move to this term if it is in an earlier one.
+    pub min_term: u64,
+}
 define_request!(GetMemberState => MemberState, "raft.get_member_state", Administrator, Control);
 
 /// Includes changes that are not durable yet: a leader may still count them toward a commit.
@@ -47,7 +53,21 @@ struct Survey {
     highest_vote: Option<Vote>,
     best_log_id: Option<LogId>,
     missing_members: Vec<Member>,
-    is_sufficient: bool,
+    covers_quorums: bool,
+    lowest_term: u64,
+    /// The first term in which no peer follows a missing member.
+    required_term: u64,
+}
+
+fn get_term(vote: Option<Vote>) -> u64 {
+    vote.map_or(0, |vote| vote.leader_id().term)
+}
+
+fn find_highest_vote(votes: impl IntoIterator<Item = Option<Vote>>) -> Option<Vote> {
+    votes
+        .into_iter()
+        .flatten()
+        .max_by_key(|vote| *vote.leader_id())
 }
 
 pub struct Gate {
@@ -56,6 +76,8 @@ pub struct Gate {
     log_store: LogStore,
     state_machine: StateMachine,
     raft: OnceLock<Raft>,
+    /// Held while the gate changes the stored vote, which belongs to Raft once it has started.
+    vote_lock: tokio::sync::Mutex<()>,
     /// The best log that the last sufficient survey found.
     min_log_id: Mutex<Option<LogId>>,
     missing_members: Mutex<Vec<Member>>,
@@ -74,6 +96,7 @@ impl Gate {
             log_store,
             state_machine,
             raft: OnceLock::new(),
+            vote_lock: tokio::sync::Mutex::default(),
             min_log_id: Mutex::default(),
             missing_members: Mutex::default(),
         }
@@ -81,24 +104,35 @@ impl Gate {
 
     /// Waits for the peers, or with `trusts_disk` asks them once, and then starts Raft.
     pub async fn start_raft(&self, trusts_disk: bool) -> anyhow::Result<&Raft> {
-        let mut survey = self.query_peers().await;
-        for round_count in 1u64.. {
-            if survey.is_sufficient || trusts_disk {
-                break;
+        let started_at = Instant::now();
+        let (mut min_term, mut next_warning_at) = (0, started_at + Duration::from_secs(2));
+        let survey = loop {
+            let have_votes_timed_out = started_at.elapsed() >= VOTE_TIMEOUT;
+            let survey = self.query_peers(min_term).await;
+            if survey.missing_members.is_empty() || trusts_disk {
+                break survey;
+            }
+            if survey.covers_quorums && have_votes_timed_out {
+                min_term = min_term.max(survey.required_term);
+                if survey.lowest_term >= min_term {
+                    break survey;
+                }
             }
             *self.missing_members.lock() = survey.missing_members;
-            if round_count % 200 == 40 {
+            if Instant::now() >= next_warning_at {
+                next_warning_at += Duration::from_secs(10);
                 tracing::warn!("{}", self.describe_wait());
             }
             sleep(QUERY_INTERVAL).await;
-            survey = self.query_peers().await;
-        }
+        };
+        let _vote_lock = self.vote_lock.lock().await;
         let mut log_store = self.log_store.clone();
         let first_entry = self.create_first_entry();
         if self.get_last_log_id().is_none() && survey.best_log_id <= Some(first_entry.log_id) {
             log_store.append_durably(first_entry).await?;
         }
-        if let Some(vote) = survey.highest_vote {
+        let votes = [survey.highest_vote, log_store.get_vote()];
+        if let Some(vote) = find_highest_vote(votes) {
             // Without the committed flag, a former leader cannot resume its term with an old log.
             let leader_id = vote.leader_id();
             (log_store.save_vote(&Vote::new(leader_id.term, leader_id.node_id))).await?;
@@ -120,8 +154,8 @@ impl Gate {
     pub async fn wait_until_caught_up(&self) {
         while !self.is_caught_up() {
             sleep(CATCH_UP_QUERY_INTERVAL).await;
-            let survey = self.query_peers().await;
-            if survey.is_sufficient {
+            let survey = self.query_peers(0).await;
+            if survey.covers_quorums {
                 let mut min_log_id = self.min_log_id.lock();
                 *min_log_id = survey.best_log_id.min(*min_log_id);
             }
@@ -154,7 +188,23 @@ impl Gate {
         Ok(())
     }
 
-    pub fn get_local_state(&self) -> MemberState {
+    pub async fn answer_query(&self, request: GetMemberState) -> MemberState {
+        if get_term(self.log_store.get_vote()) < request.min_term {
+            let _vote_lock = self.vote_lock.lock().await;
+            // If a step fails, the answer has the old term and the peer asks again.
+            match self.raft.get() {
+                Some(raft) if self.is_caught_up() => _ = raft.trigger().elect(false).await,
+                None if get_term(self.log_store.get_vote()) < request.min_term => {
+                    let vote = Vote::new(request.min_term, self.node_id);
+                    let _ = self.log_store.clone().save_vote(&vote).await;
+                }
+                _ => {}
+            }
+        }
+        self.get_local_state()
+    }
+
+    fn get_local_state(&self) -> MemberState {
         let applied_membership = self.state_machine.read(|state| state.membership.clone());
         let membership = (self.log_store.find_last_membership())
             .filter(|membership| membership.log_id() > applied_membership.log_id())
@@ -200,7 +250,7 @@ impl Gate {
     }
 
     /// Queries the members of the newest membership that any answer holds.
-    async fn query_peers(&self) -> Survey {
+    async fn query_peers(&self, min_term: u64) -> Survey {
         let mut best_state = self.get_local_state();
         let mut votes = BTreeMap::from([(self.node_id, best_state.vote)]);
         let mut queried_ids = vec![self.node_id];
@@ -217,7 +267,8 @@ impl Gate {
                     queried_ids.push(*id);
                     let (rpc, address) = (&self.context.rpc, member.address.clone());
                     queries.push(async move {
-                        rpc.call(&address, &GetMemberState, QUERY_TIMEOUT).await
+                        rpc.call(&address, &GetMemberState { min_term }, QUERY_TIMEOUT)
+                            .await
                     });
                 }
             }
@@ -232,8 +283,16 @@ impl Gate {
                 None => {
                     let is_missing = |id: &u64| !votes.contains_key(id);
                     return Survey {
-                        highest_vote: (votes.values().flatten().copied())
-                            .max_by_key(|vote| *vote.leader_id()),
+                        highest_vote: find_highest_vote(votes.values().copied()),
+                        lowest_term: (votes.iter().filter(|(id, _)| **id != self.node_id))
+                            .map(|(_, vote)| get_term(*vote))
+                            .min()
+                            .unwrap_or_default(),
+                        required_term: (votes.values().flatten().map(Vote::leader_id))
+                            .filter(|leader| is_missing(&leader.node_id))
+                            .map(|leader| leader.term + 1)
+                            .max()
+                            .unwrap_or_default(),
                         best_log_id: best_state.last_log_id,
                         missing_members: (membership.voter_ids().filter(is_missing))
                             .filter_map(|id| {
@@ -244,7 +303,7 @@ impl Gate {
                             })
                             .collect(),
                         // The peers that it shared a quorum with cannot all be missing.
-                        is_sufficient: membership.get_joint_config().iter().all(|voters| {
+                        covers_quorums: membership.get_joint_config().iter().all(|voters| {
                             let missing_count = voters.iter().filter(|id| is_missing(id)).count();
                             let own_count = usize::from(voters.contains(&self.node_id));
                             missing_count == 0 || missing_count + own_count <= voters.len() / 2

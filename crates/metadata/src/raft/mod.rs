@@ -6,6 +6,8 @@ pub mod log_store;
 pub mod network;
 mod record_file;
 pub mod state_machine;
+#[cfg(test)]
+mod tests;
 
 use std::time::Duration;
 

@@ -23,7 +23,7 @@ use super::{Member, Types, Vote, resolve_address};
 /// Abandoning one before `ELECTION_TIMEOUT` keeps a slow disk from causing an election.
 const HEARTBEAT_TIMEOUT: Duration = Duration::from_millis(400);
 const APPEND_TIMEOUT: Duration = Duration::from_secs(1);
-const VOTE_TIMEOUT: Duration = Duration::from_secs(3);
+pub const VOTE_TIMEOUT: Duration = Duration::from_secs(3);
 pub const SNAPSHOT_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// Names the recipient, so that a node that took over an address is not counted as its predecessor.
@@ -54,7 +54,9 @@ define_request!(Addressed<TransferLeaderRequest<Types>> => Reply<TransferLeaderR
 
 pub fn add_routes(router: &mut Router, gate: &Arc<Gate>) {
     router
-        .add_route(gate, async |gate, _: GetMemberState| gate.get_local_state())
+        .add_route(gate, async |gate, request: GetMemberState| {
+            gate.answer_query(request).await
+        })
         .add_route(
             gate,
             async |gate, request: Addressed<AppendEntriesRequest<Types>>| {

@@ -117,8 +117,11 @@ impl Service {
             MetadataError::Conflict(format!("metadata node {name:?} at {address} {reason}"))
         };
         if members.membership.get_node(&node.id).is_none() {
-            let query =
-                (self.context.rpc).call(&node.address, &GetMemberState, UNREACHABLE_TIMEOUT);
+            let query = (self.context.rpc).call(
+                &node.address,
+                &GetMemberState { min_term: 0 },
+                UNREACHABLE_TIMEOUT,
+            );
             if !query.await.is_ok_and(|state| state.node_id == node.id) {
                 return Err(create_conflict("is not running"));
             }

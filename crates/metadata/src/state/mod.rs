@@ -11,6 +11,8 @@ mod gateway;
 mod history;
 mod leases;
 pub mod placement;
+#[cfg(test)]
+mod tests;
 mod uploads;
 
 use std::collections::BTreeMap;

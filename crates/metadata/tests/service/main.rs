@@ -1,4 +1,8 @@
 //! Tests of the metadata service through its RPCs, in virtual time.
 
+mod administration;
 mod fixtures;
+mod gateways;
+mod leases;
 mod raft;
+mod snapshots;

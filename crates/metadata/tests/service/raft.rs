@@ -6,11 +6,15 @@ use pagelayer_rpc::protocol::metadata::*;
 
 use crate::fixtures::*;
 
+fn set_link_blocked(cluster: &TestCluster, first: usize, second: usize, is_blocked: bool) {
+    let (first, second) = (create_node(first).address, create_node(second).address);
+    cluster.network.set_blocked(&first, &second, is_blocked);
+    cluster.network.set_blocked(&second, &first, is_blocked);
+}
+
 fn set_isolated(cluster: &TestCluster, index: usize, is_isolated: bool) {
-    let address = create_node(index).address;
-    for other in &cluster.config.metadata_nodes {
-        (cluster.network).set_blocked(&address, &other.address, is_isolated);
-        (cluster.network).set_blocked(&other.address, &address, is_isolated);
+    for other_index in 0..cluster.servers.len() {
+        set_link_blocked(cluster, index, other_index, is_isolated);
     }
 }
 
@@ -83,9 +87,7 @@ async fn members_without_a_committed_entry_elect_nobody() {
             // B answers A's query, but as a restarted node it cannot replicate before it is cut off.
             cluster.stop_node(b).await;
             cluster.start_node(b).await;
-            let (a_address, b_address) = (create_node(a).address, create_node(b).address);
-            cluster.network.set_blocked(&a_address, &b_address, false);
-            cluster.network.set_blocked(&b_address, &a_address, false);
+            set_link_blocked(&cluster, a, b, false);
         }
         cluster.start_node(a).await;
         sleep_seconds(3.0).await;
@@ -130,4 +132,58 @@ async fn an_isolated_leader_answers_no_read() {
     let reply = rpc.call(&address, &GetLiveRoots, timeout).await;
     assert!(reply.unwrap().is_err());
     assert_ne!(cluster.find_leader().await, old_leader);
+}
+
+#[tokio::test(start_paused = true)]
+async fn five_members_start_without_their_last_leader() {
+    let mut cluster = start_cluster(5, Settings::default()).await;
+    let leader = cluster.find_leader().await;
+    for index in 0..5 {
+        cluster.stop_node(index).await;
+    }
+    for index in (0..5).filter(|index| *index != leader) {
+        cluster.start_node(index).await;
+    }
+    assert_eq!(list_databases(&cluster).await.unwrap(), ["freight"]);
+}
+
+/// The leader holds an acknowledgment from A, which A then forgets. B's acknowledgment, which
+/// arrives after A has asked B, must not complete a commit that A, C and D then overwrite.
+#[tokio::test(start_paused = true)]
+async fn a_missing_leader_cannot_count_a_forgotten_acknowledgment() {
+    let mut cluster = start_cluster(5, Settings::default()).await;
+    let leader = cluster.find_leader().await;
+    let [a, b] = [1, 2].map(|offset| (leader + offset) % 5);
+    sleep_seconds(1.0).await;
+    let old_disk = cluster.disks[a].fork();
+    set_isolated(&cluster, leader, true);
+    set_link_blocked(&cluster, leader, a, false);
+    let rpc = cluster.create_context("client").rpc;
+    let write = tokio::spawn(async move {
+        let request = CreateDatabase {
+            name: "late".to_owned(),
+        };
+        let timeout = std::time::Duration::from_secs(60);
+        rpc.call(&create_node(leader).address, &request, timeout)
+            .await
+    });
+    sleep_seconds(0.05).await;
+    set_isolated(&cluster, leader, true);
+    cluster.stop_node(a).await;
+    cluster.disks[a] = old_disk;
+    set_isolated(&cluster, b, true);
+    set_link_blocked(&cluster, a, b, false);
+    cluster.start_node(a).await;
+    let rpc = cluster.create_context("client").rpc;
+    let (address, timeout) = (create_node(a).address, std::time::Duration::from_secs(1));
+    while let Ok(Err(MetadataError::Unavailable(_))) = rpc.call(&address, &GetStatus, timeout).await
+    {
+        sleep_seconds(0.005).await;
+    }
+    set_link_blocked(&cluster, a, b, true);
+    set_link_blocked(&cluster, leader, b, false);
+    let is_acknowledged = matches!(write.await.unwrap(), Ok(Ok(_)));
+    cluster.stop_node(leader).await;
+    let names = list_databases(&cluster).await.unwrap();
+    assert_eq!(names.contains(&"late".to_owned()), is_acknowledged);
 }
