@@ -16,23 +16,27 @@ pub fn match_columns(table: &TableDefinition, schema: &Schema) -> EngineResult<V
             table.columns.iter().position(is_match)
         };
         let Some(column_index) = column_index else {
-            let names: Vec<_> = table
-                .columns
-                .iter()
-                .map(|column| quote_identifier(&column.name))
-                .collect();
-            return Err(EngineError::invalid(format!(
-                "table {} has no column {}; its columns are {}",
-                table.name,
-                quote_identifier(field.name()),
-                names.join(", ")
-            )));
+            return Err(create_unknown_column_error(table, field.name()));
         };
         if sources[column_index].replace(field_index).is_some() {
             return Err(create_duplicate_error(field.name()));
         }
     }
     Ok(sources)
+}
+
+pub fn create_unknown_column_error(table: &TableDefinition, column_name: &str) -> EngineError {
+    let names: Vec<_> = table
+        .columns
+        .iter()
+        .map(|column| quote_identifier(&column.name))
+        .collect();
+    EngineError::invalid(format!(
+        "table {} has no column {}; its columns are {}",
+        table.name,
+        quote_identifier(column_name),
+        names.join(", ")
+    ))
 }
 
 pub fn create_duplicate_error(column_name: &str) -> EngineError {
@@ -46,6 +50,7 @@ pub fn check_not_null(
     table: &TableName,
     column: &ColumnDescription,
     array: &dyn Array,
+    preceding_row_count: usize,
 ) -> EngineResult<()> {
     if column.is_nullable || array.logical_null_count() == 0 {
         return Ok(());
@@ -56,9 +61,9 @@ pub fn check_not_null(
     Err(EngineError::new(
         EngineErrorKind::Constraint,
         format!(
-            "NOT NULL constraint failed: column {} of table {table} is NULL in row {} of the batch",
+            "NOT NULL constraint failed: column {} of table {table} is NULL in row {}",
             quote_identifier(&column.name),
-            row_index.unwrap_or(0) + 1
+            preceding_row_count + row_index.unwrap_or(0) + 1
         ),
     ))
 }

@@ -6,6 +6,7 @@ use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
 
+use crate::files::{FileFormat, TextOptions};
 use crate::types::*;
 
 /// The gateway passes this as the engine's only argument.
@@ -57,6 +58,20 @@ pub enum Request {
     /// One batch.
     CastBatch(TableDefinition),
     Checkpoint,
+    /// Only for a process without a database. `FetchBatch` then returns the rows.
+    ReadFile(Box<ReadFile>),
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ReadFile {
+    pub settings: InstanceSettings,
+    /// Alone in a subdirectory of the spill directory. The reader may change it and add files.
+    pub path: PathBuf,
+    /// `None` derives it from the file's first bytes.
+    pub format: Option<FileFormat>,
+    pub options: TextOptions,
+    /// The table whose types the text is converted to. `None` infers the types.
+    pub table: Option<TableDefinition>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -72,4 +87,8 @@ pub enum Reply {
     Table(Option<TableDefinition>),
     Name(TableName),
     Checkpoint(CheckpointOutcome),
+    /// The schema of the rows.
+    FileOpened {
+        header_line: Option<u64>,
+    },
 }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, RecordBatch};
+use arrow::array::RecordBatch;
 use arrow::compute::{cast, concat_batches};
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use arrow::util::display::array_value_to_string;
@@ -42,10 +42,12 @@ impl Caster {
             && self.0.run(&sql).is_ok()
     }
 
+    /// Errors number the rows from `preceding_row_count + 1`.
     pub fn cast_batch(
         &self,
         table: &TableDefinition,
         batch: RecordBatch,
+        preceding_row_count: usize,
     ) -> EngineResult<RecordBatch> {
         let sources = match_columns(table, batch.schema_ref())?;
         let mut expressions = Vec::new();
@@ -75,12 +77,13 @@ impl Caster {
                             &table.name,
                             column,
                             batch.project(&[source.filter(|_| is_data_error)?]).ok()?,
+                            preceding_row_count,
                         )
                     })
                     .unwrap_or(error)
             })?;
         for (column, array) in table.columns.iter().zip(output.columns()) {
-            check_not_null(&table.name, column, array)?;
+            check_not_null(&table.name, column, array, preceding_row_count)?;
         }
         Ok(output)
     }
@@ -91,6 +94,7 @@ impl Caster {
         table: &TableName,
         column: &ColumnDescription,
         batch: RecordBatch,
+        preceding_row_count: usize,
     ) -> Option<EngineError> {
         let get_error = |rows: std::ops::Range<usize>| {
             let input = Input::register(batch.slice(rows.start, rows.len()).into());
@@ -112,18 +116,13 @@ impl Caster {
             .len()
             .checked_sub(1)
             .and_then(|_| array_value_to_string(batch.column(0), rows.start).ok());
-        let shorten = |text: &str| {
-            text.chars()
-                .take(MAX_QUOTED_CHARACTER_COUNT)
-                .collect::<String>()
-        };
         let reason = error.message.lines().next().unwrap_or_default();
         Some(EngineError::invalid(format!(
-            "column {} of table {table} has type {}, which cannot hold the value {} in row {} of the batch: {}",
+            "column {} of table {table} has type {}, which cannot hold the value {} in row {}: {}",
             quote_identifier(&column.name),
             shorten(&column.duckdb_type),
             quote_string(&shorten(&value.unwrap_or_default())),
-            rows.start + 1,
+            preceding_row_count + rows.start + 1,
             shorten(reason.trim_end_matches(" when casting from source column c0")),
         )))
     }
@@ -132,24 +131,29 @@ impl Caster {
         let rows = self
             .0
             .query(&format!("SELECT {} FROM {source}", expressions.join(", ")))?;
-        let batch = concat_batches(&rows.schema, &rows.batches)?;
-        let mut fields = Vec::new();
-        let mut columns: Vec<ArrayRef> = Vec::new();
-        for (field, column) in rows.schema.fields().iter().zip(batch.columns()) {
-            // Clients send bit-packed booleans, and a matching batch needs no cast.
-            if field.extension_type_name() == Some("arrow.bool8") {
-                fields.push(Arc::new(Field::new(field.name(), DataType::Boolean, true)));
-                columns.push(cast(column, &DataType::Boolean)?);
-            } else {
-                fields.push(field.clone());
-                columns.push(column.clone());
-            }
-        }
-        Ok(RecordBatch::try_new(
-            Arc::new(Schema::new(fields)),
-            columns,
-        )?)
+        pack_booleans(concat_batches(&rows.schema, &rows.batches)?)
     }
+}
+
+/// DuckDB's lossless export has a byte for each boolean. Clients send a bit, and a batch whose
+/// types match needs no cast.
+pub fn pack_booleans(batch: RecordBatch) -> EngineResult<RecordBatch> {
+    let mut fields = batch.schema_ref().fields().to_vec();
+    let mut columns = batch.columns().to_vec();
+    for (field, column) in fields.iter_mut().zip(&mut columns) {
+        if field.extension_type_name() == Some("arrow.bool8") {
+            *field = Arc::new(Field::new(field.name(), DataType::Boolean, true));
+            *column = cast(column, &DataType::Boolean)?;
+        }
+    }
+    Ok(RecordBatch::try_new(
+        Arc::new(Schema::new(fields)),
+        columns,
+    )?)
+}
+
+pub fn shorten(text: &str) -> String {
+    text.chars().take(MAX_QUOTED_CHARACTER_COUNT).collect()
 }
 
 fn create_cast(expression: &str, column: &ColumnDescription) -> String {

@@ -47,12 +47,7 @@ impl Database {
             thread_count: Some(1),
             ..settings.clone()
         };
-        let cast_instance = create_instance(&cast_settings)?;
-        cast_instance.attach(None, ":memory:", &[])?;
-        cast_instance
-            .connect()?
-            .run("SET GLOBAL temp_directory = ''; SET GLOBAL arrow_lossless_conversion = true")?;
-        lock_instance(&cast_instance)?;
+        let cast_instance = create_memory_instance(&cast_settings)?;
         let guard = Guard::new(&cast_instance.connect()?)?;
         Ok(Self {
             instance,
@@ -67,7 +62,16 @@ pub fn convert_path(path: &Path) -> EngineResult<&str> {
         .ok_or_else(|| EngineError::invalid(format!("path {} is not UTF-8", path.display())))
 }
 
-pub fn create_instance(settings: &InstanceSettings) -> EngineResult<Instance> {
+/// An instance without a database file, which exports Arrow without loss.
+pub fn create_memory_instance(settings: &InstanceSettings) -> EngineResult<Instance> {
+    let instance = create_instance(settings)?;
+    instance.attach(None, ":memory:", &[])?;
+    instance.connect()?.run("SET GLOBAL arrow_lossless_conversion = true; SET GLOBAL enable_external_file_cache = false")?;
+    lock_instance(&instance)?;
+    Ok(instance)
+}
+
+fn create_instance(settings: &InstanceSettings) -> EngineResult<Instance> {
     let mut options = vec![
         (
             "memory_limit",
@@ -95,7 +99,7 @@ pub fn create_instance(settings: &InstanceSettings) -> EngineResult<Instance> {
     Ok(instance)
 }
 
-pub fn lock_instance(instance: &Instance) -> EngineResult<()> {
+fn lock_instance(instance: &Instance) -> EngineResult<()> {
     let allowed_settings = SESSION_SETTINGS.map(quote_string).join(", ");
     instance.connect()?.run(&format!(
         "SET allowed_configs = [{allowed_settings}]; SET enable_external_access = false; SET lock_configuration = true"

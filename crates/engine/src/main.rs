@@ -5,6 +5,7 @@
 mod cast;
 mod database;
 mod duckdb;
+mod files;
 mod guard;
 mod interrupt;
 mod normalize;

@@ -15,6 +15,7 @@ use parking_lot::Mutex;
 use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, recvmsg};
 
 use crate::database::Database;
+use crate::files::FileReader;
 use crate::interrupt::CallState;
 use crate::session::Session;
 
@@ -91,9 +92,15 @@ fn receive_control_message(
     )))
 }
 
+#[derive(Default)]
+struct ConnectionState {
+    session: Option<Session>,
+    file_reader: Option<FileReader>,
+}
+
 fn serve_connection(mut socket: &UnixStream, calls: &Arc<CallState>) -> io::Result<()> {
     let mut reader = BufReader::new(socket);
-    let mut session = None;
+    let mut state = ConnectionState::default();
     for call_number in 1.. {
         let (request, mut streams): (Request, _) = decode_frame(read_segments(&mut reader)?)?;
         // An interrupt inside these could leave a transaction open, or invalidate the database.
@@ -102,7 +109,7 @@ fn serve_connection(mut socket: &UnixStream, calls: &Arc<CallState>) -> io::Resu
             Request::Commit | Request::Rollback | Request::Checkpoint
         );
         calls.set_running_call(is_interruptible.then_some(call_number));
-        let result = handle_request(&mut session, calls, request, streams.pop());
+        let result = handle_request(&mut state, calls, request, streams.pop());
         calls.set_running_call(None);
 
         let fatal_error = result
@@ -124,7 +131,7 @@ fn serve_connection(mut socket: &UnixStream, calls: &Arc<CallState>) -> io::Resu
 }
 
 fn handle_request(
-    session: &mut Option<Session>,
+    state: &mut ConnectionState,
     calls: &Arc<CallState>,
     request: Request,
     rows: Option<Rows>,
@@ -132,6 +139,19 @@ fn handle_request(
     calls.check_interrupt()?;
     match request {
         Request::Ping => {}
+        Request::ReadFile(request) => {
+            let reader = state.file_reader.insert(FileReader::open(*request)?);
+            let reply = Reply::FileOpened {
+                header_line: reader.header_line,
+            };
+            return Ok((reply, vec![Rows::empty(reader.schema.clone())]));
+        }
+        Request::FetchBatch if let Some(reader) = &mut state.file_reader => {
+            return Ok((
+                Reply::Done,
+                Vec::from_iter(reader.read_batch()?.map(Rows::from)),
+            ));
+        }
         Request::Open {
             database_file,
             is_read_only,
@@ -152,9 +172,9 @@ fn handle_request(
             let database = DATABASE
                 .get()
                 .ok_or_else(|| EngineError::fatal("no database is open"))?;
-            let session = match session {
+            let session = match &mut state.session {
                 Some(session) => session,
-                None => session.insert(Session::new(database, calls.clone())?),
+                session => session.insert(Session::new(database, calls.clone())?),
             };
             return session.handle(request, rows);
         }

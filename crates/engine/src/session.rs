@@ -67,7 +67,11 @@ impl Session {
         let get_batch = |rows: Option<Rows>| rows.and_then(|mut rows| rows.batches.pop());
         let mut streams = Vec::new();
         let reply = match request {
-            Request::Open { .. } | Request::Ping => Reply::Done,
+            Request::Open { .. } | Request::Ping | Request::ReadFile(_) => {
+                return Err(EngineError::fatal(
+                    "the request does not belong to a session",
+                ));
+            }
             Request::Split(sql) => Reply::Statements(
                 connection
                     .parse(&sql)?
@@ -120,7 +124,7 @@ impl Session {
             }
             Request::CastBatch(table) => {
                 for batch in require_rows(rows)?.batches {
-                    streams.push(self.caster.cast_batch(&table, batch)?.into());
+                    streams.push(self.caster.cast_batch(&table, batch, 0)?.into());
                 }
                 Reply::Done
             }

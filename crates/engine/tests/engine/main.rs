@@ -1,6 +1,7 @@
 //! Drives the engine process through the gateway's client.
 
 mod analysis;
+mod files;
 mod guard;
 mod lifecycle;
 mod tables;

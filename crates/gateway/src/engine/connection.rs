@@ -136,7 +136,7 @@ impl ProcessConnection {
     }
 }
 
-fn create_reply_error(reply: Reply) -> EngineError {
+pub(super) fn create_reply_error(reply: Reply) -> EngineError {
     EngineError::fatal(format!("the engine sent an unexpected reply: {reply:?}"))
 }
 

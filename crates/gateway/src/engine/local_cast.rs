@@ -35,7 +35,7 @@ pub(super) fn cast_locally(
             None => None,
         };
         let Some(array) = array else { return Ok(None) };
-        check_not_null(&definition.name, column, &array)?;
+        check_not_null(&definition.name, column, &array, 0)?;
         arrays.push(array);
     }
     Ok(Some(RecordBatch::try_new(table.schema.clone(), arrays)?))

@@ -8,6 +8,7 @@
 //!   connection fails. To cancel a call and keep the connection, use its [`Interrupter`].
 
 mod connection;
+mod file_reader;
 mod local_cast;
 mod process;
 
@@ -17,6 +18,8 @@ use std::sync::Arc;
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
 use async_trait::async_trait;
+pub use file_reader::{FileReaders, FileRows, Upload};
+pub use pagelayer_engine_protocol::files::*;
 pub use pagelayer_engine_protocol::types::*;
 pub use process::ProcessLauncher;
 

@@ -1,0 +1,176 @@
+//! Dates and times as spreadsheets write them.
+
+use std::fmt::Write;
+use std::sync::LazyLock;
+
+use jiff::civil::Date;
+use pagelayer_engine_protocol::files::DateOrder;
+use regex::Regex;
+
+pub const DATE_ORDERS: [DateOrder; 3] = [DateOrder::Dmy, DateOrder::Mdy, DateOrder::Ymd];
+/// As in Excel, a two-digit year below this is in the 21st century.
+const CENTURY_PIVOT: i16 = 30;
+const MONTH_NAMES: [&str; 12] = [
+    "january",
+    "february",
+    "march",
+    "april",
+    "may",
+    "june",
+    "july",
+    "august",
+    "september",
+    "october",
+    "november",
+    "december",
+];
+
+static DATE: LazyLock<Regex> = LazyLock::new(|| {
+    let part = "([0-9]{1,4}|[a-z]{3,9})(?:st|nd|rd|th)?";
+    let weekday = "(?:(?:mon|tue|wed|thu|fri|sat|sun)[a-z]*,? +)?";
+    Regex::new(&format!(
+        "(?i-u)^{weekday}{part}([-/., ]+){part}[-/., ]+([0-9]{{1,4}})"
+    ))
+    .expect("the pattern is valid")
+});
+static TIME: LazyLock<Regex> = LazyLock::new(|| {
+    Regex::new(r"(?i)^([0-9]{1,2})(:[0-5][0-9])(:[0-5][0-9](?:[.,][0-9]+)?)?\s?([ap]m)?\s?(z|utc|[-+][0-9]{2}(?::?[0-9]{2})?)?$")
+        .expect("the pattern is valid")
+});
+
+pub struct TimeText<'a> {
+    hour: u8,
+    minutes: &'a str,
+    pub seconds: &'a str,
+    pub zone: Option<&'a str>,
+}
+
+pub fn parse_time(text: &str) -> Option<TimeText<'_>> {
+    let captures = TIME.captures(text)?;
+    let get_group = |index| captures.get(index).map(|group| group.as_str());
+    let hour = match (get_group(1)?.parse().ok()?, get_group(4)) {
+        (hour @ 0..24, None) => hour,
+        (hour @ 1..=12, Some(half)) => {
+            hour % 12
+                + if half.eq_ignore_ascii_case("pm") {
+                    12
+                } else {
+                    0
+                }
+        }
+        _ => return None,
+    };
+    Some(TimeText {
+        hour,
+        minutes: get_group(2)?,
+        seconds: get_group(3).unwrap_or(":00"),
+        zone: get_group(5),
+    })
+}
+
+impl TimeText<'_> {
+    pub fn write_to(&self, output: &mut String) {
+        let zone = self.zone.map_or("", |zone| {
+            if zone.starts_with(['-', '+']) {
+                zone
+            } else {
+                "+00"
+            }
+        });
+        write!(
+            output,
+            "{:02}{}{}{zone}",
+            self.hour,
+            self.minutes,
+            self.seconds.replace(',', ".")
+        )
+        .expect("a string grows");
+    }
+}
+
+pub struct DateText<'a> {
+    parts: [&'a str; 3],
+    is_dotted: bool,
+    pub time: Option<TimeText<'a>>,
+}
+
+/// Whether `text` starts with a year and a hyphen, which DuckDB reads in only one way.
+pub fn is_iso_date(text: &str) -> bool {
+    let bytes = text.as_bytes();
+    bytes.len() >= 10
+        && bytes[..4].iter().all(u8::is_ascii_digit)
+        && bytes[4] == b'-'
+        && bytes[5].is_ascii_digit()
+        && !text.ends_with(['m', 'M'])
+}
+
+pub fn parse_date(text: &str) -> Option<DateText<'_>> {
+    let (matched_text, [first, separator, second, third]) = DATE.captures(text)?.extract();
+    let time = match &text[matched_text.len()..] {
+        "" => None,
+        rest => Some(parse_time(
+            rest.strip_prefix(['T', ',', ' '])?.trim_start(),
+        )?),
+    };
+    // 1.2.24 is more often a version number.
+    let is_dotted = separator.starts_with('.');
+    if is_dotted && first.len() + second.len() + third.len() < 6 {
+        return None;
+    }
+    Some(DateText {
+        parts: [first, second, third],
+        is_dotted,
+        time,
+    })
+}
+
+impl DateText<'_> {
+    /// The order that the spelling itself implies.
+    pub fn get_implied_order(&self) -> Option<DateOrder> {
+        let is_name = |part: &str| part.starts_with(char::is_alphabetic);
+        match self.parts {
+            [first, ..] if is_name(first) => Some(DateOrder::Mdy),
+            [first, ..] if first.len() == 4 => Some(DateOrder::Ymd),
+            [_, second, _] if is_name(second) => Some(DateOrder::Dmy),
+            _ => None,
+        }
+    }
+
+    /// Whether `order` is plausible when the client did not name one.
+    pub fn permits_order(&self, order: DateOrder) -> bool {
+        (!self.is_dotted || order == DateOrder::Dmy) && self.resolve(order).is_some()
+    }
+
+    pub fn resolve(&self, order: DateOrder) -> Option<Date> {
+        let [first, second, third] = self.parts;
+        let (year, month, day) = match self.get_implied_order().unwrap_or(order) {
+            DateOrder::Dmy => (third, second, first),
+            DateOrder::Mdy => (third, first, second),
+            DateOrder::Ymd => (first, second, third),
+        };
+        let year = match (year.parse().ok()?, year.len()) {
+            (year, 4) => year,
+            (year, 2) => year + if year < CENTURY_PIVOT { 2000 } else { 1900 },
+            _ => return None,
+        };
+        let month = month.parse().ok().or_else(|| {
+            let prefix = month.to_ascii_lowercase();
+            Some(
+                MONTH_NAMES
+                    .iter()
+                    .position(|name| name.starts_with(&prefix))? as i8
+                    + 1,
+            )
+        })?;
+        Date::new(year, month, day.parse().ok().filter(|_| day.len() <= 2)?).ok()
+    }
+
+    pub fn write_to(&self, order: DateOrder, output: &mut String) -> Option<()> {
+        write!(output, "{}", self.resolve(order)?).ok()?;
+        if let Some(time) = &self.time {
+            output.push(' ');
+            time.write_to(output);
+        }
+        Some(())
+    }
+}

@@ -1,0 +1,228 @@
+//! What all the values of a text column say about its type, decimal separator and date order.
+
+use pagelayer_engine_protocol::files::{DateOrder, DecimalSeparator};
+
+use super::dates::{DATE_ORDERS, is_iso_date, parse_date, parse_time};
+use super::numbers::{is_non_finite, parse_number};
+
+/// Longer integers may not fit a BIGINT.
+const MAX_INTEGER_DIGIT_COUNT: usize = 18;
+/// Enough to print any DOUBLE.
+const MAX_DOUBLE_DIGIT_COUNT: usize = 17;
+
+/// Whether `text` means NULL in a column that does not hold text.
+pub fn is_null_marker(text: &str) -> bool {
+    text.len() <= 4
+        && ["", "null", "none", "n/a", "#n/a", "na", "\\n"]
+            .iter()
+            .any(|marker| text.eq_ignore_ascii_case(marker))
+}
+
+pub fn is_typed_value(text: &str) -> bool {
+    let text = text.trim();
+    [DecimalSeparator::Point, DecimalSeparator::Comma]
+        .into_iter()
+        .any(|separator| parse_number(text, separator).is_some())
+        || parse_date(text).is_some_and(|date| {
+            DATE_ORDERS
+                .into_iter()
+                .any(|order| date.permits_order(order))
+        })
+}
+
+#[derive(Clone)]
+pub struct Example {
+    pub row_number: usize,
+    pub text: String,
+}
+
+pub struct Profile {
+    pub is_number: bool,
+    pub is_date: bool,
+    is_time: bool,
+    is_boolean: bool,
+    /// The type is given, so a value that does not parse is reported later and ends nothing here.
+    has_fixed_type: bool,
+    has_values: bool,
+    /// Values that are numbers only with a decimal point, only with a comma, or differently with both.
+    pub point_example: Option<Example>,
+    pub comma_example: Option<Example>,
+    pub ambiguous_number: Option<Example>,
+    /// By decimal separator.
+    has_fraction: [bool; 2],
+    max_digit_count: usize,
+    /// The orders in which every date is valid.
+    pub date_orders: Vec<DateOrder>,
+    pub ambiguous_date: Option<Example>,
+    has_time: bool,
+    has_zone: bool,
+    has_nanoseconds: bool,
+}
+
+impl Profile {
+    pub fn new(is_number: bool, is_date: bool, has_fixed_type: bool) -> Self {
+        Self {
+            is_number,
+            is_date,
+            is_time: is_number && !has_fixed_type,
+            is_boolean: is_number && !has_fixed_type,
+            has_fixed_type,
+            has_values: false,
+            point_example: None,
+            comma_example: None,
+            ambiguous_number: None,
+            has_fraction: [false; 2],
+            max_digit_count: 0,
+            date_orders: DATE_ORDERS.to_vec(),
+            ambiguous_date: None,
+            has_time: false,
+            has_zone: false,
+            has_nanoseconds: false,
+        }
+    }
+
+    /// Whether more values can change anything.
+    pub fn is_open(&self) -> bool {
+        self.is_number || self.is_date || self.is_time || self.is_boolean
+    }
+
+    pub fn add_value(&mut self, text: &str, row_number: usize) {
+        if is_null_marker(text) {
+            return;
+        }
+        self.has_values = true;
+        self.is_boolean &= text.eq_ignore_ascii_case("true") || text.eq_ignore_ascii_case("false");
+        self.is_time = self.is_time
+            && parse_time(text).is_some_and(|time| time.zone.is_none() && time.seconds.len() <= 10);
+        self.is_number =
+            self.is_number && (self.add_number(text, row_number) || self.has_fixed_type);
+        self.is_date = self.is_date && (self.add_date(text, row_number) || self.has_fixed_type);
+    }
+
+    fn add_number(&mut self, text: &str, row_number: usize) -> bool {
+        let with_point = parse_number(text, DecimalSeparator::Point);
+        let with_comma = parse_number(text, DecimalSeparator::Comma);
+        let (example, number) = match (&with_point, &with_comma) {
+            (None, None) => {
+                self.has_fraction = [true; 2];
+                return is_non_finite(text);
+            }
+            (Some(number), None) => (Some(&mut self.point_example), number),
+            (None, Some(number)) => (Some(&mut self.comma_example), number),
+            (Some(number), Some(other)) => (
+                (number != other).then_some(&mut self.ambiguous_number),
+                number,
+            ),
+        };
+        if let Some(example @ None) = example {
+            *example = Some(Example {
+                row_number,
+                text: text.to_owned(),
+            });
+        }
+        for (has_fraction, number) in self.has_fraction.iter_mut().zip([&with_point, &with_comma]) {
+            *has_fraction |= number
+                .as_ref()
+                .is_some_and(|number| number.fraction.or(number.exponent).is_some());
+        }
+        let digits = number.get_whole_digits().chain(
+            number
+                .fraction
+                .unwrap_or_default()
+                .trim_end_matches('0')
+                .chars(),
+        );
+        self.max_digit_count = self
+            .max_digit_count
+            .max(digits.skip_while(|digit| *digit == '0').count());
+        // Postal codes and phone numbers would lose their first characters, and 12E34 is a code.
+        let is_code = number
+            .exponent
+            .is_some_and(|exponent| number.fraction.is_none() && !exponent.starts_with(['-', '+']));
+        !(is_code
+            || text.starts_with('+')
+            || (number.whole.len() > 1 && number.whole.starts_with('0')))
+    }
+
+    fn add_date(&mut self, text: &str, row_number: usize) -> bool {
+        if self.has_fixed_type && is_iso_date(text) {
+            return true;
+        }
+        let Some(date) = parse_date(text) else {
+            return false;
+        };
+        if let Some(time) = &date.time {
+            self.has_time = true;
+            self.has_zone |= time.zone.is_some();
+            self.has_nanoseconds |= time.seconds.trim_end_matches('0').len() > ":00.000000".len();
+        }
+        if let Some(order) = date.get_implied_order() {
+            return date.resolve(order).is_some();
+        }
+        if !self
+            .date_orders
+            .iter()
+            .any(|order| date.permits_order(*order))
+        {
+            return false;
+        }
+        self.date_orders.retain(|order| date.permits_order(*order));
+        if self.ambiguous_date.is_none()
+            && self
+                .date_orders
+                .windows(2)
+                .any(|orders| date.resolve(orders[0]) != date.resolve(orders[1]))
+        {
+            self.ambiguous_date = Some(Example {
+                row_number,
+                text: text.to_owned(),
+            });
+        }
+        true
+    }
+
+    /// Whether a new column holds numbers. Values with both separators stay text.
+    pub fn holds_numbers(&self) -> bool {
+        self.is_number
+            && (self.has_fixed_type || self.point_example.is_none() || self.comma_example.is_none())
+    }
+
+    /// The narrowest type that loses nothing.
+    pub fn infer_type(&self, separator: DecimalSeparator) -> &'static str {
+        let has_fraction = self.has_fraction[usize::from(separator == DecimalSeparator::Comma)];
+        match self {
+            Self {
+                has_values: false, ..
+            } => "VARCHAR",
+            Self {
+                is_boolean: true, ..
+            } => "BOOLEAN",
+            _ if self.holds_numbers()
+                && !has_fraction
+                && self.max_digit_count <= MAX_INTEGER_DIGIT_COUNT =>
+            {
+                "BIGINT"
+            }
+            _ if self.holds_numbers()
+                && has_fraction
+                && self.max_digit_count <= MAX_DOUBLE_DIGIT_COUNT =>
+            {
+                "DOUBLE"
+            }
+            Self { is_time: true, .. } => "TIME",
+            Self { is_date: false, .. }
+            | Self {
+                has_zone: true,
+                has_nanoseconds: true,
+                ..
+            } => "VARCHAR",
+            Self { has_zone: true, .. } => "TIMESTAMP WITH TIME ZONE",
+            Self {
+                has_nanoseconds: true,
+                ..
+            } => "TIMESTAMP_NS",
+            Self { has_time: true, .. } => "TIMESTAMP",
+            _ => "DATE",
+        }
+    }
+}

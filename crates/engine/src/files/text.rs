@@ -1,0 +1,357 @@
+//! Converts the fields of a CSV or JSON file to typed columns, in two passes. The first settles each
+//! column's type, decimal separator and date order from all of its values, and fails where they do
+//! not decide. The second rewrites the values in DuckDB's spelling, and DuckDB casts them.
+
+use std::sync::Arc;
+
+use arrow::array::{Array, ArrayRef, AsArray, RecordBatch, StringBuilder};
+use arrow::datatypes::{Schema, SchemaRef};
+use pagelayer_engine_protocol::files::{DateOrder, DecimalSeparator, TextOptions};
+use pagelayer_engine_protocol::types::*;
+
+use super::csv_layout::find_column;
+use super::dates::{is_iso_date, parse_date, parse_time};
+use super::numbers::{is_non_finite, parse_number};
+use super::profile::{Example, Profile, is_null_marker};
+use super::text_sources::{SourceColumn, TextSource};
+use super::{Batches, stream_query};
+use crate::cast::{Caster, shorten};
+use crate::duckdb::Instance;
+
+#[derive(Clone, Copy, PartialEq)]
+enum Category {
+    Text,
+    Integer,
+    Fraction,
+    Date,
+    Time,
+    /// DuckDB reads its text without help.
+    Other,
+}
+
+fn categorize(duckdb_type: &str) -> Category {
+    match duckdb_type.split('(').next().unwrap_or_default() {
+        _ if duckdb_type.ends_with(']') => Category::Other,
+        "VARCHAR" | "BLOB" | "ENUM" | "JSON" => Category::Text,
+        "FLOAT" | "DOUBLE" | "DECIMAL" => Category::Fraction,
+        name if name.ends_with("INT") || name.ends_with("INTEGER") => Category::Integer,
+        name if name == "DATE" || name.starts_with("TIMESTAMP") => Category::Date,
+        name if name.starts_with("TIME") => Category::Time,
+        _ => Category::Other,
+    }
+}
+
+struct Column {
+    source_index: usize,
+    /// Its type is empty until it is inferred.
+    target: ColumnDescription,
+    /// Whether the source is text. Other JSON values are cast as they are.
+    is_text: bool,
+    profile: Profile,
+    separator: DecimalSeparator,
+    date_order: DateOrder,
+}
+
+impl Column {
+    fn new(
+        source_index: usize,
+        source: &SourceColumn,
+        table: Option<&TableDefinition>,
+        is_json: bool,
+    ) -> EngineResult<Self> {
+        let is_text = source.duckdb_type == "VARCHAR";
+        let mut target = ColumnDescription {
+            name: source.name.clone(),
+            duckdb_type: if is_text {
+                String::new()
+            } else {
+                source.duckdb_type.clone()
+            },
+            is_nullable: true,
+            default_expression: None,
+        };
+        let mut profile = Profile::new(is_text && !is_json, is_text, false);
+        if let Some(table) = table {
+            target = find_column(table, &source.name)
+                .ok_or_else(|| create_unknown_column_error(table, &source.name))?
+                .clone();
+            let category = categorize(&target.duckdb_type);
+            profile = Profile::new(
+                !is_json && matches!(category, Category::Integer | Category::Fraction),
+                category == Category::Date,
+                true,
+            );
+        }
+        if target.duckdb_type.contains("UNION(") {
+            // The writer's engine casts it: Arrow cannot carry a NULL union.
+            target.duckdb_type.clone_from(&source.duckdb_type);
+        }
+        Ok(Self {
+            source_index,
+            target,
+            is_text,
+            profile,
+            separator: DecimalSeparator::Point,
+            date_order: DateOrder::Ymd,
+        })
+    }
+
+    fn create_error(&self, text: &str, row_number: usize, problem: &str) -> EngineError {
+        let (name, value) = (
+            quote_identifier(&self.target.name),
+            quote_string(&shorten(text)),
+        );
+        EngineError::invalid(format!(
+            "column {name}, row {row_number}: {value} {problem}"
+        ))
+    }
+
+    /// Writes `text` in DuckDB's spelling, or returns what is wrong with it.
+    fn rewrite_value(
+        &self,
+        text: &str,
+        category: Category,
+        is_json: bool,
+        output: &mut String,
+    ) -> Result<(), &'static str> {
+        match category {
+            Category::Integer | Category::Fraction => match parse_number(text, self.separator) {
+                _ if is_json && text.contains(',') => return Err("is not a JSON number"),
+                Some(number) if category == Category::Integer && !number.is_exact_integer() => {
+                    return Err("is not an exact integer");
+                }
+                Some(number) => number.write_to(output),
+                None if is_non_finite(text) => output.push_str(text),
+                None if self.separator == DecimalSeparator::Comma => {
+                    return Err("is not a number with a decimal comma");
+                }
+                None => return Err("is not a number"),
+            },
+            Category::Date if is_iso_date(text) || is_non_finite(text) => output.push_str(text),
+            Category::Date if text.len() == 8 && text.bytes().all(|byte| byte.is_ascii_digit()) => {
+                output.push_str(&[&text[..4], &text[4..6], &text[6..]].join("-"));
+            }
+            Category::Date => parse_date(text)
+                .and_then(|date| date.write_to(self.date_order, output))
+                .ok_or("is not a date like the column's other values, or like 2024-12-31")?,
+            Category::Time if let Some(time) = parse_time(text) => time.write_to(output),
+            _ => output.push_str(text),
+        }
+        Ok(())
+    }
+
+    fn rewrite_array(
+        &self,
+        array: &ArrayRef,
+        source: &TextSource,
+        preceding_row_count: usize,
+    ) -> EngineResult<ArrayRef> {
+        let category = categorize(&self.target.duckdb_type);
+        if !self.is_text || (category == Category::Text && !source.is_padded) {
+            return Ok(array.clone());
+        }
+        let strings = array.as_string::<i32>();
+        let mut builder = StringBuilder::with_capacity(strings.len(), strings.value_data().len());
+        let mut output = String::new();
+        for (index, text) in strings.iter().enumerate() {
+            let text = text.unwrap_or_default().trim();
+            if text.is_empty() || (category != Category::Text && is_null_marker(text)) {
+                builder.append_null();
+                continue;
+            }
+            output.clear();
+            self.rewrite_value(text, category, source.delimiter.is_none(), &mut output)
+                .map_err(|problem| {
+                    self.create_error(text, preceding_row_count + index + 1, problem)
+                })?;
+            builder.append_value(&output);
+        }
+        Ok(Arc::new(builder.finish()))
+    }
+}
+
+fn create_unknown_column_error(table: &TableDefinition, name: &str) -> EngineError {
+    let mut error =
+        pagelayer_engine_protocol::columns::create_unknown_column_error(table, &shorten(name));
+    error
+        .message
+        .push_str(" (for a CSV file without column names, set the option `header_line` to 0)");
+    error
+}
+
+pub fn read_text(
+    instance: &Instance,
+    source: TextSource,
+    table: Option<&TableDefinition>,
+    options: &TextOptions,
+) -> EngineResult<(SchemaRef, Batches)> {
+    let named_columns = source
+        .columns
+        .iter()
+        .enumerate()
+        .filter(|(_, column)| !column.name.is_empty());
+    let mut columns = named_columns
+        .map(|(index, column)| Column::new(index, column, table, source.delimiter.is_none()))
+        .collect::<EngineResult<Vec<_>>>()?;
+    profile_columns(
+        stream_query(instance.connect()?, &source.query)?.1,
+        &source,
+        &mut columns,
+    )?;
+    settle_columns(&mut columns, source.delimiter, options)?;
+
+    let definition = TableDefinition {
+        name: table.map_or_else(
+            || TableName::new("", "main", "input"),
+            |table| table.name.clone(),
+        ),
+        columns: columns.iter().map(|column| column.target.clone()).collect(),
+        has_keys: false,
+        has_checks: false,
+        has_indexes: false,
+        has_generated_columns: false,
+        has_non_constant_defaults: false,
+        has_triggers: false,
+    };
+    let caster = Caster(instance.connect()?);
+    let schema = caster.get_schema(&definition)?;
+    let (source_schema, source_batches) = stream_query(instance.connect()?, &source.query)?;
+    let fields = columns.iter().map(|column| {
+        source_schema
+            .field(column.source_index)
+            .clone()
+            .with_name(&column.target.name)
+    });
+    let text_schema = Arc::new(Schema::new(Vec::from_iter(fields)));
+    pagelayer_engine_protocol::columns::match_columns(&definition, &text_schema)?;
+    let mut row_count = 0;
+    let batches = source_batches.map(move |batch| {
+        let batch = batch?;
+        let preceding_row_count = row_count;
+        row_count += batch.num_rows();
+        let arrays = columns.iter().map(|column| {
+            column.rewrite_array(
+                batch.column(column.source_index),
+                &source,
+                preceding_row_count,
+            )
+        });
+        let batch =
+            RecordBatch::try_new(text_schema.clone(), arrays.collect::<EngineResult<_>>()?)?;
+        caster.cast_batch(&definition, batch, preceding_row_count)
+    });
+    Ok((schema, Box::new(batches)))
+}
+
+fn profile_columns(
+    batches: Batches,
+    source: &TextSource,
+    columns: &mut [Column],
+) -> EngineResult<()> {
+    let mut row_count = 0;
+    for batch in batches {
+        let batch = batch?;
+        let get_values = |index: usize| {
+            let values = batch
+                .column(index)
+                .as_string::<i32>()
+                .iter()
+                .zip(row_count + 1..);
+            values.filter_map(|(text, row_number)| Some((text?.trim(), row_number)))
+        };
+        for (index, _) in source
+            .columns
+            .iter()
+            .enumerate()
+            .filter(|(_, column)| column.name.is_empty() && column.duckdb_type == "VARCHAR")
+        {
+            if let Some((text, row_number)) = get_values(index).find(|(text, _)| !text.is_empty()) {
+                return Err(EngineError::invalid(format!(
+                    "field {} of row {row_number} is {}, but the header on line {} has no name for it (if that is not the header, set the option `header_line`)",
+                    index + 1,
+                    quote_string(&shorten(text)),
+                    source.header_line.unwrap_or(0)
+                )));
+            }
+        }
+        for column in columns.iter_mut().filter(|column| column.profile.is_open()) {
+            get_values(column.source_index)
+                .for_each(|(text, row_number)| column.profile.add_value(text, row_number));
+        }
+        row_count += batch.num_rows();
+    }
+    Ok(())
+}
+
+/// A column whose own values do not decide follows the file's other columns, if they agree.
+fn settle_columns(
+    columns: &mut [Column],
+    delimiter: Option<u8>,
+    options: &TextOptions,
+) -> EngineResult<()> {
+    let numbers = || {
+        columns
+            .iter()
+            .map(|column| &column.profile)
+            .filter(|profile| profile.holds_numbers())
+    };
+    let file_has_point = numbers().any(|profile| profile.point_example.is_some());
+    let file_has_comma = numbers().any(|profile| profile.comma_example.is_some());
+    let mut file_date_orders = super::dates::DATE_ORDERS.to_vec();
+    for column in columns.iter().filter(|column| column.profile.is_date) {
+        file_date_orders.retain(|order| column.profile.date_orders.contains(order));
+    }
+
+    for column in columns {
+        let profile = &column.profile;
+        let is_integer = categorize(&column.target.duckdb_type) == Category::Integer;
+        column.separator = match (options.decimal, &profile.ambiguous_number) {
+            _ if !profile.holds_numbers() => DecimalSeparator::Point,
+            (Some(separator), _) => separator,
+            _ if profile.point_example.is_some() => DecimalSeparator::Point,
+            _ if profile.comma_example.is_some() => DecimalSeparator::Comma,
+            (None, None) => DecimalSeparator::Point,
+            _ if file_has_point && !file_has_comma => DecimalSeparator::Point,
+            _ if file_has_comma && !file_has_point && delimiter != Some(b',') => {
+                DecimalSeparator::Comma
+            }
+            // Spreadsheets separate fields with semicolons where the comma is the decimal separator.
+            (None, Some(example))
+                if !file_has_comma
+                    && delimiter != Some(b';')
+                    && (is_integer || example.text.contains('.')) =>
+            {
+                DecimalSeparator::Point
+            }
+            (None, Some(Example { text, row_number })) => {
+                return Err(column.create_error(
+                    text,
+                    *row_number,
+                    "is ambiguous: set the option `decimal` to point or comma",
+                ));
+            }
+        };
+        column.date_order = match (
+            options.date_order,
+            &profile.ambiguous_date,
+            &file_date_orders[..],
+        ) {
+            (Some(order), ..) => order,
+            (None, Some(_), &[order]) if profile.is_date => order,
+            (None, Some(Example { text, row_number }), _)
+                if profile.is_date && profile.date_orders.len() > 1 =>
+            {
+                return Err(column.create_error(
+                    text,
+                    *row_number,
+                    "is ambiguous: set the option `date_order` to dmy, mdy or ymd",
+                ));
+            }
+            _ => profile.date_orders[0],
+        };
+        if column.target.duckdb_type.is_empty() {
+            column.target.duckdb_type = profile.infer_type(column.separator).to_owned();
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,213 @@
+use std::io::Write;
+
+use futures::TryStreamExt;
+
+use super::*;
+
+const TABLE: &str =
+    "CREATE TABLE t (id INTEGER NOT NULL, ship_date DATE, price DECIMAL(9, 2), note VARCHAR)";
+const EXPECTED_ROWS: &str = "1,2027-01-25,1234.50,café;2,2027-02-03,-0.25,";
+
+struct Loader {
+    fixture: Fixture,
+    readers: Arc<FileReaders>,
+}
+
+impl Loader {
+    async fn start(setup_sql: &str) -> Self {
+        let fixture = Fixture::start(setup_sql).await;
+        let readers = FileReaders::new(
+            create_launcher(EngineOptions::default()),
+            fixture.get_path("uploads"),
+        )
+        .await
+        .unwrap();
+        Self { fixture, readers }
+    }
+
+    /// Replaces the rows of table `t`, or creates table `new`, and returns the rows.
+    async fn load(
+        &mut self,
+        table_name: &str,
+        contents: &[u8],
+        options: TextOptions,
+    ) -> EngineResult<String> {
+        let reference = TableReference::unqualified(table_name);
+        self.fixture.run("DROP TABLE IF EXISTS new").await?;
+        let table = self.fixture.connection.describe_table(&reference).await?;
+        let upload = self
+            .readers
+            .store_upload(futures::stream::iter([Ok(contents.to_vec().into())]))
+            .await?;
+        let rows = self
+            .readers
+            .read_upload(upload, None, options, table.map(|table| table.definition))
+            .await?;
+        let table = self
+            .fixture
+            .connection
+            .create_table(&reference, rows.schema, CreateMode::CreateIfMissing)
+            .await?;
+        self.fixture.run(&format!("TRUNCATE {table_name}")).await?;
+        self.fixture
+            .connection
+            .append(&table.definition.name, rows.batches.try_collect().await?)
+            .await?;
+        self.fixture.run(&format!("FROM {table_name}")).await
+    }
+}
+
+#[tokio::test]
+async fn saved_files_load_like_clean_ones() {
+    let mut loader = Loader::start(TABLE).await;
+    let clean = "id,ship_date,price,note\n1,2027-01-25,1234.5,café\n2,2027-02-03,-0.25,\n";
+    let mut compressed = flate2::write::GzEncoder::new(Vec::new(), flate2::Compression::fast());
+    compressed.write_all(clean.as_bytes()).unwrap();
+    let mut files: Vec<Vec<u8>> = [
+        clean,
+        clean.trim_end(),
+        &clean.replace('\n', "\r"),
+        &format!("\u{feff}{}", clean.replace('\n', "\r\n")),
+        &clean.replace(',', ", "),
+        &clean.replace('\n', ",,\n"),
+        &clean.replace('\n', "\n\n,,,\n"),
+        &format!("\n\"Shipments, \"\"all\"\"\nof them\",,,\r\n,,,\n\n{clean}").replace('\r', ""),
+        &format!("Shipments\r\n\r\n{}", clean.replace('\n', "\r\n")),
+        "sep=;\nID;Ship Date;Price;Note\n1;25.01.2027;1.234,50;café\n2;03.02.2027;-0,25;\n",
+        "id\tship_date\tprice\tnote\n1\t1/25/2027\t1,234.50\tcafé\n2\t2/3/2027\t(0.25)\t\n",
+        "id,ship_date,price,note\n1,25-Jan-27,1 234.5,café\n2,\"February 3, 2027\",\u{2212}.25,\n",
+        "{\"id\": 1, \"ship_date\": \"25/01/2027\", \"price\": 1234.5, \"note\": \"café\"}\r\n\r\n{\"id\": 2, \"ship_date\": \"03/02/2027\", \"price\": -0.25}",
+        "[{\"ID\": 1, \"ship_date\": \"2027-01-25\", \"price\": 1234.5, \"note\": \"café\"},\n {\"ID\": 2, \"ship_date\": \"2027-02-03\", \"price\": -0.25}]",
+    ]
+    .map(|text| text.as_bytes().to_vec())
+    .into();
+    files.push(
+        format!("\u{feff}{clean}")
+            .encode_utf16()
+            .flat_map(u16::to_le_bytes)
+            .collect(),
+    );
+    files.push(compressed.finish().unwrap());
+    let mut failures = Vec::new();
+    for file in files {
+        for (table_name, expected) in [
+            ("t", EXPECTED_ROWS.to_owned()),
+            ("new", EXPECTED_ROWS.replace(".50", ".5")),
+        ] {
+            let actual = loader.load(table_name, &file, TextOptions::default()).await;
+            if actual != Ok(expected) {
+                failures.push(format!(
+                    "{table_name}: {:?}: {actual:?}",
+                    String::from_utf8_lossy(&file)
+                ));
+            }
+        }
+    }
+    assert!(failures.is_empty(), "{failures:#?}");
+    assert_eq!(
+        std::fs::read_dir(loader.fixture.get_path("uploads"))
+            .unwrap()
+            .count(),
+        0
+    );
+}
+
+#[tokio::test]
+async fn an_ambiguous_or_wrong_file_fails_with_its_cause() {
+    let mut loader = Loader::start(TABLE).await;
+    let mut failures = Vec::new();
+    for (file, expected) in [
+        (
+            &b"id,ship_date\n1,01/02/2027\n"[..],
+            "row 1: '01/02/2027' is ambiguous: set the option `date_order`",
+        ),
+        (
+            b"id,ship_date\n1,13/01/2027\n2,01/13/2027\n",
+            "row 2: '01/13/2027' is not a date",
+        ),
+        (
+            b"id;price\n1;1.234\n",
+            "'1.234' is ambiguous: set the option `decimal`",
+        ),
+        (b"id;price\n1;1.5\n2;2,5\n", "row 2: '2,5' is not a number"),
+        (b"id\n1.5\n", "'1.5' is not an exact integer"),
+        (b"id\n1\n99999999999\n", "'99999999999' in row 2"),
+        (b"id,note\n,x\n", "\"id\" of table main.t is NULL in row 1"),
+        (b"id,note\n1,caf\xe9\n", "set the option `encoding`"),
+        (b"Title\n\nid,note\n1,a\n2,b\n3,c,d\n", "Line: 6"),
+        (b"id,note\n1,a\n2,\"cut off", "unterminated quote"),
+        (b"id,note,\n1,a,b\n", "field 3 of row 1 is 'b'"),
+        (b"id,weight\n1,2\n", "no column \"weight\""),
+        (b"id,ID\n1,2\n", "more than once"),
+        (b"1,2027-01-25,5,x\n", "set the option `header_line`"),
+        (
+            b"{\"id\": 1}\n{\"id\": 2, \"weight\": 3}\n",
+            "no column \"weight\"",
+        ),
+        (b"{\"id\": 1}\n{\"id\": ", "Malformed JSON"),
+        (b"{\"id\": 1}\n5\n", "expected a JSON object, found 5"),
+        (b"PAR1\x15\x00 cut off", "magic bytes"),
+        (b"PK\x03\x04", "save it as CSV"),
+        (b"", "empty"),
+    ] {
+        let actual = loader.load("t", file, TextOptions::default()).await;
+        if !actual.as_ref().is_err_and(|error| {
+            error.message.contains(expected) && !error.message.contains("uploads")
+        }) {
+            failures.push(format!("{:?}: {actual:?}", String::from_utf8_lossy(file)));
+        }
+    }
+    assert!(failures.is_empty(), "{failures:#?}");
+
+    let options = TextOptions {
+        encoding: Some("windows-1252".to_owned()),
+        delimiter: Some("~".to_owned()),
+        header_line: Some(0),
+        decimal: Some(DecimalSeparator::Comma),
+        date_order: Some(DateOrder::Mdy),
+    };
+    assert_eq!(
+        loader
+            .load("t", b"1~01/02/27~1.234~caf\xe9\n", options)
+            .await
+            .unwrap(),
+        "1,2027-01-02,1234.00,café"
+    );
+}
+
+#[tokio::test]
+async fn inferred_types_lose_nothing() {
+    let mut loader = Loader::start("").await;
+    let file = "zip,long,count,ratio,flag,moment,zoned,time,version,late_text\n".to_owned()
+        + &"01234,12345678901234567890,N/A,1,TRUE,1/25/2027 1:05 PM,2027-01-25T13:05:00+01:00,9:30,1.2.24,1\n".repeat(30_000)
+        + "5,5,5,0.5,false,1/26/2027,2027-01-25T13:05:00Z,23:59:59,1.3.24,x\n";
+    let rows = loader
+        .load("new", file.as_bytes(), TextOptions::default())
+        .await
+        .unwrap();
+    assert_eq!(
+        rows.split(';').next().unwrap(),
+        "01234,12345678901234567890,,1.0,true,2027-01-25T13:05:00,2027-01-25T12:05:00Z,09:30:00,1.2.24,1"
+    );
+    assert_eq!(
+        loader
+            .fixture
+            .run("SELECT column_type FROM (DESCRIBE new)")
+            .await
+            .unwrap(),
+        "VARCHAR;VARCHAR;BIGINT;DOUBLE;BOOLEAN;TIMESTAMP;TIMESTAMP WITH TIME ZONE;TIME;VARCHAR;VARCHAR"
+    );
+}
+
+#[tokio::test]
+async fn json_values_keep_their_text_and_structure() {
+    let mut loader = Loader::start("CREATE TABLE t (text VARCHAR, amount DECIMAL(30, 10), tags VARCHAR[], place STRUCT(x INTEGER), raw JSON)").await;
+    let file = br#"{"text": "2027-01-25T13:05:00", "amount": 12345678901234567.0123456789, "tags": ["a,b"], "place": {"x": 1}, "raw": "s"}"#;
+    assert_eq!(
+        loader
+            .load("t", file, TextOptions::default())
+            .await
+            .unwrap(),
+        "2027-01-25T13:05:00,12345678901234567.0123456789,[a,b],{x: 1},\"s\""
+    );
+}

@@ -1,0 +1,176 @@
+//! Spools uploaded files to local disk, and has them parsed by engine processes without a database.
+
+use std::io;
+
+use bytes::Bytes;
+use futures::stream::BoxStream;
+use futures::{Stream, StreamExt};
+use pagelayer_engine_protocol::messages::{InstanceSettings, ReadFile, Reply, Request};
+use parking_lot::Mutex;
+use tempfile::TempDir;
+use tokio::io::AsyncWriteExt;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+use super::connection::{ProcessConnection, create_reply_error};
+use super::process::EngineProcess;
+use super::*;
+
+/// Further loads wait, after their upload.
+const MAX_PROCESS_COUNT: usize = 8;
+const PROCESS_MEMORY_LIMIT_BYTES: u64 = 2 << 30;
+const PROCESS_THREAD_COUNT: usize = 2;
+const FILE_NAME: &str = "upload";
+
+pub struct FileReaders {
+    launcher: ProcessLauncher,
+    settings: InstanceSettings,
+    idle_processes: Mutex<Vec<EngineProcess>>,
+    permits: Arc<Semaphore>,
+}
+
+/// A file that is deleted on drop.
+pub struct Upload(TempDir);
+
+pub struct FileRows {
+    pub schema: SchemaRef,
+    /// For CSV, the line on which the column names were found.
+    pub header_line: Option<u64>,
+    pub batches: BoxStream<'static, EngineResult<RecordBatch>>,
+}
+
+struct Reading {
+    readers: Arc<FileReaders>,
+    connection: ProcessConnection,
+    /// Killed on drop, unless the file was read to its end.
+    process: EngineProcess,
+    _upload: Upload,
+    _permit: OwnedSemaphorePermit,
+}
+
+impl FileReaders {
+    /// Empties `directory`, and keeps uploads there.
+    pub async fn new(launcher: ProcessLauncher, directory: PathBuf) -> EngineResult<Arc<Self>> {
+        let settings = InstanceSettings {
+            memory_limit_bytes: PROCESS_MEMORY_LIMIT_BYTES,
+            thread_count: Some(PROCESS_THREAD_COUNT),
+            ..launcher.prepare_instance(directory).await?
+        };
+        let permits = Arc::new(Semaphore::new(MAX_PROCESS_COUNT));
+        Ok(Arc::new(Self {
+            launcher,
+            settings,
+            idle_processes: Mutex::default(),
+            permits,
+        }))
+    }
+
+    pub async fn store_upload(
+        &self,
+        chunks: impl Stream<Item = EngineResult<Bytes>>,
+    ) -> EngineResult<Upload> {
+        let create_error = |error: io::Error| {
+            EngineError::new(
+                EngineErrorKind::ResourceExhausted,
+                format!("the gateway cannot store the upload: {error}"),
+            )
+        };
+        let directory = TempDir::new_in(&self.settings.spill_directory).map_err(create_error)?;
+        let file = tokio::fs::File::create(directory.path().join(FILE_NAME))
+            .await
+            .map_err(create_error)?;
+        let mut writer = tokio::io::BufWriter::with_capacity(1 << 20, file);
+        let mut chunks = std::pin::pin!(chunks);
+        let mut size_bytes = 0;
+        while let Some(chunk) = chunks.next().await.transpose()? {
+            size_bytes += chunk.len() as u64;
+            if size_bytes > MAX_FILE_BYTES {
+                return Err(EngineError::invalid(format!(
+                    "the upload exceeds the limit of {MAX_FILE_BYTES} bytes"
+                )));
+            }
+            writer.write_all(&chunk).await.map_err(create_error)?;
+        }
+        writer.flush().await.map_err(create_error)?;
+        Ok(Upload(directory))
+    }
+
+    /// Converts text to the types of `table`, or infers types without one.
+    pub async fn read_upload(
+        self: &Arc<Self>,
+        upload: Upload,
+        format: Option<FileFormat>,
+        options: TextOptions,
+        table: Option<TableDefinition>,
+    ) -> EngineResult<FileRows> {
+        let permit = self
+            .permits
+            .clone()
+            .acquire_owned()
+            .await
+            .map_err(EngineError::fatal)?;
+        let (process, connection) = self.take_process().await?;
+        let request = ReadFile {
+            settings: self.settings.clone(),
+            path: upload.0.path().join(FILE_NAME),
+            format,
+            options,
+            table,
+        };
+        let mut reading = Reading {
+            readers: self.clone(),
+            connection,
+            process,
+            _upload: upload,
+            _permit: permit,
+        };
+        let (reply, streams) = reading
+            .connection
+            .call(Request::ReadFile(Box::new(request)), &[])
+            .await
+            .map_err(convert_crash)?;
+        let (Reply::FileOpened { header_line }, [rows]) = (&reply, &streams[..]) else {
+            return Err(create_reply_error(reply));
+        };
+        let batches = futures::stream::try_unfold(reading, |mut reading| async move {
+            let Some(batch) = reading
+                .connection
+                .call_for_batches(Request::FetchBatch, None)
+                .await
+                .map_err(convert_crash)?
+                .pop()
+            else {
+                reading.readers.idle_processes.lock().push(reading.process);
+                return Ok(None);
+            };
+            Ok(Some((batch, reading)))
+        });
+        Ok(FileRows {
+            schema: rows.schema.clone(),
+            header_line: *header_line,
+            batches: batches.boxed(),
+        })
+    }
+
+    async fn take_process(&self) -> EngineResult<(EngineProcess, ProcessConnection)> {
+        let idle_process = self.idle_processes.lock().pop();
+        // An idle process may have been killed meanwhile.
+        if let Some(process) = idle_process
+            && let Ok(connection) = process.open_connection().await
+        {
+            return Ok((process, connection));
+        }
+        let process = self.launcher.spawn()?;
+        let connection = process.open_connection().await?;
+        Ok((process, connection))
+    }
+}
+
+/// The crash of a reader says nothing about the database's engine.
+fn convert_crash(error: EngineError) -> EngineError {
+    if error.is_fatal() {
+        return EngineError::invalid(format!(
+            "the file is malformed or too large, and its reader stopped: {error}"
+        ));
+    }
+    error
+}
