@@ -3,7 +3,9 @@
 PYTHON ?= python3
 VENV := .venv/bin
 OLD_DUCKDB_VERSIONS := 1.4.5 1.5.6
-PYTHON_SOURCES := harness bench $(wildcard clients/python/src)
+PYTHON_SOURCES := harness bench clients/python/src
+# The systems that `make bench` runs after pagelayer.
+PEERS ?= duckdb-server ducklake
 # Each test worker runs a cluster of ten processes.
 TEST_WORKERS ?= $(shell n=$$(nproc); echo $$((n < 3 ? 3 : n > 8 ? 8 : n)))
 
@@ -23,8 +25,8 @@ test-python: build tools
 demo: build .venv/installed
 	$(VENV)/python -m bench.demo $(ARGS)
 
-bench: build .venv/installed
-	$(VENV)/python -m bench.freight run $(ARGS)
+bench: build .venv/installed $(if $(filter ducklake,$(PEERS)),.tools/duckdb-2.0.0/ducklake-installed)
+	$(VENV)/python -m bench.freight run $(PEERS:%=--peer %) $(ARGS)
 
 history: build .venv/installed
 	$(VENV)/python -m tests.history $(ARGS)
@@ -47,8 +49,15 @@ check-prerequisites:
 .venv/installed: requirements-dev.txt | check-prerequisites
 	$(PYTHON) -m venv .venv
 	$(VENV)/pip install --quiet --disable-pip-version-check -r requirements-dev.txt
+	for directory in .venv/lib/python*/site-packages; do echo ../../../../clients/python/src > $$directory/pagelayer.pth; done
 	touch $@
 
 .tools/duckdb-%/installed: | .venv/installed
 	$(VENV)/pip install --quiet --disable-pip-version-check --upgrade --target $(@D) duckdb==$*
+	touch $@
+
+# Third-party repackagings of DuckDB's signed extensions, used only by the benchmark.
+.tools/duckdb-2.0.0/ducklake-installed: | .venv/installed
+	$(VENV)/pip install --quiet --disable-pip-version-check --upgrade --target $(@D) --no-deps \
+		duckdb==2.0.0 duckdb-extension-ducklake==2.0.0 duckdb-extension-postgres-scanner==2.0.0
 	touch $@

@@ -2,15 +2,11 @@
 
 import contextlib
 import json
-import os
 import shutil
 import signal
 import subprocess
-import sys
-import tempfile
 import urllib.request
-import uuid
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterator, Mapping
 from pathlib import Path
 from typing import Any, Literal, Self
 
@@ -21,17 +17,18 @@ import psutil
 from harness import reaper
 from harness.commands import CommandError, run_cli, run_cli_json
 from harness.endpoints import Endpoints, Rows
+from harness.processes import ProcessGroup
 from harness.tools import get_binary_path, wait_until
 
 CRASH_POINT_VARIABLE = "PAGELAYER_CRASH_POINT_DIR"
 START_TIMEOUT_SECONDS = 120
 
 
-class Cluster:
+class Cluster(ProcessGroup):
     """Use it as a context manager: leaving it kills every process and deletes the directory.
 
     `arguments` are passed to `pagelayer up`. A keyword such as `seal_interval="1s"` becomes
-    `--seal-interval=1s`. The directory is created under `TMPDIR`.
+    `--seal-interval=1s`.
     """
 
     def __init__(
@@ -41,22 +38,9 @@ class Cluster:
             *arguments,
             *(f"--{name.replace('_', '-')}={value}" for name, value in options.items()),
         ]
-        self.directory = Path(tempfile.mkdtemp(prefix="pagelayer-")).resolve()
-        self.data_directory = self.directory / "data"
+        super().__init__(environment)
         self.description: dict[str, Any] = {}
         self.up_process: subprocess.Popen[bytes] | None = None
-        self._owner = uuid.uuid4().hex
-        self._environment = {
-            **os.environ,
-            **(environment or {}),
-            reaper.OWNER_VARIABLE: self._owner,
-        }
-        self._children: list[subprocess.Popen[bytes]] = []
-        self._reaper = subprocess.Popen(
-            [sys.executable, "-I", reaper.__file__, self._owner, self.directory],
-            stdin=subprocess.PIPE,
-            start_new_session=True,
-        )
 
     def __enter__(self) -> Self:
         try:
@@ -98,41 +82,6 @@ class Cluster:
         assert self.up_process is not None
         self.up_process.terminate()
         return self.up_process.wait(START_TIMEOUT_SECONDS)
-
-    def kill_all(self) -> None:
-        """Sends SIGKILL to every process at once. Keeps the data and the dead mounts."""
-        reaper.kill_processes(self._owner)
-        while self._children:
-            self._children.pop().wait(30)
-
-    def close(self) -> None:
-        try:
-            self.kill_all()
-        finally:
-            self._reaper.communicate()
-            shutil.rmtree(self.directory, ignore_errors=True)
-
-    def spawn_process(
-        self, name: str, command: Sequence[object], environment: Mapping[str, str] | None = None
-    ) -> subprocess.Popen[bytes]:
-        """Starts a process that logs to logs/`name`.log and is killed with the cluster."""
-        log_path = self.get_log_path(name)
-        log_path.parent.mkdir(parents=True, exist_ok=True)
-        with log_path.open("ab") as log_file:
-            process = subprocess.Popen(
-                list(map(str, command)),
-                env={
-                    **self._environment,
-                    CRASH_POINT_VARIABLE: str(self.directory / "crash-points" / name),
-                    **(environment or {}),
-                },
-                stdin=subprocess.DEVNULL,
-                stdout=log_file,
-                stderr=log_file,
-                start_new_session=True,
-            )
-        self._children.append(process)
-        return process
 
     # Clients
 
@@ -274,7 +223,11 @@ class Cluster:
         """Kills the process if it runs, and runs its command again. Does not wait for readiness."""
         self.kill_process(name)
         entry = self.get_process(name)
-        entry["pid"] = self.spawn_process(name, entry["command"], environment).pid
+        variables = {
+            CRASH_POINT_VARIABLE: str(self.create_crash_point_directory(name)),
+            **(environment or {}),
+        }
+        entry["pid"] = self.spawn_process(name, entry["command"], variables).pid
 
     def wipe_process(self, name: str) -> None:
         """Kills the process and empties its data directory."""
@@ -323,20 +276,6 @@ class Cluster:
             for process_name in process_names
             for series, value in self.get_metrics(process_name).items()
             if series.partition("{")[0] == metric_name
-        )
-
-    def get_log_path(self, name: str) -> Path:
-        return self.data_directory / "logs" / f"{name}.log"
-
-    def read_log(self, name: str) -> str:
-        return self.get_log_path(name).read_text(errors="replace")
-
-    def format_logs(self, line_count: int = 25) -> str:
-        """Returns the last `line_count` lines of every process's log."""
-        return "\n".join(
-            f"--- {path.name} ---\n"
-            + "\n".join(self.read_log(path.stem).splitlines()[-line_count:])
-            for path in sorted((self.data_directory / "logs").glob("*.log"))
         )
 
 

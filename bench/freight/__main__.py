@@ -14,6 +14,8 @@ from typing import Any
 
 from bench.freight import clients, local
 from bench.freight.host import HostOptions, create_pagelayer_tasks, run_host
+from bench.freight.peers import PEER_NAMES
+from bench.freight.peers.run import measure_peer
 from bench.freight.records import Result, load_result, merge_results
 from bench.freight.report import create_report, format_report
 from bench.freight.systems import GatewaySink
@@ -56,6 +58,7 @@ def create_parser() -> argparse.ArgumentParser:
     command.set_defaults(function=run_locally)
     add = command.add_argument
     add("--mounts", type=int, default=3, help="mounts that the readers share")
+    add("--peer", action="append", default=[], choices=PEER_NAMES, help="then run this system")
     add("--up-arg", action="append", default=[], help="for example --up-arg=--seal-interval=1s")
 
     command = commands.add_parser("setup", parents=[workload, gateway], help="create the tables")
@@ -115,7 +118,8 @@ def create_sink(arguments: argparse.Namespace) -> GatewaySink:
 def print_report(result: Result, **additions: Any) -> int:
     """Prints a table and one JSON line, and returns the exit status."""
     report = create_report(result) | additions
-    print(format_report(report), file=sys.stderr, flush=True)
+    for name, system_report in {**report.get("peers", {}), "pagelayer": report}.items():
+        print(f"\n{name}\n{format_report(system_report)}", file=sys.stderr, flush=True)
     print(json.dumps(report))
     return 1 if report["violation_count"] else 0
 
@@ -133,8 +137,13 @@ def run_locally(arguments: argparse.Namespace) -> int:
         storage_bytes = local.measure_storage_bytes(cluster)
     if arguments.output:
         result.save(arguments.output)
+    peer_reports = {}
+    for name in arguments.peer:
+        print(f"running the peer {name}", file=sys.stderr)
+        peer_reports[name] = measure_peer(name, options)
     return print_report(
         result,
+        peers=peer_reports,
         storage_bytes=storage_bytes,
         reader_count=options.reader_count,
         core_count=CORE_COUNT,

@@ -84,7 +84,9 @@ def create_pagelayer_tasks(
             directory = stack.enter_context(
                 tempfile.TemporaryDirectory(prefix="pagelayer-floor-", dir=options.floor_directory)
             )
-            floor = options.create_file_source(Path(directory), observer_source.database)
+            floor = options.create_file_source(
+                Path(directory, observer_source.database), observer_source.database
+            )
             observers.copy_latest_snapshot(observer_source, floor.directory)
             tasks.append(Task(observers.update_floor, (observer_source, floor)))
         yield tasks + create_client_tasks(options, sink, sources, floor)

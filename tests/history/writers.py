@@ -15,13 +15,15 @@ import urllib.parse
 import duckdb
 import pyarrow as pa
 from adbc_driver_manager import Error
+from pagelayer.writer import IDEMPOTENCY_KEY_OPTION
 
 from bench.freight.records import Write
-from bench.freight.systems import IDEMPOTENCY_KEY_OPTION, RETRY_TIMEOUT_SECONDS, GatewaySink
+from bench.freight.systems import GatewaySink
 from bench.workers import Failure
 from tests.history import operations
 from tests.history.records import Commit, ExpectedState, GatewayRead
 
+RETRY_TIMEOUT_SECONDS = 120
 MODEL_JOB_COUNT = 4
 PRODUCER_COUNT = 3
 QUEUE_ROWS_PER_WRITE = 20
@@ -117,7 +119,7 @@ def run_model_job(emit, period, endpoints, seed, job_index):
         key = f"{job_index}-{operation_index}"
         sent_at = time.time()
         try:
-            attempt_count = sink.call_with_retries(
+            sink.call_with_retries(
                 lambda cursor, operation=operation, key=key: send_operation(cursor, operation, key)
             )
         except Error as error:
@@ -128,7 +130,7 @@ def run_model_job(emit, period, endpoints, seed, job_index):
                 emit(Failure(f"job {job_index}: {operation.name} was acknowledged"))
             elif operation.outcome == "commit":
                 position += 1
-                emit(Write(job_index, position, sent_at, sent_at, time.time(), attempt_count))
+                emit(Write(job_index, position, sent_at, sent_at, time.time(), sink.attempt_count))
         if operation.is_transaction:
             sink.close()
         if generator.random() < 0.3:

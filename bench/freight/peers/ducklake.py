@@ -1,0 +1,94 @@
+"""DuckLake with a PostgreSQL catalog and local Parquet files."""
+
+import contextlib
+import importlib.resources
+import os
+import shutil
+import subprocess
+import sys
+import time
+from collections.abc import Iterator
+from dataclasses import dataclass
+from pathlib import Path
+
+import duckdb
+
+from bench.freight.dashboards import Execute
+from bench.freight.systems import create_execute
+from harness import wait_until
+from harness.processes import ProcessGroup
+
+BATCH_WINDOW_SECONDS = 0.2
+COMPACTION_INTERVAL_SECONDS = 10
+
+
+def find_postgresql_directory() -> Path:
+    candidates = [shutil.which("initdb"), *sorted(Path("/usr/lib/postgresql").glob("*/bin/initdb"))]
+    for path in filter(None, candidates):
+        return Path(path).resolve().parent
+    sys.exit("missing prerequisite of the ducklake peer: initdb (Debian package postgresql)")
+
+
+def start_postgresql(group: ProcessGroup) -> None:
+    """Listens only on a socket in the group's directory."""
+    programs, directory = find_postgresql_directory(), group.directory / "postgresql"
+    directory.mkdir(0o700)
+    prefix = []
+    if os.geteuid() == 0:
+        # PostgreSQL refuses to run as root.
+        prefix = ["setpriv", "--reuid=nobody", "--regid=nogroup", "--clear-groups"]
+        shutil.chown(directory, "nobody")
+        shutil.chown(group.directory, "nobody")
+    initialize = [*prefix, str(programs / "initdb"), "-D", str(directory), "-U", "postgres"]
+    subprocess.run(initialize, check=True, capture_output=True, cwd="/")
+    settings = ["listen_addresses=", "max_connections=1000", "shared_buffers=1GB"]
+    command = [*prefix, programs / "postgres", "-D", directory, "-k", directory]
+    group.spawn_process("postgresql", [*command, *(f"--{setting}" for setting in settings)])
+    wait_until(
+        lambda: subprocess.run([programs / "pg_isready", "-q", "-h", directory]).returncode == 0,
+        "PostgreSQL accepts connections",
+    )
+
+
+def connect(
+    directory: Path, thread_count: int | None, is_read_only: bool
+) -> duckdb.DuckDBPyConnection:
+    connection = duckdb.connect(config={"threads": thread_count} if thread_count else {})
+    for name in ["postgres_scanner", "ducklake"]:
+        package = importlib.resources.files(f"duckdb_extension_{name}")
+        path = f"{package}/extensions/v{duckdb.__version__}/{name}.duckdb_extension"
+        connection.load_extension(path)
+    catalog = f"ducklake:postgres:host={directory}/postgresql user=postgres dbname=postgres"
+    option = "READ_ONLY" if is_read_only else f"DATA_PATH '{directory}/files'"
+    return connection.execute(f"ATTACH '{catalog}' AS freight ({option}); USE freight")
+
+
+def compact_files(database: duckdb.DuckDBPyConnection) -> None:
+    """Merges the small file that each commit adds to each of its tables."""
+    cursor = database.cursor()
+    while True:
+        time.sleep(COMPACTION_INTERVAL_SECONDS)
+        try:
+            cursor.execute(
+                "CALL ducklake_merge_adjacent_files('freight', max_file_size => 16000000)"
+            )
+        except duckdb.TransactionException as error:
+            print(f"compaction conflicted: {error}", file=sys.stderr)
+
+
+@dataclass
+class DuckLakeSource:
+    directory: Path
+    thread_count: int
+    is_long_lived: bool
+    connection: duckdb.DuckDBPyConnection | None = None
+
+    @contextlib.contextmanager
+    def open(self) -> Iterator[tuple[Execute, int | None]]:
+        self.connection = self.connection or connect(self.directory, self.thread_count, True)
+        self.connection.begin()
+        yield create_execute(self.connection), None
+        self.connection.commit()
+        if not self.is_long_lived:
+            self.connection.close()
+            self.connection = None

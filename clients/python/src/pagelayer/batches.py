@@ -1,0 +1,52 @@
+"""Turns a user's data into Arrow batches that fit a message and can be sent again."""
+
+import contextlib
+import sys
+import tempfile
+from collections.abc import Callable, Iterable, Iterator, Sized
+from typing import Any
+
+import pyarrow as pa
+
+TARGET_BATCH_BYTES = 4 << 20
+
+
+def split_batches(batches: Iterable[pa.RecordBatch]) -> Iterator[pa.RecordBatch]:
+    """Halves each batch until it has at most `TARGET_BATCH_BYTES`, or halving no longer helps."""
+    for batch in batches:
+        if batch.nbytes <= TARGET_BATCH_BYTES or batch.num_rows == 1:
+            yield batch
+            continue
+        halves = [batch.slice(0, batch.num_rows // 2), batch.slice(batch.num_rows // 2)]
+        # Slices share their dictionaries and view buffers, and each message would repeat them.
+        if sum(half.nbytes for half in halves) > 1.5 * batch.nbytes:
+            yield batch
+        else:
+            yield from split_batches(halves)
+
+
+def convert_to_table(data: Any) -> pa.Table:
+    pandas = sys.modules.get("pandas")
+    if pandas is not None and isinstance(data, pandas.DataFrame):
+        # A named index is data. An unnamed one holds row numbers.
+        return pa.Table.from_pandas(data, preserve_index=all(data.index.names))
+    return pa.table(data)
+
+
+@contextlib.contextmanager
+def open_replayable(data: Any) -> Iterator[Callable[[], pa.RecordBatchReader]]:
+    """Yields a function that returns all of `data` as a new stream on each call.
+
+    Data without a length is a stream that can be read once, so it is spooled to a temporary file.
+    """
+    if not hasattr(data, "__arrow_c_stream__") or isinstance(data, Sized):
+        table = convert_to_table(data)
+        batches = list(split_batches(table.to_batches()))
+        yield lambda: pa.RecordBatchReader.from_batches(table.schema, batches)
+        return
+    with tempfile.NamedTemporaryFile(prefix="pagelayer-") as spool_file:
+        stream = pa.RecordBatchReader.from_stream(data)
+        with pa.ipc.new_stream(spool_file.name, stream.schema) as spool:
+            for batch in split_batches(stream):
+                spool.write_batch(batch)
+        yield lambda: pa.ipc.open_stream(pa.OSFile(spool_file.name))

@@ -1,0 +1,175 @@
+"""Writes that take effect exactly once, also across a gateway failover."""
+
+import contextlib
+import os
+import time
+import uuid
+from collections.abc import Callable, Sequence
+from pathlib import Path
+from typing import Any, Literal, Self, TypeVar
+
+import adbc_driver_flightsql.dbapi as flight_sql
+import pyarrow as pa
+
+from pagelayer.batches import open_replayable
+
+IDEMPOTENCY_KEY_OPTION = "adbc.flight.sql.rpc.call_header.idempotency-key"
+MAXIMUM_MESSAGE_BYTES = 256 << 20
+# Gateways remember a key for an hour, so a later retry could repeat its write.
+MAXIMUM_RETRY_TIMEOUT_SECONDS = 1800
+# The gRPC codes CANCELLED, DEADLINE_EXCEEDED and UNAVAILABLE: the write may have committed.
+OUTCOME_UNKNOWN_CODES = {1, 4, 14}
+# RESOURCE_EXHAUSTED and ABORTED: the write had no effect, and may succeed later.
+REFUSAL_CODES = {8, 10}
+
+Value = TypeVar("Value")
+
+
+class OutcomeUnknownError(Exception):
+    """No gateway answered in time. Repeating the call with `idempotency_key` is safe."""
+
+    def __init__(self, message: str, idempotency_key: str | None = None) -> None:
+        super().__init__(message)
+        self.idempotency_key = idempotency_key
+
+
+class Writer:
+    """A connection that retries on the next gateway. Use one `Writer` for each thread.
+
+    A call that returns is durable. A call that raises an ADBC error had no effect.
+    """
+
+    def __init__(
+        self,
+        gateway_uris: str | Sequence[str],
+        token: str,
+        *,
+        ca_file: str | os.PathLike[str] | None = None,
+        retry_timeout_seconds: float = 120,
+        call_timeout_seconds: float = 3600,
+    ) -> None:
+        """Connects on the first call.
+
+        `retry_timeout_seconds` counts from the first failure. `call_timeout_seconds` limits one
+        attempt: set it just above the longest write, so that a hung gateway is abandoned early.
+        """
+        self._uris = [gateway_uris] if isinstance(gateway_uris, str) else list(gateway_uris)
+        if not self._uris:
+            raise ValueError("gateway_uris is empty")
+        if not 0 <= retry_timeout_seconds <= MAXIMUM_RETRY_TIMEOUT_SECONDS:
+            raise ValueError(
+                f"retry_timeout_seconds is {retry_timeout_seconds}: "
+                f"expected 0 to {MAXIMUM_RETRY_TIMEOUT_SECONDS}"
+            )
+        self._retry_timeout_seconds = retry_timeout_seconds
+        self._options = {
+            "adbc.flight.sql.authorization_header": f"Bearer {token}",
+            "adbc.flight.sql.client_option.with_max_msg_size": str(MAXIMUM_MESSAGE_BYTES),
+        }
+        for name in ["query", "fetch", "update"]:
+            self._options[f"adbc.flight.sql.rpc.timeout_seconds.{name}"] = str(call_timeout_seconds)
+        if ca_file is not None:
+            self._options["adbc.flight.sql.client_option.tls_root_certs"] = Path(
+                ca_file
+            ).read_text()
+        self._connection: flight_sql.Connection | None = None
+        # The number of attempts that the last call made.
+        self.attempt_count = 0
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def ingest(
+        self,
+        table_name: str,
+        data: Any,
+        mode: Literal["create", "append", "replace", "create_append"] = "append",
+        *,
+        schema_name: str | None = None,
+        idempotency_key: str | None = None,
+    ) -> None:
+        """Writes pandas, Polars or Arrow data of any size in one transaction."""
+        with open_replayable(data) as open_stream:
+            self._write(
+                lambda cursor: cursor.adbc_ingest(
+                    table_name, open_stream(), mode, db_schema_name=schema_name
+                ),
+                idempotency_key,
+            )
+
+    def execute(
+        self,
+        statement: str,
+        parameters: Sequence[Any] | None = None,
+        *,
+        idempotency_key: str | None = None,
+    ) -> None:
+        """Runs one statement, or several separated by semicolons as one transaction."""
+        self._write(lambda cursor: cursor.execute(statement, parameters), idempotency_key)
+
+    def query(self, statement: str, parameters: Sequence[Any] | None = None) -> pa.Table:
+        """Reads on the gateway, which sees every acknowledged write, sealed or not."""
+
+        def fetch_rows(cursor: flight_sql.Cursor) -> pa.Table:
+            cursor.execute(statement, parameters)
+            return cursor.fetch_arrow_table()
+
+        return self._write(fetch_rows, None)
+
+    def call_with_retries(self, call: Callable[[flight_sql.Cursor], Value]) -> Value:
+        """Repeats `call` with a new cursor until a gateway answers. `call` must be idempotent."""
+        deadline, is_outcome_unknown, self.attempt_count = None, False, 0
+        while True:
+            self.attempt_count += 1
+            try:
+                if self._connection is None:
+                    self._connection = flight_sql.connect(
+                        self._uris[0], db_kwargs=self._options, autocommit=True
+                    )
+                cursor = self._connection.cursor()
+                try:
+                    return call(cursor)
+                finally:
+                    # Closing is a call to the gateway, whose failure does not change the outcome.
+                    with contextlib.suppress(flight_sql.Error):
+                        cursor.close()
+            except flight_sql.Error as error:
+                if error.vendor_code not in OUTCOME_UNKNOWN_CODES | REFUSAL_CODES:
+                    raise
+                is_outcome_unknown |= error.vendor_code in OUTCOME_UNKNOWN_CODES
+                deadline = deadline or time.monotonic() + self._retry_timeout_seconds
+                self.close()
+                if time.monotonic() >= deadline:
+                    if not is_outcome_unknown:
+                        raise
+                    message = (
+                        f"no answer from {self._uris} in {self.attempt_count} attempts: {error}"
+                    )
+                    raise OutcomeUnknownError(message) from error
+            self._uris = self._uris[1:] + self._uris[:1]
+            time.sleep(min(0.02 * self.attempt_count, 0.5))
+
+    def close(self) -> None:
+        """A later call connects again."""
+        connection, self._connection = self._connection, None
+        if connection is not None:
+            with contextlib.suppress(flight_sql.Error):
+                connection.close()
+
+    def _write(
+        self, call: Callable[[flight_sql.Cursor], Value], idempotency_key: str | None
+    ) -> Value:
+        key = idempotency_key or str(uuid.uuid4())
+
+        def call_with_key(cursor: flight_sql.Cursor) -> Value:
+            cursor.adbc_statement.set_options(**{IDEMPOTENCY_KEY_OPTION: key})
+            return call(cursor)
+
+        try:
+            return self.call_with_retries(call_with_key)
+        except OutcomeUnknownError as error:
+            error.idempotency_key = key
+            raise
