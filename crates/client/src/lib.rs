@@ -1,5 +1,19 @@
 //! Metadata client, page and log I/O, snapshot reads, cache and leases.
 
 mod cache;
+mod cluster;
+mod compaction;
+mod error;
+mod layers;
+mod pages;
 
 pub use cache::PageCache;
+pub use cluster::Cluster;
+pub use compaction::compact_database;
+pub use error::{ClientError, Result};
+pub use layers::{
+    LayerItem, LayerWriter, PageChange, PageTableStream, SnapshotReader, diff_page_tables,
+    write_difference_layer, write_layer,
+};
+pub use pagelayer_index::IndexEntry;
+pub use pages::{PageWriter, Upload};

@@ -1,0 +1,15 @@
+//! Reads and writes of layers, and of the page tables that they define.
+
+mod chunk_cache;
+mod diff;
+mod lookup;
+mod snapshot_reader;
+mod stream;
+mod writer;
+
+pub(crate) use chunk_cache::ChunkCache;
+pub use diff::{PageChange, diff_page_tables, write_difference_layer};
+pub use snapshot_reader::SnapshotReader;
+pub(crate) use stream::VersionCursor;
+pub use stream::{LayerItem, PageTableStream};
+pub use writer::{LayerWriter, write_layer};
