@@ -5,6 +5,7 @@ mod cluster;
 mod compaction;
 mod error;
 mod layers;
+mod lease;
 mod pages;
 
 pub use cache::PageCache;
@@ -15,5 +16,6 @@ pub use layers::{
     LayerItem, LayerWriter, PageChange, PageTableStream, SnapshotReader, diff_page_tables,
     write_difference_layer, write_layer,
 };
+pub use lease::{Lease, LeaseCredentials, LeaseOptions, SnapshotPin};
 pub use pagelayer_index::IndexEntry;
 pub use pages::{PageWriter, Upload};

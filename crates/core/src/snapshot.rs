@@ -61,7 +61,7 @@ impl RecoveryPoint {
 }
 
 /// How a user names a snapshot.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum SnapshotSelector {
     Latest,
     Id(SnapshotId),

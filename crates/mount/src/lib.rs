@@ -1,1 +1,27 @@
 //! Read-only file system, prefetch and peer distribution.
+
+mod aliases;
+mod changes;
+mod database;
+mod filesystem;
+mod follower;
+mod inode;
+mod latest;
+mod namespace;
+mod nodes;
+mod open_file;
+mod options;
+mod pages;
+mod pool;
+mod process;
+mod resume;
+mod resume_table;
+mod server;
+mod services;
+mod session;
+mod spill;
+mod supervisor;
+
+pub use options::Options;
+pub use server::{run, unmount};
+pub use supervisor::{SUPERVISOR_SUBCOMMAND, SupervisorOptions, run_supervisor};

@@ -1,0 +1,185 @@
+//! One database of the mount: its links and its current lease.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use pagelayer_client::{Lease, LeaseOptions, Result};
+use pagelayer_core::{DatabaseId, FileId, SnapshotId, SnapshotRecord, SnapshotSelector};
+use pagelayer_rpc::protocol::metadata::{GetSnapshot, MetadataError};
+use parking_lot::Mutex;
+
+use crate::aliases::{AliasTable, DirectoryName};
+use crate::follower::follow_database;
+use crate::inode::FileInode;
+use crate::latest::LatestTracker;
+use crate::pool::{InodeDirectory, InodePool};
+use crate::resume_table::{Record, RecordSlot};
+use crate::services::Services;
+
+/// New snapshots are prefetched for this long after a file was last opened.
+const READER_IDLE_TIMEOUT: Duration = Duration::from_secs(300);
+
+pub struct Database {
+    pub id: DatabaseId,
+    pub name: String,
+    pub services: Arc<Services>,
+    pub latest: LatestTracker,
+    pub aliases: Mutex<AliasTable>,
+    inodes: InodeDirectory,
+    pool: Mutex<Option<Arc<InodePool>>>,
+    acquisition_lock: tokio::sync::Mutex<()>,
+    /// Boot time.
+    opened_at: Mutex<Option<Duration>>,
+    latest_record: Mutex<Option<(SnapshotId, RecordSlot)>>,
+}
+
+impl Database {
+    pub fn start(
+        services: Arc<Services>,
+        inodes: InodeDirectory,
+        id: DatabaseId,
+        name: String,
+    ) -> Arc<Self> {
+        let database = Arc::new(Self {
+            id,
+            name,
+            latest: LatestTracker::new(services.cluster.clone(), id),
+            services,
+            aliases: Mutex::default(),
+            inodes,
+            pool: Mutex::default(),
+            acquisition_lock: tokio::sync::Mutex::default(),
+            opened_at: Mutex::default(),
+            latest_record: Mutex::default(),
+        });
+        let renewed = database.clone();
+        tokio::spawn(async move { renewed.latest.renew_while_used().await });
+        database
+    }
+
+    pub fn get_current_pool(&self) -> Option<Arc<InodePool>> {
+        let pool = self.pool.lock().clone();
+        pool.filter(|pool| pool.lease.get_remaining_time().is_ok())
+    }
+
+    /// Returns the pool of a live lease, and acquires one if there is none.
+    pub async fn get_pool(self: &Arc<Self>) -> Result<Arc<InodePool>> {
+        if let Some(pool) = self.get_current_pool() {
+            return Ok(pool);
+        }
+        let _acquisition_guard = self.acquisition_lock.lock().await;
+        if let Some(pool) = self.get_current_pool() {
+            return Ok(pool);
+        }
+        let options = LeaseOptions {
+            holder: self.services.options.name.clone(),
+            peer_address: None,
+            with_floor: true,
+        };
+        let lease = Lease::acquire(&self.services.cluster, self.id, options).await?;
+        tracing::info!(lease_id = %lease.id(), database = self.name, "lease acquired");
+        let record = Record::Lease(self.id, lease.credentials());
+        Ok(self.install_lease(lease, self.services.resume_table.add_record(record)))
+    }
+
+    pub fn install_lease(self: &Arc<Self>, lease: Lease, record: RecordSlot) -> Arc<InodePool> {
+        let (services, inodes) = (self.services.clone(), self.inodes.clone());
+        let pool = Arc::new(InodePool::new(services, inodes, self.id, lease, record));
+        let _previous = self.pool.lock().replace(pool.clone());
+        tokio::spawn(follow_database(self.clone(), pool.clone()));
+        pool
+    }
+
+    pub fn remove_pool(&self, pool: &Arc<InodePool>) {
+        self.pool
+            .lock()
+            .take_if(|current| Arc::ptr_eq(current, pool));
+    }
+
+    /// Returns whether the open follows a link change inside one `connect()`.
+    pub fn record_open(&self, thread_id: u32, snapshot_id: SnapshotId) -> bool {
+        *self.opened_at.lock() = Some(self.services.get_boot_time());
+        self.aliases.lock().record_open(thread_id, snapshot_id)
+    }
+
+    pub fn has_recent_readers(&self) -> bool {
+        let now = self.services.get_boot_time();
+        (*self.opened_at.lock()).is_some_and(|time| now < time + READER_IDLE_TIMEOUT)
+    }
+
+    /// Returns the published snapshot that `link` names at this instant.
+    pub async fn resolve_link(self: &Arc<Self>, link: &SnapshotSelector) -> Result<SnapshotId> {
+        if *link == SnapshotSelector::Latest {
+            // The floor must be in place first, or the answer could be deleted before it is opened.
+            self.get_pool().await?;
+            let latest_id = self.latest.resolve().await?;
+            return latest_id.ok_or_else(|| MetadataError::NotFound(link.to_string()).into());
+        }
+        let request = GetSnapshot {
+            database_id: self.id,
+            selector: link.clone(),
+            allow_staged: false,
+        };
+        let snapshot_id = self.services.cluster.call(request).await?.record.id;
+        self.latest.record_published(snapshot_id);
+        Ok(snapshot_id)
+    }
+
+    /// Returns the directory that `link`, which names `snapshot_id`, points to for `thread_id`.
+    pub fn choose_directory(
+        &self,
+        link: &SnapshotSelector,
+        snapshot_id: SnapshotId,
+        thread_id: u32,
+    ) -> DirectoryName {
+        if *link == SnapshotSelector::Latest {
+            let mut latest_record = self.latest_record.lock();
+            if latest_record
+                .as_ref()
+                .is_none_or(|(id, _)| *id < snapshot_id)
+            {
+                let record = Record::Latest(self.id, snapshot_id);
+                *latest_record = Some((snapshot_id, self.services.resume_table.add_record(record)));
+            }
+        }
+        let generate_nonce = || self.services.environment().random_u64();
+        self.aliases
+            .lock()
+            .resolve(thread_id, link, snapshot_id, generate_nonce)
+    }
+
+    /// Returns the record of a snapshot that is published (I12) and retained.
+    pub async fn find_snapshot(
+        self: &Arc<Self>,
+        snapshot_id: SnapshotId,
+    ) -> Result<SnapshotRecord> {
+        let id = Some(snapshot_id);
+        if self.latest.get_known() < id && self.latest.resolve().await? < id {
+            return Err(MetadataError::NotFound(format!("snapshot {snapshot_id}")).into());
+        }
+        Ok(*self
+            .get_pool()
+            .await?
+            .get_reader(snapshot_id)
+            .await?
+            .record())
+    }
+
+    /// Returns the inode of a file in a published snapshot, and allows `thread_id` to open it.
+    pub async fn look_up_file(
+        self: &Arc<Self>,
+        snapshot_id: SnapshotId,
+        file: FileId,
+        thread_id: u32,
+    ) -> Result<Arc<FileInode>> {
+        let pool = self.get_pool().await?;
+        loop {
+            if let Some(inode) = pool.find_inode(snapshot_id, file, Some(thread_id)) {
+                return Ok(inode);
+            }
+            let reader = pool.get_reader(snapshot_id).await?;
+            let latest_id = self.latest.get_known().unwrap_or_default();
+            pool.assign_inode(&reader, file, latest_id).await;
+        }
+    }
+}

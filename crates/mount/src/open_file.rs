@@ -1,0 +1,122 @@
+//! An open file of a snapshot, and its reads.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use fuser::Errno;
+use futures::future::try_join_all;
+use pagelayer_client::{ClientError, Result, SnapshotPin};
+use pagelayer_core::{DatabaseId, PageSpan, SnapshotId};
+use pagelayer_rpc::protocol::storage::ReadPriority;
+use tokio::time::Instant;
+
+use crate::inode::InodeUse;
+use crate::process::ProcessId;
+use crate::resume_table::RecordSlot;
+use crate::services::Services;
+
+const RETRY_DELAY: Duration = Duration::from_millis(100);
+/// One failed read can break an open DuckDB until it is reopened, so an outage is waited out.
+const UNAVAILABLE_TIMEOUT: Duration = Duration::from_secs(300);
+/// How long a page that every replica lacks, or holds damaged, is retried while it may be repaired.
+const DAMAGED_PAGE_TIMEOUT: Duration = Duration::from_secs(10);
+
+pub struct OpenFile {
+    /// First, so that the record is cleared before the pin and the inode are released.
+    pub _record: RecordSlot,
+    pub database_id: DatabaseId,
+    pub target: InodeUse,
+    pub pin: SnapshotPin,
+    /// Known only if a process has two paths to this snapshot; see `Namespace::read_spill_link`.
+    pub process: Option<ProcessId>,
+}
+
+impl OpenFile {
+    pub fn is_open_by(&self, key: (DatabaseId, SnapshotId, ProcessId)) -> bool {
+        (self.database_id, self.pin.snapshot_id(), self.process) == (key.0, key.1, Some(key.2))
+    }
+
+    /// Returns the bytes in order. Completes without waiting if they are all in memory.
+    pub async fn read(
+        &self,
+        services: &Services,
+        offset: u64,
+        length: u32,
+    ) -> Result<Vec<Bytes>, Errno> {
+        let (record, file) = (self.target.reader.record(), self.target.inode.file);
+        let remaining_bytes = record.file_sizes[file].unwrap_or(0).saturating_sub(offset);
+        let length = remaining_bytes.min(length.into()) as usize;
+        let spans = record.geometry.split_range(file, offset, length);
+        let result = tokio::select! {
+            biased;
+            result = try_join_all(spans.map(|span| self.read_span_with_retries(services, span))) => result,
+            () = self.pin.lease().wait_until_ended() => return Err(Errno::ESTALE),
+        };
+        self.pin.check().map_err(|_| Errno::ESTALE)?;
+        result.map_err(|error| {
+            tracing::error!(%error, snapshot_id = %record.id, offset, "read failed");
+            metrics::counter!("pagelayer_mount_read_errors_total").increment(1);
+            match error {
+                ClientError::SnapshotGone(_) => Errno::ESTALE,
+                _ => Errno::EIO,
+            }
+        })
+    }
+
+    async fn read_span_with_retries(&self, services: &Services, span: PageSpan) -> Result<Bytes> {
+        let started_at = Instant::now();
+        loop {
+            let error = match self.read_span(services, span).await {
+                Ok(bytes) => return Ok(bytes),
+                Err(error) => error,
+            };
+            let timeout = match &error {
+                ClientError::PageNotFound(_) | ClientError::Corrupt(_) => DAMAGED_PAGE_TIMEOUT,
+                _ if error.is_retryable() => UNAVAILABLE_TIMEOUT,
+                _ => Duration::ZERO,
+            };
+            if started_at.elapsed() >= timeout {
+                return Err(error);
+            }
+            tracing::warn!(%error, key = ?span.key, "retrying a read");
+            tokio::time::sleep(RETRY_DELAY).await;
+        }
+    }
+
+    async fn read_span(&self, services: &Services, span: PageSpan) -> Result<Bytes> {
+        let page = match self.target.reader.try_lookup(span.key) {
+            Some(page) => page,
+            None => self.target.reader.lookup(span.key).await?,
+        };
+        self.target.record_resident(span.key, page.as_ref());
+        let mut plain = Bytes::new();
+        if let Some(page) = page {
+            let cache = &services.pages.cache;
+            plain = match cache.peek(&page) {
+                Some(plain) => {
+                    metrics::counter!("pagelayer_mount_read_hits_total").increment(1);
+                    plain
+                }
+                None => {
+                    metrics::counter!("pagelayer_mount_read_misses_total").increment(1);
+                    services
+                        .environment()
+                        .crash_point("mount.after_lookup")
+                        .await;
+                    services.pages.load(page, ReadPriority::Demand).await?
+                }
+            };
+            // The kernel splits the read of one page into several requests, which count as one.
+            if span.offset_in_page == 0 {
+                cache.get(&page);
+            }
+        }
+        let end = span.offset_in_page + span.length;
+        if plain.len() < end {
+            let mut padded = plain.to_vec();
+            padded.resize(end, 0);
+            plain = padded.into();
+        }
+        Ok(plain.slice(span.offset_in_page..end))
+    }
+}

@@ -1,0 +1,50 @@
+//! The flags of `pagelayer mount`.
+
+use std::path::PathBuf;
+
+use bytesize::ByteSize;
+use pagelayer_rpc::ListenOptions;
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct Options {
+    /// Directory to mount on. It is created if it is missing.
+    #[arg(value_name = "MOUNTPOINT")]
+    pub mount_point: PathBuf,
+    /// Name of this mount in `lease list`.
+    #[arg(long, value_name = "NAME")]
+    pub name: String,
+    /// Directory for the disk cache and for the spill files of queries.
+    #[arg(long, value_name = "DIR")]
+    pub data_dir: PathBuf,
+    #[command(flatten)]
+    pub listen: ListenOptions,
+    /// Let the members of this group (a name or an id) read the mount [default: only its owner].
+    #[arg(long, value_name = "GROUP")]
+    pub group: Option<String>,
+    /// Directory for the spill files of queries. Every reader must be able to reach it
+    /// [default: DIR/spill, or a directory in /var/tmp with --group].
+    #[arg(long, value_name = "DIR")]
+    pub spill_dir: Option<PathBuf>,
+    /// Memory for cached pages. The kernel's page cache, which it can reclaim, is not counted.
+    #[arg(long, value_name = "SIZE", default_value = "1GiB")]
+    pub memory_cache_size: ByteSize,
+    /// Most new data to fetch for each snapshot before readers ask for it. 0 disables prefetch.
+    #[arg(long, value_name = "SIZE", default_value = "512MiB")]
+    pub prefetch_size: ByteSize,
+    /// How the kernel caches file contents.
+    #[arg(long, value_enum, default_value_t = KernelCacheMode::Recycled)]
+    pub kernel_cache: KernelCacheMode,
+}
+
+/// The measurements behind the default are in journal/kernel-page-cache.md.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum KernelCacheMode {
+    /// A new snapshot takes over the cached pages of a closed one.
+    Recycled,
+    /// Each snapshot starts with an empty kernel cache. The first queries after each seal are
+    /// slower, but every snapshot has its own inode and modification time, as rsync expects.
+    PerSnapshot,
+    /// Every read goes to the mount process (`direct_io`). Cached reads are slower, but pages are
+    /// held only once: for hosts with little memory and many snapshots open at a time.
+    Off,
+}

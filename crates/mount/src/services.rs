@@ -1,0 +1,84 @@
+//! What every part of a mount shares.
+
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use fuser::{Errno, INodeNo, Notifier};
+use pagelayer_client::{ClientError, Cluster};
+use pagelayer_core::Environment;
+use pagelayer_rpc::protocol::metadata::MetadataError;
+
+use crate::Options;
+use crate::pages::PageSource;
+use crate::resume_table::ResumeTable;
+
+pub struct Services {
+    pub options: Options,
+    pub cluster: Cluster,
+    pub pages: PageSource,
+    pub resume_table: ResumeTable,
+    /// Set before the first request is served.
+    pub notifier: OnceLock<Notifier>,
+    next_inode_number: AtomicU64,
+}
+
+impl Services {
+    pub fn new(
+        options: Options,
+        cluster: Cluster,
+        pages: PageSource,
+        resume_table: ResumeTable,
+    ) -> Self {
+        // Numbers from an earlier process are all lower: none allocates one for each nanosecond.
+        let first_inode_number = cluster.context().environment.boot_time().as_nanos() as u64;
+        Self {
+            options,
+            cluster,
+            pages,
+            resume_table,
+            notifier: OnceLock::new(),
+            next_inode_number: AtomicU64::new(first_inode_number),
+        }
+    }
+
+    pub fn environment(&self) -> &Environment {
+        &self.cluster.context().environment
+    }
+
+    pub fn get_boot_time(&self) -> Duration {
+        self.environment().boot_time()
+    }
+
+    pub fn get_notifier(&self) -> &Notifier {
+        self.notifier.get().expect("the session has been created")
+    }
+
+    pub fn allocate_inode_number(&self) -> INodeNo {
+        INodeNo(self.next_inode_number.fetch_add(1, Ordering::Relaxed))
+    }
+
+    /// Makes the kernel ask for the attributes before its next read, cached or not. Never waits.
+    pub fn invalidate_attributes(&self, inode_number: INodeNo) {
+        if let Err(error) = self.get_notifier().inval_inode(inode_number, -1, 0) {
+            tracing::debug!(%error, "attribute invalidation failed");
+        }
+    }
+}
+
+/// Returns the errno for a request on a path, and logs the cause, which an errno cannot carry.
+pub fn report_path_error(error: ClientError) -> Errno {
+    let errno = match &error {
+        ClientError::Metadata(MetadataError::NotFound(_)) => return Errno::ENOENT,
+        ClientError::SnapshotGone(_) => {
+            tracing::info!("{error}");
+            return Errno::ENOENT;
+        }
+        // The kernel repeats the path walk, which then takes a new lease.
+        ClientError::Metadata(MetadataError::LeaseEnded(_)) => Errno::ESTALE,
+        _ if error.is_retryable() => Errno::ETIMEDOUT,
+        _ => Errno::EIO,
+    };
+    tracing::warn!(%error, "request failed");
+    errno
+}

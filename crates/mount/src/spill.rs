@@ -1,0 +1,133 @@
+//! The local directories behind the `<database>.duckdb.tmp` links, where queries spill.
+//!
+//! DuckDB 1.5 instances that share a spill directory return wrong results, so each process gets its
+//! own for each snapshot directory. Its name is `<pid>-<start time>-<hash>`, which is the same
+//! after a resume.
+
+use std::fs;
+use std::io;
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt, chown};
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use pagelayer_core::disk::create_private_directory;
+use pagelayer_core::{Checksum, Timestamp};
+use parking_lot::Mutex;
+use rustix::fs::{AtFlags, CWD, Timespec, Timestamps, UTIME_NOW, utimensat};
+use rustix::process::geteuid;
+
+use crate::process::ProcessId;
+
+/// An empty directory is removed after this long without use; the next `readlink` recreates it.
+const EMPTY_DIRECTORY_TIMEOUT: Duration = Duration::from_secs(60);
+/// The exit of a caller outside the PID namespace is invisible, so its files go after this long.
+const UNKNOWN_PROCESS_TIMEOUT: Duration = Duration::from_secs(86_400);
+
+pub struct SpillDirectories {
+    root: PathBuf,
+    group_id: Option<u32>,
+    /// Keeps other members of the group from guessing a directory's name.
+    secret: u64,
+    /// Orders the creation and the removal of empty directories.
+    lock: Mutex<()>,
+}
+
+impl SpillDirectories {
+    /// `root` is used by this mount alone.
+    pub fn open(root: &Path, group_id: Option<u32>, secret: u64) -> anyhow::Result<Self> {
+        let prepare_root = || {
+            create_private_directory(root)?;
+            let metadata = fs::symlink_metadata(root)?;
+            ensure!(
+                metadata.is_dir() && metadata.uid() == geteuid().as_raw(),
+                "expected a directory owned by user {}",
+                geteuid().as_raw()
+            );
+            chown(root, None, group_id)?;
+            let mode = if group_id.is_some() { 0o710 } else { 0o700 };
+            fs::set_permissions(root, fs::Permissions::from_mode(mode))?;
+            Ok(root.canonicalize()?)
+        };
+        Ok(Self {
+            root: prepare_root().with_context(|| format!("spill directory {}", root.display()))?,
+            group_id,
+            secret,
+            lock: Mutex::default(),
+        })
+    }
+
+    /// Returns the directory of one caller for `link_path`, and creates it if it is missing.
+    pub fn create_directory(
+        &self,
+        process: Option<ProcessId>,
+        user_id: u32,
+        link_path: &str,
+    ) -> io::Result<PathBuf> {
+        let (pid, start_ticks) = process.map_or((0, 0), |id| (id.pid, id.start_ticks));
+        let key = format!("{} {pid} {start_ticks} {user_id} {link_path}", self.secret);
+        let hash = Checksum::compute(key.as_bytes());
+        let path = self.root.join(format!("{pid}-{start_ticks}-{hash}"));
+        let _guard = self.lock.lock();
+        match fs::DirBuilder::new().mode(0o700).create(&path) {
+            Err(error) if error.kind() != io::ErrorKind::AlreadyExists => return Err(error),
+            _ => {}
+        }
+        if geteuid().is_root() {
+            chown(&path, Some(user_id), None)?;
+        } else if geteuid().as_raw() != user_id {
+            // Only root can give a directory away.
+            chown(&path, None, self.group_id)?;
+            fs::set_permissions(&path, fs::Permissions::from_mode(0o770))?;
+        }
+        let now = Timespec {
+            tv_sec: 0,
+            tv_nsec: UTIME_NOW,
+        };
+        let times = Timestamps {
+            last_access: now,
+            last_modification: now,
+        };
+        utimensat(CWD, &path, &times, AtFlags::empty())?;
+        Ok(path)
+    }
+
+    /// Removes the directories of exited processes, and empty ones that are no longer used.
+    pub fn remove_unused(&self, now: Timestamp) -> io::Result<()> {
+        for entry in fs::read_dir(&self.root)? {
+            let entry = entry?;
+            let Some(process) = entry.file_name().to_str().and_then(parse_process_id) else {
+                continue;
+            };
+            let path = entry.path();
+            let guard = self.lock.lock();
+            let modified_at = Timestamp(fs::symlink_metadata(&path)?.mtime() * 1_000_000);
+            let idle_time = now.duration_since(modified_at);
+            if idle_time > EMPTY_DIRECTORY_TIMEOUT && fs::remove_dir(&path).is_ok() {
+                continue;
+            }
+            drop(guard);
+            let is_abandoned = match process.pid {
+                0 => idle_time > UNKNOWN_PROCESS_TIMEOUT,
+                _ => !process.is_running(),
+            };
+            if is_abandoned && let Err(error) = fs::remove_dir_all(&path) {
+                tracing::warn!(%error, path = %path.display(), "cannot remove a spill directory");
+            }
+        }
+        Ok(())
+    }
+
+    /// Removes every directory, at unmount.
+    pub fn remove_all(&self) -> io::Result<()> {
+        fs::remove_dir_all(&self.root)
+    }
+}
+
+fn parse_process_id(directory_name: &str) -> Option<ProcessId> {
+    let mut fields = directory_name.split('-');
+    Some(ProcessId {
+        pid: fields.next()?.parse().ok()?,
+        start_ticks: fields.next()?.parse().ok()?,
+    })
+}
