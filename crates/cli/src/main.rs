@@ -1,3 +1,97 @@
 //! The `pagelayer` command.
 
-fn main() {}
+mod bundle;
+mod commands;
+mod context;
+mod gateway_connection;
+mod monitoring;
+mod output;
+mod roles;
+mod status_report;
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use clap::{CommandFactory, Parser, Subcommand};
+
+use crate::context::CommandContext;
+
+/// Lets many DuckDB processes query one database file while a gateway writes to it.
+#[derive(Parser)]
+#[command(name = "pagelayer", version)]
+struct Arguments {
+    #[command(flatten)]
+    global: GlobalOptions,
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Global options")]
+pub struct GlobalOptions {
+    /// Configuration file, as written by `init` or `up`.
+    #[arg(long, global = true, env = "PAGELAYER_CONFIG", value_name = "FILE")]
+    config: Option<PathBuf>,
+    /// Database to use [default: the one in the configuration].
+    #[arg(long, global = true, value_name = "NAME")]
+    database: Option<String>,
+    /// Print reports and logs as JSON.
+    #[arg(long, global = true)]
+    json: bool,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Run a local cluster in the foreground.
+    Up(commands::up::Options),
+    /// Write a new cluster's configuration, tokens and certificates.
+    Init(commands::init::Options),
+    /// Issue a certificate for more hosts from the authority that `init` generated.
+    Certificate(commands::init::CertificateOptions),
+    #[command(flatten)]
+    Role(roles::RoleCommand),
+    #[command(flatten)]
+    Client(commands::ClientCommand),
+    /// Print a shell completion script.
+    Completions { shell: clap_complete::Shell },
+}
+
+fn main() -> ExitCode {
+    let Arguments { global, command } = Arguments::parse();
+    let runtime = tokio::runtime::Runtime::new().expect("the process can start threads");
+    let result = runtime.block_on(run(global, command));
+    // A blocking task, such as a read of standard input, must not delay the exit.
+    runtime.shutdown_background();
+    match result {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            eprintln!("error: {error:#}");
+            ExitCode::FAILURE
+        }
+    }
+}
+
+async fn run(global: GlobalOptions, command: Command) -> anyhow::Result<()> {
+    output::initialize_logging(
+        if matches!(command, Command::Role(_)) {
+            "info,openraft=error,fuser=warn"
+        } else {
+            "error"
+        },
+        global.json,
+    );
+    match command {
+        Command::Up(options) => commands::up::run(&global, options).await,
+        Command::Init(options) => commands::init::run(&global, &options),
+        Command::Certificate(options) => commands::init::issue_certificate(&options),
+        Command::Role(command) => roles::run(&global, command).await,
+        Command::Client(command) => {
+            commands::run(&CommandContext::connect(&global)?, command).await
+        }
+        Command::Completions { shell } => {
+            let mut script = Vec::new();
+            clap_complete::generate(shell, &mut Arguments::command(), "pagelayer", &mut script);
+            output::print_line(&String::from_utf8(script)?)
+        }
+    }
+}

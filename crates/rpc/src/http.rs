@@ -19,6 +19,8 @@ use crate::listener::{HANDSHAKE_TIMEOUT, Listener, Stream};
 use crate::tls::Tls;
 use crate::{Authenticator, Principal};
 
+pub const IDEMPOTENCY_KEY_HEADER: &str = "idempotency-key";
+pub const COMMIT_SEQUENCE_HEADER: &str = "commit-sequence";
 pub const HTTP_ALPN_PROTOCOLS: &[&str] = &["h2", "http/1.1"];
 /// The flow-control windows bound what one stream and one connection can have buffered.
 const STREAM_WINDOW_BYTES: u32 = 4 * 1024 * 1024;

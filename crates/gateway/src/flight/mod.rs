@@ -23,6 +23,7 @@ use arrow_flight::{
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use pagelayer_core::CommitSequence;
+use pagelayer_rpc::http::{COMMIT_SEQUENCE_HEADER, IDEMPOTENCY_KEY_HEADER};
 use prost::Message;
 use tonic::{Request, Response, Status, Streaming};
 
@@ -31,8 +32,6 @@ use crate::sequencer::{RequestContext, Rows, Sequencer, SequencerError, Transact
 
 /// The largest gRPC message, and so the largest record batch.
 pub const MAX_MESSAGE_BYTES: usize = 256 * 1024 * 1024;
-pub const IDEMPOTENCY_KEY_HEADER: &str = "idempotency-key";
-pub const COMMIT_SEQUENCE_HEADER: &str = "commit-sequence";
 
 type ResponseStream<T> = BoxStream<'static, Result<T, Status>>;
 

@@ -1,0 +1,164 @@
+//! `pagelayer sql`.
+
+use anyhow::anyhow;
+use arrow::array::RecordBatch;
+use arrow::json::writer::{JsonArray, WriterBuilder};
+use arrow::util::display::FormatOptions;
+use arrow::util::pretty::pretty_format_batches_with_options;
+use arrow_flight::FlightDescriptor;
+use arrow_flight::decode::FlightRecordBatchStream;
+use arrow_flight::error::FlightError;
+use arrow_flight::flight_service_client::FlightServiceClient;
+use arrow_flight::sql::{CommandStatementQuery, ProstMessageExt};
+use axum::body::Body;
+use futures::TryStreamExt;
+use pagelayer_rpc::http::COMMIT_SEQUENCE_HEADER;
+use prost::Message;
+use tonic::{Code, Status};
+
+use crate::context::CommandContext;
+use crate::gateway_connection::{AttemptError, GatewayConnection, run_with_retries};
+use crate::output::print_line;
+
+#[derive(clap::Args)]
+pub struct Options {
+    /// The SQL, or `-` to read it from standard input. Several statements run as one transaction.
+    #[arg(allow_hyphen_values = true)]
+    statement: String,
+    /// Apply the statement only once for this key, however often the command runs.
+    #[arg(long, value_name = "KEY")]
+    idempotency_key: Option<String>,
+}
+
+struct StatementResult {
+    batches: Vec<RecordBatch>,
+    row_count: Option<i64>,
+    commit_sequence: Option<u64>,
+}
+
+pub async fn run(context: &CommandContext, options: Options) -> anyhow::Result<()> {
+    let sql = if options.statement == "-" {
+        std::io::read_to_string(std::io::stdin())?
+    } else {
+        options.statement
+    };
+    let attempt = async |connection| {
+        execute_statement(connection, &sql)
+            .await
+            .map_err(classify_error)
+    };
+    let result = run_with_retries(
+        context,
+        |gateway| &gateway.flight_uri,
+        options.idempotency_key.as_deref(),
+        attempt,
+    )
+    .await?;
+    print_line(&if context.is_json {
+        format_json(&result)?
+    } else {
+        format_text(&result)?
+    })
+}
+
+async fn execute_statement(
+    connection: GatewayConnection,
+    sql: &str,
+) -> Result<StatementResult, Status> {
+    let service = tower::service_fn(move |request: axum::http::Request<tonic::body::Body>| {
+        connection.clone().send(request.map(Body::new))
+    });
+    let mut client = FlightServiceClient::new(service).max_decoding_message_size(usize::MAX);
+    let command = CommandStatementQuery {
+        query: sql.to_owned(),
+        transaction_id: None,
+    };
+    let (metadata, info, _) = client
+        .get_flight_info(FlightDescriptor::new_cmd(command.as_any().encode_to_vec()))
+        .await?
+        .into_parts();
+    let mut batches = Vec::new();
+    for ticket in info
+        .endpoint
+        .into_iter()
+        .filter_map(|endpoint| endpoint.ticket)
+    {
+        let mut stream = FlightRecordBatchStream::new_from_flight_data(
+            client
+                .do_get(ticket)
+                .await?
+                .into_inner()
+                .map_err(FlightError::from),
+        );
+        while let Some(batch) = stream.try_next().await? {
+            batches.push(batch);
+        }
+        batches.extend(stream.schema().cloned().map(RecordBatch::new_empty));
+    }
+    let commit_sequence = metadata
+        .get(COMMIT_SEQUENCE_HEADER)
+        .and_then(|value| value.to_str().ok()?.parse().ok());
+    Ok(StatementResult {
+        batches,
+        row_count: (info.total_records >= 0).then_some(info.total_records),
+        commit_sequence,
+    })
+}
+
+fn classify_error(status: Status) -> AttemptError {
+    let is_transport_error = std::error::Error::source(&status).is_some();
+    let error = anyhow!("{}", status.message());
+    if is_transport_error || matches!(status.code(), Code::Unavailable | Code::Aborted) {
+        AttemptError::Retryable(error)
+    } else {
+        AttemptError::Final(error)
+    }
+}
+
+fn format_json(result: &StatementResult) -> anyhow::Result<String> {
+    let mut writer = WriterBuilder::new()
+        .with_explicit_nulls(true)
+        .build::<_, JsonArray>(Vec::new());
+    result
+        .batches
+        .iter()
+        .try_for_each(|batch| writer.write(batch))?;
+    writer.finish()?;
+    // The rows stay text, so that wide integers and decimals keep every digit.
+    let rows = String::from_utf8(writer.into_inner())?;
+    let (row_count, commit_sequence) = (
+        serde_json::json!(result.row_count),
+        serde_json::json!(result.commit_sequence),
+    );
+    Ok(format!(
+        r#"{{"rows":{rows},"row_count":{row_count},"commit_sequence":{commit_sequence}}}"#
+    ))
+}
+
+fn format_text(result: &StatementResult) -> anyhow::Result<String> {
+    let mut lines = Vec::new();
+    if !result.batches.is_empty() {
+        lines.push(
+            pretty_format_batches_with_options(
+                &result.batches,
+                &FormatOptions::new().with_null("NULL"),
+            )?
+            .to_string(),
+        );
+    }
+    if let Some(commit_sequence) = result.commit_sequence {
+        let changed_rows = result
+            .row_count
+            .filter(|count| *count > 0)
+            .map(|count| format!(", {count} row(s) changed"));
+        lines.push(format!(
+            "committed at sequence {commit_sequence}{}",
+            changed_rows.unwrap_or_default()
+        ));
+    }
+    Ok(if lines.is_empty() {
+        "OK".to_owned()
+    } else {
+        lines.join("\n")
+    })
+}

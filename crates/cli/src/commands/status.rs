@@ -1,0 +1,65 @@
+//! `pagelayer status`.
+
+use bytesize::ByteSize;
+
+use crate::context::CommandContext;
+use crate::output::format_table;
+use crate::status_report::{NodeReport, StatusReport, collect_status};
+
+pub async fn run(context: &CommandContext) -> anyhow::Result<()> {
+    let report = collect_status(&context.cluster, &context.database_name).await?;
+    context.print_report(&report, || format_status(&report))
+}
+
+fn format_status(report: &StatusReport) -> String {
+    let latest = match (report.latest_snapshot_id, report.seal_age_seconds) {
+        (Some(id), Some(age_seconds)) => format!(
+            "{id}, sealed {age_seconds:.1} s ago, {}",
+            ByteSize(report.size_bytes)
+        ),
+        _ => "none".to_owned(),
+    };
+    let summary = [
+        ["latest snapshot".to_owned(), latest],
+        [
+            "retained snapshots".to_owned(),
+            report.retained_snapshot_count.to_string(),
+        ],
+        ["layers".to_owned(), report.layer_count.to_string()],
+        [
+            "active gateway".to_owned(),
+            report
+                .active_gateway
+                .as_deref()
+                .unwrap_or("none")
+                .to_owned(),
+        ],
+        [
+            "under-replicated pages".to_owned(),
+            report.under_replicated_page_count.to_string(),
+        ],
+    ];
+    let nodes = format_table(
+        ["NODE", "ROLE", "STATE", "ADDRESS", "USAGE"],
+        report.nodes.iter().map(format_node),
+    );
+    [format_table(["database", &report.database], summary), nodes].join("\n")
+}
+
+fn format_node(node: &NodeReport) -> [String; 5] {
+    let usage = node.storage.as_ref().map(|usage| {
+        format!(
+            "{} pages, {} used, {} free",
+            usage.page_count,
+            ByteSize(usage.used_bytes),
+            ByteSize(usage.available_bytes)
+        )
+    });
+    [
+        node.name.clone(),
+        node.role.to_owned(),
+        node.state.to_owned(),
+        node.address.clone(),
+        usage.unwrap_or_default(),
+    ]
+}

@@ -1,0 +1,140 @@
+//! Writes through the active gateway, with retries across failover.
+
+use std::time::Duration;
+
+use anyhow::anyhow;
+use axum::body::Body;
+use axum::http::{HeaderValue, Request, Response, Version, header};
+use hyper::body::Incoming;
+use hyper::client::conn::http2::SendRequest;
+use pagelayer_core::Token;
+use pagelayer_rpc::http::IDEMPOTENCY_KEY_HEADER;
+use pagelayer_rpc::protocol::metadata::{GatewayInfo, GetActiveGateway};
+use pagelayer_rpc::tls::Tls;
+use tokio::time::Instant;
+
+use crate::context::CommandContext;
+
+/// How long to keep retrying after the first failure.
+const RETRY_TIMEOUT: Duration = Duration::from_secs(60);
+const RETRY_INTERVAL: Duration = Duration::from_millis(200);
+const GATEWAY_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+
+pub enum AttemptError {
+    /// The gateway was lost, or reported a conflict.
+    Retryable(anyhow::Error),
+    Final(anyhow::Error),
+}
+
+/// An HTTP/2 connection that adds the token and the idempotency key to each request.
+#[derive(Clone)]
+pub struct GatewayConnection {
+    sender: SendRequest<Body>,
+    origin: String,
+    authorization: HeaderValue,
+    idempotency_key: HeaderValue,
+}
+
+impl GatewayConnection {
+    /// Sends `request`, whose URI needs only a path and a query.
+    pub async fn send(mut self, mut request: Request<Body>) -> anyhow::Result<Response<Incoming>> {
+        *request.uri_mut() = format!(
+            "{}{}",
+            self.origin,
+            request
+                .uri()
+                .path_and_query()
+                .map_or("/", |path| path.as_str())
+        )
+        .parse()?;
+        *request.version_mut() = Version::HTTP_2;
+        request
+            .headers_mut()
+            .insert(header::AUTHORIZATION, self.authorization);
+        request
+            .headers_mut()
+            .insert(IDEMPOTENCY_KEY_HEADER, self.idempotency_key);
+        Ok(self.sender.send_request(request).await?)
+    }
+}
+
+/// Runs `attempt` on a connection to the active gateway's port `get_uri` until it succeeds or fails
+/// for good. All attempts share `idempotency_key` (random by default), so the write applies once.
+pub async fn run_with_retries<T>(
+    context: &CommandContext,
+    get_uri: fn(&GatewayInfo) -> &str,
+    idempotency_key: Option<&str>,
+    mut attempt: impl AsyncFnMut(GatewayConnection) -> Result<T, AttemptError>,
+) -> anyhow::Result<T> {
+    let process = context.cluster.context();
+    let mut authorization =
+        HeaderValue::try_from(format!("Bearer {}", process.config.token.expose_secret()))?;
+    authorization.set_sensitive(true);
+    let key_text =
+        idempotency_key.map_or_else(|| Token::generate().hash()[..32].to_owned(), str::to_owned);
+    let idempotency_key = HeaderValue::try_from(&key_text)
+        .map_err(|_| anyhow!("the idempotency key must be printable ASCII"))?;
+    let database_id = context.find_database().await?;
+    let mut deadline = None;
+    loop {
+        let result = match context
+            .cluster
+            .call(GetActiveGateway { database_id })
+            .await?
+        {
+            None => Err(AttemptError::Retryable(anyhow!(
+                "database {} has no active gateway",
+                context.database_name
+            ))),
+            Some(gateway) => {
+                let connect_and_attempt = async {
+                    let uri = get_uri(&gateway);
+                    let address = uri.split_once("://").map_or(uri, |(_, address)| address);
+                    let sender = pagelayer_rpc::http::connect_http2(&process.tls, address).await;
+                    let sender = sender.map_err(|error| {
+                        AttemptError::Retryable(anyhow!("cannot connect to {uri}: {error}"))
+                    })?;
+                    let origin = format!(
+                        "{}://{address}",
+                        if Tls::is_required_for(address) {
+                            "https"
+                        } else {
+                            "http"
+                        }
+                    );
+                    attempt(GatewayConnection {
+                        sender,
+                        origin,
+                        authorization: authorization.clone(),
+                        idempotency_key: idempotency_key.clone(),
+                    })
+                    .await
+                };
+                // A paused gateway never answers.
+                let wait_until_replaced = async {
+                    loop {
+                        tokio::time::sleep(GATEWAY_CHECK_INTERVAL).await;
+                        if matches!(context.cluster.call(GetActiveGateway { database_id }).await, Ok(Some(active)) if active != gateway)
+                        {
+                            break;
+                        }
+                    }
+                };
+                tokio::select! {
+                    result = connect_and_attempt => result,
+                    () = wait_until_replaced => Err(AttemptError::Retryable(anyhow!("{} was replaced", gateway.name))),
+                }
+            }
+        };
+        match result {
+            Ok(value) => return Ok(value),
+            Err(AttemptError::Final(error)) => return Err(error),
+            Err(AttemptError::Retryable(error))
+                if Instant::now() > *deadline.get_or_insert(Instant::now() + RETRY_TIMEOUT) =>
+            {
+                return Err(error.context(format!("no success after {RETRY_TIMEOUT:?} of retries; repeat the command with --idempotency-key {key_text}")));
+            }
+            Err(AttemptError::Retryable(_)) => tokio::time::sleep(RETRY_INTERVAL).await,
+        }
+    }
+}

@@ -1,0 +1,67 @@
+//! Standard output, tables and logs.
+
+use std::io::{self, IsTerminal, Write};
+
+use tracing_subscriber::EnvFilter;
+
+/// Logs to standard error. `PAGELAYER_LOG` overrides `default_filter`.
+pub fn initialize_logging(default_filter: &str, is_json: bool) {
+    let filter =
+        EnvFilter::try_from_env("PAGELAYER_LOG").unwrap_or_else(|_| EnvFilter::new(default_filter));
+    let subscriber = tracing_subscriber::fmt()
+        .with_env_filter(filter)
+        .with_writer(io::stderr)
+        .with_ansi(io::stderr().is_terminal())
+        .log_internal_errors(false);
+    if is_json {
+        subscriber.json().flatten_event(true).init()
+    } else {
+        subscriber.init()
+    }
+}
+
+/// Prints `text`. A closed pipe, as in `pagelayer ... | head`, is not an error.
+pub fn print_line(text: &str) -> anyhow::Result<()> {
+    match writeln!(io::stdout().lock(), "{}", text.trim_end()) {
+        Err(error) if error.kind() != io::ErrorKind::BrokenPipe => Err(error.into()),
+        _ => Ok(()),
+    }
+}
+
+/// Prints `report` as one line of JSON if `is_json`, and otherwise the result of `format_text`.
+pub fn print_report(
+    is_json: bool,
+    report: &impl serde::Serialize,
+    format_text: impl FnOnce() -> String,
+) -> anyhow::Result<()> {
+    print_line(&if is_json {
+        serde_json::to_string(report)?
+    } else {
+        format_text()
+    })
+}
+
+/// Aligns `rows` in columns under `headings`.
+pub fn format_table<const N: usize>(
+    headings: [&str; N],
+    rows: impl IntoIterator<Item = [String; N]>,
+) -> String {
+    let rows: Vec<_> = std::iter::once(headings.map(str::to_owned))
+        .chain(rows)
+        .collect();
+    let widths: [usize; N] = std::array::from_fn(|column| {
+        rows.iter()
+            .map(|row| row[column].chars().count())
+            .max()
+            .unwrap_or(0)
+    });
+    let format_row = |row: &[String; N]| {
+        let line: String = row
+            .iter()
+            .zip(widths)
+            .map(|(cell, width)| format!("{cell:width$}  "))
+            .collect();
+        format!("{}\n", line.trim_end())
+    };
+    rows.iter().map(format_row).collect()
+}

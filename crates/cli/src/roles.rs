@@ -1,0 +1,66 @@
+//! Runs one role in this process.
+
+use pagelayer_rpc::ProcessContext;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tokio::signal::unix::{SignalKind, signal};
+use tokio_util::sync::CancellationToken;
+
+use crate::GlobalOptions;
+use crate::context::load_config;
+use crate::monitoring;
+
+#[derive(clap::Subcommand)]
+pub enum RoleCommand {
+    /// Run a metadata node.
+    Metadata(RoleOptions<pagelayer_metadata::Options>),
+}
+
+#[derive(clap::Args)]
+pub struct RoleOptions<T: clap::Args> {
+    #[command(flatten)]
+    role: T,
+    /// Address for /metrics, /health and the status page. Any address but loopback uses TLS.
+    #[arg(long, value_name = "HOST:PORT")]
+    metrics_listen: Option<String>,
+}
+
+pub async fn run(global: &GlobalOptions, command: RoleCommand) -> anyhow::Result<()> {
+    match command {
+        RoleCommand::Metadata(options) => run_role(global, options, pagelayer_metadata::run).await,
+    }
+}
+
+async fn run_role<T: clap::Args>(
+    global: &GlobalOptions,
+    options: RoleOptions<T>,
+    run: impl AsyncFnOnce(ProcessContext, T) -> anyhow::Result<()>,
+) -> anyhow::Result<()> {
+    let descriptor_limit = getrlimit(Resource::Nofile).maximum;
+    setrlimit(
+        Resource::Nofile,
+        Rlimit {
+            current: descriptor_limit,
+            maximum: descriptor_limit,
+        },
+    )?;
+    let context = ProcessContext::from_config(load_config(global)?)?;
+    cancel_on_signal(context.shutdown.clone())?;
+    let _monitoring = monitoring::start(&context, options.metrics_listen.as_deref()).await?;
+    run(context, options.role).await
+}
+
+/// Cancels `shutdown` on SIGINT or SIGTERM.
+pub fn cancel_on_signal(shutdown: CancellationToken) -> std::io::Result<()> {
+    let (mut interrupt, mut terminate) = (
+        signal(SignalKind::interrupt())?,
+        signal(SignalKind::terminate())?,
+    );
+    tokio::spawn(async move {
+        tokio::select! {
+            _ = interrupt.recv() => {}
+            _ = terminate.recv() => {}
+        }
+        shutdown.cancel();
+    });
+    Ok(())
+}

@@ -1,0 +1,163 @@
+//! The cluster's state as `pagelayer status` and the status page show it.
+
+use pagelayer_client::Cluster;
+use pagelayer_core::{CommitSequence, SnapshotId};
+use pagelayer_rpc::protocol::metadata::{ClusterStatus, GetStatus, StorageNodeState};
+use serde::Serialize;
+
+#[derive(Serialize)]
+pub struct StatusReport {
+    pub database: String,
+    pub latest_snapshot_id: Option<SnapshotId>,
+    pub sealed_at: Option<String>,
+    pub seal_age_seconds: Option<f64>,
+    pub commit_sequence: Option<CommitSequence>,
+    pub size_bytes: u64,
+    pub retained_snapshot_count: u64,
+    pub layer_count: u64,
+    pub active_gateway: Option<String>,
+    /// The page copies that are missing, or on nodes that are down.
+    pub under_replicated_page_count: u64,
+    pub metadata_leader: String,
+    pub databases: Vec<String>,
+    pub nodes: Vec<NodeReport>,
+}
+
+#[derive(Serialize)]
+pub struct NodeReport {
+    pub name: String,
+    pub role: &'static str,
+    pub address: String,
+    pub state: &'static str,
+    #[serde(flatten)]
+    pub storage: Option<StorageUsage>,
+}
+
+#[derive(Serialize)]
+pub struct StorageUsage {
+    pub failure_domain: String,
+    pub page_count: u64,
+    pub used_bytes: u64,
+    pub available_bytes: u64,
+}
+
+pub async fn collect_status(
+    cluster: &Cluster,
+    database_name: &str,
+) -> anyhow::Result<StatusReport> {
+    cluster.find_database(database_name).await?;
+    let status = cluster.call(GetStatus).await?;
+    let database = status
+        .databases
+        .iter()
+        .find(|database| database.name == database_name);
+    let database =
+        database.ok_or_else(|| anyhow::anyhow!("database {database_name} does not exist"))?;
+    let latest = database.latest_snapshot.as_ref();
+    let now = cluster.context().environment.wall_time();
+    let gateways = database.gateways.iter().map(|gateway| NodeReport {
+        name: gateway.name.clone(),
+        role: "gateway",
+        address: gateway.flight_uri.clone(),
+        state: if database.active_gateway.as_ref() == Some(&gateway.name) {
+            "active"
+        } else {
+            "standby"
+        },
+        storage: None,
+    });
+    Ok(StatusReport {
+        database: database.name.clone(),
+        latest_snapshot_id: latest.map(|record| record.id),
+        sealed_at: latest.map(|record| record.sealed_at.to_string()),
+        seal_age_seconds: latest.map(|record| now.duration_since(record.sealed_at).as_secs_f64()),
+        commit_sequence: latest.map(|record| record.commit_sequence),
+        size_bytes: latest.map_or(0, |record| record.file_sizes.total_bytes()),
+        retained_snapshot_count: database.retained_snapshot_count,
+        layer_count: database.layer_count,
+        active_gateway: database.active_gateway.clone(),
+        under_replicated_page_count: count_missing_copies(&status),
+        metadata_leader: status.leader_name.clone(),
+        databases: status.view.databases.keys().cloned().collect(),
+        nodes: list_metadata_nodes(&status)
+            .chain(list_storage_nodes(&status))
+            .chain(gateways)
+            .collect(),
+    })
+}
+
+fn list_metadata_nodes(status: &ClusterStatus) -> impl Iterator<Item = NodeReport> {
+    status.view.metadata_nodes.iter().map(|node| {
+        let is_down = status.unreachable_metadata_nodes.contains(&node.name);
+        let state = if node.name == status.leader_name {
+            "leader"
+        } else if is_down {
+            "down"
+        } else {
+            "follower"
+        };
+        NodeReport {
+            name: node.name.clone(),
+            role: "metadata",
+            address: node.address.clone(),
+            state,
+            storage: None,
+        }
+    })
+}
+
+fn list_storage_nodes(status: &ClusterStatus) -> impl Iterator<Item = NodeReport> {
+    status.view.storage_nodes.iter().map(|(node_id, node)| {
+        let report = status
+            .storage_reports
+            .get(node_id)
+            .cloned()
+            .unwrap_or_default();
+        let state = match node.state {
+            _ if !node.is_up => "down",
+            StorageNodeState::Draining => "draining",
+            StorageNodeState::Active if report.missing_page_count == Some(0) => "up",
+            StorageNodeState::Active => "catching up",
+        };
+        let usage = StorageUsage {
+            failure_domain: node.failure_domain.clone(),
+            page_count: report.page_count,
+            used_bytes: report.used_bytes,
+            available_bytes: report.available_bytes,
+        };
+        NodeReport {
+            name: node.name.clone(),
+            role: "storage",
+            address: node.address.clone(),
+            state,
+            storage: Some(usage),
+        }
+    })
+}
+
+/// A node that is down, or has not yet compared its disk with the index, counts as missing its
+/// share of the pages. That share is estimated from the fullest placement groups elsewhere.
+fn count_missing_copies(status: &ClusterStatus) -> u64 {
+    let count_groups = |node_id| {
+        status
+            .view
+            .placement
+            .iter()
+            .filter(|replicas| replicas.contains(node_id))
+            .count() as f64
+    };
+    let pages_per_group = status
+        .storage_reports
+        .iter()
+        .filter(|(node_id, _)| count_groups(node_id) > 0.0);
+    let pages_per_group = pages_per_group
+        .map(|(node_id, report)| report.page_count as f64 / count_groups(node_id))
+        .fold(0.0, f64::max);
+    let missing_counts = status.view.storage_nodes.iter().map(|(node_id, node)| {
+        let report = status.storage_reports.get(node_id).filter(|_| node.is_up);
+        report
+            .and_then(|report| report.missing_page_count)
+            .unwrap_or_else(|| (pages_per_group * count_groups(node_id)).ceil() as u64)
+    });
+    missing_counts.sum()
+}
