@@ -77,6 +77,7 @@ async fn compact_chain(cluster: &Cluster, roots: &DatabaseRoots) -> Result<bool>
     };
     let description = format!("compaction of database {}", roots.database_id);
     let upload = Upload::begin(cluster, description).await?;
+    upload.writer().allow_reserved_space();
     let result = merge_and_commit(cluster, &upload, roots, layer_count).await;
     if result.is_err() {
         upload.end().await;

@@ -6,6 +6,7 @@
 use std::fmt;
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use anyhow::{bail, ensure};
 use pagelayer_core::disk::Disk;
@@ -16,6 +17,9 @@ use crate::envelope::Salt;
 
 const DIRECTORY_FORMAT_VERSION: &str = "1";
 const IDENTITY_PREFIX: &str = "identity+";
+const RESERVE_STEP_BYTES: u64 = 16 * 1024 * 1024;
+/// More than a page's entry in a layer.
+const RESERVED_BYTES_PER_PAGE: u64 = 64;
 
 /// A page segment of this node. Never reused while the node runs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -61,13 +65,30 @@ impl FileName {
     }
 }
 
+/// On a filling disk, pages are refused first and then log appends. The rest is reserved for what
+/// frees space or recovers a log.
+#[derive(Clone, Copy, Debug)]
+pub enum SpaceClass {
+    Pages,
+    Log,
+}
+
 #[derive(Clone)]
 pub struct Directory {
     pub disk: Arc<dyn Disk>,
     pub environment: Environment,
+    compaction_bytes: Arc<AtomicU64>,
 }
 
 impl Directory {
+    pub fn new(disk: Arc<dyn Disk>, environment: Environment) -> Self {
+        Self {
+            disk,
+            environment,
+            compaction_bytes: Arc::default(),
+        }
+    }
+
     /// Checks the directory's identity, or records it in a new one. Returns the data files.
     pub fn claim(&self, cluster_id: &str, node_name: &str) -> anyhow::Result<Vec<FileName>> {
         let cluster_id = cluster_id.replace(['/', '+'], "_");
@@ -106,9 +127,20 @@ impl Directory {
         Ok(files)
     }
 
-    /// Fails as a full disk does unless `required_bytes` are available.
-    pub fn check_space(&self, required_bytes: u64) -> io::Result<()> {
-        if self.disk.available_bytes()? < required_bytes {
+    /// Scales the reserve to what a merge of every layer may write to this node.
+    pub fn update_reserve(&self, page_count: u64) {
+        self.compaction_bytes
+            .store(page_count * RESERVED_BYTES_PER_PAGE, Ordering::Relaxed);
+    }
+
+    /// Fails as a full disk does if `write_bytes` more would use space that `class` must leave.
+    pub fn check_space(&self, class: SpaceClass, write_bytes: u64) -> io::Result<()> {
+        let reserved_bytes = self.compaction_bytes.load(Ordering::Relaxed)
+            + match class {
+                SpaceClass::Log => RESERVE_STEP_BYTES,
+                SpaceClass::Pages => 2 * RESERVE_STEP_BYTES,
+            };
+        if self.disk.available_bytes()? < reserved_bytes + write_bytes {
             return Err(io::ErrorKind::StorageFull.into());
         }
         Ok(())

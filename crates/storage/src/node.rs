@@ -2,18 +2,21 @@
 
 use std::sync::Arc;
 
+use anyhow::Context;
+use pagelayer_client::Cluster;
 use pagelayer_core::BootId;
-use pagelayer_core::disk::Disk;
+use pagelayer_core::disk::{Disk, LocalDisk};
 use pagelayer_rpc::{ProcessContext, Router};
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::directory::Directory;
 use crate::log::LogStore;
-use crate::maintenance;
-use crate::options::NodeOptions;
+use crate::options::{NodeOptions, Options};
 use crate::pages::PageStore;
+use crate::reconciliation::run_reconciliation;
 use crate::service::Service;
+use crate::{maintenance, membership};
 
 /// A running node. Dropping it stops its background work; everything that it has acknowledged is
 /// already durable.
@@ -21,6 +24,7 @@ pub struct StorageNode {
     service: Arc<Service>,
     router: Router,
     tasks: Vec<AbortOnDropHandle<()>>,
+    membership_task: Option<AbortOnDropHandle<anyhow::Error>>,
 }
 
 impl StorageNode {
@@ -33,9 +37,61 @@ impl StorageNode {
         self.service.boot_id
     }
 
+    /// Returns once the cluster has refused, removed or replaced this node.
+    pub async fn wait_for_failure(&mut self) -> anyhow::Error {
+        let Some(task) = &mut self.membership_task else {
+            return std::future::pending().await;
+        };
+        let error = task.await.unwrap_or_else(anyhow::Error::from);
+        self.membership_task = None;
+        error
+    }
+
     fn spawn_task(&mut self, task: impl Future<Output = ()> + Send + 'static) {
         self.tasks.push(AbortOnDropHandle::new(tokio::spawn(task)));
     }
+}
+
+/// Runs `pagelayer storage` until shutdown.
+pub async fn run(context: ProcessContext, options: Options) -> anyhow::Result<()> {
+    let disk = Arc::new(LocalDisk::open_directory(&options.data_dir)?);
+    let (listener, address) = options.listen.bind(&context.tls).await?;
+    let mut node = start(context.clone(), disk, options.to_node_options(&address))
+        .await
+        .with_context(|| format!("cannot start from {}", options.data_dir.display()))?;
+    let _server = context.serve(listener, node.router());
+    tokio::select! {
+        biased;
+        () = context.shutdown.cancelled() => Ok(()),
+        error = node.wait_for_failure() => Err(error),
+    }
+}
+
+/// Like [`open`], and then joins the cluster in the background.
+pub async fn start(
+    context: ProcessContext,
+    disk: Arc<dyn Disk>,
+    options: NodeOptions,
+) -> anyhow::Result<StorageNode> {
+    let mut node = open(context.clone(), disk, options.clone()).await?;
+    let (service, cluster) = (node.service.clone(), Cluster::connect(&context));
+    let membership = async move {
+        let node_id = match membership::register_node(&service, &cluster, &options).await {
+            Ok(node_id) => node_id,
+            Err(error) => return error,
+        };
+        tracing::info!(name = options.name, %node_id, address = options.address, "storage node has registered");
+        let reconciliation = run_reconciliation(
+            service.clone(),
+            cluster.clone(),
+            node_id,
+            options.repair_rate,
+        );
+        let _reconciliation_task = AbortOnDropHandle::new(tokio::spawn(reconciliation));
+        membership::send_heartbeats(service, cluster, node_id).await
+    };
+    node.membership_task = Some(AbortOnDropHandle::new(tokio::spawn(membership)));
+    Ok(node)
 }
 
 /// Recovers the data on `disk` and serves it, without contacting the metadata service.
@@ -48,10 +104,7 @@ pub async fn open(
     let started_at = Instant::now();
     let environment = context.environment.clone();
     let boot_id = BootId(environment.random_u64());
-    let directory = Directory {
-        disk: disk.clone(),
-        environment: environment.clone(),
-    };
+    let directory = Directory::new(disk.clone(), environment.clone());
     let (log_directory, config, name) = (
         directory.clone(),
         context.config.clone(),
@@ -77,6 +130,7 @@ pub async fn open(
         router: service.create_router(context.authenticator.clone()),
         service: service.clone(),
         tasks: vec![writer_task],
+        membership_task: None,
     };
     node.spawn_task(maintenance::run_reclamation(
         service.clone(),

@@ -47,6 +47,21 @@ impl PageSet {
         })
     }
 
+    /// Lists the ids from `start` on, and then those before it.
+    pub fn iter_rotated(&self, start: PageId) -> impl Iterator<Item = PageId> {
+        let later_ids = self
+            .0
+            .range(start.epoch..)
+            .flat_map(move |(&epoch, sequences)| {
+                let mut sequences = sequences.iter();
+                if epoch == start.epoch {
+                    sequences.advance_to(start.sequence);
+                }
+                sequences.map(move |sequence| PageId { epoch, sequence })
+            });
+        later_ids.chain(self.iter().take_while(move |id| *id < start))
+    }
+
     pub fn filter(&self, mut predicate: impl FnMut(PageId) -> bool) -> Self {
         self.iter().filter(|id| predicate(*id)).collect()
     }

@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
-use crate::log::{LOG_RESERVED_BYTES, LogStore};
+use crate::log::LogStore;
 use crate::page_set::PageSet;
 use crate::pages::{PageStore, StoredPage, WriteKind};
 use crate::peer_protocol::{ConfirmPages, CopyPages, ListUnsettledPages, PEER_BATCH_BYTES};
@@ -25,8 +25,6 @@ const CONCURRENT_READ_COUNTS: [(ReadPriority, usize); 3] = [
     (ReadPriority::Prefetch, 8),
     (ReadPriority::Demand, 64),
 ];
-/// Page writes leave this much space to the log.
-pub const PAGE_RESERVED_BYTES: u64 = 2 * LOG_RESERVED_BYTES;
 
 /// What the reconciler shows to peers and to the metadata leader.
 #[derive(Default)]
@@ -118,8 +116,10 @@ impl Service {
     async fn put_pages(self: Arc<Self>, request: PutPages) -> Result<(), StorageError> {
         check_page_count(request.pages.len())?;
         let started_at = Instant::now();
-        let kind = WriteKind::Arrival {
-            reserved_bytes: PAGE_RESERVED_BYTES,
+        let kind = if request.may_use_reserve {
+            WriteKind::Compaction
+        } else {
+            WriteKind::Arrival
         };
         self.pages.put_pages(request.pages, kind).await?;
         metrics::histogram!("pagelayer_storage_put_seconds").record(started_at.elapsed());

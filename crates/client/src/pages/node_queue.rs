@@ -31,9 +31,9 @@ pub(super) struct NodeQueue {
 }
 
 impl NodeQueue {
-    pub fn start(cluster: Cluster, node_id: NodeId) -> Self {
+    pub fn start(cluster: Cluster, node_id: NodeId, may_use_reserve: bool) -> Self {
         let (sender, receiver) = mpsc::channel(MAX_QUEUED_PAGES);
-        let task = tokio::spawn(send_batches(cluster, node_id, receiver));
+        let task = tokio::spawn(send_batches(cluster, node_id, may_use_reserve, receiver));
         Self {
             sender,
             _task: AbortOnDropHandle::new(task),
@@ -51,7 +51,12 @@ impl NodeQueue {
     }
 }
 
-async fn send_batches(cluster: Cluster, node_id: NodeId, mut queue: mpsc::Receiver<QueuedPage>) {
+async fn send_batches(
+    cluster: Cluster,
+    node_id: NodeId,
+    may_use_reserve: bool,
+    mut queue: mpsc::Receiver<QueuedPage>,
+) {
     let mut outstanding = FuturesUnordered::new();
     loop {
         let mut next_page = tokio::select! {
@@ -74,7 +79,11 @@ async fn send_batches(cluster: Cluster, node_id: NodeId, mut queue: mpsc::Receiv
             }
         }
         if !pages.is_empty() {
-            outstanding.push(send_batch(&cluster, node_id, PutPages { pages }, replies));
+            let request = PutPages {
+                pages,
+                may_use_reserve,
+            };
+            outstanding.push(send_batch(&cluster, node_id, request, replies));
         }
     }
 }

@@ -50,6 +50,7 @@ struct Shared {
 #[derive(Default)]
 struct State {
     next_sequence: u64,
+    may_use_reserve: bool,
     /// The plain bytes of the pages that are not durable.
     pending_pages: BTreeMap<u64, Bytes>,
     queues: BTreeMap<NodeId, Arc<NodeQueue>>,
@@ -77,6 +78,11 @@ impl PageWriter {
                 stop,
             }),
         }
+    }
+
+    /// Lets the pages use the storage nodes' reserved space. Call it before the first write.
+    pub(crate) fn allow_reserved_space(&self) {
+        self.shared.state.lock().may_use_reserve = true;
     }
 
     pub fn epoch(&self) -> Epoch {
@@ -262,10 +268,20 @@ impl Shared {
         if is_retry {
             sleep(RETRY_DELAY).await;
         }
-        let start_queue = || Arc::new(NodeQueue::start(self.cluster.clone(), node_id));
         let queue = {
-            let queues = &mut self.state.lock().queues;
-            queues.entry(node_id).or_insert_with(start_queue).clone()
+            let state = &mut *self.state.lock();
+            let start_queue = || {
+                Arc::new(NodeQueue::start(
+                    self.cluster.clone(),
+                    node_id,
+                    state.may_use_reserve,
+                ))
+            };
+            state
+                .queues
+                .entry(node_id)
+                .or_insert_with(start_queue)
+                .clone()
         };
         (node_id, queue.put_page(page).await)
     }

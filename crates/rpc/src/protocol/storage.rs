@@ -43,6 +43,8 @@ pub enum StorageError {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct PutPages {
     pub pages: Vec<(PageRef, EncodedPage)>,
+    /// Set by compaction, which must be able to write on a full disk in order to free it.
+    pub may_use_reserve: bool,
 }
 define_request!(PutPages => Result<(), StorageError>, "storage.put_pages", Administrator, Bulk);
 

@@ -21,8 +21,6 @@ use parking_lot::Mutex;
 use self::replica::{AppendOrigin, Replica};
 use crate::directory::{Directory, FileName};
 
-pub use self::replica::LOG_RESERVED_BYTES;
-
 const MAX_READ_BYTES: u32 = 64 * 1024 * 1024;
 
 #[derive(Default)]

@@ -18,13 +18,11 @@ use tokio::time::Instant;
 
 use super::frame::{FrameEntry, read_frame, scan_frames, write_frame};
 use super::state::SegmentState;
-use crate::directory::{Directory, FileName, convert_io_error};
+use crate::directory::{Directory, FileName, SpaceClass, convert_io_error};
 use crate::envelope::Salt;
 
 /// How long an append waits for its predecessors.
 const REORDER_TIMEOUT: Duration = Duration::from_millis(250);
-/// Appends leave this much space to compaction and to log recovery.
-pub const LOG_RESERVED_BYTES: u64 = 16 * 1024 * 1024;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum AppendOrigin {
@@ -185,7 +183,7 @@ impl Replica {
     ) -> Result<(), StorageError> {
         let write = || {
             if origin == AppendOrigin::Writer {
-                self.directory.check_space(LOG_RESERVED_BYTES)?;
+                self.directory.check_space(SpaceClass::Log, 0)?;
             }
             let LogFile { file, salt, .. } = self.get_or_create_file()?;
             let frame = write_frame(&*file, salt, offset, first_position, records)?;

@@ -157,6 +157,8 @@ impl PageStore {
                     freed_bytes += u64::from(length);
                 }
             }
+            self.directory
+                .update_reserve(catalog.locations.page_count());
             parking_lot::RwLockWriteGuard::unlock_fair(catalog);
             metrics::counter!("pagelayer_storage_freed_pages_total").increment(page_count);
             metrics::counter!("pagelayer_storage_freed_bytes_total").increment(freed_bytes);

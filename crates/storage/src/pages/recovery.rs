@@ -65,6 +65,8 @@ impl PageStore {
             }
         }
 
+        directory.update_reserve(catalog.locations.page_count());
+
         let (write_queue, pending_writes) = mpsc::channel(MAX_QUEUED_WRITE_COUNT);
         let store = Arc::new(Self {
             directory: directory.clone(),

@@ -11,7 +11,7 @@ use tokio::sync::{mpsc, oneshot};
 use super::catalog::Segment;
 use super::index_file::RecordEntry;
 use super::{PageStore, StoredPage, record};
-use crate::directory::{FileName, SegmentNumber, convert_io_error};
+use crate::directory::{FileName, SegmentNumber, SpaceClass, convert_io_error};
 use crate::envelope::{BLOCK_BYTES, Salt};
 
 pub const MAX_QUEUED_WRITE_COUNT: usize = 256;
@@ -24,8 +24,10 @@ const MAX_SEGMENT_RECORD_COUNT: usize = 32_768;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum WriteKind {
-    /// A page from another process. It is refused unless `reserved_bytes` remain available.
-    Arrival { reserved_bytes: u64 },
+    /// A page from an uploader or a peer.
+    Arrival,
+    /// A chunk of a merged layer. It may use the reserved space.
+    Compaction,
     /// A page that moves out of a sparse segment.
     Relocation,
 }
@@ -76,16 +78,16 @@ impl PageStore {
         mut pages: Vec<StoredPage>,
         kind: WriteKind,
     ) -> Result<Vec<EncodedRecords>, StorageError> {
-        if let WriteKind::Arrival { reserved_bytes } = kind {
+        if kind != WriteKind::Relocation {
             pages.retain(|(page, _)| !self.holds_page(page.id));
             pages.iter().try_for_each(verify_page)?;
-            if !pages.is_empty() {
+            if kind == WriteKind::Arrival && !pages.is_empty() {
                 let payload_bytes: u64 = pages
                     .iter()
                     .map(|(_, encoded)| encoded.0.len() as u64)
                     .sum();
                 self.directory
-                    .check_space(reserved_bytes + payload_bytes)
+                    .check_space(SpaceClass::Pages, payload_bytes)
                     .map_err(convert_io_error)?;
             }
         }
@@ -217,6 +219,9 @@ impl SegmentWriter {
                 counter.increment(write.records.len() as u64);
             }
         }
+        self.store
+            .directory
+            .update_reserve(catalog.locations.page_count());
         if is_open {
             self.open_segment = Some(segment);
         } else {

@@ -38,6 +38,7 @@ impl TestNode {
     async fn put_pages(&self, pages: &[Page]) -> Result<(), StorageError> {
         self.call(PutPages {
             pages: pages.to_vec(),
+            may_use_reserve: false,
         })
         .await
     }

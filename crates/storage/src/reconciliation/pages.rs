@@ -1,0 +1,305 @@
+//! Garbage collection, repair and rebalancing of pages.
+//!
+//! A surplus page is freed under cluster version V only after its three assigned nodes have
+//! confirmed it while they too worked under V, and before this node adopts another version. The
+//! removal with the highest version therefore leaves three copies, however stale any view is (I7).
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::TryStreamExt;
+use pagelayer_client::{ClientError, LayerItem};
+use pagelayer_core::{LayerRef, PageId};
+use pagelayer_rpc::protocol::metadata::{ClusterView, LiveRoots};
+use tokio::time::Instant;
+
+use super::ledger::{Assignment, Ledger, list_layers};
+use super::peers::Peers;
+use super::transfer::Transfer;
+use super::{RootsReceiver, wait_for_roots};
+use crate::page_set::PageSet;
+use crate::pages::PageStore;
+use crate::rate_limiter::RateLimiter;
+use crate::service::Service;
+
+/// Garbage stays readable this long, so that few readers meet a deleted layer and have to refresh
+/// their manifest. Correctness does not depend on it.
+const GARBAGE_DELAY: Duration = Duration::from_secs(5);
+const UNSETTLED_POLL_INTERVAL: Duration = Duration::from_secs(3);
+/// The time for repair, and again for surplus removal, before the next pass starts.
+const TRANSFER_DURATION: Duration = Duration::from_secs(1);
+const TRANSFER_BATCH_PAGE_COUNT: usize = 4096;
+const CONFIRMATION_BATCH_BYTES: usize = 16 * 1024 * 1024;
+
+pub struct PageReconciler {
+    service: Arc<Service>,
+    peers: Arc<Peers>,
+    limiter: Arc<RateLimiter>,
+    ledger: Ledger,
+    garbage_queue: VecDeque<(Instant, PageSet)>,
+    /// Unsettled pages that peers hold, and that this node should hold and lacks.
+    missing_unsettled: PageSet,
+    /// The pages that the last poll found missing. Their writer may still be sending them.
+    possibly_missing_unsettled: PageSet,
+    /// `None` until the first poll under the current assignment.
+    unsettled_polled_at: Option<Instant>,
+    /// Where transfers continue, so that pages that always fail cannot starve the others.
+    repair_cursor: PageId,
+    surplus_cursor: PageId,
+}
+
+impl PageReconciler {
+    pub fn new(service: Arc<Service>, peers: Arc<Peers>, limiter: Arc<RateLimiter>) -> Self {
+        Self {
+            service,
+            peers,
+            limiter,
+            ledger: Ledger::default(),
+            garbage_queue: VecDeque::new(),
+            missing_unsettled: PageSet::default(),
+            possibly_missing_unsettled: PageSet::default(),
+            unsettled_polled_at: None,
+            repair_cursor: PageId::default(),
+            surplus_cursor: PageId::default(),
+        }
+    }
+
+    pub async fn run(mut self, mut receiver: RootsReceiver) {
+        while let Some(roots) = wait_for_roots(&mut receiver).await {
+            // This also keeps the adopted version from decreasing across a restart.
+            let view = self.peers.cluster.view();
+            if view.version >= roots.cluster_version && !view.placement.is_empty() {
+                self.run_pass(&roots, &view).await;
+            }
+        }
+    }
+
+    async fn run_pass(&mut self, roots: &Arc<LiveRoots>, view: &ClusterView) {
+        let started_at = Instant::now();
+        self.adopt_view(view).await;
+        self.absorb_arrivals().await;
+        if let Err(error) = self.load_layers(roots).await {
+            tracing::warn!(%error, "cannot read a layer: no page is freed in this pass");
+        }
+        let is_complete = self.collect_garbage(roots).await;
+        metrics::histogram!("pagelayer_storage_reconciliation_seconds")
+            .record(started_at.elapsed());
+
+        self.update_missing_unsettled(roots, view).await;
+        self.repair_pages(view).await;
+        self.remove_surplus(view).await;
+        self.absorb_arrivals().await;
+
+        let missing_page_count = self.list_missing_pages().len();
+        let mut status = self.service.status.lock();
+        status.missing_page_count = is_complete.then_some(missing_page_count);
+        status.surplus_page_count = self.ledger.surplus.len();
+        status.counted_version = view.version;
+        metrics::gauge!("pagelayer_storage_missing_pages").set(missing_page_count as f64);
+        metrics::gauge!("pagelayer_storage_surplus_pages").set(status.surplus_page_count as f64);
+    }
+
+    /// Runs `update` off the async worker threads: it may visit millions of pages.
+    async fn update_ledger<T: Send + 'static>(
+        &mut self,
+        update: impl FnOnce(&mut Ledger, &PageStore) -> T + Send + 'static,
+    ) -> T {
+        let mut ledger = std::mem::take(&mut self.ledger);
+        let result;
+        (result, self.ledger) = self
+            .service
+            .run_on_pages(move |pages| (update(&mut ledger, pages), ledger))
+            .await;
+        result
+    }
+
+    async fn adopt_view(&mut self, view: &ClusterView) {
+        let local_id = self.peers.local_id;
+        let assignment = Assignment(
+            view.placement
+                .iter()
+                .map(|replicas| replicas.contains(&local_id))
+                .collect(),
+        );
+        if assignment != *self.ledger.assignment() {
+            self.update_ledger(|ledger, pages| {
+                ledger.set_assignment(assignment, pages.iterate_pages().flatten(), |id| {
+                    pages.holds_page(id)
+                });
+            })
+            .await;
+            self.unsettled_polled_at = None;
+        }
+        self.service.status.lock().adopted_version = Some(view.version);
+    }
+
+    async fn absorb_arrivals(&mut self) {
+        let arrived_pages = self.service.pages.take_arrived_pages();
+        if !arrived_pages.is_empty() {
+            self.missing_unsettled -= &arrived_pages;
+            self.update_ledger(move |ledger, _| ledger.add_arrivals(&arrived_pages))
+                .await;
+            self.service.status.lock().unsettled_pages = self.ledger.unclassified().clone();
+        }
+    }
+
+    async fn load_layers(&mut self, roots: &LiveRoots) -> Result<(), ClientError> {
+        let mut new_layers: Vec<_> = list_layers(roots).into_values().collect();
+        new_layers.retain(|layer| !self.ledger.has_layer(layer.root.id));
+        // Small layers are the next to be merged and deleted.
+        new_layers.sort_by_key(|layer| layer.entry_count);
+        for layer in new_layers {
+            let named_pages = self.read_named_pages(layer).await?;
+            metrics::counter!("pagelayer_storage_reconciled_entries_total")
+                .increment(layer.entry_count);
+            self.update_ledger(move |ledger, pages| {
+                ledger.add_layer(layer.root.id, named_pages, |id| pages.holds_page(id))
+            })
+            .await;
+        }
+        Ok(())
+    }
+
+    async fn read_named_pages(&self, layer: LayerRef) -> Result<PageSet, ClientError> {
+        let mut named_pages = PageSet::from_iter([layer.root.id]);
+        // The set serves every database that shares the layer, so no ceiling may hide an entry.
+        let mut items = self.peers.cluster.walk_layer(LayerRef {
+            ceiling: None,
+            ..layer
+        });
+        while let Some(item) = items.try_next().await? {
+            let page = match item {
+                LayerItem::Chunk(chunk) => Some(chunk),
+                LayerItem::Entry(entry) => entry.page,
+            };
+            named_pages.extend(page.map(|page| page.id));
+            tokio::task::coop::consume_budget().await;
+        }
+        Ok(named_pages)
+    }
+
+    /// Returns whether the ledger knows every layer of `roots`.
+    async fn collect_garbage(&mut self, roots: &Arc<LiveRoots>) -> bool {
+        let roots = roots.clone();
+        let garbage = self
+            .update_ledger(move |ledger, _| ledger.collect_garbage(&roots))
+            .await;
+        self.service.status.lock().unsettled_pages = self.ledger.unclassified().clone();
+        let is_complete = garbage.is_some();
+        if let Some(garbage) = garbage.filter(|garbage| !garbage.is_empty()) {
+            self.garbage_queue.push_back((Instant::now(), garbage));
+        }
+        while let Some((_, garbage)) = self
+            .garbage_queue
+            .pop_front_if(|(found_at, _)| found_at.elapsed() >= GARBAGE_DELAY)
+        {
+            self.service
+                .environment
+                .crash_point("storage.before_free")
+                .await;
+            self.free_pages(garbage).await;
+        }
+        is_complete
+    }
+
+    async fn free_pages(&mut self, page_ids: PageSet) {
+        self.ledger.surplus -= &page_ids;
+        self.service
+            .run_on_pages(move |pages| pages.free_pages(page_ids.iter()))
+            .await;
+    }
+
+    fn create_transfer<'a>(&'a self, view: &'a ClusterView, deadline: Instant) -> Transfer<'a> {
+        Transfer {
+            service: &self.service,
+            peers: &self.peers,
+            view,
+            limiter: &self.limiter,
+            deadline,
+        }
+    }
+
+    /// No layer names an unsettled page yet, so only its other holders know that it exists.
+    async fn update_missing_unsettled(&mut self, roots: &LiveRoots, view: &ClusterView) {
+        self.missing_unsettled
+            .split_below(|epoch| roots.get_watermark(epoch));
+        if self
+            .unsettled_polled_at
+            .is_some_and(|polled_at| polled_at.elapsed() < UNSETTLED_POLL_INTERVAL)
+        {
+            return;
+        }
+        let mut candidates = self
+            .create_transfer(view, Instant::now())
+            .list_unsettled_pages()
+            .await;
+        // A page stays missing while its holders are unreachable.
+        candidates |= &self.missing_unsettled;
+        candidates.split_below(|epoch| roots.get_watermark(epoch));
+        candidates -= self.ledger.unclassified();
+        let absent = self
+            .update_ledger(move |ledger, pages| {
+                candidates.filter(|id| ledger.assignment().contains(id) && !pages.holds_page(id))
+            })
+            .await;
+        self.missing_unsettled = match self.unsettled_polled_at {
+            Some(_) => absent.filter(|id| self.possibly_missing_unsettled.contains(id)),
+            None => absent.clone(),
+        };
+        self.possibly_missing_unsettled = absent;
+        self.unsettled_polled_at = Some(Instant::now());
+    }
+
+    fn list_missing_pages(&self) -> PageSet {
+        let damaged_pages = self.service.pages.get_damaged_pages();
+        let mut pages = damaged_pages.filter(|id| self.ledger.assignment().contains(id));
+        pages |= &self.ledger.missing;
+        pages |= &self.missing_unsettled;
+        pages
+    }
+
+    async fn repair_pages(&mut self, view: &ClusterView) {
+        let deadline = Instant::now() + TRANSFER_DURATION;
+        let missing_pages = self.list_missing_pages();
+        let mut page_ids = missing_pages.iter_rotated(self.repair_cursor).peekable();
+        while page_ids.peek().is_some() && Instant::now() < deadline {
+            let batch = page_ids.by_ref().take(TRANSFER_BATCH_PAGE_COUNT).collect();
+            self.repair_cursor = page_ids.peek().copied().unwrap_or_default();
+            self.create_transfer(view, deadline)
+                .fetch_pages(batch)
+                .await;
+        }
+    }
+
+    async fn remove_surplus(&mut self, view: &ClusterView) {
+        let deadline = Instant::now() + TRANSFER_DURATION;
+        let surplus_pages = self.ledger.surplus.clone();
+        let mut page_ids = surplus_pages.iter_rotated(self.surplus_cursor).peekable();
+        while page_ids.peek().is_some() && Instant::now() < deadline {
+            let (mut batch, mut batch_bytes) = (Vec::new(), 0);
+            while batch.len() < TRANSFER_BATCH_PAGE_COUNT
+                && batch_bytes < CONFIRMATION_BATCH_BYTES
+                && let Some(id) = page_ids.next()
+            {
+                batch_bytes += self.service.pages.get_stored_bytes(&[id]);
+                batch.push(id);
+            }
+            self.surplus_cursor = page_ids.peek().copied().unwrap_or_default();
+            let confirmed = self
+                .create_transfer(view, deadline)
+                .confirm_pages(batch)
+                .await;
+            let confirmed_bytes = self
+                .service
+                .pages
+                .get_stored_bytes(&confirmed.iter().collect::<Vec<_>>());
+            self.service
+                .environment
+                .crash_point("storage.before_surplus_removal")
+                .await;
+            self.free_pages(confirmed).await;
+            self.limiter.consume_bytes(confirmed_bytes).await;
+        }
+    }
+}

@@ -1,0 +1,146 @@
+use bytes::Bytes;
+use pagelayer_core::CommitSequence;
+use pagelayer_core::disk::Disk;
+use pagelayer_rpc::protocol::metadata::{LogSegment, StartLogSegment};
+use pagelayer_rpc::protocol::storage::{AppendLog, FenceLog, ReadLog, StorageError};
+use pagelayer_testing::{MemoryDisk, get_storage_name, wait_until};
+
+use crate::{CALL_TIMEOUT, Fixture};
+
+fn create_records() -> Vec<Bytes> {
+    (0..5).map(|index| vec![index; 1000].into()).collect()
+}
+
+impl Fixture {
+    async fn start_segment(
+        &self,
+        previous: Option<&LogSegment>,
+        first_position: u64,
+    ) -> LogSegment {
+        let request = StartLogSegment {
+            database_id: self.database.latest.database_id,
+            epoch: self.database.pages.epoch(),
+            previous_segment_id: previous.map(|segment| segment.header.segment_id),
+            first_position: CommitSequence(first_position),
+            replicas: self
+                .client
+                .view()
+                .storage_nodes
+                .iter()
+                .map(|(id, node)| (*id, node.boot_id))
+                .collect(),
+        };
+        self.client.call(request).await.unwrap()
+    }
+
+    async fn append_records(
+        &self,
+        segment: &LogSegment,
+        index: usize,
+    ) -> Result<CommitSequence, StorageError> {
+        let request = AppendLog {
+            segment: segment.header,
+            boot_id: segment.replicas[index].1,
+            position: segment.header.first_position,
+            records: create_records(),
+        };
+        self.client
+            .context()
+            .rpc
+            .call(&get_storage_name(index), &request, CALL_TIMEOUT)
+            .await
+            .unwrap()
+    }
+
+    async fn read_records(&self, segment: &LogSegment, index: usize) -> Vec<Bytes> {
+        let request = ReadLog {
+            segment_id: segment.header.segment_id,
+            position: segment.header.first_position,
+            max_bytes: u32::MAX,
+        };
+        self.client
+            .context()
+            .rpc
+            .call(&get_storage_name(index), &request, CALL_TIMEOUT)
+            .await
+            .unwrap()
+            .unwrap()
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_closed_segment_is_completed_on_lagging_wiped_and_corrupt_replicas() {
+    let mut fixture = Fixture::start(3).await;
+    let segment = fixture.start_segment(None, 1).await;
+    for index in 0..2 {
+        fixture.append_records(&segment, index).await.unwrap();
+    }
+    fixture.start_segment(Some(&segment), 6).await;
+    fixture
+        .cluster
+        .replace_storage_disk(0, MemoryDisk::default())
+        .await;
+    for index in [2, 0] {
+        wait_until("the replica is complete", async || {
+            fixture.read_records(&segment, index).await == create_records()
+        })
+        .await;
+    }
+
+    let disk = &fixture.cluster.storage_disks[1];
+    disk.flip_byte(
+        disk.list()
+            .unwrap()
+            .iter()
+            .find(|name| name.starts_with("log-"))
+            .unwrap(),
+        500,
+    );
+    assert_eq!(fixture.read_records(&segment, 1).await, Vec::<Bytes>::new());
+    wait_until("the replica is repaired", async || {
+        fixture.read_records(&segment, 1).await == create_records()
+    })
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_trimmed_segment_is_deleted_and_still_refuses_its_fenced_writer() {
+    let mut fixture = Fixture::start(3).await;
+    let segment = fixture.start_segment(None, 1).await;
+    fixture.append_records(&segment, 0).await.unwrap();
+    let fencing_epoch = fixture.database.start_epoch().await.unwrap().epoch;
+    let fence = FenceLog {
+        segment: segment.header,
+        fencing_epoch,
+    };
+    fixture
+        .client
+        .context()
+        .rpc
+        .call(&get_storage_name(0), &fence, CALL_TIMEOUT)
+        .await
+        .unwrap()
+        .unwrap();
+    let open_segment = fixture.start_segment(Some(&segment), 6).await;
+    fixture.append_records(&open_segment, 0).await.unwrap();
+    fixture.database.set_log_position(CommitSequence(6));
+    fixture.database.seal(0..1).await.unwrap();
+
+    wait_until("only the open segment has a file", async || {
+        let names = fixture.cluster.storage_disks[0].list().unwrap();
+        names
+            .iter()
+            .filter(|name| name.starts_with("log-") || name.starts_with("fence-"))
+            .count()
+            == 1
+    })
+    .await;
+    assert_eq!(
+        fixture.append_records(&segment, 0).await,
+        Err(StorageError::Trimmed(segment.header.segment_id))
+    );
+    assert_eq!(
+        fixture.read_records(&open_segment, 0).await,
+        create_records()
+    );
+}

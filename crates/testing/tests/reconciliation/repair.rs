@@ -1,0 +1,145 @@
+use std::time::Duration;
+
+use pagelayer_core::disk::Disk;
+use pagelayer_rpc::protocol::metadata::{DrainStorageNode, RemoveStorageNode};
+use pagelayer_testing::{MemoryDisk, get_storage_name, wait_until};
+use tokio::time::sleep;
+
+use crate::Fixture;
+
+#[tokio::test(start_paused = true)]
+async fn wiped_and_rolled_back_disks_regain_settled_and_unsettled_pages() {
+    let mut fixture = Fixture::start(3).await;
+    fixture.database.seal(0..100).await.unwrap();
+    let old_image = fixture.cluster.storage_disks[1].fork();
+    fixture.database.seal(50..150).await.unwrap();
+    let unsettled_ids = fixture.write_unsettled_pages(20).await;
+    for (index, disk) in [MemoryDisk::default(), old_image, MemoryDisk::default()]
+        .into_iter()
+        .enumerate()
+    {
+        fixture.cluster.replace_storage_disk(index, disk).await;
+        fixture.wait_until_reconciled(&unsettled_ids).await;
+    }
+    fixture.verify_latest().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_scrubber_finds_flipped_bytes_and_a_peer_repairs_them() {
+    let mut fixture = Fixture::start(3).await;
+    fixture.database.seal(0..200).await.unwrap();
+    fixture.wait_until_reconciled(&[]).await;
+    let disk = &fixture.cluster.storage_disks[0];
+    for name in disk
+        .list()
+        .unwrap()
+        .iter()
+        .filter(|name| !name.starts_with("identity"))
+    {
+        disk.flip_byte(name, 70);
+    }
+    sleep(Duration::from_secs(60)).await;
+    fixture.cluster.stop_storage_node(1);
+    fixture.cluster.stop_storage_node(2);
+    fixture.verify_latest().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_reports_the_pages_that_it_cannot_store_as_missing() {
+    let mut fixture = Fixture::start(3).await;
+    fixture.cluster.storage_disks[0].set_capacity(Some(0));
+    fixture.database.seal(0..30).await.unwrap();
+    let unsettled_ids = fixture.write_unsettled_pages(5).await;
+    let expected_count = fixture.list_named_pages().await.len() as u64 + 5;
+    wait_until("the node reports every page", async || {
+        let reports = fixture.cluster.get_status().await.storage_reports;
+        reports
+            .values()
+            .filter_map(|report| report.missing_page_count)
+            .eq([expected_count, 0, 0])
+    })
+    .await;
+    fixture.cluster.storage_disks[0].set_capacity(None);
+    fixture.wait_until_reconciled(&unsettled_ids).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_pages_of_a_lost_node_move_to_the_others() {
+    let mut fixture = Fixture::start(4).await;
+    fixture.database.seal(0..200).await.unwrap();
+    let unsettled_ids = fixture.write_unsettled_pages(20).await;
+    fixture.cluster.stop_storage_node(0);
+    sleep(Duration::from_secs(3)).await;
+    fixture.wait_until_reconciled(&unsettled_ids).await;
+    fixture.verify_latest().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn replacing_every_node_never_leaves_fewer_than_three_copies() {
+    let mut fixture = Fixture::start(3).await;
+    fixture.database.seal(0..200).await.unwrap();
+    let unsettled_ids = fixture.write_unsettled_pages(20).await;
+    fixture.wait_until_reconciled(&unsettled_ids).await;
+    let page_ids = [fixture.list_named_pages().await, unsettled_ids.clone()].concat();
+    for index in 3..6 {
+        fixture.cluster.start_storage_node(index).await;
+    }
+    for name in (0..3).map(get_storage_name) {
+        fixture
+            .client
+            .call(DrainStorageNode {
+                name,
+                is_draining: true,
+            })
+            .await
+            .unwrap();
+    }
+    for name in (0..3).map(get_storage_name) {
+        wait_until("the node is removed", async || {
+            assert!(
+                fixture
+                    .count_copies(&page_ids, 0..6)
+                    .await
+                    .iter()
+                    .all(|count| *count >= 3)
+            );
+            fixture
+                .client
+                .call(RemoveStorageNode { name: name.clone() })
+                .await
+                .is_ok()
+        })
+        .await;
+    }
+    wait_until("the drained nodes are empty", async || {
+        fixture.cluster.storage_disks[..3]
+            .iter()
+            .all(|disk| disk.used_bytes() < 100_000)
+    })
+    .await;
+    (0..3).for_each(|index| fixture.cluster.stop_storage_node(index));
+    fixture.wait_until_reconciled(&unsettled_ids).await;
+    fixture.verify_latest().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_surplus_copy_is_kept_while_an_assigned_node_lacks_the_page() {
+    let mut fixture = Fixture::start(3).await;
+    fixture.database.seal(0..200).await.unwrap();
+    fixture.wait_until_reconciled(&[]).await;
+    let page_ids = fixture.list_named_pages().await;
+    let full_disk = MemoryDisk::default();
+    full_disk.set_capacity(Some(0));
+    fixture.cluster.storage_disks.push(full_disk.clone());
+    fixture.cluster.start_storage_node(3).await;
+    sleep(Duration::from_secs(30)).await;
+    let reports = fixture.cluster.get_status().await.storage_reports;
+    assert!(reports.values().any(|report| report.surplus_page_count > 0));
+    assert_eq!(
+        fixture.count_copies(&page_ids, 0..3).await,
+        vec![3; page_ids.len()]
+    );
+
+    full_disk.set_capacity(None);
+    fixture.wait_until_reconciled(&[]).await;
+}
