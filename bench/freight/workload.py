@@ -69,16 +69,22 @@ class Workload:
     seed: int = 1
     job_count: int = 120
     rows_per_second: int = 150_000
-    # A job sends a batch every second, or sooner when it has this many rows.
+    # A job sends a batch every `batch_seconds`, or sooner when it has `max_batch_rows`.
     max_batch_rows: int = 5000
     # Each table starts with this many seconds of its job's rows.
     history_seconds: int = 60
+    batch_seconds: int = 1
 
     @functools.cached_property
     def jobs(self) -> list[Job]:
         rates = np.ceil(get_zipf_weights(self.job_count) * self.rows_per_second).astype(int)
         return [
-            Job(index, rate, min(rate, self.max_batch_rows), rate * self.history_seconds)
+            Job(
+                index,
+                rate,
+                min(rate * self.batch_seconds, self.max_batch_rows),
+                rate * self.history_seconds,
+            )
             for index, rate in enumerate(rates.tolist())
         ]
 

@@ -19,6 +19,8 @@ from harness import wait_until
 from harness.processes import ProcessGroup
 
 BATCH_WINDOW_SECONDS = 0.2
+# One writer commits about 60 Parquet files a second, so 120 jobs cannot each send every second.
+JOB_BATCH_SECONDS = 5
 COMPACTION_INTERVAL_SECONDS = 10
 
 
