@@ -13,6 +13,8 @@ use crate::monitoring;
 pub enum RoleCommand {
     /// Run a metadata node.
     Metadata(RoleOptions<pagelayer_metadata::Options>),
+    /// Run a storage node.
+    Storage(RoleOptions<pagelayer_storage::Options>),
 }
 
 #[derive(clap::Args)]
@@ -27,6 +29,7 @@ pub struct RoleOptions<T: clap::Args> {
 pub async fn run(global: &GlobalOptions, command: RoleCommand) -> anyhow::Result<()> {
     match command {
         RoleCommand::Metadata(options) => run_role(global, options, pagelayer_metadata::run).await,
+        RoleCommand::Storage(options) => run_role(global, options, pagelayer_storage::run).await,
     }
 }
 
