@@ -26,35 +26,52 @@ impl Database {
         storage_version: Option<&str>,
         settings: &InstanceSettings,
     ) -> EngineResult<Self> {
-        let mut attach_options = Vec::new();
-        if is_read_only {
-            attach_options.push(("read_only", "true"));
-        }
-        // On an existing file this option would upgrade the format.
-        if let Some(version) = storage_version.filter(|_| !database_file.exists()) {
-            attach_options.push(("storage_version", version));
-        }
-        let instance = create_instance(settings)?;
-        let name = database_file
-            .file_stem()
-            .map(Path::new)
-            .map(convert_path)
-            .transpose()?;
-        instance.attach(name, convert_path(database_file)?, &attach_options)?;
-        lock_instance(&instance)?;
-
-        let cast_settings = InstanceSettings {
-            thread_count: Some(1),
-            ..settings.clone()
+        let open_cast_instance = || {
+            let instance = create_memory_instance(&InstanceSettings {
+                thread_count: Some(1),
+                ..settings.clone()
+            })?;
+            EngineResult::Ok((Guard::new(&instance.connect()?)?, instance))
         };
-        let cast_instance = create_memory_instance(&cast_settings)?;
-        let guard = Guard::new(&cast_instance.connect()?)?;
-        Ok(Self {
-            instance,
-            cast_instance,
-            guard,
+        // Both take tens of milliseconds, which a failover waits for.
+        std::thread::scope(|scope| {
+            let cast_thread = scope.spawn(open_cast_instance);
+            let instance = open_file(database_file, is_read_only, storage_version, settings)?;
+            let (guard, cast_instance) = cast_thread
+                .join()
+                .expect("opening an instance does not panic")?;
+            Ok(Self {
+                instance,
+                cast_instance,
+                guard,
+            })
         })
     }
+}
+
+fn open_file(
+    database_file: &Path,
+    is_read_only: bool,
+    storage_version: Option<&str>,
+    settings: &InstanceSettings,
+) -> EngineResult<Instance> {
+    let mut attach_options = Vec::new();
+    if is_read_only {
+        attach_options.push(("read_only", "true"));
+    }
+    // On an existing file this option would upgrade the format.
+    if let Some(version) = storage_version.filter(|_| !database_file.exists()) {
+        attach_options.push(("storage_version", version));
+    }
+    let instance = create_instance(settings)?;
+    let name = database_file
+        .file_stem()
+        .map(Path::new)
+        .map(convert_path)
+        .transpose()?;
+    instance.attach(name, convert_path(database_file)?, &attach_options)?;
+    lock_instance(&instance)?;
+    Ok(instance)
 }
 
 pub fn convert_path(path: &Path) -> EngineResult<&str> {

@@ -32,6 +32,8 @@ pub struct Session {
     caster: Caster,
     database: &'static Database,
     calls: Arc<CallState>,
+    /// A request has failed since the last BEGIN, so DuckDB may have aborted the transaction.
+    has_failed: bool,
     has_changed_settings: bool,
     has_temporary_definitions: bool,
 }
@@ -48,6 +50,7 @@ impl Session {
             caster: Caster(database.cast_instance.connect()?),
             database,
             calls,
+            has_failed: false,
             has_changed_settings: false,
             has_temporary_definitions: false,
         })
@@ -58,7 +61,21 @@ impl Session {
         request: Request,
         rows: Option<Rows>,
     ) -> EngineResult<(Reply, Vec<Rows>)> {
+        let is_begin = matches!(request, Request::Begin);
+        let result = self.dispatch(request, rows);
+        self.has_failed = result.is_err() || (self.has_failed && !is_begin);
+        result
+    }
+
+    fn dispatch(
+        &mut self,
+        request: Request,
+        rows: Option<Rows>,
+    ) -> EngineResult<(Reply, Vec<Rows>)> {
         let (result, analyzed) = (self.result.take(), self.analyzed.take());
+        // Abandoning a running query interrupts it.
+        self.has_failed |= !matches!(request, Request::FetchBatch)
+            && matches!(result, Some(OpenResult::Streaming(_)));
         let result = result.filter(|_| matches!(request, Request::FetchBatch));
         let connection = &self.connection;
         let require_rows = |rows: Option<Rows>| {
@@ -322,10 +339,11 @@ impl Session {
 
     fn commit(&self) -> EngineResult<()> {
         // COMMIT of an aborted transaction would roll it back and report success.
-        let result = self
-            .connection
-            .run("SELECT 1")
-            .and_then(|_| self.connection.run("COMMIT"));
+        let result = self.connection.run(if self.has_failed {
+            "SELECT 1; COMMIT"
+        } else {
+            "COMMIT"
+        });
         if result.as_ref().is_err_and(|error| !error.is_fatal()) {
             self.rollback()?;
         }

@@ -5,7 +5,7 @@ use std::ptr::null;
 use libduckdb_sys::v2::*;
 use pagelayer_engine_protocol::types::EngineResult;
 
-use super::{Connection, Owned, input};
+use super::{Connection, Owned, scan};
 
 /// Never destroyed, because closing a database may write to it. The process exits instead.
 pub struct Instance(duckdb_v2_instance_handle);
@@ -31,7 +31,7 @@ impl Instance {
                 options.len() as u64
             ))?
         });
-        input::register_function(&instance.connect()?)?;
+        scan::register_functions(&instance.connect()?)?;
         Ok(instance)
     }
 

@@ -24,6 +24,7 @@ mod error;
 mod input;
 mod instance;
 mod result;
+mod scan;
 mod statement;
 
 pub use catalog::TypedName;

@@ -137,7 +137,17 @@ impl Guard {
         if analysis.kind != StatementKind::Query {
             syntax::check_protected_schema(&tokens, analysis.kind)?;
         }
-        approved.signature = connection.bind(&approved.statement)?;
+        // Binding and serializing many literal rows would take longer than inserting them.
+        let short_sql = syntax::remove_literal_rows(sql, &tokens)
+            .filter(|_| statement_type == DUCKDB_V2_STATEMENT_TYPE_INSERT);
+        let (sql, tokens) = match &short_sql {
+            Some(short_sql) => (short_sql.as_str(), connection.tokenize(short_sql)?),
+            None => (sql, tokens),
+        };
+        approved.signature = match short_sql {
+            Some(_) => connection.bind(&connection.parse_one(sql)?)?,
+            None => connection.bind(&approved.statement)?,
+        };
         analysis.returns_rows =
             analysis.kind == StatementKind::Query || syntax::has_returning_clause(&tokens);
         if matches!(

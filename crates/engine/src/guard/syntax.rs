@@ -221,3 +221,45 @@ pub fn create_plannable_substitute(sql: &str, tokens: &[Token]) -> Option<String
     }
     (copied_end > 0).then(|| substitute + &sql[copied_end..])
 }
+
+/// An `INSERT ... VALUES` without the rows after the first that consist of literals only.
+pub fn remove_literal_rows(sql: &str, tokens: &[Token]) -> Option<String> {
+    let is_literal = |token: &Token| {
+        matches!(
+            token.token_type,
+            TokenType::DUCKDB_V2_TOKEN_TYPE_STRING_LITERAL
+                | TokenType::DUCKDB_V2_TOKEN_TYPE_NUMBER_LITERAL
+        ) || token.is_any(&[
+            ",",
+            "-",
+            "+",
+            "null",
+            "true",
+            "false",
+            "date",
+            "time",
+            "timestamp",
+            "timestamptz",
+            "::",
+        ])
+    };
+    let values_index = tokens.iter().position(|token| token.is("values"))?;
+    tokens.get(values_index + 1).filter(|token| token.is("("))?;
+    let first_row_end = find_closing_parenthesis(tokens, values_index + 1)?;
+    let mut last_row_end = first_row_end;
+    while let [comma, opening, rest @ ..] = &tokens[last_row_end + 1..]
+        && comma.is(",")
+        && opening.is("(")
+        && let Some(length) = rest.iter().position(|token| !is_literal(token))
+        && rest[length].is(")")
+    {
+        last_row_end += length + 3;
+    }
+    (last_row_end > first_row_end).then(|| {
+        [
+            &sql[..tokens[first_row_end].range.end],
+            &sql[tokens[last_row_end].range.end..],
+        ]
+        .concat()
+    })
+}

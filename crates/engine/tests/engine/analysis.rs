@@ -69,6 +69,14 @@ async fn analysis_names_the_tables_and_effects() {
             "MERGE INTO t USING staging USING (a) WHEN MATCHED THEN DELETE",
             "Modify [t] [t,staging] durable temporary",
         ),
+        (
+            "INSERT INTO t VALUES (1, 'a'), (-2, NULL), ((FROM v), 'c'), (4, 'd')",
+            "Insert [t] [u] durable",
+        ),
+        (
+            "INSERT INTO t VALUES (1, 'a'), (2, 'b') ON CONFLICT DO NOTHING RETURNING a",
+            "Modify [t] [t] durable rows",
+        ),
         ("TRUNCATE u", "Modify [u] [u] durable"),
         (
             "WITH gone AS (DELETE FROM u RETURNING a) FROM gone",

@@ -187,3 +187,36 @@ async fn queries_spill_beyond_the_memory_limit() {
             > 0
     );
 }
+
+#[tokio::test]
+async fn a_commit_reports_success_only_if_the_writes_are_kept() {
+    let mut fixture = Fixture::start("CREATE TABLE t (a INTEGER)").await;
+    for sql in [
+        "FROM range(100000000)",
+        "FROM missing",
+        "SELEC",
+        "SELECT ?",
+        "SELECT 'x'::INTEGER",
+        "FROM 'a/b.csv'",
+        "PIVOT t ON a",
+        "SELECT row(1, 2)",
+    ] {
+        fixture.run("TRUNCATE t").await.unwrap();
+        fixture.connection.begin().await.unwrap();
+        fixture.run("INSERT INTO t VALUES (1)").await.unwrap();
+        let _ = fixture
+            .connection
+            .describe_table(&TableReference::unqualified("missing"))
+            .await
+            .unwrap();
+        let _ = fixture.connection.analyze(sql).await;
+        let is_accepted = fixture.connection.execute(sql, None).await.is_ok();
+        let is_committed = fixture.connection.commit().await.is_ok();
+        assert!(is_committed || !is_accepted, "{sql}");
+        assert_eq!(
+            fixture.run("SELECT count(*) = 1 FROM t").await.unwrap(),
+            is_committed.to_string(),
+            "{sql}"
+        );
+    }
+}

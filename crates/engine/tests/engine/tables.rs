@@ -301,3 +301,32 @@ async fn tables_are_created_from_arrow_schemas() {
         "My.\"Table\""
     );
 }
+
+#[tokio::test]
+async fn a_large_append_keeps_its_order_and_fills_row_groups() {
+    let mut fixture = Fixture::start("CREATE TABLE t (a BIGINT, b VARCHAR)").await;
+    let batches = fixture
+        .connection
+        .execute_trusted(
+            "SELECT range AS a, range::VARCHAR AS b FROM range(700000)",
+            None,
+        )
+        .await
+        .unwrap();
+    let name = fixture.describe("t").await.definition.name;
+    assert_eq!(fixture.connection.append(&name, batches).await, Ok(700_000));
+    assert_eq!(
+        fixture
+            .run("SELECT count(*) FROM t WHERE a = rowid AND b = a::VARCHAR")
+            .await
+            .unwrap(),
+        "700000"
+    );
+    assert_eq!(
+        fixture
+            .run("SELECT count(DISTINCT row_group_id) FROM pragma_storage_info('t')")
+            .await
+            .unwrap(),
+        "6"
+    );
+}
