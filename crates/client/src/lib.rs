@@ -1,7 +1,6 @@
 //! Metadata client, page and log I/O, snapshot reads, cache and leases.
 
 mod cache;
-mod cache;
 mod cluster;
 mod compaction;
 mod error;
@@ -9,7 +8,6 @@ mod layers;
 mod lease;
 mod pages;
 
-pub use cache::PageCache;
 pub use cache::PageCache;
 pub use cluster::Cluster;
 pub use compaction::compact_database;
