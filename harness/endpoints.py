@@ -39,6 +39,7 @@ class Endpoints:
     flight_uris: tuple[str, ...]
     http_uris: tuple[str, ...]
     mounts: tuple[Path, ...]
+    ca_file: Path | None = None
 
     @classmethod
     def from_description(cls, description: Mapping[str, Any]) -> "Endpoints":

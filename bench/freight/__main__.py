@@ -49,6 +49,7 @@ def create_parser() -> argparse.ArgumentParser:
 
     gateway = argparse.ArgumentParser(add_help=False)
     gateway.add_argument("--flight-uri", action="append", default=[], help="token: PAGELAYER_TOKEN")
+    gateway.add_argument("--ca-file", type=Path)
     gateway.add_argument("--database", default="freight")
 
     parser = argparse.ArgumentParser(prog="python -m bench.freight", description=__doc__)
@@ -112,7 +113,8 @@ def get_host_options(arguments: argparse.Namespace, **overrides: Any) -> HostOpt
 
 def create_sink(arguments: argparse.Namespace) -> GatewaySink:
     token = os.environ.get("PAGELAYER_TOKEN", "")
-    return GatewaySink(Endpoints(arguments.database, token, tuple(arguments.flight_uri), (), ()))
+    uris = tuple(arguments.flight_uri)
+    return GatewaySink(Endpoints(arguments.database, token, uris, (), (), arguments.ca_file))
 
 
 def print_report(result: Result, **additions: Any) -> int:
@@ -175,7 +177,7 @@ def run_one_host(arguments: argparse.Namespace) -> int:
     observer_source = next(iter(sources), None)
     if arguments.observer_mount:
         observer_source = options.create_file_source(arguments.observer_mount / database, database)
-    sink = create_sink(arguments)
+    sink = create_sink(arguments) if arguments.flight_uri else None
     with create_pagelayer_tasks(options, sink, sources, observer_source, arguments.config) as tasks:
         run_host(options, tasks).save(arguments.output)
     return 0

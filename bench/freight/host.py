@@ -38,9 +38,9 @@ class HostOptions:
 
 
 def create_client_tasks(
-    options: HostOptions, sink: Sink, sources: Sequence[Source], floor: Source | None
+    options: HostOptions, sink: Sink | None, sources: Sequence[Source], floor: Source | None
 ) -> list[Task]:
-    """Spreads this host's readers over `sources`."""
+    """Spreads this host's readers over `sources`. A host without jobs needs no `sink`."""
     workload = options.workload
     jobs = [
         job for job in workload.jobs if job.index % options.writer_host_count == options.host_index
@@ -65,7 +65,7 @@ def create_client_tasks(
 @contextlib.contextmanager
 def create_pagelayer_tasks(
     options: HostOptions,
-    sink: Sink,
+    sink: Sink | None,
     sources: Sequence[FileSource],
     observer_source: FileSource | None,
     config_path: Path | None,

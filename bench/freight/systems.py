@@ -41,7 +41,12 @@ class GatewaySink(pagelayer.Writer):
         self, endpoints: Endpoints, gateway_index: int = 0, call_timeout_seconds: float = 120
     ) -> None:
         uris = endpoints.flight_uris[gateway_index:] + endpoints.flight_uris[:gateway_index]
-        super().__init__(uris, endpoints.token, call_timeout_seconds=call_timeout_seconds)
+        super().__init__(
+            uris,
+            endpoints.token,
+            ca_file=endpoints.ca_file,
+            call_timeout_seconds=call_timeout_seconds,
+        )
 
     def load(self, table_name: str, data: pa.RecordBatchReader) -> None:
         self.ingest(table_name, data.read_all(), "create_append")

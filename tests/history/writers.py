@@ -192,7 +192,7 @@ def run_producer(emit, period, endpoints, job_index):
         with pa.ipc.new_stream(body, rows.schema) as stream:
             stream.write(rows)
         content_type = "application/vnd.apache.arrow.stream"
-        return "/v1/tables/queue?mode=append", content_type, body.getvalue().to_pybytes()
+        return "/v1/load?table=queue&mode=append", content_type, body.getvalue().to_pybytes()
 
     run_http_job(emit, period, endpoints, job_index, 0.03, create_request)
 
