@@ -1,0 +1,232 @@
+//! Applies logged appends to the engine.
+//!
+//! Each transaction holds a prefix of each of its tables' queues and the progress rows that say
+//! so, which makes recovery exact (I4). It runs under the commit gate, in a task that no client
+//! can cancel.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use arrow::array::RecordBatch;
+use futures::future::try_join_all;
+use futures::stream::FuturesUnordered;
+use futures::{StreamExt, TryStreamExt, stream};
+use pagelayer_core::CommitSequence;
+
+use super::backlog::{PendingAppend, QueueSummary, ROW_GROUP_ROWS};
+use super::footprint::TableSet;
+use super::keys::CommittedKey;
+use super::record::decode_batches;
+use super::state::State;
+use super::{Result, SequencerError};
+use crate::engine::{EngineConnection, TableName};
+
+/// The most engine transactions that one call, or the background task, runs at once.
+const PARALLELISM: usize = 8;
+/// The most bytes in one call to the engine.
+const CALL_BYTES: usize = 16 << 20;
+/// The fixed cost of applying to a table, as a number of bytes.
+const TABLE_COST_BYTES: usize = 128 << 10;
+const RETRY_DELAY: Duration = Duration::from_millis(100);
+const MAX_ATTEMPTS: u32 = 300;
+
+impl State {
+    /// Applies every append to `tables` that was logged before the call.
+    pub async fn apply_pending(self: &Arc<Self>, tables: &TableSet) -> Result<()> {
+        let last_position = self.get_last_position();
+        if self.backlog.summarize(tables, last_position).is_empty() {
+            return Ok(());
+        }
+        self.create_protected_tables().await?;
+        let gate = self.commit_gate.clone().read_owned().await;
+        let (state, tables) = (self.clone(), tables.clone());
+        self.run_task(async move {
+            let _gate = gate;
+            state.apply_under_gate(&tables, last_position).await
+        })
+        .await
+    }
+
+    /// The caller holds the commit gate and is not cancelled.
+    pub async fn apply_under_gate(
+        self: &Arc<Self>,
+        tables: &TableSet,
+        last_position: CommitSequence,
+    ) -> Result<()> {
+        let groups = divide_evenly(self.backlog.summarize(tables, last_position));
+        let tasks = groups.into_iter().map(|group| {
+            let state = self.clone();
+            self.run_task(async move { state.apply_group(group, last_position).await })
+        });
+        try_join_all(tasks).await?;
+        Ok(())
+    }
+
+    async fn apply_group(
+        &self,
+        group: Vec<QueueSummary>,
+        last_position: CommitSequence,
+    ) -> Result<()> {
+        let mut apply_locks = Vec::new();
+        let mut work = Vec::new();
+        for queue in group {
+            apply_locks.push(queue.apply_lock.lock_owned().await);
+            let appends = self.backlog.peek(&queue.table, last_position);
+            if !appends.is_empty() {
+                work.push((queue.table, appends));
+            }
+        }
+        let progress: Vec<_> = work
+            .iter()
+            .map(|(table, appends)| (table.clone(), appends[appends.len() - 1].position))
+            .collect();
+        let Some(newest_position) = progress.iter().map(|(_, position)| *position).max() else {
+            return Ok(());
+        };
+        // The backlog's limit then also bounds the bytes that wait for the log.
+        self.store.wait_until_durable(newest_position).await?;
+        let _step = self.start_engine_step();
+        for attempt in 1.. {
+            match self.commit_appends(&work, &progress).await {
+                Ok(()) => break,
+                Err(
+                    error @ (SequencerError::Conflict(_) | SequencerError::ResourceExhausted(_)),
+                ) if attempt < MAX_ATTEMPTS => {
+                    tracing::warn!(%error, attempt, "retrying acknowledged appends");
+                    tokio::time::sleep(RETRY_DELAY).await;
+                }
+                Err(error) => {
+                    return Err(self.fail(format!("cannot apply acknowledged appends: {error}")));
+                }
+            }
+        }
+        for (table, position) in &progress {
+            self.backlog.remove_applied(table, *position);
+        }
+        Ok(())
+    }
+
+    async fn commit_appends(
+        &self,
+        work: &[(TableName, Vec<PendingAppend>)],
+        progress: &[(TableName, CommitSequence)],
+    ) -> Result<()> {
+        let mut connection = self.connections.acquire().await?;
+        connection.begin().await?;
+        for (table, appends) in work {
+            self.send_appends(&mut *connection, table, appends).await?;
+        }
+        let keys: Vec<_> = work
+            .iter()
+            .flat_map(|(_, appends)| appends)
+            .filter_map(|append| {
+                Some(CommittedKey {
+                    record: append.key?,
+                    commit_sequence: append.position,
+                })
+            })
+            .collect();
+        self.protected
+            .insert_progress(&mut *connection, progress)
+            .await?;
+        self.protected.insert_keys(&mut *connection, &keys).await?;
+        self.environment.crash_point("apply.before_commit").await;
+        connection.commit().await?;
+        self.connections.release(connection);
+        Ok(())
+    }
+
+    async fn send_appends(
+        &self,
+        connection: &mut dyn EngineConnection,
+        table: &TableName,
+        appends: &[PendingAppend],
+    ) -> Result<()> {
+        let mut calls = vec![Vec::new()];
+        let mut call_bytes = 0;
+        for append in appends {
+            if call_bytes > 0 && call_bytes + append.body.len() > CALL_BYTES {
+                calls.push(Vec::new());
+                call_bytes = 0;
+            }
+            call_bytes += append.body.len();
+            calls
+                .last_mut()
+                .expect("it starts with one")
+                .push(append.body.clone());
+        }
+        let decode_call = |bodies: Vec<bytes::Bytes>| {
+            self.environment
+                .run_blocking(move || -> Result<Vec<RecordBatch>> {
+                    let batches = bodies.into_iter().map(decode_batches);
+                    Ok(batches.collect::<Result<Vec<_>, _>>()?.concat())
+                })
+        };
+        let mut calls = stream::iter(calls).map(decode_call).buffered(2);
+        while let Some(batches) = calls.try_next().await? {
+            let row_count = connection.append(table, batches).await?;
+            metrics::counter!("pagelayer_gateway_applied_rows_total").increment(row_count);
+        }
+        Ok(())
+    }
+
+    /// Applies each queue once it holds a row group. Shorter queues wait for the seal, whose
+    /// checkpoint removes their WAL before it is logged, unless the backlog is under pressure.
+    pub async fn run_applier(self: Arc<Self>) -> Result<()> {
+        let mut running = FuturesUnordered::new();
+        let mut running_tables = BTreeSet::new();
+        loop {
+            let mut queues = self
+                .backlog
+                .summarize(&TableSet::all(), CommitSequence(u64::MAX));
+            let is_under_pressure = self.backlog.is_under_pressure();
+            queues.retain(|queue| {
+                (is_under_pressure || queue.row_count >= ROW_GROUP_ROWS)
+                    && !running_tables.contains(&queue.table)
+            });
+            queues.sort_by_key(|queue| std::cmp::Reverse(queue.size_bytes));
+            for QueueSummary { table, .. } in queues.into_iter().take(PARALLELISM - running.len()) {
+                running_tables.insert(table.clone());
+                let state = self.clone();
+                running.push(self.run_task(async move {
+                    // A seal may empty the queue while this waits for the gate.
+                    drop(state.commit_gate.read().await);
+                    let tables = TableSet::from_name(&table);
+                    let queues = state.backlog.summarize(&tables, CommitSequence(u64::MAX));
+                    if is_under_pressure
+                        || queues.iter().any(|queue| queue.row_count >= ROW_GROUP_ROWS)
+                    {
+                        state.apply_pending(&tables).await?;
+                    }
+                    Ok(table)
+                }));
+            }
+            tokio::select! {
+                biased;
+                Some(table) = running.next() => {
+                    running_tables.remove(&table?);
+                }
+                () = self.backlog.apply_needed.notified() => {}
+            }
+        }
+    }
+}
+
+/// Divides `queues` into groups of about equal cost, each sorted by table name.
+fn divide_evenly(mut queues: Vec<QueueSummary>) -> Vec<Vec<QueueSummary>> {
+    queues.sort_by_key(|queue| std::cmp::Reverse(queue.size_bytes));
+    let mut groups = Vec::new();
+    groups.resize_with(queues.len().min(PARALLELISM), || (0, Vec::new()));
+    for queue in queues {
+        let cheapest = groups.iter_mut().min_by_key(|(cost_bytes, _)| *cost_bytes);
+        let (cost_bytes, group) = cheapest.expect("there is a group for the first queue");
+        *cost_bytes += queue.size_bytes + TABLE_COST_BYTES;
+        group.push(queue);
+    }
+    let sorted_groups = groups.into_iter().map(|(_, mut group)| {
+        group.sort_by(|left, right| left.table.cmp(&right.table));
+        group
+    });
+    sorted_groups.collect()
+}

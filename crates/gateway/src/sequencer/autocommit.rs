@@ -1,0 +1,344 @@
+//! Runs a request as one transaction, and retries it after a conflict.
+//!
+//! Short writes to one table share a transaction. DuckDB has no savepoints, so when one of them
+//! fails, the others run again without it, and it runs alone: it fails only on committed state.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use tokio::sync::oneshot;
+
+use super::cancellation::Cancellation;
+use super::catalog::CatalogVersion;
+use super::footprint::{Footprint, TableSet};
+use super::keys::KeyClaim;
+use super::operation::{Operation, Plan};
+use super::session::ConnectionLease;
+use super::state::State;
+use super::transaction::Transaction;
+use super::{Outcome, Result, SequencerError, Session};
+use crate::engine::StatementKind;
+
+const MAX_ATTEMPTS: usize = 16;
+const MAX_MERGED_WRITES: usize = 64;
+const MAX_QUEUED_WRITES: usize = 4096;
+/// A larger load has a transaction of its own.
+const MAX_MERGED_LOAD_BYTES: u64 = 16 << 20;
+
+/// Operations that commit together or not at all.
+pub struct Request {
+    pub operations: Vec<Operation>,
+    /// The claim on the request's key, or why it must not write.
+    pub claim: Result<Option<KeyClaim>>,
+    pub cancellation: Cancellation,
+}
+
+/// The waiting writes, by their table and whether they take its barrier. A queue exists while its
+/// task runs.
+#[derive(Default)]
+pub struct MergeQueues(Mutex<BTreeMap<QueueKey, VecDeque<QueuedWrite>>>);
+
+type QueueKey = (TableSet, bool);
+
+struct QueuedWrite {
+    request: Request,
+    plan: Plan,
+    reply: oneshot::Sender<Result<Outcome>>,
+}
+
+impl MergeQueues {
+    pub fn clear(&self) {
+        self.0.lock().clear();
+    }
+}
+
+impl State {
+    /// Returns the last operation's rows and the sum of the row counts, not yet confirmed.
+    pub async fn run_autocommit(
+        self: &Arc<Self>,
+        session: &Session,
+        request: Request,
+    ) -> Result<Outcome> {
+        let mut lease = request
+            .cancellation
+            .run(self.lease_connection(session))
+            .await??;
+        let version = self.catalog.get_version();
+        let result = match request.operations[0].plan(&mut *lease).await {
+            Ok(plan) if !lease.has_state() && is_mergeable(&request, &plan) => {
+                self.release_connection(lease);
+                return self.enqueue_write(request, plan).await;
+            }
+            Ok(plan) => {
+                self.run_with_retries(&mut lease, &request, Some((plan, version)))
+                    .await
+            }
+            Err(error) => Err(error),
+        };
+        self.release_connection(lease);
+        result
+    }
+
+    async fn run_with_retries(
+        self: &Arc<Self>,
+        lease: &mut ConnectionLease,
+        request: &Request,
+        mut first_plan: Option<(Plan, Option<CatalogVersion>)>,
+    ) -> Result<Outcome> {
+        let mut expected = Footprint::default();
+        if request.operations.len() > 1 {
+            // Later operations can be planned only after the earlier ones have run.
+            let is_statement = |operation| matches!(operation, &Operation::Statement(_));
+            expected.read.is_all = request.operations.iter().any(is_statement);
+            expected.writes_database = matches!(request.claim, Ok(Some(_)));
+        }
+        let mut attempts_left = MAX_ATTEMPTS + request.operations.len();
+        loop {
+            let (plan, version) = match first_plan.take() {
+                Some(first_plan) => first_plan,
+                None => {
+                    let version = self.catalog.get_version();
+                    (request.operations[0].plan(&mut **lease).await?, version)
+                }
+            };
+            expected.extend(&plan.footprint);
+            let mut transaction = Transaction::begin(
+                self,
+                &mut **lease,
+                &expected,
+                version,
+                &request.cancellation,
+            )
+            .await?;
+            let result = self
+                .run_operations(&mut transaction, lease, request, plan)
+                .await;
+            // A retry takes all the barriers that this attempt found before its snapshot.
+            expected.extend(&transaction.footprint);
+            let result = match result {
+                Ok(outcome) => commit_request(transaction, lease, request, outcome).await,
+                Err(error) => transaction.rollback(&mut **lease).await.and(Err(error)),
+            };
+            attempts_left -= 1;
+            if attempts_left == 0 || !matches!(result, Err(SequencerError::Conflict(_))) {
+                return result;
+            }
+            metrics::counter!("pagelayer_gateway_conflict_retries_total").increment(1);
+            if attempts_left < MAX_ATTEMPTS {
+                expected.barrier = expected.get_written();
+            }
+        }
+    }
+
+    async fn run_operations(
+        &self,
+        transaction: &mut Transaction,
+        lease: &mut ConnectionLease,
+        request: &Request,
+        first_plan: Plan,
+    ) -> Result<Outcome> {
+        let mut first_plan = Some(first_plan);
+        let mut total = Outcome::default();
+        for operation in &request.operations {
+            let plan = match first_plan.take() {
+                Some(plan) => plan,
+                None => operation.plan(&mut **lease).await?,
+            };
+            if plan.footprint.writes_database {
+                request.claim.as_ref().map_err(Clone::clone)?;
+            }
+            if plan.footprint.changes_session {
+                self.bind_connection(lease)?;
+            }
+            let outcome = transaction
+                .run(&mut **lease, operation, &plan, &request.cancellation)
+                .await?;
+            total.append(outcome);
+        }
+        Ok(total)
+    }
+
+    async fn enqueue_write(self: &Arc<Self>, request: Request, plan: Plan) -> Result<Outcome> {
+        let queue_key = (
+            plan.footprint.get_written(),
+            !plan.footprint.barrier.is_empty(),
+        );
+        let (reply, receiver) = oneshot::channel();
+        {
+            let mut queues = self.merge_queues.0.lock();
+            let queue = queues.entry(queue_key.clone()).or_insert_with(|| {
+                drop(self.run_task(self.clone().run_queue(queue_key.clone())));
+                VecDeque::new()
+            });
+            if queue.len() >= MAX_QUEUED_WRITES {
+                return Err(SequencerError::ResourceExhausted(format!(
+                    "{MAX_QUEUED_WRITES} writes are waiting for {}, which is the limit",
+                    queue_key.0
+                )));
+            }
+            queue.push_back(QueuedWrite {
+                request,
+                plan,
+                reply,
+            });
+        }
+        receiver
+            .await
+            .map_err(|_| SequencerError::OutcomeUnknown("the sequencer stopped".to_owned()))?
+    }
+
+    async fn run_queue(self: Arc<Self>, queue_key: QueueKey) -> Result<()> {
+        loop {
+            self.admission.wait_until_available().await;
+            let writes = {
+                let mut queues = self.merge_queues.0.lock();
+                match queues.get_mut(&queue_key).filter(|queue| !queue.is_empty()) {
+                    Some(queue) => queue.drain(..queue.len().min(MAX_MERGED_WRITES)).collect(),
+                    None => {
+                        queues.remove(&queue_key);
+                        return Ok(());
+                    }
+                }
+            };
+            // The groups that remain, last first.
+            let mut groups: Vec<Vec<QueuedWrite>> = vec![writes];
+            while let Some(group) = groups.pop() {
+                groups.extend(self.run_group(group).await.into_iter().rev());
+            }
+        }
+    }
+
+    /// Replies to the writes, or returns them as smaller groups to run in order.
+    async fn run_group(self: &Arc<Self>, mut writes: Vec<QueuedWrite>) -> Vec<Vec<QueuedWrite>> {
+        let session = Session::default();
+        let mut lease = match self.lease_connection(&session).await {
+            Ok(lease) => lease,
+            Err(error) => {
+                writes
+                    .into_iter()
+                    .for_each(|write| drop(write.reply.send(Err(error.clone()))));
+                return Vec::new();
+            }
+        };
+        let mut groups = Vec::new();
+        if writes.len() == 1 {
+            let QueuedWrite {
+                request,
+                plan,
+                reply,
+            } = writes.remove(0);
+            let result = self
+                .run_with_retries(&mut lease, &request, Some((plan, None)))
+                .await;
+            drop(reply.send(result));
+        } else {
+            match self.run_merged(&mut lease, &writes).await {
+                Ok(outcomes) => {
+                    metrics::counter!("pagelayer_gateway_merged_writes_total")
+                        .increment(writes.len() as u64);
+                    for (write, outcome) in writes.into_iter().zip(outcomes) {
+                        drop(write.reply.send(Ok(outcome)));
+                    }
+                }
+                Err(Some(failed_index)) => {
+                    let later_writes = writes.split_off(failed_index + 1);
+                    let failed_write = writes.split_off(failed_index);
+                    groups = vec![writes, failed_write, later_writes];
+                    groups.retain(|group| !group.is_empty());
+                }
+                Err(None) => groups = writes.into_iter().map(|write| vec![write]).collect(),
+            }
+        }
+        self.release_connection(lease);
+        groups
+    }
+
+    /// The error is the index of the write that failed, if it is known.
+    async fn run_merged(
+        self: &Arc<Self>,
+        lease: &mut ConnectionLease,
+        writes: &[QueuedWrite],
+    ) -> Result<Vec<Outcome>, Option<usize>> {
+        let (connection, uncancelled) = (&mut **lease, Cancellation::default());
+        let transaction = Transaction::begin(
+            self,
+            connection,
+            &writes[0].plan.footprint,
+            None,
+            &uncancelled,
+        );
+        let mut transaction = transaction.await.map_err(|_| None)?;
+        let mut outcomes = Vec::new();
+        let mut keys = Vec::new();
+        for QueuedWrite { request, plan, .. } in writes {
+            let result = transaction
+                .run(
+                    connection,
+                    &request.operations[0],
+                    plan,
+                    &request.cancellation,
+                )
+                .await;
+            let Ok(outcome) = result else { break };
+            keys.extend(request.create_key_record(&outcome));
+            outcomes.push(outcome);
+        }
+        let failed_index = (outcomes.len() < writes.len()).then_some(outcomes.len());
+        let is_cancelled = |write: &QueuedWrite| write.request.cancellation.check().is_err();
+        if let Some(index) = failed_index.or_else(|| writes.iter().position(is_cancelled)) {
+            transaction.rollback(connection).await.map_err(|_| None)?;
+            return Err(Some(index));
+        }
+        // After an unknown outcome the sequencer has failed, so nothing runs twice.
+        let commit_sequence = transaction
+            .commit(connection, keys, &uncancelled)
+            .await
+            .map_err(|_| None)?;
+        for outcome in &mut outcomes {
+            outcome.commit_sequence = commit_sequence;
+        }
+        Ok(outcomes)
+    }
+}
+
+impl Request {
+    fn create_key_record(&self, outcome: &Outcome) -> Option<super::keys::KeyRecord> {
+        let claim = self.claim.as_ref().ok()?.as_ref()?;
+        Some(claim.create_record(outcome.row_count.unwrap_or(0)))
+    }
+}
+
+async fn commit_request(
+    transaction: Transaction,
+    lease: &mut ConnectionLease,
+    request: &Request,
+    mut outcome: Outcome,
+) -> Result<Outcome> {
+    let keys = Vec::from_iter(request.create_key_record(&outcome));
+    outcome.commit_sequence = transaction
+        .commit(&mut **lease, keys, &request.cancellation)
+        .await?;
+    Ok(outcome)
+}
+
+/// Whether the request is one write to one table that delays no write but those it would anyway.
+fn is_mergeable(request: &Request, plan: &Plan) -> bool {
+    let footprint = &plan.footprint;
+    let written = footprint.get_written();
+    let is_short = match request.operations.as_slice() {
+        [Operation::Load(load)] => load.rows.size_bytes() <= MAX_MERGED_LOAD_BYTES,
+        // An INSERT without parameters may generate any number of rows.
+        [Operation::Statement(statement)] => {
+            plan.get_kind() == Some(StatementKind::Modify) || !statement.parameters.is_empty()
+        }
+        _ => false,
+    };
+    is_short
+        && request.claim.is_ok()
+        && written.names.len() == 1
+        && !written.is_all
+        && footprint.read.is_subset(&written)
+        && !footprint.changes_catalog
+        && !footprint.changes_session
+}

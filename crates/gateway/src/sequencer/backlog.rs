@@ -1,0 +1,178 @@
+//! The appends that are in the log and not yet in the engine.
+//!
+//! - A record gets its position and enters its table's queue in one step, so the queues hold
+//!   every unapplied append below the log's next position, in order.
+//! - An append leaves its queue only after the engine has committed it.
+//! - Space is granted in arrival order, so under backpressure every writer advances.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use pagelayer_core::CommitSequence;
+use parking_lot::Mutex;
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
+
+use super::Result;
+use super::footprint::TableSet;
+use super::keys::KeyRecord;
+use crate::engine::TableName;
+use crate::store::MAX_RECORD_BYTES;
+
+/// DuckDB writes a transaction of at least this many rows to blocks instead of the WAL.
+pub const ROW_GROUP_ROWS: u64 = 122_880;
+
+#[derive(Clone)]
+pub struct PendingAppend {
+    pub position: CommitSequence,
+    pub row_count: u64,
+    pub key: Option<KeyRecord>,
+    /// An Arrow IPC stream.
+    pub body: Bytes,
+}
+
+#[derive(Default)]
+struct TableQueue {
+    appends: VecDeque<(PendingAppend, Option<OwnedSemaphorePermit>)>,
+    row_count: u64,
+    size_bytes: usize,
+    apply_lock: Arc<tokio::sync::Mutex<()>>,
+}
+
+/// One table's queue at one instant.
+pub struct QueueSummary {
+    pub table: TableName,
+    pub row_count: u64,
+    pub size_bytes: usize,
+    /// Held while the table's appends are applied. Take several in the order of their names.
+    pub apply_lock: Arc<tokio::sync::Mutex<()>>,
+}
+
+pub struct Backlog {
+    queues: Mutex<BTreeMap<TableName, TableQueue>>,
+    space: Arc<Semaphore>,
+    capacity_bytes: usize,
+    /// Notified when a queue holds a row group, or the backlog is under pressure.
+    pub apply_needed: Notify,
+}
+
+impl Backlog {
+    pub fn new(capacity_bytes: usize) -> Self {
+        let capacity_bytes = capacity_bytes.clamp(2 * MAX_RECORD_BYTES, Semaphore::MAX_PERMITS);
+        Self {
+            queues: Mutex::default(),
+            space: Arc::new(Semaphore::new(capacity_bytes)),
+            capacity_bytes,
+            apply_needed: Notify::new(),
+        }
+    }
+
+    pub async fn reserve(&self, size_bytes: usize) -> OwnedSemaphorePermit {
+        let permit = self
+            .space
+            .clone()
+            .acquire_many_owned(size_bytes as u32)
+            .await;
+        permit.expect("the semaphore is never closed")
+    }
+
+    pub fn try_reserve(&self, size_bytes: usize) -> Option<OwnedSemaphorePermit> {
+        self.space
+            .clone()
+            .try_acquire_many_owned(size_bytes as u32)
+            .ok()
+    }
+
+    pub fn get_size_bytes(&self) -> usize {
+        self.capacity_bytes - self.space.available_permits()
+    }
+
+    /// Whether queues should be applied before they hold a row group.
+    pub fn is_under_pressure(&self) -> bool {
+        self.get_size_bytes() > self.capacity_bytes / 4
+    }
+
+    /// Queues the append that `log_append` logs, and returns its position.
+    pub fn push(
+        &self,
+        table: &TableName,
+        reservation: Option<OwnedSemaphorePermit>,
+        log_append: impl FnOnce() -> Result<PendingAppend>,
+    ) -> Result<CommitSequence> {
+        let mut queues = self.queues.lock();
+        let append = log_append()?;
+        let position = append.position;
+        let queue = queues.entry(table.clone()).or_default();
+        queue.row_count += append.row_count;
+        queue.size_bytes += append.body.len();
+        queue.appends.push_back((append, reservation));
+        if queue.row_count >= ROW_GROUP_ROWS || self.is_under_pressure() {
+            self.apply_needed.notify_one();
+        }
+        Ok(position)
+    }
+
+    /// Returns once no call of `push` that started earlier is running.
+    pub fn wait_for_pushes(&self) {
+        drop(self.queues.lock());
+    }
+
+    /// The queues of `tables` that hold an append at or below `last_position`, by name.
+    pub fn summarize(&self, tables: &TableSet, last_position: CommitSequence) -> Vec<QueueSummary> {
+        let queues = self.queues.lock();
+        let selected = queues.iter().filter(|(table, queue)| {
+            let oldest = queue.appends.front();
+            tables.contains(table)
+                && oldest.is_some_and(|(append, _)| append.position <= last_position)
+        });
+        let summaries = selected.map(|(table, queue)| QueueSummary {
+            table: table.clone(),
+            row_count: queue.row_count,
+            size_bytes: queue.size_bytes,
+            apply_lock: queue.apply_lock.clone(),
+        });
+        summaries.collect()
+    }
+
+    /// The caller holds the table's apply lock.
+    pub fn peek(&self, table: &TableName, last_position: CommitSequence) -> Vec<PendingAppend> {
+        let queues = self.queues.lock();
+        let appends = queues
+            .get(table)
+            .into_iter()
+            .flat_map(|queue| &queue.appends);
+        appends
+            .map(|(append, _)| append)
+            .take_while(|append| append.position <= last_position)
+            .cloned()
+            .collect()
+    }
+
+    /// The caller holds the table's apply lock.
+    pub fn remove_applied(&self, table: &TableName, last_position: CommitSequence) {
+        let mut queues = self.queues.lock();
+        let Some(queue) = queues.get_mut(table) else {
+            return;
+        };
+        let count = queue
+            .appends
+            .partition_point(|(append, _)| append.position <= last_position);
+        let applied: Vec<_> = queue.appends.drain(..count).collect();
+        for (append, _) in &applied {
+            queue.row_count -= append.row_count;
+            queue.size_bytes -= append.body.len();
+        }
+        // Free the memory outside the lock.
+        drop(queues);
+    }
+
+    pub fn remove_empty_queues(&self) {
+        self.queues.lock().retain(|_, queue| {
+            !queue.appends.is_empty() || Arc::strong_count(&queue.apply_lock) > 1
+        });
+    }
+
+    pub fn clear(&self) {
+        self.queues.lock().clear();
+    }
+}

@@ -1,0 +1,375 @@
+//! Explicit transactions.
+//!
+//! One holds nothing in the engine until it runs SQL or an ingest outside the append path. Until
+//! then its appends stay spooled, so a slow client that only appends blocks no checkpoint.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+use super::cancellation::Cancellation;
+use super::footprint::Footprint;
+use super::operation::{Load, Operation};
+use super::session::{ConnectionLease, WeakSession};
+use super::state::{KeyCheck, State};
+use super::transaction::Transaction;
+use super::{IngestMode, Outcome, Result, SequencerError, Session, TransactionId};
+
+/// Beyond this, the oldest transaction that holds nothing is forgotten.
+const MAX_TRANSACTIONS: usize = 16_384;
+const MAX_DEFERRED_LOADS: usize = 4096;
+/// A larger deferred load is checked against its table only at the commit.
+const MAX_CHECKED_LOAD_BYTES: u64 = 16 << 20;
+
+enum Phase {
+    /// Its table references are valid on every connection.
+    Deferred(Vec<Load>),
+    Open(Box<(Transaction, ConnectionLease)>),
+    Failed(SequencerError),
+}
+
+struct Entry {
+    phase: Phase,
+    row_count: u64,
+    /// The session of its last request.
+    session: Option<WeakSession>,
+    last_used_at: Instant,
+}
+
+impl Entry {
+    fn holds_resources(&self) -> bool {
+        match &self.phase {
+            Phase::Deferred(loads) => !loads.is_empty(),
+            Phase::Open(_) => true,
+            Phase::Failed(_) => false,
+        }
+    }
+}
+
+type SharedEntry = Arc<tokio::sync::Mutex<Entry>>;
+
+#[derive(Default)]
+pub struct ExplicitTransactions(Mutex<BTreeMap<TransactionId, (SharedEntry, Cancellation)>>);
+
+impl ExplicitTransactions {
+    pub fn clear(&self) {
+        let entries = std::mem::take(&mut *self.0.lock());
+        drop(entries);
+    }
+
+    fn get(&self, id: TransactionId) -> Result<(SharedEntry, Cancellation)> {
+        self.0.lock().get(&id).cloned().ok_or_else(|| {
+            SequencerError::Conflict(
+                "the transaction is not open: it has ended, or the gateway failed over; roll back and start again".to_owned(),
+            )
+        })
+    }
+}
+
+impl State {
+    pub fn begin_transaction(&self) -> Result<TransactionId> {
+        let mut registry = self.transactions.0.lock();
+        if registry.len() >= MAX_TRANSACTIONS {
+            let unused = registry.iter().filter_map(|(id, (entry, _))| {
+                let entry = entry
+                    .try_lock()
+                    .ok()
+                    .filter(|entry| !entry.holds_resources())?;
+                Some((entry.last_used_at, *id))
+            });
+            let Some((_, id)) = unused.min() else {
+                return Err(SequencerError::ResourceExhausted(format!(
+                    "{MAX_TRANSACTIONS} transactions are open, which is the limit"
+                )));
+            };
+            registry.remove(&id);
+        }
+        let id = TransactionId(self.environment.random_u64());
+        let entry = Entry {
+            phase: Phase::Deferred(Vec::new()),
+            row_count: 0,
+            session: None,
+            last_used_at: Instant::now(),
+        };
+        registry.insert(id, (Arc::new(entry.into()), Cancellation::default()));
+        Ok(id)
+    }
+
+    /// Runs `work` on the connection that sees the transaction's uncommitted changes.
+    pub async fn use_connection<T>(
+        &self,
+        id: Option<TransactionId>,
+        session: &Session,
+        work: impl AsyncFnOnce(&mut ConnectionLease) -> Result<T>,
+    ) -> Result<T> {
+        if let Some((entry, _)) = id.and_then(|id| self.transactions.get(id).ok())
+            && let Phase::Open(open) = &mut entry.lock().await.phase
+        {
+            return work(&mut open.1).await;
+        }
+        let mut lease = self.lease_connection(session).await?;
+        let result = work(&mut lease).await;
+        self.release_connection(lease);
+        result
+    }
+
+    /// An error that may have had an effect fails the transaction.
+    pub async fn run_in_transaction(
+        self: &Arc<Self>,
+        id: TransactionId,
+        session: &Session,
+        operations: Vec<Operation>,
+        cancellation: &Cancellation,
+    ) -> Result<Outcome> {
+        let (entry, rollback) = self.transactions.get(id)?;
+        let mut entry = cancellation.run(entry.lock()).await?;
+        entry.session = Some(session.downgrade());
+        let mut total = Outcome::default();
+        let work = async {
+            for operation in operations {
+                total.append(
+                    self.run_operation(&mut entry, session, operation, cancellation)
+                        .await?,
+                );
+            }
+            Ok(())
+        };
+        let result: Result<()> = cancellation.run_linked(&rollback, work).await;
+        entry.last_used_at = Instant::now();
+        entry.row_count += total.row_count.unwrap_or(0);
+        result.map(|()| total)
+    }
+
+    async fn run_operation(
+        self: &Arc<Self>,
+        entry: &mut Entry,
+        session: &Session,
+        mut operation: Operation,
+        cancellation: &Cancellation,
+    ) -> Result<Outcome> {
+        if let Phase::Deferred(loads) = &mut entry.phase {
+            if let Operation::Load(load) = &mut operation
+                && loads.len() < MAX_DEFERRED_LOADS
+                && cancellation
+                    .run(self.prepare_deferral(session, load))
+                    .await??
+            {
+                loads.push(load.clone());
+                return Ok(Outcome {
+                    row_count: Some(load.rows.row_count()),
+                    ..Outcome::default()
+                });
+            }
+            let deferred = loads.clone();
+            entry.phase = self
+                .open_transaction(session, &operation, cancellation)
+                .await?;
+            for load in deferred {
+                let result = self
+                    .run_in_open(entry, &Operation::Load(load), cancellation)
+                    .await;
+                if let Err(error) = result {
+                    return Err(self.fail_transaction(entry, error).await);
+                }
+            }
+        }
+        self.run_in_open(entry, &operation, cancellation).await
+    }
+
+    /// Returns whether `load` can wait for the commit, and if so checks it and qualifies its table.
+    async fn prepare_deferral(
+        self: &Arc<Self>,
+        session: &Session,
+        load: &mut Load,
+    ) -> Result<bool> {
+        if !matches!(load.mode, IngestMode::Append | IngestMode::CreateAppend) {
+            return Ok(false);
+        }
+        let table = self.qualify_table(session, &load.table).await?;
+        let Some((description, _)) = self.lock_appendable_table(&table).await? else {
+            return Ok(false);
+        };
+        if load.rows.size_bytes() <= MAX_CHECKED_LOAD_BYTES {
+            self.cast_rows(&description, load).await?;
+        }
+        load.table = description.definition.name.to_reference();
+        Ok(true)
+    }
+
+    async fn open_transaction(
+        self: &Arc<Self>,
+        session: &Session,
+        first: &Operation,
+        cancellation: &Cancellation,
+    ) -> Result<Phase> {
+        let mut lease = cancellation.run(self.lease_connection(session)).await??;
+        let begin = async {
+            let mut expected: Footprint = first.plan(&mut *lease).await?.footprint;
+            // Its later statements may read any table, and its commit may record a key.
+            expected.read.is_all = true;
+            self.create_protected_tables().await?;
+            Transaction::begin(self, &mut *lease, &expected, None, cancellation).await
+        };
+        match begin.await {
+            Ok(transaction) => {
+                lease.mark_in_transaction();
+                Ok(Phase::Open(Box::new((transaction, lease))))
+            }
+            Err(error) => {
+                self.release_connection(lease);
+                Err(error)
+            }
+        }
+    }
+
+    async fn run_in_open(
+        &self,
+        entry: &mut Entry,
+        operation: &Operation,
+        cancellation: &Cancellation,
+    ) -> Result<Outcome> {
+        let (transaction, lease) = match &mut entry.phase {
+            Phase::Open(open) => &mut **open,
+            Phase::Failed(error) => return Err(error.clone()),
+            Phase::Deferred(_) => unreachable!("the caller opens the transaction"),
+        };
+        let plan = operation.plan(&mut **lease).await?;
+        if plan.footprint.changes_session {
+            self.bind_connection(lease)?;
+            lease.mark_in_transaction();
+        }
+        match transaction
+            .run(&mut **lease, operation, &plan, cancellation)
+            .await
+        {
+            Ok(outcome) => Ok(outcome),
+            Err(error) => Err(self.fail_transaction(entry, error).await),
+        }
+    }
+
+    /// Rolls back, and makes every later request of the transaction fail. Returns `error`.
+    async fn fail_transaction(&self, entry: &mut Entry, error: SequencerError) -> SequencerError {
+        if matches!(entry.phase, Phase::Failed(_)) {
+            return error;
+        }
+        let later_error = match &error {
+            SequencerError::Invalid(_)
+            | SequencerError::Denied(_)
+            | SequencerError::Cancelled(_) => SequencerError::Invalid(format!(
+                "the transaction has failed, so roll it back; the cause was: {error}"
+            )),
+            error => error.clone(),
+        };
+        if let Phase::Open(open) = std::mem::replace(&mut entry.phase, Phase::Failed(later_error)) {
+            let (transaction, mut lease) = *open;
+            if transaction.rollback(&mut *lease).await.is_ok() {
+                self.release_connection(lease);
+            }
+        }
+        error
+    }
+
+    /// Ends the transaction, also on an error. The outcome is not yet confirmed.
+    pub async fn commit_transaction(
+        self: &Arc<Self>,
+        id: TransactionId,
+        key: Option<&str>,
+        cancellation: &Cancellation,
+    ) -> Result<Outcome> {
+        let claim = match cancellation.run(self.check_key(key, "commit")).await?? {
+            KeyCheck::New(claim) => claim,
+            KeyCheck::Duplicate(outcome) => {
+                self.rollback_transaction(id).await;
+                return Ok(outcome);
+            }
+        };
+        let Some((entry, _)) = self.transactions.0.lock().remove(&id) else {
+            return Err(SequencerError::OutcomeUnknown(
+                "the transaction is not open: an earlier commit may have ended it, or the gateway failed over".to_owned(),
+            ));
+        };
+        let mut entry = entry.lock().await;
+        let ended = Phase::Failed(SequencerError::Invalid(
+            "the transaction has ended".to_owned(),
+        ));
+        match std::mem::replace(&mut entry.phase, ended) {
+            Phase::Failed(error) => Err(error),
+            Phase::Deferred(loads) if loads.is_empty() => Ok(Outcome::default()),
+            Phase::Deferred(loads) => {
+                self.check_writable()?;
+                cancellation
+                    .run(self.commit_loads(Session::default(), loads, claim))
+                    .await?
+            }
+            Phase::Open(open) => {
+                let (transaction, mut lease) = *open;
+                let keys = Vec::from_iter(
+                    claim
+                        .as_ref()
+                        .map(|claim| claim.create_record(entry.row_count)),
+                );
+                let result = transaction.commit(&mut *lease, keys, cancellation).await;
+                self.release_connection(lease);
+                Ok(Outcome {
+                    commit_sequence: result?,
+                    ..Outcome::default()
+                })
+            }
+        }
+    }
+
+    /// Interrupts the transaction's running statement. An unknown transaction is rolled back already.
+    pub async fn rollback_transaction(&self, id: TransactionId) {
+        let Some((entry, rollback)) = self.transactions.0.lock().remove(&id) else {
+            return;
+        };
+        let error = SequencerError::Cancelled("the transaction was rolled back".to_owned());
+        rollback.cancel(error.clone());
+        self.fail_transaction(&mut *entry.lock().await, error).await;
+    }
+
+    /// Rolls back the transactions that are idle for too long, cancelled, or without a client.
+    pub async fn expire_transactions(&self) {
+        let entries: Vec<_> = self
+            .transactions
+            .0
+            .lock()
+            .values()
+            .map(|(entry, _)| entry.clone())
+            .collect();
+        for entry in entries {
+            if let Ok(mut entry) = entry.try_lock()
+                && let Some(error) = self.get_expiry_error(&entry)
+            {
+                tracing::warn!(%error, "rolling back a transaction");
+                self.fail_transaction(&mut entry, error).await;
+            }
+        }
+    }
+
+    fn get_expiry_error(&self, entry: &Entry) -> Option<SequencerError> {
+        let (option, timeout) = match &entry.phase {
+            _ if !entry.holds_resources() => return None,
+            Phase::Open(open) => match open.0.get_cancellation().check() {
+                Ok(()) => (
+                    "--transaction-idle-timeout",
+                    self.options.transaction_idle_timeout,
+                ),
+                Err(error) => return Some(error),
+            },
+            _ => ("--session-idle-timeout", self.options.session_idle_timeout),
+        };
+        let reason = if entry.session.as_ref().is_some_and(WeakSession::is_closed) {
+            "its client disconnected".to_owned()
+        } else if entry.last_used_at.elapsed() >= timeout {
+            format!("it was idle for {option} ({timeout:?})")
+        } else {
+            return None;
+        };
+        Some(SequencerError::Conflict(format!(
+            "the transaction was rolled back because {reason}"
+        )))
+    }
+}

@@ -1,0 +1,145 @@
+//! The tables that an operation reads and changes.
+
+use std::collections::BTreeSet;
+
+use crate::engine::{StatementAnalysis, StatementKind, TableName};
+
+/// Stored tables. Temporary tables are never members.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct TableSet {
+    /// The set holds every table, whatever `names` holds.
+    pub is_all: bool,
+    pub names: BTreeSet<TableName>,
+}
+
+impl TableSet {
+    pub fn new<'a>(names: impl IntoIterator<Item = &'a TableName>, is_all: bool) -> Self {
+        let names = names.into_iter().filter(|name| !name.is_temporary());
+        Self {
+            is_all,
+            names: names.cloned().collect(),
+        }
+    }
+
+    pub fn all() -> Self {
+        Self::new([], true)
+    }
+
+    pub fn from_name(name: &TableName) -> Self {
+        Self::new([name], false)
+    }
+
+    pub fn is_empty(&self) -> bool {
+        !self.is_all && self.names.is_empty()
+    }
+
+    pub fn contains(&self, name: &TableName) -> bool {
+        self.is_all || self.names.contains(name)
+    }
+
+    pub fn is_subset(&self, other: &Self) -> bool {
+        other.is_all || (!self.is_all && self.names.is_subset(&other.names))
+    }
+
+    pub fn intersects(&self, other: &Self) -> bool {
+        if self.is_all || other.is_all {
+            return !self.is_empty() && !other.is_empty();
+        }
+        !self.names.is_disjoint(&other.names)
+    }
+
+    pub fn extend(&mut self, other: &Self) {
+        self.is_all |= other.is_all;
+        self.names.extend(other.names.iter().cloned());
+    }
+}
+
+impl std::fmt::Display for TableSet {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        if self.is_all {
+            return formatter.write_str("every table");
+        }
+        let names: Vec<_> = self.names.iter().map(ToString::to_string).collect();
+        write!(formatter, "table {}", names.join(", "))
+    }
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Footprint {
+    /// Their acknowledged appends are applied first.
+    pub read: TableSet,
+    /// Only gain rows, so other writers continue.
+    pub inserted: TableSet,
+    /// Other writes to them wait from the start of the operation until its commit.
+    pub barrier: TableSet,
+    /// The part of `barrier` that is created, altered or dropped.
+    pub redefined: TableSet,
+    pub changes_catalog: bool,
+    pub writes_database: bool,
+    /// Leaves temporary objects or settings on its connection.
+    pub changes_session: bool,
+}
+
+impl Footprint {
+    pub fn from_analysis(analysis: &StatementAnalysis) -> Self {
+        let written = TableSet::new(&analysis.written_tables, analysis.writes_unknown_tables);
+        let is_definition = matches!(
+            analysis.kind,
+            StatementKind::CreateTableAs | StatementKind::Definition
+        );
+        let mut footprint = Self {
+            read: TableSet::new(&analysis.read_tables, analysis.reads_unknown_tables),
+            changes_catalog: is_definition && analysis.writes_database,
+            writes_database: analysis.writes_database,
+            changes_session: analysis.kind == StatementKind::Session
+                || (is_definition && !analysis.writes_database)
+                || analysis.written_tables.iter().any(TableName::is_temporary),
+            ..Self::default()
+        };
+        if !analysis.writes_database {
+            return footprint;
+        }
+        if is_definition {
+            footprint.redefined = written.clone();
+        }
+        if analysis.kind == StatementKind::Insert && !written.is_all {
+            footprint.inserted = written;
+        } else {
+            footprint.barrier = written;
+        }
+        footprint
+    }
+
+    /// The footprint of an ingest into `table`.
+    pub fn from_load(table: &TableName, creates_table: bool) -> Self {
+        let mut footprint = Self {
+            changes_catalog: creates_table && !table.is_temporary(),
+            writes_database: !table.is_temporary(),
+            changes_session: table.is_temporary(),
+            ..Self::default()
+        };
+        if creates_table {
+            footprint.barrier = TableSet::from_name(table);
+            footprint.redefined = TableSet::from_name(table);
+        } else {
+            footprint.inserted = TableSet::from_name(table);
+        }
+        footprint
+    }
+
+    pub fn get_written(&self) -> TableSet {
+        let mut written = self.inserted.clone();
+        written.extend(&self.barrier);
+        written
+    }
+
+    pub fn extend(&mut self, other: &Self) {
+        self.read.extend(&other.read);
+        self.inserted.extend(&other.inserted);
+        self.barrier.extend(&other.barrier);
+        self.redefined.extend(&other.redefined);
+        self.changes_catalog |= other.changes_catalog;
+        self.writes_database |= other.writes_database;
+        self.changes_session |= other.changes_session;
+    }
+}

@@ -1,0 +1,293 @@
+//! Ingest: spools the client's stream, then commits it through the append path if it can.
+//!
+//! An append is cast and logged under its table's insert lock, so no barrier separates the table
+//! that it was checked against from the table that it is applied to (I5).
+
+use std::sync::Arc;
+
+use arrow::array::RecordBatch;
+use arrow::datatypes::SchemaRef;
+use bytes::Bytes;
+use futures::TryStreamExt;
+
+use super::autocommit::Request;
+use super::backlog::PendingAppend;
+use super::footprint::TableSet;
+use super::keys::{CommittedKey, KeyClaim};
+use super::locks::{LockMode, TableLock};
+use super::operation::{Load, Operation};
+use super::record::{RecordHeader, encode_batches};
+use super::spool::Spool;
+use super::state::{KeyCheck, State};
+use super::{
+    BatchStream, IngestMode, IngestTarget, Outcome, RequestContext, Result, SequencerError, Session,
+};
+use crate::engine::{TableDescription, TableReference};
+use crate::store::{MAX_RECORD_BYTES, SequencerRecord};
+
+/// A larger ingest takes the statement path, where it does not delay the log's other records.
+const MAX_APPEND_BYTES: u64 = 8 << 20;
+/// A larger record is encoded off the async worker threads.
+const MAX_INLINE_ENCODING_BYTES: u64 = 256 << 10;
+
+impl State {
+    pub async fn ingest(
+        self: &Arc<Self>,
+        context: &RequestContext,
+        target: IngestTarget,
+        schema: SchemaRef,
+        mut batches: BatchStream,
+    ) -> Result<Outcome> {
+        self.check_writable()?;
+        let table = create_table_reference(&target)?;
+        let mut spool = Spool::new(&self.spool_space, schema);
+        while let Some(batch) = batches.try_next().await? {
+            spool.push(batch).await?;
+        }
+        let load = Load {
+            table,
+            mode: target.mode,
+            rows: Arc::new(spool),
+        };
+        let session = context.session.clone();
+        if let Some(id) = context.transaction_id {
+            let operations = vec![Operation::Load(load)];
+            return self
+                .run_request(async move |state, cancellation| {
+                    state
+                        .run_in_transaction(id, &session, operations, &cancellation)
+                        .await
+                })
+                .await;
+        }
+        let request = format!("ingest {} {}", load.table.to_sql(), load.rows.row_count());
+        match self
+            .check_key(context.idempotency_key.as_deref(), &request)
+            .await?
+        {
+            KeyCheck::Duplicate(outcome) => Ok(outcome),
+            KeyCheck::New(claim) => self.commit_loads(session, vec![load], claim).await,
+        }
+    }
+
+    /// Commits `loads` atomically. The outcome is not yet confirmed.
+    pub async fn commit_loads(
+        self: &Arc<Self>,
+        session: Session,
+        loads: Vec<Load>,
+        claim: Option<KeyClaim>,
+    ) -> Result<Outcome> {
+        if self.may_append(&loads) {
+            let table = self.qualify_table(&session, &loads[0].table).await?;
+            if let Some(outcome) = self.try_append(&table, &loads, claim.as_ref()).await? {
+                return Ok(outcome);
+            }
+        }
+        let operations = loads.into_iter().map(Operation::Load).collect();
+        self.run_request(async move |state, cancellation| {
+            state
+                .run_autocommit(
+                    &session,
+                    Request {
+                        operations,
+                        claim: Ok(claim),
+                        cancellation,
+                    },
+                )
+                .await
+        })
+        .await
+    }
+
+    fn may_append(&self, loads: &[Load]) -> bool {
+        let is_append =
+            |load: &Load| matches!(load.mode, IngestMode::Append | IngestMode::CreateAppend);
+        !self.options.force_statement_path
+            && loads
+                .iter()
+                .all(|load| is_append(load) && load.table == loads[0].table)
+            && loads.iter().map(|load| load.rows.size_bytes()).sum::<u64>() <= MAX_APPEND_BYTES
+    }
+
+    /// Returns a reference that means the same on every connection as `table` does in `session`.
+    pub async fn qualify_table(
+        self: &Arc<Self>,
+        session: &Session,
+        table: &TableReference,
+    ) -> Result<TableReference> {
+        if !session.has_state() {
+            return Ok(table.clone());
+        }
+        let (state, session, table) = (self.clone(), session.clone(), table.clone());
+        self.run_task(async move {
+            let mut lease = state.lease_connection(&session).await?;
+            let name = lease.resolve_table(&table).await;
+            state.release_connection(lease);
+            Ok(name?.to_reference())
+        })
+        .await
+    }
+
+    /// Returns the table's description, and whether it is from the cache.
+    pub async fn describe_table(
+        &self,
+        table: &TableReference,
+    ) -> Result<Option<(Arc<TableDescription>, bool)>> {
+        if let Some(description) = self.catalog.get_description(table) {
+            return Ok(Some((description, true)));
+        }
+        let mut connection = self.connections.acquire().await?;
+        let description = connection.describe_table(table).await;
+        self.connections.release(connection);
+        Ok(description?.map(|description| (Arc::new(description), false)))
+    }
+
+    /// Returns the table's description and insert lock if it exists and supports the append path.
+    pub async fn lock_appendable_table(
+        &self,
+        table: &TableReference,
+    ) -> Result<Option<(Arc<TableDescription>, TableLock)>> {
+        let mut lock: Option<(TableSet, TableLock)> = None;
+        loop {
+            let Some((description, is_cached)) = self.describe_table(table).await? else {
+                return Ok(None);
+            };
+            let is_appendable = description.definition.supports_append_path();
+            if is_cached && !is_appendable {
+                return Ok(None);
+            }
+            // Only a description that was read under the table's lock is current.
+            let tables = TableSet::from_name(&description.definition.name);
+            if let Some((_, lock)) = lock.take().filter(|(locked, _)| *locked == tables) {
+                if !is_cached {
+                    self.catalog
+                        .insert_description(table.clone(), description.clone());
+                }
+                return Ok(is_appendable.then_some((description, lock)));
+            }
+            let owner = self.locks.create_owner();
+            lock = Some((
+                tables.clone(),
+                self.locks.acquire(owner, LockMode::Insert, tables).await,
+            ));
+        }
+    }
+
+    /// Converts the rows of `load` to the table's schema.
+    pub async fn cast_rows(
+        &self,
+        description: &TableDescription,
+        load: &Load,
+    ) -> Result<Vec<RecordBatch>> {
+        let mut batches = load.rows.read_all().await?;
+        if batches.is_empty() {
+            batches.push(RecordBatch::new_empty(load.rows.schema().clone()));
+        }
+        let mut cast_batches = Vec::with_capacity(batches.len());
+        for batch in batches {
+            cast_batches.push(self.engine.cast_batch(description, batch).await?);
+        }
+        Ok(cast_batches)
+    }
+
+    /// Returns `None` if the loads need the statement path.
+    async fn try_append(
+        &self,
+        table: &TableReference,
+        loads: &[Load],
+        claim: Option<&KeyClaim>,
+    ) -> Result<Option<Outcome>> {
+        let row_count = loads.iter().map(|load| load.rows.row_count()).sum();
+        let mut size_bytes = loads.iter().map(|load| load.rows.size_bytes()).sum::<u64>();
+        loop {
+            // A barrier waits for the insert lock, so its holder must not wait for space.
+            let mut reservation = self.backlog.reserve(size_bytes as usize).await;
+            let Some((description, _lock)) = self.lock_appendable_table(table).await? else {
+                return Ok(None);
+            };
+            let mut batches = Vec::new();
+            for load in loads {
+                batches.extend(self.cast_rows(&description, load).await?);
+            }
+            let name = &description.definition.name;
+            let key = claim.map(|claim| claim.create_record(row_count));
+            let header = RecordHeader::Append {
+                table: name.clone(),
+                row_count,
+                key,
+            }
+            .encode();
+            let (body_offset, schema) = (header.len(), description.schema.clone());
+            let encode_record = move || -> Result<_> {
+                let payload = Bytes::from(encode_batches(header, &schema, &batches)?);
+                Ok((payload.len() <= MAX_RECORD_BYTES)
+                    .then(|| (SequencerRecord::encode(&payload), payload)))
+            };
+            let encoded = if size_bytes <= MAX_INLINE_ENCODING_BYTES {
+                encode_record()
+            } else {
+                self.environment.run_blocking(encode_record).await
+            };
+            let Some((record, payload)) = encoded? else {
+                return Ok(None);
+            };
+            // Casts and defaults can make the rows larger.
+            match self
+                .backlog
+                .try_reserve(payload.len().saturating_sub(size_bytes as usize))
+            {
+                Some(extra) => reservation.merge(extra),
+                None => {
+                    size_bytes = payload.len() as u64;
+                    continue;
+                }
+            }
+            self.environment.crash_point("append.before_log").await;
+            let commit_sequence = self.backlog.push(name, Some(reservation), || {
+                self.lifecycle.refusal.check()?;
+                let position = self.store.append_record(record)?;
+                self.record_commit_sequence(position);
+                Ok(PendingAppend {
+                    position,
+                    row_count,
+                    key,
+                    body: payload.slice(body_offset..),
+                })
+            })?;
+            self.catalog.record_append(&TableSet::from_name(name));
+            if let Some(record) = key {
+                self.keys.record_append(CommittedKey {
+                    record,
+                    commit_sequence,
+                });
+            }
+            metrics::counter!("pagelayer_gateway_appended_rows_total").increment(row_count);
+            return Ok(Some(Outcome {
+                row_count: Some(row_count),
+                commit_sequence: Some(commit_sequence),
+                ..Outcome::default()
+            }));
+        }
+    }
+}
+
+fn create_table_reference(target: &IngestTarget) -> Result<TableReference> {
+    let mut table = TableReference {
+        catalog: target.catalog.clone().filter(|name| !name.is_empty()),
+        schema: target.schema.clone().filter(|name| !name.is_empty()),
+        name: target.table.clone(),
+    };
+    if target.is_temporary {
+        if let Some(catalog) = table
+            .catalog
+            .filter(|name| !name.eq_ignore_ascii_case("temp"))
+        {
+            return Err(SequencerError::Invalid(format!(
+                "a temporary table cannot be in catalog {catalog:?}: leave the catalog unset"
+            )));
+        }
+        table.catalog = Some("temp".to_owned());
+        table.schema.get_or_insert_with(|| "main".to_owned());
+    }
+    Ok(table)
+}

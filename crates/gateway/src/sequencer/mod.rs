@@ -1,0 +1,308 @@
+//! Orders the writes of one gateway term. docs/writing.md describes the behavior.
+//!
+//! - I4: a write's commit sequence is the log position of the record that commits it, and it is
+//!   acknowledged when the log is durable up to there. A snapshot holds exactly a prefix (`seal`),
+//!   and recovery applies each acknowledged write exactly once (`apply`, `recovery`).
+//! - I5: whatever could reject an append is checked before it is logged (`ingest`), and its table
+//!   cannot change until it is applied (`transaction`).
+//! - Every other reply that derives from engine state waits until that state is durable and the
+//!   epoch is confirmed.
+//!
+//! Dropping the future of a call cancels it, unless its commit has started.
+
+mod admission;
+mod api;
+mod apply;
+mod autocommit;
+mod backlog;
+mod cancellation;
+mod catalog;
+mod connections;
+mod error;
+mod explicit;
+mod footprint;
+mod ingest;
+mod keys;
+mod locks;
+mod operation;
+mod options;
+mod protected;
+mod record;
+mod recovery;
+mod script;
+mod seal;
+mod session;
+mod spool;
+mod state;
+mod transaction;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use arrow::array::RecordBatch;
+use arrow::datatypes::SchemaRef;
+use pagelayer_core::disk::Disk;
+use pagelayer_core::{CommitSequence, Environment, SnapshotRecord};
+use tokio::sync::OnceCell;
+
+pub use self::api::*;
+use self::backlog::Backlog;
+use self::connections::ConnectionPool;
+pub use self::error::{Result, SequencerError};
+use self::keys::Keys;
+pub use self::options::Options;
+use self::protected::ProtectedTables;
+use self::seal::Sealer;
+pub use self::session::Session;
+use self::spool::SpoolSpace;
+use self::state::State;
+use crate::engine::{Engine, TableDescription, TableReference};
+use crate::store::Store;
+
+/// The time between checks for idle transactions, idle sessions and expired keys.
+const EXPIRY_INTERVAL: Duration = Duration::from_millis(100);
+
+pub struct SequencerContext {
+    pub environment: Environment,
+    pub store: Arc<dyn Store>,
+    /// Open on the store's database file.
+    pub engine: Arc<dyn Engine>,
+    /// A local directory for loads and results that do not fit in memory.
+    pub spool_disk: Arc<dyn Disk>,
+    pub seal_interval: Duration,
+    pub options: Options,
+}
+
+/// Its tasks run until [`Sequencer::stop`] or a failure.
+#[derive(Clone)]
+pub struct Sequencer(Arc<State>);
+
+impl Sequencer {
+    /// Returns once the recovered appends are queued; they are applied in the background. A new
+    /// database is sealed at once.
+    pub async fn start(context: SequencerContext) -> Result<Self> {
+        let SequencerContext {
+            environment,
+            store,
+            engine,
+            spool_disk,
+            seal_interval,
+            options,
+        } = context;
+        let connections = ConnectionPool::new(engine.clone());
+        let mut connection = connections.acquire().await?;
+        let protected = ProtectedTables::new(&mut *connection, store.lineage()).await?;
+        let backlog = Backlog::new(options.max_backlog_size.as_u64() as usize);
+        let recovered = recovery::recover(&*store, &mut *connection, &protected, &backlog).await?;
+        connections.release(connection);
+        let sequencer = Self(Arc::new(State {
+            spool_space: SpoolSpace::new(environment.clone(), spool_disk),
+            has_protected_tables: OnceCell::new_with(recovered.has_protected_tables.then_some(())),
+            keys: Keys::new(&options, recovered.keys, recovered.unsequenced_keys),
+            last_commit_sequence: recovered.last_commit_sequence.0.into(),
+            environment,
+            options,
+            store,
+            engine,
+            connections,
+            protected,
+            backlog,
+            catalog: Default::default(),
+            locks: Default::default(),
+            admission: Default::default(),
+            commit_gate: Default::default(),
+            unlogged_commit_count: Default::default(),
+            merge_queues: Default::default(),
+            transactions: Default::default(),
+            sessions: Default::default(),
+            seals: Default::default(),
+            lifecycle: Default::default(),
+        }));
+        sequencer.start_service("seal", Sealer::run(sequencer.0.clone(), seal_interval));
+        sequencer.start_service("apply", sequencer.0.clone().run_applier());
+        sequencer.start_service("expiry", run_expiry(sequencer.0.clone()));
+        Ok(sequencer)
+    }
+
+    fn start_service(
+        &self,
+        name: &'static str,
+        service: impl Future<Output = Result<()>> + Send + 'static,
+    ) {
+        let state = self.0.clone();
+        drop(self.0.run_task(async move {
+            service
+                .await
+                .map_err(|error| state.fail(format!("{name} failed: {error}")))
+        }));
+    }
+
+    /// Fails every call in progress with `OutcomeUnknown`, and returns once no task is left.
+    pub async fn stop(&self) {
+        let state = &self.0;
+        state.fail("the gateway is no longer active".to_owned());
+        state.lifecycle.tasks.close();
+        state.lifecycle.tasks.wait().await;
+        state.transactions.clear();
+        state.merge_queues.clear();
+        state.close_sessions(true);
+        state.connections.clear();
+        state.backlog.clear();
+    }
+
+    /// Returns the cause once the sequencer has failed or stopped. The term must then end.
+    pub async fn wait_for_failure(&self) -> SequencerError {
+        self.0.lifecycle.failure.wait().await
+    }
+
+    /// The age of the oldest unfinished apply, commit or checkpoint. Clients' statements do not count.
+    pub fn get_stall_duration(&self) -> Duration {
+        self.0.get_stall_duration()
+    }
+
+    /// Refuses new writes for good, cancels open transactions, and waits for the commits in
+    /// progress. `seal` and `is_empty` still work.
+    pub async fn quiesce(&self) {
+        let error = SequencerError::OutcomeUnknown("the gateway is ending its term".to_owned());
+        self.0.lifecycle.refusal.cancel(error.clone());
+        self.0.admission.cancel_all(&error);
+        self.0.backlog.wait_for_pushes();
+        drop(self.0.commit_gate.write().await);
+    }
+
+    /// Whether the database has no object that a user created, and so no pending append either.
+    pub async fn is_empty(&self) -> Result<bool> {
+        self.run_call(async {
+            let mut connection = self.0.connections.acquire().await?;
+            Ok(protected::count_user_objects(&mut *connection).await? == 0)
+        })
+        .await
+    }
+
+    pub fn create_session(&self) -> Session {
+        Session::default()
+    }
+
+    pub async fn begin_transaction(&self) -> Result<TransactionId> {
+        self.run_call(async { self.0.begin_transaction() }).await
+    }
+
+    /// Ends the transaction, also on an error. Returns `None` if it wrote nothing.
+    pub async fn commit_transaction(
+        &self,
+        transaction_id: TransactionId,
+        idempotency_key: Option<String>,
+    ) -> Result<Option<CommitSequence>> {
+        let commit = self.0.run_request(async move |state, cancellation| {
+            state
+                .commit_transaction(transaction_id, idempotency_key.as_deref(), &cancellation)
+                .await
+        });
+        Ok(self.run_confirmed("commit", commit).await?.commit_sequence)
+    }
+
+    pub async fn rollback_transaction(&self, transaction_id: TransactionId) -> Result<()> {
+        self.0
+            .run_request(async move |state, _| {
+                state.rollback_transaction(transaction_id).await;
+                Ok(())
+            })
+            .await
+    }
+
+    /// Binds `sql` without running it. A script of several statements has empty schemas.
+    pub async fn describe(&self, context: &RequestContext, sql: &str) -> Result<Description> {
+        let (context, sql) = (context.clone(), sql.to_owned());
+        let description = self
+            .0
+            .run_request(async move |state, _| state.describe(&context, sql).await)
+            .await;
+        self.run_call(self.0.confirm_visible_state()).await?;
+        description
+    }
+
+    /// `None` if no stored table has that name. The table may change right afterwards.
+    pub async fn describe_table(
+        &self,
+        table: &TableReference,
+    ) -> Result<Option<Arc<TableDescription>>> {
+        self.run_call(async {
+            let description = self.0.describe_table(table).await?;
+            self.0.confirm_visible_state().await?;
+            Ok(description.map(|(description, _)| description))
+        })
+        .await
+    }
+
+    /// Runs a statement, once for each row of `parameters`, or a script. Outside a transaction its
+    /// writes are durable on return.
+    pub async fn execute(
+        &self,
+        context: &RequestContext,
+        sql: &str,
+        parameters: Vec<RecordBatch>,
+    ) -> Result<Outcome> {
+        let (context, sql) = (context.clone(), sql.to_owned());
+        let execution = self.0.run_request(async move |state, cancellation| {
+            state
+                .execute(&context, &sql, parameters, &cancellation)
+                .await
+        });
+        self.run_confirmed("execute", execution).await
+    }
+
+    /// Writes all of `batches` or none. Columns are matched by name.
+    pub async fn ingest(
+        &self,
+        context: &RequestContext,
+        target: IngestTarget,
+        schema: SchemaRef,
+        batches: BatchStream,
+    ) -> Result<Outcome> {
+        self.run_confirmed("ingest", self.0.ingest(context, target, schema, batches))
+            .await
+    }
+
+    /// Returns a published snapshot that holds every write acknowledged before the call.
+    pub async fn seal(&self) -> Result<SnapshotRecord> {
+        self.run_call(self.0.request_seal()).await
+    }
+
+    /// Returns a published snapshot that holds `commit_sequence`.
+    pub async fn wait_for_snapshot(
+        &self,
+        commit_sequence: CommitSequence,
+    ) -> Result<SnapshotRecord> {
+        self.run_call(self.0.wait_for_snapshot(commit_sequence))
+            .await
+    }
+
+    async fn run_call<T>(&self, call: impl Future<Output = Result<T>>) -> Result<T> {
+        self.0.lifecycle.failure.run(call).await?
+    }
+
+    async fn run_confirmed(
+        &self,
+        call_name: &'static str,
+        call: impl Future<Output = Result<Outcome>>,
+    ) -> Result<Outcome> {
+        let started_at = tokio::time::Instant::now();
+        let result = self
+            .run_call(async { self.0.confirm_reply(call.await).await })
+            .await;
+        metrics::histogram!("pagelayer_gateway_call_seconds", "call" => call_name)
+            .record(started_at.elapsed());
+        result
+    }
+}
+
+async fn run_expiry(state: Arc<State>) -> Result<()> {
+    loop {
+        tokio::time::sleep(EXPIRY_INTERVAL).await;
+        state.expire_transactions().await;
+        state.close_sessions(false);
+        state.keys.remove_expired();
+        metrics::gauge!("pagelayer_gateway_backlog_bytes")
+            .set(state.backlog.get_size_bytes() as f64);
+    }
+}

@@ -1,0 +1,47 @@
+//! The operator's settings for the write path.
+
+use std::time::Duration;
+
+use bytesize::ByteSize;
+use clap::{Args, Command, FromArgMatches};
+
+#[derive(Clone, Debug, Args)]
+#[group(id = "sequencer")]
+pub struct Options {
+    // Off by default: it gains nothing for clients, whose acknowledgments then wait for
+    // checkpoints. Turn it on to compare the two paths (journal/append-path.md).
+    /// Commit every ingest in the engine before acknowledging it. Slower; for comparisons.
+    #[arg(long)]
+    pub force_statement_path: bool,
+    /// Acknowledged appends that may wait in memory for the engine. Writers wait beyond that.
+    #[arg(long, value_name = "SIZE", default_value = "1GiB")]
+    pub max_backlog_size: ByteSize,
+    /// The WAL size above which a seal cancels the transactions that block the checkpoint.
+    #[arg(long, value_name = "SIZE", default_value = "1GiB")]
+    pub wal_limit: ByteSize,
+    // Off by default: long transactions always complete, but readers get no new snapshot
+    // meanwhile. Turn it on for maintenance that outlasts the WAL limit
+    // (journal/seals-and-open-transactions.md).
+    /// Above the WAL limit, suspend seals instead of cancelling the blocking transactions.
+    #[arg(long)]
+    pub suspend_seals_at_wal_limit: bool,
+    /// How long a transaction that has run SQL may wait for its next request.
+    #[arg(long, value_name = "DURATION", default_value = "30s", value_parser = humantime::parse_duration)]
+    pub transaction_idle_timeout: Duration,
+    /// How long an unused session keeps its temporary tables and uncommitted ingests.
+    #[arg(long, value_name = "DURATION", default_value = "1h", value_parser = humantime::parse_duration)]
+    pub session_idle_timeout: Duration,
+    /// How long an idempotency key is remembered, at least.
+    #[arg(long, value_name = "DURATION", default_value = "1h", value_parser = humantime::parse_duration)]
+    pub idempotency_key_retention: Duration,
+    /// The most idempotency keys remembered at once. New keys are refused beyond that.
+    #[arg(long, value_name = "COUNT", default_value_t = 10_000_000)]
+    pub max_idempotency_keys: usize,
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        let matches = Self::augment_args(Command::new("gateway")).get_matches_from(["gateway"]);
+        Self::from_arg_matches(&matches).expect("every option has a default")
+    }
+}

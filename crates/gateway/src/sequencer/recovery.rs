@@ -1,0 +1,117 @@
+//! Rebuilds the backlog and the idempotency keys from the engine's files and the log.
+//!
+//! An append is pending exactly if it lies above its table's progress row. A statement whose file
+//! contents are in the log has committed, with or without its commit record.
+
+use std::collections::BTreeMap;
+
+use futures::TryStreamExt;
+use pagelayer_core::{Checksum, CommitSequence};
+
+use super::backlog::{Backlog, PendingAppend};
+use super::keys::CommittedKey;
+use super::protected::ProtectedTables;
+use super::record::RecordHeader;
+use super::{Result, SequencerError};
+use crate::engine::EngineConnection;
+use crate::store::Store;
+
+/// The commit sequence in a key's row until the number is known.
+pub const UNKNOWN_SEQUENCE: CommitSequence = CommitSequence(0);
+
+pub struct Recovered {
+    pub has_protected_tables: bool,
+    pub keys: BTreeMap<Checksum, CommittedKey>,
+    /// The keys whose row lacks the commit sequence.
+    pub unsequenced_keys: Vec<CommittedKey>,
+    pub last_commit_sequence: CommitSequence,
+}
+
+pub async fn recover(
+    store: &dyn Store,
+    connection: &mut dyn EngineConnection,
+    protected: &ProtectedTables,
+    backlog: &Backlog,
+) -> Result<Recovered> {
+    let has_protected_tables = protected.check_exist(connection).await?;
+    let (mut progress, mut stored_keys) = Default::default();
+    if has_protected_tables {
+        progress = protected.read_progress(connection).await?;
+        stored_keys = protected.read_keys(connection).await?;
+    }
+    // Of a key's rows, the last in this order is kept.
+    stored_keys.sort_unstable_by_key(|key| {
+        (
+            key.record.hash,
+            key.record.clock_seconds,
+            key.commit_sequence,
+        )
+    });
+    let mut keys: BTreeMap<_, _> = stored_keys
+        .into_iter()
+        .map(|key| (key.record.hash, key))
+        .collect();
+    let unsequenced = keys
+        .values()
+        .filter(|key| key.commit_sequence == UNKNOWN_SEQUENCE);
+    let unsequenced_hashes: Vec<_> = unsequenced.map(|key| key.record.hash).collect();
+
+    let mut last_commit_sequence = CommitSequence(0);
+    let mut records = store.take_recovered_records();
+    while let Some((position, record)) = records.try_next().await? {
+        last_commit_sequence = position;
+        let (header, body) = RecordHeader::decode(&record)
+            .map_err(|error| SequencerError::Invalid(format!("log record {position}: {error}")))?;
+        let record_keys = match header {
+            RecordHeader::Commit { keys } => keys,
+            RecordHeader::Append {
+                table,
+                row_count,
+                key,
+            } => {
+                if progress
+                    .get(&table)
+                    .is_none_or(|applied| position > *applied)
+                {
+                    let reservation = backlog.try_reserve(body.len());
+                    backlog.push(&table, reservation, || {
+                        Ok(PendingAppend {
+                            position,
+                            row_count,
+                            key,
+                            body,
+                        })
+                    })?;
+                }
+                Vec::from_iter(key)
+            }
+        };
+        for record in record_keys {
+            keys.insert(
+                record.hash,
+                CommittedKey {
+                    record,
+                    commit_sequence: position,
+                },
+            );
+        }
+    }
+
+    // A statement without a commit record was never acknowledged. It commits at the end of the log.
+    let last_position = CommitSequence(store.get_next_position().0 - 1);
+    let mut unsequenced_keys = Vec::new();
+    for hash in unsequenced_hashes {
+        let key = keys.get_mut(&hash).expect("no key is removed");
+        if key.commit_sequence == UNKNOWN_SEQUENCE {
+            key.commit_sequence = last_position;
+        }
+        last_commit_sequence = last_commit_sequence.max(key.commit_sequence);
+        unsequenced_keys.push(*key);
+    }
+    Ok(Recovered {
+        has_protected_tables,
+        keys,
+        unsequenced_keys,
+        last_commit_sequence,
+    })
+}

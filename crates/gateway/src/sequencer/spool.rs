@@ -1,0 +1,198 @@
+//! Holds a client's input or a query's result outside the engine: in memory while it is small,
+//! and in an unlinked file otherwise.
+
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use arrow::array::RecordBatch;
+use arrow::datatypes::SchemaRef;
+use futures::stream::{self, BoxStream};
+use futures::{StreamExt, TryStreamExt};
+use pagelayer_core::Environment;
+use pagelayer_core::disk::{Disk, DiskFile};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+use super::record::{decode_batches, encode_batches, get_batch_bytes};
+use super::{Result, Rows, SequencerError};
+
+/// The most that one spool keeps in memory, and so the usual size of a chunk in its file.
+const CHUNK_BYTES: usize = 16 << 20;
+/// The most that all spools together keep in memory.
+const MEMORY_BYTES: usize = 512 << 20;
+/// Spools leave this much of the disk to the engine's spill files.
+const RESERVED_DISK_BYTES: u64 = 256 << 20;
+/// The memory of a column of a batch beyond its values.
+const COLUMN_OVERHEAD_BYTES: usize = 256;
+
+pub struct SpoolSpace {
+    environment: Environment,
+    disk: Arc<dyn Disk>,
+    memory: Arc<Semaphore>,
+    next_file_number: AtomicU64,
+}
+
+impl SpoolSpace {
+    pub fn new(environment: Environment, disk: Arc<dyn Disk>) -> Arc<Self> {
+        Arc::new(Self {
+            environment,
+            disk,
+            memory: Arc::new(Semaphore::new(MEMORY_BYTES)),
+            next_file_number: AtomicU64::new(0),
+        })
+    }
+
+    fn create_file(&self) -> io::Result<Arc<dyn DiskFile>> {
+        let file_number = self.next_file_number.fetch_add(1, Ordering::Relaxed);
+        let name = format!("spool-{file_number}");
+        let file = self.disk.open(&name)?;
+        self.disk.remove(&name)?;
+        Ok(file)
+    }
+}
+
+pub struct Spool {
+    space: Arc<SpoolSpace>,
+    schema: SchemaRef,
+    file: Option<Arc<dyn DiskFile>>,
+    /// Each is an LZ4-compressed Arrow IPC stream in `file`.
+    chunks: Vec<Range<u64>>,
+    /// The batches that follow the chunks.
+    tail: Vec<RecordBatch>,
+    tail_permits: Vec<OwnedSemaphorePermit>,
+    tail_bytes: usize,
+    row_count: u64,
+    size_bytes: u64,
+}
+
+impl Spool {
+    pub fn new(space: &Arc<SpoolSpace>, schema: SchemaRef) -> Self {
+        Self {
+            space: space.clone(),
+            schema,
+            file: None,
+            chunks: Vec::new(),
+            tail: Vec::new(),
+            tail_permits: Vec::new(),
+            tail_bytes: 0,
+            row_count: 0,
+            size_bytes: 0,
+        }
+    }
+
+    pub fn schema(&self) -> &SchemaRef {
+        &self.schema
+    }
+
+    pub fn row_count(&self) -> u64 {
+        self.row_count
+    }
+
+    pub fn size_bytes(&self) -> u64 {
+        self.size_bytes
+    }
+
+    pub async fn push(&mut self, batch: RecordBatch) -> Result<()> {
+        if batch.num_rows() == 0 {
+            return Ok(());
+        }
+        if batch.schema_ref().fields() != self.schema.fields() {
+            return Err(SequencerError::Invalid(format!(
+                "a batch has schema [{}], but its stream has schema [{}]",
+                batch.schema(),
+                self.schema
+            )));
+        }
+        let batch_bytes = get_batch_bytes(&batch) + batch.num_columns() * COLUMN_OVERHEAD_BYTES;
+        self.row_count += batch.num_rows() as u64;
+        self.size_bytes += batch_bytes as u64;
+        self.tail_bytes += batch_bytes;
+        self.tail.push(batch);
+        if self.tail_bytes <= CHUNK_BYTES
+            && let Ok(permit) = self
+                .space
+                .memory
+                .clone()
+                .try_acquire_many_owned(batch_bytes as u32)
+        {
+            self.tail_permits.push(permit);
+            return Ok(());
+        }
+        self.write_tail().await
+    }
+
+    async fn write_tail(&mut self) -> Result<()> {
+        let batches = std::mem::take(&mut self.tail);
+        let (space, schema, file) = (self.space.clone(), self.schema.clone(), self.file.clone());
+        let offset = self.chunks.last().map_or(0, |chunk| chunk.end);
+        let write_chunk = move || -> Result<_> {
+            let stream = encode_batches(Vec::new(), &schema, &batches)?;
+            let chunk = lz4_flex::block::compress_prepend_size(&stream);
+            let available_bytes = space.disk.available_bytes().map_err(convert_disk_error)?;
+            if available_bytes < RESERVED_DISK_BYTES + chunk.len() as u64 {
+                return Err(SequencerError::ResourceExhausted(format!(
+                    "the gateway's data directory has {available_bytes} bytes free after spooling {offset} bytes of this request, and keeps {RESERVED_DISK_BYTES} in reserve"
+                )));
+            }
+            let file = file.map_or_else(|| space.create_file(), Ok);
+            let file = file.map_err(convert_disk_error)?;
+            file.write_all_at(&chunk, offset)
+                .map_err(convert_disk_error)?;
+            Ok((file, chunk.len() as u64))
+        };
+        let (file, length) = self.space.environment.run_blocking(write_chunk).await?;
+        metrics::counter!("pagelayer_gateway_spooled_bytes_total").increment(length);
+        self.file = Some(file);
+        self.chunks.push(offset..offset + length);
+        self.tail_permits.clear();
+        self.tail_bytes = 0;
+        Ok(())
+    }
+
+    /// Streams the batches in groups of bounded size, and reads a few groups ahead.
+    pub fn read_chunks(self: &Arc<Self>) -> BoxStream<'static, Result<Vec<RecordBatch>>> {
+        let spool = self.clone();
+        let tail = (!self.tail.is_empty()).then(|| Ok(self.tail.clone()));
+        let reads = stream::iter(self.chunks.clone()).map(move |range| {
+            let spool = spool.clone();
+            let environment = spool.space.environment.clone();
+            async move {
+                environment
+                    .run_blocking(move || spool.read_chunk(range))
+                    .await
+            }
+        });
+        reads.buffered(3).chain(stream::iter(tail)).boxed()
+    }
+
+    pub async fn read_all(self: &Arc<Self>) -> Result<Vec<RecordBatch>> {
+        self.read_chunks().try_concat().await
+    }
+
+    pub fn into_rows(self) -> Rows {
+        let schema = self.schema.clone();
+        let chunks = Arc::new(self).read_chunks();
+        let batches = chunks.map_ok(|batches| stream::iter(batches).map(Ok));
+        Rows {
+            schema,
+            batches: batches.try_flatten().boxed(),
+        }
+    }
+
+    fn read_chunk(&self, range: Range<u64>) -> Result<Vec<RecordBatch>> {
+        let file = self.file.as_ref().expect("a spool with chunks has a file");
+        let mut chunk = vec![0; (range.end - range.start) as usize];
+        file.read_exact_at(&mut chunk, range.start)
+            .map_err(convert_disk_error)?;
+        let stream = lz4_flex::block::decompress_size_prepended(&chunk)
+            .map_err(|error| convert_disk_error(io::Error::other(error)))?;
+        Ok(decode_batches(stream.into())?)
+    }
+}
+
+fn convert_disk_error(error: io::Error) -> SequencerError {
+    SequencerError::ResourceExhausted(format!(
+        "spool file in the gateway's data directory: {error}"
+    ))
+}
