@@ -10,7 +10,7 @@ use pagelayer_core::{PageId, encoding};
 use serde::{Deserialize, Serialize};
 
 use super::record::{RECORD_ALIGNMENT_BYTES, parse_page};
-use crate::envelope::{self, HEADER_BYTES, Salt};
+use crate::envelope::{self, BLOCK_BYTES, HEADER_BYTES, Salt};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RecordEntry {
@@ -29,8 +29,7 @@ impl IndexFile {
     pub fn create(file: &dyn DiskFile, salt: Salt, entries: &[RecordEntry]) -> io::Result<()> {
         let mut bytes = encode_record(salt, &vec![0; entries.len().div_ceil(8)]);
         bytes.extend(encode_record(salt, &encoding::encode(&entries)));
-        file.write_all_at(&bytes, 0)?;
-        file.sync()
+        write_durably(file, &bytes)
     }
 
     /// Returns `None` if the file is torn or corrupt.
@@ -64,8 +63,7 @@ impl IndexFile {
                 self.freed_bitmap[index / 8] |= 1 << (index % 8);
             }
         }
-        file.write_all_at(&encode_record(salt, &self.freed_bitmap), 0)?;
-        file.sync()
+        write_durably(file, &encode_record(salt, &self.freed_bitmap))
     }
 
     pub fn into_live_entries(self) -> Vec<RecordEntry> {
@@ -76,6 +74,13 @@ impl IndexFile {
             .map(|(_, entry)| entry)
             .collect()
     }
+}
+
+fn write_durably(file: &dyn DiskFile, bytes: &[u8]) -> io::Result<()> {
+    let block_bytes = (bytes.len() as u64).next_multiple_of(BLOCK_BYTES);
+    metrics::counter!("pagelayer_storage_index_written_bytes_total").increment(block_bytes);
+    file.write_all_at(bytes, 0)?;
+    file.sync()
 }
 
 fn encode_record(salt: Salt, body: &[u8]) -> Vec<u8> {

@@ -211,11 +211,11 @@ impl SegmentWriter {
                 for entry in &write.entries {
                     catalog.add_record(segment.number, *entry, is_relocated);
                 }
-                let counter = if is_relocated {
-                    metrics::counter!("pagelayer_storage_relocated_bytes_total")
-                } else {
-                    metrics::counter!("pagelayer_storage_page_written_bytes_total")
-                };
+                let counter = metrics::counter!(match write.kind {
+                    WriteKind::Arrival => "pagelayer_storage_page_written_bytes_total",
+                    WriteKind::Compaction => "pagelayer_storage_compaction_written_bytes_total",
+                    WriteKind::Relocation => "pagelayer_storage_relocation_written_bytes_total",
+                });
                 counter.increment(write.records.len() as u64);
             }
         }

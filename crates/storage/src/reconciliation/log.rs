@@ -74,11 +74,10 @@ async fn repair_segment(
     mut positions: std::ops::Range<CommitSequence>,
 ) {
     let segment_id = segment.header.segment_id;
-    for (source_id, _) in segment
-        .replicas
-        .iter()
-        .filter(|(node_id, _)| *node_id != peers.local_id)
-    {
+    // Recovery may have copied the segment to a node that its Raft record does not name.
+    let mut source_ids = peers.list_others(&peers.cluster.view());
+    source_ids.sort_by_key(|id| !segment.replicas.iter().any(|(node_id, _)| node_id == id));
+    for source_id in source_ids {
         while positions.start < positions.end {
             let position = positions.start;
             let request = ReadLog {
@@ -86,7 +85,7 @@ async fn repair_segment(
                 position,
                 max_bytes: REPAIR_BATCH_BYTES,
             };
-            let Some(Ok(mut records)) = peers.call(*source_id, &request).await else {
+            let Some(Ok(mut records)) = peers.call(source_id, &request).await else {
                 break;
             };
             records.truncate((positions.end.0 - position.0) as usize);
