@@ -6,6 +6,7 @@ mod compaction;
 mod error;
 mod layers;
 mod lease;
+mod log;
 mod pages;
 
 pub use cache::PageCache;
@@ -17,5 +18,6 @@ pub use layers::{
     write_difference_layer, write_layer,
 };
 pub use lease::{Lease, LeaseCredentials, LeaseOptions, SnapshotPin};
+pub use log::{LogWriter, RecoveredLog, Verdict, decide_segment_end, recover_log};
 pub use pagelayer_index::IndexEntry;
 pub use pages::{PageWriter, Upload};

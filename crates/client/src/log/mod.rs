@@ -1,0 +1,24 @@
+//! The replicated log of a database: one writer for each epoch, and recovery between epochs.
+//!
+//! `machine`, `buffer`, `placement` and `evidence` make the protocol's decisions without I/O;
+//! `writer`, `recovery` and `reader` send the requests.
+
+mod buffer;
+mod evidence;
+mod machine;
+mod placement;
+mod reader;
+mod recovery;
+mod writer;
+
+use std::time::Duration;
+
+pub use evidence::{Verdict, decide_segment_end};
+pub use recovery::{RecoveredLog, recover_log};
+pub use writer::LogWriter;
+
+/// The time to allow for sending and storing `byte_count` bytes on a slow link.
+fn get_transfer_time(byte_count: u64) -> Duration {
+    const MIN_BYTES_PER_SECOND: f64 = 40e6;
+    Duration::from_secs_f64(byte_count as f64 / MIN_BYTES_PER_SECOND)
+}
