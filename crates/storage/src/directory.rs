@@ -7,16 +7,20 @@ use std::fmt;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
 use anyhow::{bail, ensure};
 use pagelayer_core::disk::Disk;
 use pagelayer_core::{CommitSequence, Environment, Epoch, SegmentId};
 use pagelayer_rpc::protocol::storage::StorageError;
+use parking_lot::Mutex;
+use tokio::time::Instant;
 
 use crate::envelope::Salt;
 
 const DIRECTORY_FORMAT_VERSION: &str = "1";
 const IDENTITY_PREFIX: &str = "identity+";
+const LOG_IDLE_TIME: Duration = Duration::from_secs(1);
 const RESERVE_STEP_BYTES: u64 = 16 * 1024 * 1024;
 /// More than a page's entry in a layer.
 const RESERVED_BYTES_PER_PAGE: u64 = 64;
@@ -78,6 +82,7 @@ pub struct Directory {
     pub disk: Arc<dyn Disk>,
     pub environment: Environment,
     compaction_bytes: Arc<AtomicU64>,
+    last_log_write: Arc<Mutex<Option<Instant>>>,
 }
 
 impl Directory {
@@ -86,6 +91,7 @@ impl Directory {
             disk,
             environment,
             compaction_bytes: Arc::default(),
+            last_log_write: Arc::default(),
         }
     }
 
@@ -144,6 +150,17 @@ impl Directory {
             return Err(io::ErrorKind::StorageFull.into());
         }
         Ok(())
+    }
+
+    pub fn record_log_write(&self) {
+        *self.last_log_write.lock() = Some(Instant::now());
+    }
+
+    /// Whether a log `fsync` is likely to need the disk soon.
+    pub fn is_log_active(&self) -> bool {
+        self.last_log_write
+            .lock()
+            .is_some_and(|time| time.elapsed() < LOG_IDLE_TIME)
     }
 
     pub fn remove_if_present(&self, name: FileName) -> io::Result<()> {

@@ -166,6 +166,7 @@ impl Replica {
                     state.get_next_frame(),
                 )
             };
+            self.directory.record_log_write();
             let (replica, started_at) = (self.clone(), Instant::now());
             let commit = move || replica.commit_frame(offset, first_position, &records, origin);
             self.directory.environment.run_blocking(commit).await?;

@@ -17,8 +17,10 @@ use crate::envelope::{BLOCK_BYTES, Salt};
 pub const MAX_QUEUED_WRITE_COUNT: usize = 256;
 /// A request is split into writes of about this size.
 const WRITE_BYTES: usize = 256 * 1024;
-/// The size of a group commit. A log `fsync` on the same disk may have to wait for one.
-const BATCH_BYTES: usize = 1024 * 1024;
+/// The size of a group commit while the log is active: a log `fsync` may have to wait for one.
+/// journal/log-latency-beside-page-writes.md has the measurements.
+const SHARED_BATCH_BYTES: usize = 1024 * 1024;
+const EXCLUSIVE_BATCH_BYTES: usize = 16 * 1024 * 1024;
 /// It bounds the size of an index file when pages are small.
 const MAX_SEGMENT_RECORD_COUNT: usize = 32_768;
 
@@ -158,7 +160,12 @@ impl SegmentWriter {
         while let Some(first_write) = pending_writes.recv().await {
             let mut batch_bytes = first_write.records.len();
             let mut batch = vec![first_write];
-            while batch_bytes < BATCH_BYTES
+            let max_batch_bytes = if self.store.directory.is_log_active() {
+                SHARED_BATCH_BYTES
+            } else {
+                EXCLUSIVE_BATCH_BYTES
+            };
+            while batch_bytes < max_batch_bytes
                 && let Ok(write) = pending_writes.try_recv()
             {
                 batch_bytes += write.records.len();
