@@ -15,6 +15,8 @@ pub enum RoleCommand {
     Metadata(RoleOptions<pagelayer_metadata::Options>),
     /// Run a storage node.
     Storage(RoleOptions<pagelayer_storage::Options>),
+    /// Run a gateway.
+    Gateway(Box<RoleOptions<pagelayer_gateway::Options>>),
 }
 
 #[derive(clap::Args)]
@@ -30,6 +32,7 @@ pub async fn run(global: &GlobalOptions, command: RoleCommand) -> anyhow::Result
     match command {
         RoleCommand::Metadata(options) => run_role(global, options, pagelayer_metadata::run).await,
         RoleCommand::Storage(options) => run_role(global, options, pagelayer_storage::run).await,
+        RoleCommand::Gateway(options) => run_role(global, *options, pagelayer_gateway::run).await,
     }
 }
 

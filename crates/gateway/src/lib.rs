@@ -1,6 +1,14 @@
 //! Flight SQL and HTTP, sequencer, writable volume, seal and failover.
 
 pub mod engine;
+mod flight;
+mod frontend;
+mod process;
 pub mod sequencer;
+mod snapshots;
 pub mod store;
+pub mod term;
+pub mod term_signal;
 pub mod volume;
+
+pub use process::{Options, run};

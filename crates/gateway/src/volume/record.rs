@@ -1,18 +1,30 @@
 //! The records of a database's log. docs/formats.md has the byte layouts.
+//!
+//! A file record is the whole difference between two instants of the engine's files, and replay
+//! applies it entirely or not at all. So every log prefix gives files that DuckDB could have left
+//! behind by being killed.
 
 use bytes::Bytes;
-use pagelayer_core::encoding::{DecodeError, StoredFormat};
+use pagelayer_core::encoding::{self, DecodeError, StoredFormat};
+use pagelayer_core::{FileId, PageRef};
+use serde::{Deserialize, Serialize};
 
 const FORMAT: StoredFormat = StoredFormat {
     name: "log record",
     version: 1,
 };
 const HEADER_BYTES: usize = 7;
+/// A long file record is split, so that it delays an append by at most this many bytes.
+const MAX_FRAGMENT_BYTES: usize = 2 * 1024 * 1024;
+
 const SEQUENCER_KIND: u8 = 0;
+const FILES_KIND: u8 = 4;
+const FIRST_FRAGMENT_FLAG: u8 = 1;
+const LAST_FRAGMENT_FLAG: u8 = 2;
 
 /// A compressed sequencer payload. Build it outside the lock that orders writes.
 #[derive(Clone, Debug)]
-pub struct SequencerRecord(Bytes);
+pub struct SequencerRecord(pub(super) Bytes);
 
 impl SequencerRecord {
     pub fn encode(payload: &[u8]) -> Self {
@@ -26,6 +38,85 @@ impl SequencerRecord {
     /// The size of the record in the log.
     pub fn encoded_bytes(&self) -> usize {
         self.0.len()
+    }
+}
+
+/// One file after a file record. Replay applies the fields in order.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct LoggedFile {
+    pub name: FileId,
+    /// The file's name before the record, or `None` if it is new.
+    pub source: Option<FileId>,
+    /// The file is first truncated to this size.
+    pub retained_bytes: u64,
+    /// Page numbers and their new versions, which are durable.
+    pub pages: Vec<(u64, PageRef)>,
+    /// File offsets and the bytes to write there.
+    pub patches: Vec<(u64, Bytes)>,
+    pub size_bytes: u64,
+}
+
+/// Every file that exists. A file that is missing here was removed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct FileRecord(pub Vec<LoggedFile>);
+
+impl FileRecord {
+    pub fn encode_fragments(&self) -> Vec<Bytes> {
+        let body = encoding::encode(self);
+        let last_index = (body.len() - 1) / MAX_FRAGMENT_BYTES;
+        body.chunks(MAX_FRAGMENT_BYTES)
+            .enumerate()
+            .map(|(index, fragment)| {
+                let flags = (u8::from(index == 0) * FIRST_FRAGMENT_FLAG)
+                    | (u8::from(index == last_index) * LAST_FRAGMENT_FLAG);
+                encode_record(FILES_KIND | flags, fragment)
+            })
+            .collect()
+    }
+}
+
+pub(super) enum LogRecord {
+    Sequencer(SequencerRecord),
+    FileFragment(FileFragment),
+}
+
+pub(super) struct FileFragment(Bytes);
+
+impl LogRecord {
+    pub fn parse(record: Bytes) -> Result<Self, DecodeError> {
+        let Some(header) = record.first_chunk::<HEADER_BYTES>() else {
+            return Err(DecodeError::Malformed(format!(
+                "log record of {} bytes has no header",
+                record.len()
+            )));
+        };
+        FORMAT.check_version(u16::from_le_bytes([header[0], header[1]]))?;
+        match header[2] {
+            SEQUENCER_KIND => Ok(Self::Sequencer(SequencerRecord(record))),
+            kind if kind & !(FIRST_FRAGMENT_FLAG | LAST_FRAGMENT_FLAG) == FILES_KIND => {
+                Ok(Self::FileFragment(FileFragment(record)))
+            }
+            kind => Err(DecodeError::Malformed(format!(
+                "log record has unknown kind {kind}"
+            ))),
+        }
+    }
+}
+
+/// Joins fragments, and drops those of a record whose term ended before its last fragment.
+#[derive(Default)]
+pub(super) struct FragmentAssembler(Vec<u8>);
+
+impl FragmentAssembler {
+    pub fn push(&mut self, fragment: FileFragment) -> Result<Option<FileRecord>, DecodeError> {
+        let kind = fragment.0[2];
+        if kind & FIRST_FRAGMENT_FLAG != 0 {
+            self.0.clear();
+        }
+        self.0.extend_from_slice(&decode_body(&fragment.0)?);
+        (kind & LAST_FRAGMENT_FLAG != 0)
+            .then(|| encoding::decode(&self.0))
+            .transpose()
     }
 }
 
@@ -54,4 +145,48 @@ fn decode_body(record: &Bytes) -> Result<Bytes, DecodeError> {
     lz4_flex::block::decompress(&body, length)
         .map(Bytes::from)
         .map_err(|error| DecodeError::Malformed(format!("log record body: {error}")))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_record(patch_bytes: usize) -> FileRecord {
+        FileRecord(vec![LoggedFile {
+            name: FileId::Wal,
+            source: None,
+            retained_bytes: 0,
+            pages: Vec::new(),
+            patches: vec![(0, vec![7; patch_bytes].into())],
+            size_bytes: patch_bytes as u64,
+        }])
+    }
+
+    #[test]
+    fn record_without_its_last_fragment_is_dropped() {
+        let torn = create_record(3 * MAX_FRAGMENT_BYTES).encode_fragments();
+        let expected = create_record(MAX_FRAGMENT_BYTES);
+        let mut assembler = FragmentAssembler::default();
+        let records: Vec<_> = torn[..2]
+            .iter()
+            .chain(&expected.encode_fragments())
+            .filter_map(|record| match LogRecord::parse(record.clone()).unwrap() {
+                LogRecord::FileFragment(fragment) => assembler.push(fragment).unwrap(),
+                LogRecord::Sequencer(_) => panic!("expected a file fragment"),
+            })
+            .collect();
+        assert_eq!(records, [expected]);
+    }
+
+    #[test]
+    fn newer_version_is_refused_by_name() {
+        let mut record = SequencerRecord::encode(b"payload").0.to_vec();
+        record[0] = 2;
+        let error = LogRecord::parse(record.into()).err().unwrap();
+        assert!(
+            error
+                .to_string()
+                .contains("log record has format version 2")
+        );
+    }
 }

@@ -1,0 +1,199 @@
+//! One term: recover the log, start the engine and the sequencer, serve, and tear down.
+//!
+//! Invariants:
+//! - Once the term's signal has ended, nothing more enters the log or Raft from it, and every file
+//!   operation fails, so the engine cannot stay blocked in the volume.
+//! - Every step of the teardown has a timeout, and the lease is released before the slow ones.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use anyhow::Context;
+use pagelayer_core::{DatabaseId, Epoch};
+use pagelayer_rpc::protocol::metadata::{GatewayGrant, ReleaseGateway};
+use tokio::time::{Instant, timeout};
+
+use super::{Gateway, GatewayState, watchdog};
+use crate::sequencer::{Sequencer, SequencerContext};
+use crate::term_signal::TermSignal;
+use crate::volume::VolumeStore;
+
+/// A start may take this many stall timeouts. It doubles after each failed start, so that a long
+/// replay completes in the end, while a gateway without a route to storage still gives way.
+const START_TIMEOUT_FACTOR: u32 = 2;
+/// How long a handover waits for the writes in progress.
+const DRAIN_TIMEOUT: Duration = Duration::from_millis(500);
+const TEARDOWN_STEP_TIMEOUT: Duration = Duration::from_secs(2);
+
+pub(super) struct ActiveTerm {
+    pub database_id: DatabaseId,
+    pub signal: TermSignal,
+    pub store: Arc<VolumeStore>,
+    pub sequencer: Sequencer,
+    /// Set once an import or restore has stopped the writes.
+    pub is_replacing: AtomicBool,
+}
+
+pub(super) enum TermOutcome {
+    FailedToStart,
+    /// By an import or restore.
+    Replaced,
+    Ended,
+}
+
+impl Gateway {
+    pub(super) async fn run_term(
+        &self,
+        database_id: DatabaseId,
+        grant: GatewayGrant,
+        failed_start_count: u32,
+    ) -> TermOutcome {
+        let context = &self.0.context;
+        let shutdown = &self.cluster().context().shutdown;
+        let (epoch, started_at) = (grant.epoch, Instant::now());
+        let signal = TermSignal::default();
+        self.0.state.send_replace(GatewayState::Starting);
+        tracing::info!(%epoch, "acquired the gateway lease");
+        metrics::counter!("pagelayer_gateway_terms_total").increment(1);
+        signal.spawn(watchdog::renew_lease(
+            self.cluster().clone(),
+            database_id,
+            epoch,
+            grant.lease_duration,
+        ));
+
+        let start_timeout = context
+            .term_options
+            .stall_timeout
+            .saturating_mul(START_TIMEOUT_FACTOR << failed_start_count);
+        let start = async {
+            let start = shutdown.run_until_cancelled(self.start_term(database_id, &grant, &signal));
+            timeout(start_timeout, start)
+                .await
+                .map_err(|_| format!("recovery did not complete within {start_timeout:?}"))?
+                .ok_or("the gateway is shutting down")?
+                .map_err(|error| format!("{error:#}"))
+        };
+        let term = signal.run(start).await.ok();
+        if let Some(term) = &term {
+            tracing::info!(%epoch, start_duration = ?started_at.elapsed(), "active");
+            metrics::histogram!("pagelayer_gateway_recovery_seconds").record(started_at.elapsed());
+            self.serve_term(term).await;
+        }
+
+        let reason = signal.end("the gateway is shutting down");
+        tracing::warn!(%epoch, reason = reason.0, "the term has ended");
+        let stop_sequencer = async {
+            if let Some(term) = &term {
+                run_teardown_step("stop the sequencer", term.sequencer.stop()).await;
+            }
+        };
+        tokio::join!(biased; context.host.stop_engine(), self.release_lease(database_id, epoch), stop_sequencer);
+        match term {
+            None => TermOutcome::FailedToStart,
+            Some(term) if term.is_replacing.load(Ordering::Relaxed) => TermOutcome::Replaced,
+            Some(_) => TermOutcome::Ended,
+        }
+    }
+
+    async fn start_term(
+        &self,
+        database_id: DatabaseId,
+        grant: &GatewayGrant,
+        signal: &TermSignal,
+    ) -> anyhow::Result<Arc<ActiveTerm>> {
+        let context = &self.0.context;
+        let process = self.cluster().context();
+        process
+            .environment
+            .crash_point("failover.after_acquire")
+            .await;
+        let started_at = Instant::now();
+        let store = VolumeStore::recover(
+            self.cluster(),
+            database_id,
+            grant,
+            context.host.get_database_path(),
+            self.0.cache.clone(),
+            signal.clone(),
+        );
+        let store = Arc::new(store.await?);
+        let log_duration = started_at.elapsed();
+
+        let engine = context
+            .host
+            .start_engine(store.volume().clone())
+            .await
+            .context("engine start")?;
+        let engine_duration = started_at.elapsed() - log_duration;
+        let stall_timeout = context.term_options.stall_timeout;
+        signal.spawn(watchdog::watch_engine(engine.clone(), stall_timeout));
+        signal.spawn(watchdog::watch_storage(store.clone(), stall_timeout));
+        process
+            .environment
+            .crash_point("failover.after_engine_start")
+            .await;
+
+        let sequencer = Sequencer::start(SequencerContext {
+            environment: process.environment.clone(),
+            store: store.clone(),
+            engine,
+            spool_disk: context.spool_disk.clone(),
+            seal_interval: process.config.settings.seal_interval,
+            options: context.sequencer_options.clone(),
+        });
+        let sequencer = sequencer.await.context("sequencer start")?;
+        tracing::info!(?log_duration, ?engine_duration, sequencer_duration = ?started_at.elapsed() - log_duration - engine_duration, "recovered");
+        signal.spawn(watchdog::watch_sequencer(sequencer.clone(), stall_timeout));
+        Ok(Arc::new(ActiveTerm {
+            database_id,
+            signal: signal.clone(),
+            store,
+            sequencer,
+            is_replacing: AtomicBool::new(false),
+        }))
+    }
+
+    /// Returns when the term has ended, or at shutdown once the writes in progress are answered.
+    async fn serve_term(&self, term: &Arc<ActiveTerm>) {
+        let shutdown = &self.cluster().context().shutdown;
+        let active_gauge = metrics::gauge!("pagelayer_gateway_active");
+        *self.0.active_term.lock() = Some(term.clone());
+        self.0.state.send_replace(GatewayState::Active {
+            sequencer: term.sequencer.clone(),
+        });
+        active_gauge.set(1);
+        let has_ended = shutdown
+            .run_until_cancelled(term.signal.wait_for_end())
+            .await
+            .is_some();
+        active_gauge.set(0);
+        self.0.state.send_replace(GatewayState::Starting);
+        *self.0.active_term.lock() = None;
+        if !has_ended
+            && timeout(DRAIN_TIMEOUT, term.sequencer.quiesce())
+                .await
+                .is_err()
+        {
+            tracing::warn!(timeout = ?DRAIN_TIMEOUT, "handing over with writes in progress");
+        }
+    }
+
+    async fn release_lease(&self, database_id: DatabaseId, epoch: Epoch) {
+        let request = ReleaseGateway { database_id, epoch };
+        if let Err(error) = self
+            .cluster()
+            .call_with_timeout(request, TEARDOWN_STEP_TIMEOUT)
+            .await
+        {
+            tracing::debug!(%error, %epoch, "the gateway lease was not released");
+        }
+    }
+}
+
+pub(super) async fn run_teardown_step(step_name: &str, step: impl Future) {
+    if timeout(TEARDOWN_STEP_TIMEOUT, step).await.is_err() {
+        tracing::warn!(step = step_name, timeout = ?TEARDOWN_STEP_TIMEOUT, "teardown step timed out");
+    }
+}

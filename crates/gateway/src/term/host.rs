@@ -1,0 +1,109 @@
+//! Connects a term's volume to an engine.
+
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::Context;
+use async_trait::async_trait;
+use pagelayer_core::disk::create_private_directory;
+use pagelayer_core::mount_table::unmount_all_below;
+use pagelayer_core::{Environment, FileId};
+use parking_lot::Mutex;
+
+use super::active::run_teardown_step;
+use crate::engine::{Engine, EngineFiles, EngineLauncher};
+use crate::volume::{Volume, VolumeMount};
+
+/// The simulation implements this with a model engine that calls the volume directly.
+#[async_trait]
+pub trait EngineHost: Send + Sync + 'static {
+    fn get_database_path(&self) -> PathBuf;
+
+    /// The future may be dropped. [`Self::stop_engine`] follows every call, whatever its outcome.
+    async fn start_engine(&self, volume: Volume) -> anyhow::Result<Arc<dyn Engine>>;
+
+    /// Called after the term has ended. Returns within a bounded time.
+    async fn stop_engine(&self);
+}
+
+/// Runs the engine as a child process on a FUSE mount below the data directory.
+pub struct LocalHost {
+    environment: Environment,
+    launcher: Arc<dyn EngineLauncher>,
+    database_name: String,
+    mount_directory: PathBuf,
+    spill_directory: PathBuf,
+    /// Locked for the whole of mounting, which goes on when `start_engine` is dropped.
+    mount: Arc<tokio::sync::Mutex<Option<VolumeMount>>>,
+    engine: Mutex<Option<Arc<dyn Engine>>>,
+}
+
+impl LocalHost {
+    /// The caller holds the lock on `data_directory`, so any mount in it is a dead predecessor's.
+    pub fn new(
+        environment: Environment,
+        launcher: Arc<dyn EngineLauncher>,
+        data_directory: &Path,
+        database_name: &str,
+    ) -> io::Result<Self> {
+        let data_directory = data_directory.canonicalize()?;
+        let mount_directory = data_directory.join("volume");
+        unmount_all_below(&mount_directory)?;
+        create_private_directory(&mount_directory)?;
+        Ok(Self {
+            environment,
+            launcher,
+            database_name: database_name.to_owned(),
+            mount_directory,
+            spill_directory: data_directory.join("spill"),
+            mount: Arc::default(),
+            engine: Mutex::default(),
+        })
+    }
+}
+
+#[async_trait]
+impl EngineHost for LocalHost {
+    fn get_database_path(&self) -> PathBuf {
+        self.mount_directory
+            .join(FileId::Database.file_name(&self.database_name))
+    }
+
+    async fn start_engine(&self, volume: Volume) -> anyhow::Result<Arc<dyn Engine>> {
+        let mut mount = self.mount.clone().lock_owned().await;
+        let (database_name, directory) = (self.database_name.clone(), self.mount_directory.clone());
+        let mount_volume = move || -> io::Result<()> {
+            *mount = Some(VolumeMount::mount(volume, &database_name, &directory)?);
+            Ok(())
+        };
+        self.environment
+            .run_blocking(mount_volume)
+            .await
+            .with_context(|| {
+                format!(
+                    "cannot mount {}; it needs /dev/fuse, and root or fusermount3",
+                    self.mount_directory.display()
+                )
+            })?;
+        let files = EngineFiles {
+            database_file: self.get_database_path(),
+            spill_directory: self.spill_directory.clone(),
+            is_read_only: false,
+        };
+        let engine = self.launcher.launch(files).await?;
+        *self.engine.lock() = Some(engine.clone());
+        Ok(engine)
+    }
+
+    async fn stop_engine(&self) {
+        let engine = self.engine.lock().take();
+        if let Some(engine) = engine {
+            engine.kill();
+            run_teardown_step("wait for the engine's exit", engine.wait_for_exit()).await;
+        }
+        let mut mount = self.mount.clone().lock_owned().await;
+        let unmount = self.environment.run_blocking(move || drop(mount.take()));
+        run_teardown_step("unmount the volume", unmount).await;
+    }
+}

@@ -1,0 +1,209 @@
+//! A gateway's life: standby until it gets the lease, then one term for each epoch.
+//!
+//! The lease only decides when a standby may take over. Safety never depends on it: the log and
+//! Raft refuse a replaced epoch (I6). So a gateway that cannot reach Raft keeps serving.
+
+mod active;
+mod host;
+mod replacement;
+mod watchdog;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use active::{ActiveTerm, TermOutcome};
+pub use host::{EngineHost, LocalHost};
+use pagelayer_client::{ClientError, Cluster, PageCache};
+use pagelayer_core::disk::Disk;
+use pagelayer_core::{DatabaseId, SnapshotRecord};
+use pagelayer_rpc::Router;
+use pagelayer_rpc::protocol::gateway::{GatewayError, ReplaceDatabase, Seal};
+use pagelayer_rpc::protocol::metadata::{
+    AcquireGateway, Acquisition, CreateDatabase, GatewayGrant, GatewayInfo,
+};
+use parking_lot::Mutex;
+use tokio::sync::watch;
+
+use crate::sequencer::{self, Sequencer, SequencerError};
+use crate::term_signal::retry_operation;
+
+/// How soon a standby notices a released lease.
+const STANDBY_POLL_INTERVAL: Duration = Duration::from_millis(100);
+const ACQUISITION_TIMEOUT: Duration = Duration::from_secs(2);
+/// After a failed term a standby gets the first try. Doubles with each term that fails to start.
+const REACQUISITION_DELAY: Duration = Duration::from_millis(250);
+const MAX_REACQUISITION_DELAY: Duration = Duration::from_secs(4);
+
+/// What the front ends do with a request: wait, forward it, or serve it.
+#[derive(Clone)]
+pub enum GatewayState {
+    Starting,
+    Standby { holder: GatewayInfo },
+    Active { sequencer: Sequencer },
+}
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct TermOptions {
+    /// Memory for pages that the engine has recently read or written.
+    #[arg(long, value_name = "SIZE", default_value = "512MiB")]
+    pub cache_size: bytesize::ByteSize,
+    /// Give way to a standby when the engine does not answer, or the storage nodes accept nothing,
+    /// for this long.
+    #[arg(long, value_name = "DURATION", default_value = "10s", value_parser = humantime::parse_duration)]
+    pub stall_timeout: Duration,
+}
+
+/// Everything that a gateway's terms share.
+pub struct GatewayContext {
+    pub cluster: Cluster,
+    pub database_name: String,
+    pub info: GatewayInfo,
+    pub host: Arc<dyn EngineHost>,
+    pub spool_disk: Arc<dyn Disk>,
+    pub term_options: TermOptions,
+    pub sequencer_options: sequencer::Options,
+}
+
+struct Shared {
+    context: GatewayContext,
+    cache: PageCache,
+    state: watch::Sender<GatewayState>,
+    active_term: Mutex<Option<Arc<ActiveTerm>>>,
+}
+
+#[derive(Clone)]
+pub struct Gateway(Arc<Shared>);
+
+impl Gateway {
+    pub fn new(context: GatewayContext) -> Self {
+        Self(Arc::new(Shared {
+            cache: PageCache::new(context.term_options.cache_size.as_u64() as _),
+            context,
+            state: watch::Sender::new(GatewayState::Starting),
+            active_term: Mutex::new(None),
+        }))
+    }
+
+    pub fn watch_state(&self) -> watch::Receiver<GatewayState> {
+        self.0.state.subscribe()
+    }
+
+    pub fn create_router(&self) -> Router {
+        let mut router = Router::new(self.cluster().context().authenticator.clone());
+        router
+            .add_route(
+                self,
+                |gateway, _: Seal| async move { gateway.seal_now().await },
+            )
+            .add_route(self, |gateway, request: ReplaceDatabase| async move {
+                gateway
+                    .get_active_term()?
+                    .replace_database(gateway.cluster(), request.source)
+                    .await
+            });
+        router
+    }
+
+    /// Runs terms until the process context's shutdown, and then hands the lease over.
+    pub async fn run(&self) -> anyhow::Result<()> {
+        let shutdown = &self.cluster().context().shutdown;
+        let Some(database_id) = shutdown.run_until_cancelled(self.find_database()).await else {
+            return Ok(());
+        };
+        let database_id = database_id?;
+        let mut failed_start_count = 0;
+        while let Some(grant) = shutdown
+            .run_until_cancelled(self.acquire_lease(database_id))
+            .await
+        {
+            let delay = match self.run_term(database_id, grant?, failed_start_count).await {
+                TermOutcome::Replaced => {
+                    failed_start_count = 0;
+                    Duration::ZERO
+                }
+                TermOutcome::Ended => {
+                    failed_start_count = 0;
+                    REACQUISITION_DELAY
+                }
+                TermOutcome::FailedToStart => {
+                    failed_start_count = (failed_start_count + 1).min(10);
+                    MAX_REACQUISITION_DELAY.min(REACQUISITION_DELAY * (1 << failed_start_count))
+                }
+            };
+            shutdown
+                .run_until_cancelled(tokio::time::sleep(delay))
+                .await;
+        }
+        Ok(())
+    }
+
+    fn cluster(&self) -> &Cluster {
+        &self.0.context.cluster
+    }
+
+    /// Creates only the configured default database, so that a mistyped name is an error.
+    async fn find_database(&self) -> Result<DatabaseId, ClientError> {
+        let (cluster, name) = (self.cluster(), &self.0.context.database_name);
+        retry_operation("find the database", || async {
+            if *name == cluster.context().config.database {
+                cluster.call(CreateDatabase { name: name.clone() }).await
+            } else {
+                cluster.find_database(name).await
+            }
+        })
+        .await
+    }
+
+    async fn acquire_lease(&self, database_id: DatabaseId) -> Result<GatewayGrant, ClientError> {
+        let cluster = self.cluster();
+        loop {
+            let request = AcquireGateway {
+                database_id,
+                gateway: self.0.context.info.clone(),
+                request_id: cluster.context().environment.random_u64(),
+            };
+            let acquire = || cluster.call_with_timeout(request.clone(), ACQUISITION_TIMEOUT);
+            match retry_operation("acquire the gateway lease", acquire).await? {
+                Acquisition::Granted(grant) => return Ok(*grant),
+                Acquisition::Held { holder, remaining } => {
+                    self.enter_standby(holder);
+                    let delay = remaining.clamp(Duration::from_millis(1), STANDBY_POLL_INTERVAL);
+                    tokio::time::sleep(delay).await;
+                }
+            }
+        }
+    }
+
+    fn enter_standby(&self, holder: GatewayInfo) {
+        self.0.state.send_if_modified(|state| {
+            if matches!(state, GatewayState::Standby { holder: known } if *known == holder) {
+                return false;
+            }
+            tracing::info!(active_gateway = holder.name, "standing by");
+            *state = GatewayState::Standby { holder };
+            true
+        });
+    }
+
+    fn get_active_term(&self) -> Result<Arc<ActiveTerm>, GatewayError> {
+        self.0.active_term.lock().clone().ok_or_else(|| {
+            GatewayError::NotActive(format!(
+                "{} is starting or standing by",
+                self.0.context.info.name
+            ))
+        })
+    }
+
+    async fn seal_now(&self) -> Result<SnapshotRecord, GatewayError> {
+        Ok(self.get_active_term()?.sequencer.seal().await?)
+    }
+}
+
+impl From<SequencerError> for GatewayError {
+    fn from(error: SequencerError) -> Self {
+        match error {
+            SequencerError::OutcomeUnknown(reason) => Self::NotActive(reason),
+            error => Self::Rejected(error.to_string()),
+        }
+    }
+}

@@ -1,0 +1,126 @@
+//! Rebuilds the engine's files from the snapshot, the recovery point and the log.
+
+use anyhow::Context;
+use futures::TryStreamExt;
+use pagelayer_client::RecoveredLog;
+use pagelayer_core::{CommitSequence, FileId, PageKey, PageRef, RecoveryPoint};
+
+use super::page::PageVersion;
+use super::record::{FileRecord, FragmentAssembler, LogRecord, SequencerRecord};
+use super::{FileError, Inode, Volume};
+use crate::term_signal::retry_operation;
+
+/// Sequencer records beyond this many bytes are read from the log a second time.
+const MAX_RETAINED_RECORD_BYTES: usize = if cfg!(test) { 1 << 10 } else { 1 << 30 };
+
+/// The sequencer records from R on.
+#[derive(Default)]
+pub(super) struct RecoveredRecords {
+    pub retained: Vec<(CommitSequence, SequencerRecord)>,
+    /// The position of the first record that is not in `retained`.
+    pub overflow_position: Option<CommitSequence>,
+    pub last_position: CommitSequence,
+}
+
+impl Volume {
+    pub(super) async fn recover_files(
+        &self,
+        point: &RecoveryPoint,
+        log: &RecoveredLog,
+    ) -> anyhow::Result<RecoveredRecords> {
+        self.load_recovery_point(point).await?;
+        let mut recovered = RecoveredRecords::default();
+        let mut retained_bytes = 0;
+        let mut assembler = FragmentAssembler::default();
+        let mut records = log.stream_records(point.replay_position());
+        while let Some((position, record)) = records.try_next().await? {
+            let describe_record = || format!("log position {position}");
+            match LogRecord::parse(record).with_context(describe_record)? {
+                LogRecord::Sequencer(record) if position >= point.append_position => {
+                    recovered.last_position = position;
+                    retained_bytes += record.encoded_bytes();
+                    if retained_bytes <= MAX_RETAINED_RECORD_BYTES {
+                        recovered.retained.push((position, record));
+                    } else {
+                        recovered.overflow_position.get_or_insert(position);
+                    }
+                }
+                LogRecord::FileFragment(fragment) if position >= point.file_position => {
+                    if let Some(record) = assembler.push(fragment).with_context(describe_record)? {
+                        self.apply_file_record(record).await?;
+                    }
+                }
+                _ => {}
+            }
+        }
+        // The log already holds these changes.
+        self.0.state.lock().files.take_changes();
+        Ok(recovered)
+    }
+
+    async fn load_recovery_point(&self, point: &RecoveryPoint) -> anyhow::Result<()> {
+        let geometry = self.0.geometry;
+        for file in FileId::ALL {
+            let Some(size_bytes) = point.file_sizes[file] else {
+                continue;
+            };
+            let inode = self.create_file(file);
+            self.with_file(inode, |file| file.set_size(geometry, size_bytes))?;
+            if file == FileId::Database {
+                continue;
+            }
+            for page_number in 0..geometry.page_count(file, size_bytes) {
+                if let Some(page) = self
+                    .lookup_in_snapshot(PageKey { file, page_number })
+                    .await?
+                {
+                    self.install_page(inode, page_number, Some(page))?;
+                }
+            }
+        }
+        if let Some(overlay) = point.overlay {
+            let read_overlay = || self.0.cluster.stream_layer(overlay).try_collect::<Vec<_>>();
+            for entry in retry_operation("read the recovery point", read_overlay).await? {
+                let inode = self.find_file(entry.key.file).with_context(|| {
+                    format!(
+                        "the recovery point has pages of {:?}, but no size",
+                        entry.key.file
+                    )
+                })?;
+                self.install_page(inode, entry.key.page_number, entry.page)?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn apply_file_record(&self, record: FileRecord) -> Result<(), FileError> {
+        let mut sources = [None; 4];
+        for file in &record.0 {
+            sources[file.name as usize] = file.source;
+        }
+        self.0.state.lock().files.replace_names(sources);
+        for file in record.0 {
+            let inode = self.create_file(file.name);
+            self.set_file_size(inode, file.retained_bytes).await?;
+            self.set_file_size(inode, file.size_bytes).await?;
+            for (page_number, page) in file.pages {
+                self.install_page(inode, page_number, Some(page))?;
+            }
+            for (offset, patch) in file.patches {
+                self.write(inode, offset, patch).await?;
+            }
+        }
+        Ok(())
+    }
+
+    fn install_page(
+        &self,
+        inode: Inode,
+        page_number: u64,
+        page: Option<PageRef>,
+    ) -> Result<(), FileError> {
+        self.with_file(inode, |file| {
+            file.set_page(page_number, PageVersion::from_page_ref(page))
+        })
+    }
+}

@@ -1,0 +1,254 @@
+//! The third stage: commits captures as snapshots and recovery points, one at a time.
+//!
+//! Invariants:
+//! - Raft learns of a seal only after its pages, its layers and the log below L are durable (I5).
+//! - The work is proportional to the pages written since the previous seal.
+//! - The difference compares page ids, not checksums: the volume may reuse the id of any captured
+//!   version, so the snapshot must name exactly that id (I7).
+
+use futures::{StreamExt, TryStreamExt, stream};
+use pagelayer_client::{ClientError, LogWriter, SnapshotReader, write_layer};
+use pagelayer_core::{
+    CommitSequence, FileId, FileSizes, LayerRef, PageKey, PageRef, RecoveryPoint, SnapshotId,
+    SnapshotRecord, SnapshotSelector,
+};
+use pagelayer_index::IndexEntry;
+use pagelayer_rpc::protocol::metadata::{CommitSeal, GetSnapshot, NewSnapshot};
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::Instant;
+
+use super::Volume;
+use super::files::FileImage;
+use crate::snapshots::commit_layer;
+use crate::store::{SealRequest, SnapshotFiles};
+use crate::term_signal::retry_operation;
+
+const LOOKUP_CONCURRENCY: usize = 32;
+
+pub(super) struct SealJob {
+    pub request: SealRequest,
+    pub image: FileImage,
+    pub captured_at: Instant,
+    /// The position of the newest sequencer record at the capture.
+    pub last_record_position: CommitSequence,
+    /// Set by the upload stage.
+    pub watermark: u64,
+    /// L. Set by the log stage.
+    pub file_position: CommitSequence,
+    pub reply: oneshot::Sender<SnapshotRecord>,
+}
+
+impl SealJob {
+    fn is_in_snapshot(&self, file: FileId) -> bool {
+        file == FileId::Database
+            || (self.request.files == SnapshotFiles::DatabaseAndWal
+                && self.image.sizes[file].is_some_and(|size_bytes| size_bytes > 0))
+    }
+
+    fn get_snapshot_sizes(&self) -> FileSizes {
+        FileSizes(
+            FileId::ALL.map(|file| self.image.sizes[file].filter(|_| self.is_in_snapshot(file))),
+        )
+    }
+}
+
+impl Volume {
+    pub(super) async fn run_seal_stage(
+        self,
+        log: LogWriter,
+        mut seals: mpsc::Receiver<Box<SealJob>>,
+    ) -> Result<(), ClientError> {
+        let mut previous_commit = None;
+        while let Some(seal) = seals.recv().await {
+            let is_sealing = self.0.is_sealing.lock().await;
+            let record = match self.get_snapshot() {
+                Some(snapshot) if !*is_sealing => *snapshot.record(),
+                _ => self.commit_seal(&log, &seal, &mut previous_commit).await?,
+            };
+            // The caller may have left.
+            let _ = seal.reply.send(record);
+        }
+        Ok(())
+    }
+
+    /// `previous_commit` holds L, R and the watermark that this term last gave to Raft.
+    async fn commit_seal(
+        &self,
+        log: &LogWriter,
+        seal: &SealJob,
+        previous_commit: &mut Option<(CommitSequence, CommitSequence, u64)>,
+    ) -> Result<SnapshotRecord, ClientError> {
+        let cluster = &self.0.cluster;
+        let environment = &cluster.context().environment;
+        environment.crash_point("seal.before_layer").await;
+        let previous = self.get_snapshot().map(|snapshot| *snapshot.record());
+        let (record, entries) = self.compute_snapshot(seal, previous).await?;
+        let is_new = previous != Some(record);
+        let commit = (
+            seal.file_position,
+            seal.request.append_position,
+            seal.watermark,
+        );
+        if !is_new && *previous_commit == Some(commit) {
+            log.confirm_epoch().await?;
+            return Ok(record);
+        }
+
+        let write_snapshot = async {
+            if !is_new {
+                return Ok(None);
+            }
+            let layer = write_layer(&self.0.page_writer, record.id, record.id, entries).await?;
+            Ok(Some(NewSnapshot { record, layer }))
+        };
+        let (snapshot, overlay) =
+            futures::try_join!(write_snapshot, self.write_overlay(seal, record.id))?;
+        self.0.page_writer.wait_durable(seal.watermark).await?;
+        if seal.file_position.0 > 1 {
+            log.wait_durable(CommitSequence(seal.file_position.0 - 1))
+                .await?;
+        }
+        environment.crash_point("seal.before_commit").await;
+        let request = CommitSeal {
+            database_id: self.0.database_id,
+            epoch: self.0.epoch,
+            snapshot,
+            recovery_point: RecoveryPoint {
+                overlay,
+                file_sizes: seal.image.sizes,
+                file_position: seal.file_position,
+                append_position: seal.request.append_position,
+            },
+            watermark: seal.watermark,
+        };
+        commit_layer(cluster, self.0.database_id, request).await?;
+        environment.crash_point("seal.after_commit").await;
+        *previous_commit = Some(commit);
+
+        let reader = if is_new {
+            Some(self.open_snapshot(record.id).await?)
+        } else {
+            None
+        };
+        let mut state = self.0.state.lock();
+        if reader.is_some() {
+            state.snapshot = reader;
+        }
+        state.files.forget_sealed_pages(&seal.image);
+        drop(state);
+        if is_new {
+            log.roll_segment();
+            metrics::counter!("pagelayer_gateway_snapshots_total").increment(1);
+            metrics::histogram!("pagelayer_gateway_seal_commit_seconds")
+                .record(seal.captured_at.elapsed());
+        }
+        Ok(record)
+    }
+
+    /// Returns the record of `seal` and its layer's entries, or `previous` if nothing has changed.
+    async fn compute_snapshot(
+        &self,
+        seal: &SealJob,
+        previous: Option<SnapshotRecord>,
+    ) -> Result<(SnapshotRecord, Vec<IndexEntry>), ClientError> {
+        let geometry = self.0.geometry;
+        let file_sizes = seal.get_snapshot_sizes();
+        let mut candidates: Vec<(PageKey, Option<PageRef>)> =
+            (seal.image.iterate_pages(FileId::Database))
+                .map(|(key, version)| (key, version.get_page_ref()))
+                .collect();
+        for &file in &FileId::ALL[1..] {
+            let previous_bytes = previous.and_then(|record| record.file_sizes[file]);
+            let page_count =
+                geometry.page_count(file, previous_bytes.max(file_sizes[file]).unwrap_or(0));
+            candidates.extend((0..page_count).map(|page_number| {
+                let version = seal.image.pages[file as usize].get(&page_number);
+                let page = version
+                    .filter(|_| seal.is_in_snapshot(file))
+                    .and_then(|version| version.get_page_ref());
+                (PageKey { file, page_number }, page)
+            }));
+        }
+
+        let snapshot_id = previous.map_or(SnapshotId(1), |record| record.id.next());
+        let mut digest = previous.map(|record| record.digest).unwrap_or_default();
+        let mut entries = Vec::new();
+        let mut lookups = stream::iter(candidates)
+            .map(|(key, page)| async move {
+                Ok::<_, ClientError>((key, self.lookup_in_snapshot(key).await?, page))
+            })
+            .buffered(LOOKUP_CONCURRENCY);
+        while let Some((key, old_page, page)) = lookups.try_next().await? {
+            if old_page == page {
+                continue;
+            }
+            if let Some(old_page) = old_page {
+                digest.remove(key, old_page.checksum);
+            }
+            if let Some(page) = page {
+                digest.add(key, page.checksum);
+            }
+            entries.push(IndexEntry {
+                key,
+                snapshot_id,
+                page,
+            });
+        }
+
+        let mut record = SnapshotRecord {
+            id: snapshot_id,
+            sealed_at: seal.request.sealed_at,
+            commit_sequence: seal.request.commit_sequence,
+            geometry,
+            file_sizes,
+            digest,
+        };
+        if let Some(previous) = previous {
+            let has_new_write =
+                seal.last_record_position.min(record.commit_sequence) > previous.commit_sequence;
+            if entries.is_empty() && file_sizes == previous.file_sizes && !has_new_write {
+                return Ok((previous, entries));
+            }
+            record.commit_sequence = record.commit_sequence.max(previous.commit_sequence);
+            // A lookup by time needs this order, also when clocks differ or jump.
+            record.sealed_at = record.sealed_at.max(previous.sealed_at);
+        }
+        Ok((record, entries))
+    }
+
+    /// Writes the pages of the files that the snapshot does not show.
+    async fn write_overlay(
+        &self,
+        seal: &SealJob,
+        snapshot_id: SnapshotId,
+    ) -> Result<Option<LayerRef>, ClientError> {
+        let entries: Vec<_> = (FileId::ALL.into_iter())
+            .filter(|file| !seal.is_in_snapshot(*file))
+            .flat_map(|file| seal.image.iterate_pages(file))
+            .map(|(key, version)| IndexEntry {
+                key,
+                snapshot_id,
+                page: version.get_page_ref(),
+            })
+            .collect();
+        if entries.is_empty() {
+            return Ok(None);
+        }
+        write_layer(&self.0.page_writer, snapshot_id, snapshot_id, entries)
+            .await
+            .map(Some)
+    }
+
+    async fn open_snapshot(&self, snapshot_id: SnapshotId) -> Result<SnapshotReader, ClientError> {
+        let (cluster, database_id) = (&self.0.cluster, self.0.database_id);
+        let view = retry_operation("read the new snapshot", || {
+            cluster.call(GetSnapshot {
+                database_id,
+                selector: SnapshotSelector::Id(snapshot_id),
+                allow_staged: true,
+            })
+        })
+        .await?;
+        Ok(SnapshotReader::new(cluster, database_id, view))
+    }
+}

@@ -1,0 +1,301 @@
+//! Starts a term's volume and log, and presents them to the sequencer.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use anyhow::Context;
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::stream::BoxStream;
+use futures::{FutureExt, StreamExt, TryStreamExt, future, stream};
+use pagelayer_client::{
+    Cluster, LogWriter, PageCache, PageWriter, RecoveredLog, SnapshotReader, recover_log,
+};
+use pagelayer_core::{
+    CommitSequence, DatabaseId, Epoch, FileId, RaftIndex, SnapshotId, SnapshotRecord,
+};
+use pagelayer_rpc::protocol::metadata::{GatewayGrant, SnapshotView};
+use parking_lot::Mutex;
+use tokio::sync::{Semaphore, mpsc, oneshot};
+use tokio::time::Instant;
+
+use super::files::Files;
+use super::record::{LogRecord, SequencerRecord};
+use super::recovery::RecoveredRecords;
+use super::seal::SealJob;
+use super::upload::Job;
+use super::{MAX_QUEUED_PAGE_COUNT, Shared, State, Volume};
+use crate::store::{Pending, SealRequest, Store, StoreLoad, TermEnded};
+use crate::term_signal::TermSignal;
+
+const MAX_PREPARED_CAPTURE_COUNT: usize = 256;
+const MAX_PENDING_SEAL_COUNT: usize = 16;
+
+pub struct VolumeStore {
+    volume: Volume,
+    log: LogWriter,
+    lineage: u64,
+    database_path: PathBuf,
+    recovered: Mutex<Option<(RecoveredRecords, RecoveredLog)>>,
+    last_record_position: AtomicU64,
+}
+
+impl VolumeStore {
+    /// Fences and recovers the log, and rebuilds the files. Everything stops when `signal` ends.
+    pub async fn recover(
+        cluster: &Cluster,
+        database_id: DatabaseId,
+        grant: &GatewayGrant,
+        database_path: PathBuf,
+        cache: PageCache,
+        signal: TermSignal,
+    ) -> anyhow::Result<Self> {
+        let environment = &cluster.context().environment;
+        let recovered_log = recover_log(cluster, database_id, grant)
+            .await
+            .context("log recovery")?;
+        let log = recovered_log.writer.clone();
+        tokio::spawn(close_log_at_end(log.clone(), signal.clone()));
+        environment.crash_point("failover.after_fence").await;
+
+        let snapshot = grant.snapshot.map(|record| {
+            let view = SnapshotView {
+                raft_index: RaftIndex::default(),
+                record,
+                manifest: grant.manifest.clone(),
+            };
+            SnapshotReader::new(cluster, database_id, view)
+        });
+        let (jobs, job_receiver) = mpsc::unbounded_channel();
+        let volume = Volume(Arc::new(Shared {
+            cluster: cluster.clone(),
+            database_id,
+            epoch: grant.epoch,
+            geometry: grant
+                .snapshot
+                .map(|record| record.geometry)
+                .unwrap_or_default(),
+            signal: signal.clone(),
+            page_writer: PageWriter::new(cluster, grant.epoch),
+            state: Mutex::new(State {
+                files: Files::default(),
+                snapshot,
+            }),
+            is_sealing: tokio::sync::Mutex::new(true),
+            cache,
+            write_locks: Default::default(),
+            jobs,
+            upload_permits: Arc::new(Semaphore::new(MAX_QUEUED_PAGE_COUNT)),
+        }));
+        let (capture_sender, capture_receiver) = mpsc::channel(MAX_PREPARED_CAPTURE_COUNT);
+        let (seal_sender, seal_receiver) = mpsc::channel(MAX_PENDING_SEAL_COUNT);
+        signal.spawn(
+            volume
+                .clone()
+                .run_upload_stage(job_receiver, capture_sender),
+        );
+        signal.spawn(
+            volume
+                .clone()
+                .run_log_stage(log.clone(), capture_receiver, seal_sender),
+        );
+        signal.spawn(volume.clone().run_seal_stage(log.clone(), seal_receiver));
+
+        let records = (volume
+            .recover_files(&grant.recovery_point, &recovered_log)
+            .await)
+            .context("log replay")?;
+        environment.crash_point("failover.after_replay").await;
+        Ok(Self {
+            volume,
+            log,
+            lineage: grant.lineage,
+            database_path,
+            last_record_position: AtomicU64::new(records.last_position.0),
+            recovered: Mutex::new(Some((records, recovered_log))),
+        })
+    }
+
+    pub fn volume(&self) -> &Volume {
+        &self.volume
+    }
+
+    /// Returns the final snapshot of this term, which must accept no more writes. Later seals do
+    /// not reach Raft, so the watermark cannot pass what [`Self::page_writer`] writes next (I7).
+    pub async fn stop_sealing(&self) -> Option<SnapshotReader> {
+        *self.volume.0.is_sealing.lock().await = false;
+        self.volume.get_snapshot()
+    }
+
+    pub fn page_writer(&self) -> &PageWriter {
+        &self.volume.0.page_writer
+    }
+
+    /// For the log and for the pages: the durable end, if something past it is waiting.
+    pub fn get_pending_positions(&self) -> [Option<u64>; 2] {
+        let pages = self.page_writer();
+        [
+            (self.log.durable_position().0, self.log.next_position().0),
+            (pages.durable_sequence(), pages.next_sequence()),
+        ]
+        .map(|(durable, next)| (durable < next).then_some(durable))
+    }
+
+    fn signal(&self) -> &TermSignal {
+        &self.volume.0.signal
+    }
+
+    fn wait_for_reply<T: Send + 'static>(&self, reply: oneshot::Receiver<T>) -> Pending<T> {
+        let signal = self.signal().clone();
+        async move {
+            // A stage drops its jobs just before its error ends the term.
+            match signal.run(reply.map(Ok::<_, TermEnded>)).await? {
+                Ok(value) => Ok(value),
+                Err(_) => Err(signal.wait_for_end().await),
+            }
+        }
+        .boxed()
+    }
+}
+
+async fn close_log_at_end(log: LogWriter, signal: TermSignal) {
+    let _ = signal
+        .run(
+            log.wait_fenced()
+                .map(|_| Err::<(), _>("a later gateway has fenced the log")),
+        )
+        .await;
+    log.close();
+}
+
+#[async_trait]
+impl Store for VolumeStore {
+    fn epoch(&self) -> Epoch {
+        self.volume.0.epoch
+    }
+
+    fn lineage(&self) -> u64 {
+        self.lineage
+    }
+
+    fn database_path(&self) -> &Path {
+        &self.database_path
+    }
+
+    fn get_newest_snapshot(&self) -> Option<SnapshotRecord> {
+        self.volume
+            .get_snapshot()
+            .map(|snapshot| *snapshot.record())
+    }
+
+    fn take_recovered_records(
+        &self,
+    ) -> BoxStream<'static, Result<(CommitSequence, Bytes), TermEnded>> {
+        let Some((records, log)) = self.recovered.lock().take() else {
+            return stream::empty().boxed();
+        };
+        let overflow = stream::iter(records.overflow_position)
+            .flat_map(move |position| log.stream_records(position))
+            .err_into::<anyhow::Error>()
+            .try_filter_map(|(position, record)| {
+                future::ready(LogRecord::parse(record).map_err(Into::into).map(
+                    |record| match record {
+                        LogRecord::Sequencer(record) => Some((position, record)),
+                        LogRecord::FileFragment(_) => None,
+                    },
+                ))
+            });
+        let signal = self.signal().clone();
+        stream::iter(records.retained)
+            .map(Ok)
+            .chain(overflow)
+            .map(|item| item.and_then(|(position, record)| Ok((position, record.decode()?))))
+            .map_err(move |error| signal.end(format_args!("log replay: {error:#}")))
+            .boxed()
+    }
+
+    fn get_next_position(&self) -> CommitSequence {
+        self.log.next_position()
+    }
+
+    fn append_record(&self, record: SequencerRecord) -> Result<CommitSequence, TermEnded> {
+        self.signal().check_active()?;
+        metrics::counter!("pagelayer_gateway_logged_bytes_total", "kind" => "sequencer")
+            .increment(record.encoded_bytes() as u64);
+        let position = self.log.append(record.0);
+        self.last_record_position
+            .fetch_max(position.0, Ordering::Relaxed);
+        Ok(position)
+    }
+
+    async fn wait_until_durable(&self, position: CommitSequence) -> Result<(), TermEnded> {
+        let environment = &self.volume.0.cluster.context().environment;
+        environment.crash_point("commit.before_durable").await;
+        self.signal().run(self.log.wait_durable(position)).await?;
+        environment.crash_point("commit.after_durable").await;
+        Ok(())
+    }
+
+    async fn confirm_epoch(&self) -> Result<(), TermEnded> {
+        self.signal().run(self.log.confirm_epoch()).await
+    }
+
+    fn log_files(&self) -> Pending<()> {
+        let (reply, receiver) = oneshot::channel();
+        let mut state = self.volume.0.state.lock();
+        // After the end of the term the job is dropped, which the receiver notices.
+        let _ = self
+            .volume
+            .0
+            .jobs
+            .send(Job::Log(state.files.take_changes(), reply));
+        self.wait_for_reply(receiver)
+    }
+
+    fn capture_files(&self, request: SealRequest) -> Pending<SnapshotRecord> {
+        let (reply, receiver) = oneshot::channel();
+        let mut state = self.volume.0.state.lock();
+        let seal = Box::new(SealJob {
+            request,
+            image: state.files.get_image(),
+            captured_at: Instant::now(),
+            last_record_position: CommitSequence(self.last_record_position.load(Ordering::Relaxed)),
+            watermark: 0,
+            file_position: CommitSequence::default(),
+            reply,
+        });
+        // After the end of the term the job is dropped, which the receiver notices.
+        let _ = self
+            .volume
+            .0
+            .jobs
+            .send(Job::Seal(state.files.take_changes(), seal));
+        self.wait_for_reply(receiver)
+    }
+
+    async fn wait_until_published(&self, snapshot_id: SnapshotId) -> Result<(), TermEnded> {
+        let shared = &self.volume.0;
+        let publication = crate::snapshots::wait_until_published(
+            &shared.cluster,
+            shared.database_id,
+            snapshot_id,
+        );
+        self.signal().run(publication).await
+    }
+
+    fn get_load(&self) -> StoreLoad {
+        let (shared, sizes) = (&self.volume.0, self.volume.get_file_sizes());
+        let pages = self.page_writer();
+        let queued_count = MAX_QUEUED_PAGE_COUNT - shared.upload_permits.available_permits();
+        let uploading_count = pages
+            .next_sequence()
+            .saturating_sub(pages.durable_sequence());
+        StoreLoad {
+            wal_bytes: sizes.total_bytes() - sizes[FileId::Database].unwrap_or(0),
+            dirty_bytes: (queued_count as u64 + uploading_count)
+                * u64::from(shared.geometry.block_bytes),
+            is_disk_full: pages.is_disk_full() || self.log.is_disk_full(),
+        }
+    }
+}
