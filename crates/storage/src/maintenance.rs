@@ -86,9 +86,9 @@ pub async fn run_scrubber(service: Arc<Service>, rate: ByteSize) {
 }
 
 async fn scrub_log(service: &Service, limiter: &RateLimiter) {
-    for (segment_id, positions) in service.log.list_segments() {
-        let mut position = positions.start;
-        while position < positions.end {
+    for (segment_id, extent) in service.log.list_segments() {
+        let mut position = extent.first_position;
+        while position < extent.durable_end {
             let request = ReadLog {
                 segment_id,
                 position,

@@ -8,13 +8,15 @@ use pagelayer_core::NodeId;
 use pagelayer_rpc::protocol::metadata::{
     MetadataError, RegisterStorageNode, ReportStorageNode, StorageReport,
 };
-use tokio::time::{MissedTickBehavior, interval, sleep};
+use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
 
 use crate::options::NodeOptions;
 use crate::service::Service;
 
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(500);
 const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(2);
+/// After this long without a heartbeat, the metadata leader marks the node as down.
+const DISCONNECTION_TIME: Duration = Duration::from_millis(1500);
 
 /// Retries until the metadata service accepts or refuses the node.
 pub async fn register_node(
@@ -46,15 +48,21 @@ pub async fn send_heartbeats(
 ) -> anyhow::Error {
     let mut ticks = interval(HEARTBEAT_INTERVAL);
     ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    let mut acknowledged_at = Instant::now();
     loop {
         ticks.tick().await;
+        if acknowledged_at.elapsed() > DISCONNECTION_TIME {
+            let mut status = service.status.lock();
+            status.disconnected_at = Some(Instant::now());
+            status.missing_page_count = None;
+        }
         let request = ReportStorageNode {
             node_id,
             boot_id: service.boot_id,
             report: create_report(&service).await,
         };
         match cluster.call_with_timeout(request, HEARTBEAT_TIMEOUT).await {
-            Ok(()) => {}
+            Ok(()) => acknowledged_at = Instant::now(),
             Err(ClientError::Metadata(
                 error @ (MetadataError::Conflict(_) | MetadataError::NotFound(_)),
             )) => {

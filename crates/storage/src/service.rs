@@ -36,6 +36,8 @@ pub struct ReconciliationStatus {
     pub surplus_page_count: u64,
     /// The cluster view that the two counts are based on.
     pub counted_version: u64,
+    /// When the node was last out of contact. Writers skip it then, so older counts are void.
+    pub disconnected_at: Option<Instant>,
 }
 
 /// The state that handlers and background tasks share.

@@ -23,6 +23,15 @@ use crate::directory::{Directory, FileName};
 
 const MAX_READ_BYTES: u32 = 64 * 1024 * 1024;
 
+#[derive(Clone, Copy, Debug)]
+pub struct SegmentExtent {
+    pub first_position: CommitSequence,
+    /// The end of the contiguous records.
+    pub durable_end: CommitSequence,
+    /// Above `durable_end` if a frame in between is damaged.
+    pub written_end: CommitSequence,
+}
+
 #[derive(Default)]
 struct Segments {
     replicas: BTreeMap<SegmentId, Arc<Replica>>,
@@ -107,14 +116,18 @@ impl LogStore {
         self.directory.environment.run_blocking(read).await
     }
 
-    /// Returns each segment with the range of its durable records.
-    pub fn list_segments(&self) -> BTreeMap<SegmentId, std::ops::Range<CommitSequence>> {
+    pub fn list_segments(&self) -> BTreeMap<SegmentId, SegmentExtent> {
         let segments = self.segments.lock();
-        let ranges = segments.replicas.iter().map(|(segment_id, replica)| {
+        let extents = segments.replicas.iter().map(|(segment_id, replica)| {
             let state = replica.lock_state();
-            (*segment_id, state.first_position..state.durable_end())
+            let extent = SegmentExtent {
+                first_position: state.first_position,
+                durable_end: state.durable_end(),
+                written_end: state.written_end(),
+            };
+            (*segment_id, extent)
         });
-        ranges.collect()
+        extents.collect()
     }
 
     pub fn get_used_bytes(&self) -> u64 {

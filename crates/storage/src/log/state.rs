@@ -54,10 +54,14 @@ impl SegmentState {
         CommitSequence(self.durable_end.0 + self.pending.len() as u64)
     }
 
-    pub fn is_damaged(&self) -> bool {
+    /// The end of the last frame, also beyond a gap.
+    pub fn written_end(&self) -> CommitSequence {
         let last_key = self.frames.keys().next_back();
-        self.has_failed
-            || last_key.is_some_and(|(end_position, _)| *end_position > self.durable_end)
+        last_key.map_or(self.first_position, |(end_position, _)| *end_position)
+    }
+
+    pub fn is_damaged(&self) -> bool {
+        self.has_failed || self.written_end() > self.durable_end
     }
 
     /// Queues the records that are new. Returns `false` if `position` is beyond the accepted end.

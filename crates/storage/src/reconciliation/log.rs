@@ -1,4 +1,4 @@
-//! Deletes trimmed log segments, and completes the node's replicas of closed ones.
+//! Deletes trimmed log segments, completes the replicas of closed ones, and replaces damaged frames.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -41,28 +41,31 @@ pub async fn run_repair(
     let mut previously_closed_ids = BTreeSet::new();
     while let Some(roots) = wait_for_roots(&mut receiver).await {
         let local_segments = service.log.list_segments();
-        let mut closed_ids = BTreeSet::new();
         for segment in list_segments(&roots) {
-            let (segment_id, Some(end_position)) =
-                (segment.header.segment_id, segment.end_position)
-            else {
-                continue;
-            };
-            closed_ids.insert(segment_id);
+            let segment_id = segment.header.segment_id;
+            let extent = local_segments.get(&segment_id);
+            let is_replica = segment
+                .replicas
+                .iter()
+                .any(|(node_id, _)| *node_id == peers.local_id);
             // The writer's last appends may still be in flight when its segment closes.
-            if previously_closed_ids.contains(&segment_id)
-                && segment
-                    .replicas
-                    .iter()
-                    .any(|(node_id, _)| *node_id == peers.local_id)
-            {
-                let position = local_segments
-                    .get(&segment_id)
-                    .map_or(segment.header.first_position, |range| range.end);
+            let end_position = match segment.end_position {
+                Some(end_position) if is_replica && previously_closed_ids.contains(&segment_id) => {
+                    end_position
+                }
+                _ => extent.map(|extent| extent.written_end).unwrap_or_default(),
+            };
+            let position =
+                extent.map_or(segment.header.first_position, |extent| extent.durable_end);
+            if position < end_position {
                 repair_segment(&service, &peers, &limiter, segment, position..end_position).await;
             }
         }
-        previously_closed_ids = closed_ids;
+        let closed_segments =
+            list_segments(&roots).filter(|segment| segment.end_position.is_some());
+        previously_closed_ids = closed_segments
+            .map(|segment| segment.header.segment_id)
+            .collect();
     }
 }
 

@@ -17,7 +17,7 @@ use tokio::time::Instant;
 use super::ledger::{Assignment, Ledger, list_layers};
 use super::peers::Peers;
 use super::transfer::Transfer;
-use super::{RootsReceiver, wait_for_roots};
+use super::{ROOTS_POLL_INTERVAL, RootsReceiver, wait_for_roots};
 use crate::page_set::PageSet;
 use crate::pages::PageStore;
 use crate::rate_limiter::RateLimiter;
@@ -42,7 +42,7 @@ pub struct PageReconciler {
     missing_unsettled: PageSet,
     /// The pages that the last poll found missing. Their writer may still be sending them.
     possibly_missing_unsettled: PageSet,
-    /// `None` until the first poll under the current assignment.
+    /// `None` until every peer has answered a poll under the current assignment and connection.
     unsettled_polled_at: Option<Instant>,
     /// Where transfers continue, so that pages that always fail cannot starve the others.
     repair_cursor: PageId,
@@ -77,6 +77,9 @@ impl PageReconciler {
 
     async fn run_pass(&mut self, roots: &Arc<LiveRoots>, view: &ClusterView) {
         let started_at = Instant::now();
+        if self.is_near_disconnection(started_at) {
+            self.unsettled_polled_at = None;
+        }
         self.adopt_view(view).await;
         self.absorb_arrivals().await;
         if let Err(error) = self.load_layers(roots).await {
@@ -92,12 +95,21 @@ impl PageReconciler {
         self.absorb_arrivals().await;
 
         let missing_page_count = self.list_missing_pages().len();
+        let is_count_valid = is_complete
+            && self.unsettled_polled_at.is_some()
+            && !self.is_near_disconnection(started_at);
         let mut status = self.service.status.lock();
-        status.missing_page_count = is_complete.then_some(missing_page_count);
+        status.missing_page_count = is_count_valid.then_some(missing_page_count);
         status.surplus_page_count = self.ledger.surplus.len();
         status.counted_version = view.version;
         metrics::gauge!("pagelayer_storage_missing_pages").set(missing_page_count as f64);
         metrics::gauge!("pagelayer_storage_surplus_pages").set(status.surplus_page_count as f64);
+    }
+
+    /// Whether a pass may use roots from before the node was back in contact.
+    fn is_near_disconnection(&self, pass_started_at: Instant) -> bool {
+        let disconnected_at = self.service.status.lock().disconnected_at;
+        disconnected_at.is_some_and(|time| pass_started_at < time + 2 * ROOTS_POLL_INTERVAL)
     }
 
     /// Runs `update` off the async worker threads: it may visit millions of pages.
@@ -230,7 +242,7 @@ impl PageReconciler {
         {
             return;
         }
-        let mut candidates = self
+        let (mut candidates, is_complete) = self
             .create_transfer(view, Instant::now())
             .list_unsettled_pages()
             .await;
@@ -248,7 +260,9 @@ impl PageReconciler {
             None => absent.clone(),
         };
         self.possibly_missing_unsettled = absent;
-        self.unsettled_polled_at = Some(Instant::now());
+        if is_complete || self.unsettled_polled_at.is_some() {
+            self.unsettled_polled_at = Some(Instant::now());
+        }
     }
 
     fn list_missing_pages(&self) -> PageSet {

@@ -15,14 +15,15 @@ use tokio::time::Instant;
 const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 /// A failed node is skipped for this multiple of the time that the call took, and at least
 /// [`MIN_SUSPENSION`].
-const SUSPENSION_FACTOR: u32 = 4;
+const SUSPENSION_FACTOR: u32 = 2;
 const MIN_SUSPENSION: Duration = Duration::from_millis(500);
 pub const CONCURRENT_PEER_COUNT: usize = 8;
 
 pub struct Peers {
     pub cluster: Cluster,
     pub local_id: NodeId,
-    suspended_until: Mutex<BTreeMap<NodeId, Instant>>,
+    /// A suspension also ends when the cluster view changes.
+    suspensions: Mutex<BTreeMap<NodeId, (u64, Instant)>>,
 }
 
 impl Peers {
@@ -30,16 +31,17 @@ impl Peers {
         Arc::new(Self {
             cluster,
             local_id,
-            suspended_until: Mutex::default(),
+            suspensions: Mutex::default(),
         })
     }
 
+    /// The other nodes that are up.
     pub fn list_others(&self, view: &ClusterView) -> Vec<NodeId> {
-        view.storage_nodes
-            .keys()
-            .copied()
-            .filter(|id| *id != self.local_id)
-            .collect()
+        let nodes = view
+            .storage_nodes
+            .iter()
+            .filter(|(id, node)| **id != self.local_id && node.is_up);
+        nodes.map(|(id, _)| *id).collect()
     }
 
     /// Returns `None` if the node is down, suspended or unreachable.
@@ -47,26 +49,18 @@ impl Peers {
         let view = self.cluster.view();
         let node = view.storage_nodes.get(&node_id).filter(|node| node.is_up)?;
         let started_at = Instant::now();
-        if self
-            .suspended_until
-            .lock()
-            .get(&node_id)
-            .is_some_and(|until| started_at < *until)
+        let suspension = self.suspensions.lock().get(&node_id).copied();
+        if suspension.is_some_and(|(version, until)| version == view.version && started_at < until)
         {
             return None;
         }
-        let result = self
-            .cluster
-            .context()
-            .rpc
-            .call(&node.address, request, CALL_TIMEOUT)
-            .await;
+        let result = self.cluster.call_node(node_id, request, CALL_TIMEOUT).await;
         if let Err(error) = &result {
             tracing::debug!(node = node.name, method = R::METHOD, %error, "peer call failed");
             let suspension = MIN_SUSPENSION.max(started_at.elapsed() * SUSPENSION_FACTOR);
-            self.suspended_until
+            self.suspensions
                 .lock()
-                .insert(node_id, Instant::now() + suspension);
+                .insert(node_id, (view.version, Instant::now() + suspension));
         }
         result.ok()
     }

@@ -134,15 +134,16 @@ impl Transfer<'_> {
         unconfirmed
     }
 
-    /// Returns the unsettled pages of every reachable peer.
-    pub async fn list_unsettled_pages(&self) -> PageSet {
+    /// Returns the unsettled pages of the peers, and whether each one that is up has answered.
+    pub async fn list_unsettled_pages(&self) -> (PageSet, bool) {
         let mut replies = futures::stream::iter(self.peers.list_others(self.view))
             .map(|node_id| self.peers.call(node_id, &ListUnsettledPages))
             .buffer_unordered(CONCURRENT_PEER_COUNT);
-        let mut pages = PageSet::default();
+        let (mut pages, mut is_complete) = (PageSet::default(), true);
         while let Some(reply) = replies.next().await {
+            is_complete &= reply.is_some();
             pages |= &reply.unwrap_or_default();
         }
-        pages
+        (pages, is_complete)
     }
 }

@@ -12,6 +12,15 @@ fn create_records() -> Vec<Bytes> {
 }
 
 impl Fixture {
+    fn corrupt_log_file(&self, index: usize) {
+        let disk = &self.cluster.storage_disks[index];
+        let names = disk.list().unwrap();
+        disk.flip_byte(
+            names.iter().find(|name| name.starts_with("log-")).unwrap(),
+            500,
+        );
+    }
+
     async fn start_segment(
         &self,
         previous: Option<&LogSegment>,
@@ -87,15 +96,7 @@ async fn a_closed_segment_is_completed_on_lagging_wiped_and_corrupt_replicas() {
         .await;
     }
 
-    let disk = &fixture.cluster.storage_disks[1];
-    disk.flip_byte(
-        disk.list()
-            .unwrap()
-            .iter()
-            .find(|name| name.starts_with("log-"))
-            .unwrap(),
-        500,
-    );
+    fixture.corrupt_log_file(1);
     assert_eq!(fixture.read_records(&segment, 1).await, Vec::<Bytes>::new());
     wait_until("the replica is repaired", async || {
         fixture.read_records(&segment, 1).await == create_records()
@@ -143,4 +144,16 @@ async fn a_trimmed_segment_is_deleted_and_still_refuses_its_fenced_writer() {
         fixture.read_records(&open_segment, 0).await,
         create_records()
     );
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_scrubber_repairs_a_corrupt_frame_of_an_open_segment() {
+    let fixture = Fixture::start(3).await;
+    let segment = fixture.start_segment(None, 1).await;
+    for index in 0..3 {
+        fixture.append_records(&segment, index).await.unwrap();
+    }
+    fixture.corrupt_log_file(1);
+    tokio::time::sleep(std::time::Duration::from_secs(60)).await;
+    assert_eq!(fixture.read_records(&segment, 1).await, create_records());
 }

@@ -143,3 +143,44 @@ async fn a_surplus_copy_is_kept_while_an_assigned_node_lacks_the_page() {
     full_disk.set_capacity(None);
     fixture.wait_until_reconciled(&[]).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_was_cut_off_reports_no_missing_pages_only_once_it_has_them() {
+    let mut fixture = Fixture::start(3).await;
+    fixture.database.seal(0..10).await.unwrap();
+    fixture.wait_until_reconciled(&[]).await;
+    let set_blocked = |fixture: &Fixture, is_blocked| {
+        for other in ["gateway", "metadata-0", "storage-1", "storage-2"] {
+            fixture
+                .cluster
+                .network
+                .set_blocked(other, "storage-0", is_blocked);
+            fixture
+                .cluster
+                .network
+                .set_blocked("storage-0", other, is_blocked);
+        }
+    };
+    set_blocked(&fixture, true);
+    fixture.database.seal(0..20).await.unwrap();
+    let page_ids = [
+        fixture.list_named_pages().await,
+        fixture.write_unsettled_pages(5).await,
+    ]
+    .concat();
+    sleep(Duration::from_secs(5)).await;
+    set_blocked(&fixture, false);
+
+    wait_until("every node reports no missing pages", async || {
+        let reports = fixture.cluster.get_status().await.storage_reports;
+        reports
+            .values()
+            .map(|report| report.missing_page_count)
+            .eq([Some(0); 3])
+    })
+    .await;
+    assert_eq!(
+        fixture.count_copies(&page_ids, 0..3).await,
+        vec![3; page_ids.len()]
+    );
+}
