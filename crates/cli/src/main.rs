@@ -52,6 +52,8 @@ enum Command {
     Role(roles::RoleCommand),
     #[command(flatten)]
     Client(commands::ClientCommand),
+    #[command(name = pagelayer_mount::SUPERVISOR_SUBCOMMAND, hide = true)]
+    MountSupervisor(pagelayer_mount::SupervisorOptions),
     /// Print a shell completion script.
     Completions { shell: clap_complete::Shell },
 }
@@ -88,6 +90,7 @@ async fn run(global: GlobalOptions, command: Command) -> anyhow::Result<()> {
         Command::Client(command) => {
             commands::run(&CommandContext::connect(&global)?, command).await
         }
+        Command::MountSupervisor(options) => pagelayer_mount::run_supervisor(&options),
         Command::Completions { shell } => {
             let mut script = Vec::new();
             clap_complete::generate(shell, &mut Arguments::command(), "pagelayer", &mut script);

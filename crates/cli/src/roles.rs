@@ -15,6 +15,8 @@ pub enum RoleCommand {
     Metadata(RoleOptions<pagelayer_metadata::Options>),
     /// Run a storage node.
     Storage(RoleOptions<pagelayer_storage::Options>),
+    /// Mount the cluster's snapshots on this host.
+    Mount(RoleOptions<pagelayer_mount::Options>),
     /// Run a gateway.
     Gateway(Box<RoleOptions<pagelayer_gateway::Options>>),
 }
@@ -32,6 +34,7 @@ pub async fn run(global: &GlobalOptions, command: RoleCommand) -> anyhow::Result
     match command {
         RoleCommand::Metadata(options) => run_role(global, options, pagelayer_metadata::run).await,
         RoleCommand::Storage(options) => run_role(global, options, pagelayer_storage::run).await,
+        RoleCommand::Mount(options) => run_role(global, options, pagelayer_mount::run).await,
         RoleCommand::Gateway(options) => run_role(global, *options, pagelayer_gateway::run).await,
     }
 }

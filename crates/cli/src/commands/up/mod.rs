@@ -69,6 +69,9 @@ pub async fn run(global: &GlobalOptions, options: Options) -> anyhow::Result<()>
         .await;
     children.stop().await;
     // A process that was killed has left its mount behind.
+    for mount_point in &layout.mounts {
+        pagelayer_mount::unmount(mount_point)?;
+    }
     pagelayer_core::mount_table::unmount_all_below(&directory)?;
     remove_layout_file(&layout_path)?;
     result.unwrap_or(Ok(()))
