@@ -77,9 +77,9 @@ impl PageReconciler {
 
     async fn run_pass(&mut self, roots: &Arc<LiveRoots>, view: &ClusterView) {
         let started_at = Instant::now();
-        if self.is_near_disconnection(started_at) {
-            self.unsettled_polled_at = None;
-        }
+        self.unsettled_polled_at = self
+            .unsettled_polled_at
+            .filter(|polled_at| !self.is_near_disconnection(*polled_at));
         self.adopt_view(view).await;
         self.absorb_arrivals().await;
         if let Err(error) = self.load_layers(roots).await {
@@ -106,10 +106,10 @@ impl PageReconciler {
         metrics::gauge!("pagelayer_storage_surplus_pages").set(status.surplus_page_count as f64);
     }
 
-    /// Whether a pass may use roots from before the node was back in contact.
-    fn is_near_disconnection(&self, pass_started_at: Instant) -> bool {
+    /// Whether work that began at `started_at` may rest on roots from before the last reconnection.
+    fn is_near_disconnection(&self, started_at: Instant) -> bool {
         let disconnected_at = self.service.status.lock().disconnected_at;
-        disconnected_at.is_some_and(|time| pass_started_at < time + 2 * ROOTS_POLL_INTERVAL)
+        disconnected_at.is_some_and(|time| started_at < time + 2 * ROOTS_POLL_INTERVAL)
     }
 
     /// Runs `update` off the async worker threads: it may visit millions of pages.
