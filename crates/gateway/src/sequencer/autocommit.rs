@@ -65,7 +65,7 @@ impl State {
             .run(self.lease_connection(session))
             .await??;
         let version = self.catalog.get_version();
-        let result = match request.operations[0].plan(&mut *lease).await {
+        let result = match request.operations[0].plan(&mut lease, &self.catalog).await {
             Ok(plan) if !lease.has_state() && is_mergeable(&request, &plan) => {
                 self.release_connection(lease);
                 return self.enqueue_write(request, plan).await;
@@ -99,7 +99,10 @@ impl State {
                 Some(first_plan) => first_plan,
                 None => {
                     let version = self.catalog.get_version();
-                    (request.operations[0].plan(&mut **lease).await?, version)
+                    (
+                        request.operations[0].plan(lease, &self.catalog).await?,
+                        version,
+                    )
                 }
             };
             expected.extend(&plan.footprint);
@@ -143,7 +146,7 @@ impl State {
         for operation in &request.operations {
             let plan = match first_plan.take() {
                 Some(plan) => plan,
-                None => operation.plan(&mut **lease).await?,
+                None => operation.plan(lease, &self.catalog).await?,
             };
             if plan.footprint.writes_database {
                 request.claim.as_ref().map_err(Clone::clone)?;

@@ -206,7 +206,7 @@ impl State {
     ) -> Result<Phase> {
         let mut lease = cancellation.run(self.lease_connection(session)).await??;
         let begin = async {
-            let mut expected: Footprint = first.plan(&mut *lease).await?.footprint;
+            let mut expected: Footprint = first.plan(&mut lease, &self.catalog).await?.footprint;
             // Its later statements may read any table, and its commit may record a key.
             expected.read.is_all = true;
             self.create_protected_tables().await?;
@@ -235,7 +235,7 @@ impl State {
             Phase::Failed(error) => return Err(error.clone()),
             Phase::Deferred(_) => unreachable!("the caller opens the transaction"),
         };
-        let plan = operation.plan(&mut **lease).await?;
+        let plan = operation.plan(lease, &self.catalog).await?;
         if plan.footprint.changes_session {
             self.bind_connection(lease)?;
             lease.mark_in_transaction();

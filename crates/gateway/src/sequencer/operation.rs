@@ -3,14 +3,19 @@
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
-use futures::TryStreamExt;
+use futures::{StreamExt, TryStreamExt, stream};
 
+use super::catalog::Catalog;
 use super::footprint::Footprint;
+use super::session::ConnectionLease;
 use super::spool::{Spool, SpoolSpace};
 use super::{IngestMode, Outcome, Result, SequencerError};
 use crate::engine::{
-    CreateMode, EngineConnection, StatementAnalysis, StatementKind, TableName, TableReference,
+    CreateMode, EngineConnection, EngineErrorKind, StatementAnalysis, StatementKind, TableName,
+    TableReference,
 };
+
+const UNUSED_TABLE_NAME: &str = "__pagelayer_unused_name";
 
 #[derive(Clone)]
 pub enum Operation {
@@ -38,6 +43,8 @@ pub struct Plan {
     pub footprint: Footprint,
     /// `None` for a load.
     pub analysis: Option<StatementAnalysis>,
+    /// The table of a load.
+    table: Option<TableName>,
 }
 
 impl Plan {
@@ -47,19 +54,24 @@ impl Plan {
 }
 
 impl Operation {
-    pub async fn plan(&self, connection: &mut dyn EngineConnection) -> Result<Plan> {
+    pub async fn plan(&self, lease: &mut ConnectionLease, catalog: &Catalog) -> Result<Plan> {
         Ok(match self {
             Self::Statement(statement) => {
-                let analysis = connection.analyze(&statement.sql).await?.analysis;
+                let analysis = lease.analyze(&statement.sql).await?.analysis;
                 Plan {
                     footprint: Footprint::from_analysis(&analysis),
                     analysis: Some(analysis),
+                    table: None,
                 }
             }
-            Self::Load(load) => Plan {
-                footprint: load.plan(connection).await?,
-                analysis: None,
-            },
+            Self::Load(load) => {
+                let (table, creates_table) = load.find_table(lease, catalog).await?;
+                Plan {
+                    footprint: Footprint::from_load(&table, creates_table),
+                    analysis: None,
+                    table: Some(table),
+                }
+            }
         })
     }
 
@@ -72,7 +84,7 @@ impl Operation {
     ) -> Result<Outcome> {
         match self {
             Self::Statement(statement) => statement.run(plan, connection, spool_space).await,
-            Self::Load(load) => load.run(&plan.footprint, connection).await,
+            Self::Load(load) => load.run(plan, connection).await,
         }
     }
 }
@@ -109,73 +121,77 @@ impl Statement {
 }
 
 impl Load {
-    async fn plan(&self, connection: &mut dyn EngineConnection) -> Result<Footprint> {
+    /// Returns the table, and whether the load creates it.
+    async fn find_table(
+        &self,
+        lease: &mut ConnectionLease,
+        catalog: &Catalog,
+    ) -> Result<(TableName, bool)> {
         if matches!(self.mode, IngestMode::Append | IngestMode::CreateAppend) {
-            if let Some(table) = connection.describe_table(&self.table).await? {
-                return Ok(Footprint::from_load(&table.definition.name, false));
+            if let Some(table) = catalog
+                .get_description(&self.table)
+                .filter(|_| !lease.has_state())
+            {
+                return Ok((table.definition.name.clone(), false));
+            }
+            if let Some(table) = lease.describe_table(&self.table).await? {
+                return Ok((table.definition.name, false));
             }
             if self.mode == IngestMode::Append {
-                return Err(self.create_missing_table_error());
+                return Err(SequencerError::Invalid(format!(
+                    "table {} does not exist: create it, or ingest in mode create or create_append",
+                    self.table.to_sql()
+                )));
             }
         }
-        Ok(Footprint::from_load(
-            &connection.resolve_table(&self.table).await?,
+        // The table's own name could resolve to a temporary table that shadows the new one.
+        let unused_name = TableReference {
+            name: UNUSED_TABLE_NAME.to_owned(),
+            ..self.table.clone()
+        };
+        let location = lease.resolve_table(&unused_name).await?;
+        Ok((
+            TableName::new(&location.catalog, &location.schema, &self.table.name),
             true,
         ))
     }
 
-    fn create_missing_table_error(&self) -> SequencerError {
-        SequencerError::Invalid(format!(
-            "table {} does not exist: create it, or ingest in mode create or create_append",
-            self.table.to_sql()
-        ))
-    }
-
-    async fn run(
-        &self,
-        footprint: &Footprint,
-        connection: &mut dyn EngineConnection,
-    ) -> Result<Outcome> {
-        let table = self.prepare_table(footprint, connection).await?;
-        if self.rows.row_count() == 0 {
-            // The columns must fit even so.
-            let empty_batch = RecordBatch::new_empty(self.rows.schema().clone());
-            connection.append(&table, vec![empty_batch]).await?;
+    async fn run(&self, plan: &Plan, connection: &mut dyn EngineConnection) -> Result<Outcome> {
+        let table = plan.table.as_ref().expect("the plan of a load has a table");
+        let create_mode = match self.mode {
+            IngestMode::Create => Some(CreateMode::Create),
+            IngestMode::Replace => Some(CreateMode::Replace),
+            IngestMode::CreateAppend if plan.footprint.inserted.is_empty() => {
+                Some(CreateMode::CreateIfMissing)
+            }
+            IngestMode::CreateAppend | IngestMode::Append => None,
+        };
+        let schema = self.rows.schema();
+        if let Some(mode) = create_mode {
+            let reference = TableReference {
+                name: self.table.name.clone(),
+                ..table.to_reference()
+            };
+            connection
+                .create_table(&reference, schema.clone(), mode)
+                .await?;
         }
-        let mut chunks = self.rows.read_chunks();
+        // The columns of an empty load must fit too.
+        let empty_chunk =
+            (self.rows.row_count() == 0).then(|| Ok(vec![RecordBatch::new_empty(schema.clone())]));
+        let mut chunks = self.rows.read_chunks().chain(stream::iter(empty_chunk));
         while let Some(batches) = chunks.try_next().await? {
-            connection.append(&table, batches).await?;
+            connection
+                .append(table, batches)
+                .await
+                .map_err(|error| match error.kind {
+                    EngineErrorKind::NotFound => SequencerError::Conflict(error.message),
+                    _ => error.into(),
+                })?;
         }
         Ok(Outcome {
             row_count: Some(self.rows.row_count()),
             ..Outcome::default()
         })
-    }
-
-    async fn prepare_table(
-        &self,
-        footprint: &Footprint,
-        connection: &mut dyn EngineConnection,
-    ) -> Result<TableName> {
-        let create_mode = match self.mode {
-            IngestMode::Create => CreateMode::Create,
-            IngestMode::Replace => CreateMode::Replace,
-            IngestMode::CreateAppend if footprint.inserted.is_empty() => {
-                CreateMode::CreateIfMissing
-            }
-            IngestMode::CreateAppend | IngestMode::Append => {
-                return match connection.describe_table(&self.table).await? {
-                    Some(table) => Ok(table.definition.name),
-                    None => Err(SequencerError::Conflict(format!(
-                        "table {} was dropped",
-                        self.table.to_sql()
-                    ))),
-                };
-            }
-        };
-        let table = connection
-            .create_table(&self.table, self.rows.schema().clone(), create_mode)
-            .await?;
-        Ok(table.definition.name)
     }
 }

@@ -1,0 +1,155 @@
+"""Slow clients, long statements and open transactions must not stop snapshots or other writers."""
+
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import pyarrow as pa
+import pytest
+from adbc_driver_manager import Error
+
+from harness import wait_until
+
+
+def create_rows(start, end):
+    return pa.record_batch({"id": pa.array(range(start, end), pa.int64())})
+
+
+def has_wal(cluster, snapshot_id):
+    path = cluster.endpoints.get_database_path(snapshot_id)
+    return path.with_name(f"{path.name}.wal").exists()
+
+
+def count_rows(cluster, table_name, snapshot_id):
+    return cluster.query(f"SELECT count(*) FROM {table_name}", snapshot_id)[0][0]
+
+
+def create_tables(cluster):
+    cluster.execute(
+        "CREATE TABLE events (id BIGINT); CREATE TABLE totals (id BIGINT PRIMARY KEY, total BIGINT);"
+        "INSERT INTO totals VALUES (1, 0)"
+    )
+
+
+@pytest.mark.parametrize("is_aborted", [False, True])
+def test_stalled_load_is_atomic_and_blocks_nothing(cluster, is_aborted):
+    create_tables(cluster)
+    is_stalled, may_continue = threading.Event(), threading.Event()
+    batch = create_rows(0, 500_000)
+
+    def generate_batches():
+        yield from [batch] * 10
+        is_stalled.set()
+        may_continue.wait()
+        if is_aborted:
+            raise RuntimeError("the source failed")
+        yield batch
+
+    stream = pa.RecordBatchReader.from_batches(batch.schema, generate_batches())
+    with ThreadPoolExecutor() as executor:
+        load = executor.submit(cluster.ingest, "events", stream, "append")
+        try:
+            assert is_stalled.wait(60)
+            cluster.ingest("events", create_rows(0, 3))
+            cluster.execute("UPDATE totals SET total = 1", "DELETE FROM events WHERE id = 0")
+            snapshot_id = cluster.seal()
+            assert not has_wal(cluster, snapshot_id)
+            assert count_rows(cluster, "events", snapshot_id) == 2
+        finally:
+            may_continue.set()
+        assert (load.exception() is not None) == is_aborted
+    assert count_rows(cluster, "events", cluster.seal()) == (2 if is_aborted else 5_500_002)
+
+
+def test_snapshot_holds_the_wal_while_a_transaction_blocks_the_checkpoint(cluster):
+    create_tables(cluster)
+    with cluster.connect_writer(autocommit=False) as connection, connection.cursor() as cursor:
+        cursor.execute("UPDATE totals SET total = 7")
+        cluster.ingest("events", create_rows(0, 10))
+        snapshot_id = cluster.seal()
+        assert has_wal(cluster, snapshot_id)
+        assert count_rows(cluster, "events", snapshot_id) == 10
+        assert cluster.query("SELECT total FROM totals", snapshot_id) == [(0,)]
+        connection.commit()
+    snapshot_id = cluster.seal()
+    assert not has_wal(cluster, snapshot_id)
+    assert cluster.query("SELECT total FROM totals", snapshot_id) == [(7,)]
+    assert cluster.seal() == snapshot_id
+
+
+def test_stalled_transaction_among_busy_writers_is_cancelled_at_the_wal_limit(start_cluster):
+    cluster = start_cluster("--gateway-arg=--wal-limit=1MiB", seal_interval="200ms")
+    create_tables(cluster)
+    with cluster.connect_writer(autocommit=False) as connection, connection.cursor() as cursor:
+        cursor.execute("SELECT count(*) FROM events")
+        wal_states = []
+        while len(wal_states) < 50 and wal_states[-2:] != [True, False]:
+            cluster.execute("UPDATE totals SET total = total + 1")
+            cluster.ingest("events", create_rows(0, 40_000))
+            wal_states.append(has_wal(cluster, cluster.seal()))
+        assert wal_states[-2:] == [True, False]
+        with pytest.raises(Error, match="WAL limit"):
+            cursor.execute("SELECT count(*) FROM events")
+    assert count_rows(cluster, "events", "latest") == 40_000 * len(wal_states)
+    assert cluster.query("SELECT total FROM totals") == [(len(wal_states),)]
+
+
+def test_seals_can_be_suspended_at_the_wal_limit(start_cluster):
+    cluster = start_cluster(
+        "--gateway-arg=--wal-limit=100KiB", "--gateway-arg=--suspend-seals-at-wal-limit"
+    )
+    create_tables(cluster)
+    with cluster.connect_writer(autocommit=False) as connection, connection.cursor() as cursor:
+        cursor.execute("UPDATE totals SET total = 7")
+        cluster.ingest("events", create_rows(0, 40_000))
+        assert "seals are suspended" in cluster.run_cli("seal", check=False).stderr
+        connection.commit()
+    assert count_rows(cluster, "events", cluster.seal()) == 40_000
+
+
+def test_idle_transaction_times_out_and_releases_its_table(start_cluster):
+    cluster = start_cluster("--gateway-arg=--transaction-idle-timeout=500ms")
+    create_tables(cluster)
+    cluster.ingest("events", create_rows(0, 2))
+    with cluster.connect_writer(autocommit=False) as connection, connection.cursor() as cursor:
+        cursor.execute("DELETE FROM events")
+        cluster.ingest("events", create_rows(2, 3))
+        with pytest.raises(Error, match="transaction-idle-timeout"):
+            connection.commit()
+    assert count_rows(cluster, "events", cluster.seal()) == 3
+
+
+def test_backlog_limit_slows_writers_and_loses_nothing(start_cluster):
+    cluster = start_cluster("--gateway-arg=--max-backlog-size=32MiB")
+    batch = pa.record_batch({"text": ["x" * 1000] * 2000})
+
+    def ingest_batches(table_name):
+        with cluster.connect_writer() as connection, connection.cursor() as cursor:
+            for _ in range(12):
+                cursor.adbc_ingest(table_name, batch, "create_append")
+
+    table_names = [f"events_{index}" for index in range(6)]
+    with ThreadPoolExecutor(len(table_names)) as executor:
+        list(executor.map(ingest_batches, table_names))
+    gateway = cluster.get_active_gateway()
+    wait_until(
+        lambda: cluster.sum_metric("pagelayer_gateway_backlog_bytes", gateway) <= 8 << 20,
+        "the backlog is applied without a seal",
+    )
+    snapshot_id = cluster.seal()
+    assert [count_rows(cluster, name, snapshot_id) for name in table_names] == [24_000] * 6
+
+
+@pytest.mark.parametrize(
+    "crash_point",
+    ["statement.before_log_files", "statement.before_commit_record", "commit.before_acknowledgment"],
+)
+def test_retry_after_a_crash_in_a_commit_applies_once(cluster, crash_point):
+    create_tables(cluster)
+    cluster.ingest("events", create_rows(0, 5))
+    gateway = cluster.get_active_gateway()
+    cluster.arm_crash_point(gateway, crash_point, "kill")
+    cluster.run_cli("sql", "UPDATE totals SET total = total + (SELECT count(*) FROM events)")
+    cluster.wait_for_process_state(gateway, "exited")
+    snapshot_id = cluster.seal()
+    assert cluster.query("SELECT total FROM totals", snapshot_id) == [(5,)]
+    assert count_rows(cluster, "events", snapshot_id) == 5
