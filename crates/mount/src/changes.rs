@@ -1,10 +1,9 @@
 //! The pages that each recent seal changed.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt};
-use pagelayer_client::{Cluster, Result};
+use pagelayer_client::{Cluster, IndexEntry, Result};
 use pagelayer_core::{FileId, LayerRef, PageKey, SnapshotId};
 use parking_lot::Mutex;
 
@@ -13,27 +12,26 @@ const MAX_SNAPSHOT_COUNT: usize = 32;
 const MAX_LAYER_ENTRY_COUNT: usize = 1 << 15;
 
 #[derive(Default)]
-pub struct ChangeHistory(Mutex<BTreeMap<SnapshotId, Arc<[PageKey]>>>);
+pub struct ChangeHistory(Mutex<BTreeMap<SnapshotId, Vec<PageKey>>>);
 
 impl ChangeHistory {
-    /// Reads the layer that the seal of `snapshot_id` wrote. Returns its first keys, ascending.
+    /// Reads the layer that the seal of `snapshot_id` wrote. Returns its first entries, ascending.
     pub async fn load(
         &self,
         cluster: &Cluster,
         snapshot_id: SnapshotId,
         layer: LayerRef,
-    ) -> Result<Arc<[PageKey]>> {
+    ) -> Result<Vec<IndexEntry>> {
         let entries = cluster.stream_layer(layer).take(MAX_LAYER_ENTRY_COUNT + 1);
-        let keys: Vec<_> = entries.map_ok(|entry| entry.key).try_collect().await?;
-        let keys = Arc::<[PageKey]>::from(keys);
-        if keys.len() <= MAX_LAYER_ENTRY_COUNT {
+        let entries: Vec<_> = entries.try_collect().await?;
+        if entries.len() <= MAX_LAYER_ENTRY_COUNT {
             let mut history = self.0.lock();
-            history.insert(snapshot_id, keys.clone());
+            history.insert(snapshot_id, entries.iter().map(|entry| entry.key).collect());
             if history.len() > MAX_SNAPSHOT_COUNT {
                 history.pop_first();
             }
         }
-        Ok(keys)
+        Ok(entries)
     }
 
     /// Returns the ascending numbers of the database file's pages that changed after `old_id`, up

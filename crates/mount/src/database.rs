@@ -73,7 +73,7 @@ impl Database {
         }
         let options = LeaseOptions {
             holder: self.services.options.name.clone(),
-            peer_address: None,
+            peer_address: self.services.pages.peer_address.clone(),
             with_floor: true,
         };
         let lease = Lease::acquire(&self.services.cluster, self.id, options).await?;

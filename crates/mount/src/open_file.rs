@@ -103,12 +103,15 @@ impl OpenFile {
                         .environment()
                         .crash_point("mount.after_lookup")
                         .await;
-                    services.pages.load(page, ReadPriority::Demand).await?
+                    services
+                        .pages
+                        .load(self.database_id, page, ReadPriority::Demand)
+                        .await?
                 }
             };
             // The kernel splits the read of one page into several requests, which count as one.
             if span.offset_in_page == 0 {
-                cache.get(&page);
+                cache.record_read(&page, &plain);
             }
         }
         let end = span.offset_in_page + span.length;

@@ -28,8 +28,16 @@ pub struct Options {
     /// Memory for cached pages. The kernel's page cache, which it can reclaim, is not counted.
     #[arg(long, value_name = "SIZE", default_value = "1GiB")]
     pub memory_cache_size: ByteSize,
+    /// Disk space for cached pages, in DIR/cache. 0 disables the disk cache.
+    #[arg(long, value_name = "SIZE", default_value = "10GiB")]
+    pub disk_cache_size: ByteSize,
+    /// Read every page from the storage nodes, and serve no other mount.
+    // Saves one hop for each new page, but storage load then grows with the number of mounts. For
+    // hosts that cannot reach each other; see journal/peer-distribution.md.
+    #[arg(long)]
+    pub no_peers: bool,
     /// Most new data to fetch for each snapshot before readers ask for it. 0 disables prefetch.
-    #[arg(long, value_name = "SIZE", default_value = "512MiB")]
+    #[arg(long, value_name = "SIZE", default_value = "1GiB")]
     pub prefetch_size: ByteSize,
     /// How the kernel caches file contents.
     #[arg(long, value_enum, default_value_t = KernelCacheMode::Recycled)]

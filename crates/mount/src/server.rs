@@ -1,5 +1,6 @@
 //! Starts, runs and stops a mount process.
 
+use std::convert::Infallible;
 use std::io;
 use std::os::fd::{AsFd, OwnedFd};
 use std::path::{Path, PathBuf};
@@ -11,8 +12,10 @@ use futures::future::join_all;
 use pagelayer_client::{Cluster, PageCache};
 use pagelayer_core::disk::LocalDisk;
 use pagelayer_core::mount_table::unmount_all_below;
-use pagelayer_rpc::ProcessContext;
+use pagelayer_rpc::tls::Tls;
+use pagelayer_rpc::{ProcessContext, Router};
 use tokio::sync::oneshot;
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::Options;
 use crate::filesystem::Filesystem;
@@ -57,8 +60,7 @@ pub async fn run(context: ProcessContext, options: Options) -> anyhow::Result<()
         spill_secret,
     )?;
     let cluster = Cluster::connect(&context);
-    let cache = PageCache::new(options.memory_cache_size.as_u64());
-    let pages = PageSource::new(cluster.clone(), cache);
+    let (pages, _peer_server) = start_page_source(&cluster, &options).await?;
     let services = Arc::new(Services::new(options, cluster, pages, table.clone()));
     let namespace = Arc::new(Namespace::new(services.clone(), spill));
     let filesystem = Filesystem::new(namespace.clone(), group_id);
@@ -135,6 +137,46 @@ pub async fn run(context: ProcessContext, options: Options) -> anyhow::Result<()
         tracing::warn!(%error, "cannot remove the spill directories");
     }
     result
+}
+
+async fn start_page_source(
+    cluster: &Cluster,
+    options: &Options,
+) -> anyhow::Result<(Arc<PageSource>, Option<AbortOnDropHandle<Infallible>>)> {
+    let (context, cache) = (cluster.context(), open_cache(cluster, options));
+    // On another host, a loopback address would name an unrelated process.
+
+    let is_reachable = Tls::is_required_for(&options.listen.listen)
+        || context
+            .config
+            .metadata_nodes
+            .iter()
+            .all(|node| !Tls::is_required_for(&node.address));
+    if options.no_peers || !is_reachable {
+        return Ok((
+            Arc::new(PageSource::new(cluster.clone(), cache, None)),
+            None,
+        ));
+    }
+    let (listener, address) = options.listen.bind(&context.tls).await?;
+    let pages = Arc::new(PageSource::new(cluster.clone(), cache, Some(address)));
+    let mut router = Router::new(context.authenticator.clone());
+    pages.add_routes(&mut router);
+    Ok((pages, Some(context.serve(listener, router))))
+}
+
+fn open_cache(cluster: &Cluster, options: &Options) -> PageCache {
+    let (memory_bytes, disk_bytes) = (
+        options.memory_cache_size.as_u64(),
+        options.disk_cache_size.as_u64(),
+    );
+    let environment = &cluster.context().environment;
+    LocalDisk::open_directory(&options.data_dir.join("cache"))
+        .and_then(|disk| PageCache::open(environment, memory_bytes, Arc::new(disk), disk_bytes))
+        .unwrap_or_else(|error| {
+            tracing::warn!(%error, "running without a disk cache");
+            PageCache::new(memory_bytes)
+        })
 }
 
 /// Unmounts `mount_point`, and stops the supervisor that a killed mount process left there.

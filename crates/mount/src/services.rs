@@ -1,7 +1,7 @@
 //! What every part of a mount shares.
 
-use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use fuser::{Errno, INodeNo, Notifier};
@@ -16,7 +16,7 @@ use crate::resume_table::ResumeTable;
 pub struct Services {
     pub options: Options,
     pub cluster: Cluster,
-    pub pages: PageSource,
+    pub pages: Arc<PageSource>,
     pub resume_table: ResumeTable,
     /// Set before the first request is served.
     pub notifier: OnceLock<Notifier>,
@@ -27,7 +27,7 @@ impl Services {
     pub fn new(
         options: Options,
         cluster: Cluster,
-        pages: PageSource,
+        pages: Arc<PageSource>,
         resume_table: ResumeTable,
     ) -> Self {
         // Numbers from an earlier process are all lower: none allocates one for each nanosecond.

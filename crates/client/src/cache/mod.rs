@@ -3,27 +3,31 @@
 //! Invariants:
 //! - The key is the page's checksum, and callers insert only bytes that match it (I2). A hit is
 //!   therefore the requested version, whichever snapshot or page id first brought it in.
-//! - The memory tier never exceeds its budget.
+//! - Each tier stays within its budget. The disk tier can fail in any way without failing a read.
 //! - At most one fetch of a page runs at a time.
 
-mod memory;
+mod disk;
+mod policy;
 
 use std::sync::Arc;
 
 use bytes::Bytes;
-use pagelayer_core::{Checksum, PageRef};
+use pagelayer_core::disk::Disk;
+use pagelayer_core::{Checksum, Environment, PageRef};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::OnceCell;
 
-use memory::MemoryTier;
+use disk::DiskTier;
+use policy::{PROBATION_DIVISOR, Tier};
 
 /// Clones share the contents.
 #[derive(Clone)]
 pub struct PageCache(Arc<Shared>);
 
 struct Shared {
-    memory: Mutex<MemoryTier>,
+    memory: Mutex<Tier<Bytes>>,
+    disk: Option<Arc<DiskTier>>,
     fetches: Mutex<FxHashMap<Checksum, PendingFetch>>,
 }
 
@@ -69,10 +73,54 @@ impl Drop for FetchWaiter<'_> {
 impl PageCache {
     /// A cache in memory only. With a budget of 0 it only merges concurrent fetches.
     pub fn new(memory_budget_bytes: u64) -> Self {
+        Self::from_tiers(memory_budget_bytes, None)
+    }
+
+    /// A cache that also keeps pages in `disk`, and starts with those that are already there.
+    pub fn open(
+        environment: &Environment,
+        memory_budget_bytes: u64,
+        disk: Arc<dyn Disk>,
+        disk_budget_bytes: u64,
+    ) -> std::io::Result<Self> {
+        // Queued pages are usually still in the memory tier; this bounds the excess if they are not.
+        let queue_bytes = memory_budget_bytes / 16;
+        let disk = DiskTier::open(environment.clone(), disk, disk_budget_bytes, queue_bytes)?;
+        Ok(Self::from_tiers(memory_budget_bytes, Some(Arc::new(disk))))
+    }
+
+    fn from_tiers(memory_budget_bytes: u64, disk: Option<Arc<DiskTier>>) -> Self {
         Self(Arc::new(Shared {
-            memory: Mutex::new(MemoryTier::new(memory_budget_bytes)),
+            memory: Mutex::new(Tier::new(memory_budget_bytes)),
+            disk,
             fetches: Mutex::default(),
         }))
+    }
+
+    /// How many bytes of prefetched pages memory holds until their first read, even when it is full.
+    pub fn get_prefetch_capacity(&self) -> u64 {
+        self.0.memory.lock().budget_bytes() / PROBATION_DIVISOR
+    }
+
+    /// Whether either tier holds the page.
+    pub fn contains(&self, page: &PageRef) -> bool {
+        self.peek(page).is_some() || self.0.disk.as_ref().is_some_and(|disk| disk.contains(page))
+    }
+
+    /// Counts one read in both tiers, and copies the page to disk unless the disk is behind.
+    pub fn record_read(&self, page: &PageRef, plain: &Bytes) {
+        self.get(page);
+        if let Some(disk) = &self.0.disk {
+            disk.record_read(page, plain);
+        }
+    }
+
+    /// Copies a page to disk, and waits if the disk is behind. Returns whether it was written.
+    pub async fn persist(&self, page: &PageRef, plain: &Bytes) -> bool {
+        match &self.0.disk {
+            Some(disk) => disk.write(page, plain).await,
+            None => false,
+        }
     }
 
     /// Returns the plain bytes if they are in memory, and counts one read. Never waits for I/O.
@@ -89,7 +137,7 @@ impl PageCache {
     pub fn insert(&self, page: &PageRef, plain: Bytes) {
         debug_assert_eq!(Checksum::compute(&plain), page.checksum);
         let mut memory = self.0.memory.lock();
-        let evicted = memory.insert(page.checksum, plain);
+        let evicted = memory.insert(page.checksum, plain, page.length);
         let used_bytes = memory.used_bytes();
         drop(memory);
         drop(evicted);
@@ -108,11 +156,11 @@ impl PageCache {
         page: &PageRef,
         fetch: impl Future<Output = Result<Bytes, E>>,
     ) -> Result<Bytes, E> {
-        if let Some(plain) = self.get(page) {
-            return Ok(plain);
-        }
-        let plain = self.prefetch(page, fetch).await?;
-        self.get(page);
+        let plain = match self.peek(page) {
+            Some(plain) => plain,
+            None => self.prefetch(page, fetch).await?,
+        };
+        self.record_read(page, &plain);
         Ok(plain)
     }
 
@@ -127,8 +175,17 @@ impl PageCache {
             if let Some(plain) = self.peek(page) {
                 return Ok(plain);
             }
-            metrics::counter!("pagelayer_cache_misses_total").increment(1);
-            let plain = fetch.await?;
+            let stored = match &self.0.disk {
+                Some(disk) => disk.read(page).await,
+                None => None,
+            };
+            let plain = match stored {
+                Some(plain) => plain,
+                None => {
+                    metrics::counter!("pagelayer_cache_misses_total").increment(1);
+                    fetch.await?
+                }
+            };
             self.insert(page, plain.clone());
             Ok(plain)
         };

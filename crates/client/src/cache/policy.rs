@@ -1,4 +1,4 @@
-//! The memory tier: S3-FIFO eviction under a byte budget. No I/O and no locking.
+//! The index of one tier: S3-FIFO eviction under a byte budget. No I/O and no locking.
 //!
 //! A new page enters the probation queue. It moves to the main queue only if it is read again
 //! before it reaches the head, or if it returns soon after its eviction. A scan reads each page
@@ -6,33 +6,29 @@
 
 use std::collections::VecDeque;
 
-use bytes::Bytes;
 use pagelayer_core::Checksum;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 /// The main queue is evicted only while probation holds less than `1 / PROBATION_DIVISOR` of the
 /// budget. That share is where prefetched pages wait for their first read.
-const PROBATION_DIVISOR: u64 = 4;
+pub(super) const PROBATION_DIVISOR: u64 = 4;
 /// Charged for each page's map, queue and ghost entries.
 const ENTRY_OVERHEAD_BYTES: u64 = 192;
 const MAX_READ_COUNT: u8 = 4;
 
-struct Entry {
-    plain: Bytes,
+struct Entry<V> {
+    value: V,
+    weight_bytes: u64,
     /// 0 until the first read. Each read above 1 buys one more pass through the main queue.
     read_count: u8,
 }
 
-fn get_weight(plain: &Bytes) -> u64 {
-    plain.len() as u64 + ENTRY_OVERHEAD_BYTES
-}
-
 #[derive(Default)]
-pub(super) struct MemoryTier {
+pub(super) struct Tier<V> {
     budget_bytes: u64,
     used_bytes: u64,
     probation_bytes: u64,
-    entries: FxHashMap<Checksum, Entry>,
+    entries: FxHashMap<Checksum, Entry<V>>,
     probation_queue: VecDeque<Checksum>,
     main_queue: VecDeque<Checksum>,
     /// Keys recently evicted from probation; at most as many as there are entries.
@@ -40,7 +36,7 @@ pub(super) struct MemoryTier {
     ghost_keys: FxHashSet<Checksum>,
 }
 
-impl MemoryTier {
+impl<V: Clone + Default> Tier<V> {
     pub fn new(budget_bytes: u64) -> Self {
         Self {
             budget_bytes,
@@ -52,25 +48,35 @@ impl MemoryTier {
         self.used_bytes
     }
 
-    pub fn get(&mut self, key: &Checksum) -> Option<Bytes> {
+    pub fn budget_bytes(&self) -> u64 {
+        self.budget_bytes
+    }
+
+    pub fn get(&mut self, key: &Checksum) -> Option<V> {
         let entry = self.entries.get_mut(key)?;
         entry.read_count = (entry.read_count + 1).min(MAX_READ_COUNT);
-        Some(entry.plain.clone())
+        Some(entry.value.clone())
     }
 
-    pub fn peek(&self, key: &Checksum) -> Option<Bytes> {
-        self.entries.get(key).map(|entry| entry.plain.clone())
+    pub fn peek(&self, key: &Checksum) -> Option<V> {
+        self.entries.get(key).map(|entry| entry.value.clone())
     }
 
-    /// Adds an unread page. Returns the evicted pages, for the caller to free outside its lock.
-    pub fn insert(&mut self, key: Checksum, plain: Bytes) -> Vec<Bytes> {
-        let weight = get_weight(&plain);
+    /// Adds an unread page. Replaces the value of a page that is present.
+    ///
+    /// Returns the evicted pages, for the caller to free outside its lock.
+    pub fn insert(&mut self, key: Checksum, value: V, length: u32) -> Vec<(Checksum, V)> {
+        let weight = u64::from(length) + ENTRY_OVERHEAD_BYTES;
         let mut evicted = Vec::new();
-        if weight > self.budget_bytes || self.entries.contains_key(&key) {
+        if let Some(entry) = self.entries.get_mut(&key) {
+            entry.value = value;
             return evicted;
         }
+        if weight > self.budget_bytes {
+            return vec![(key, value)];
+        }
         while self.used_bytes + weight > self.budget_bytes {
-            evicted.extend(self.advance_queue());
+            evicted.extend(self.evict_one());
         }
         if self.ghost_keys.remove(&key) {
             self.main_queue.push_back(key);
@@ -79,13 +85,28 @@ impl MemoryTier {
             self.probation_bytes += weight;
         }
         self.used_bytes += weight;
-        let read_count = 0;
-        self.entries.insert(key, Entry { plain, read_count });
+        self.entries.insert(
+            key,
+            Entry {
+                value,
+                weight_bytes: weight,
+                read_count: 0,
+            },
+        );
         evicted
     }
 
+    pub fn evict_one(&mut self) -> Option<(Checksum, V)> {
+        while !self.entries.is_empty() {
+            if let Some(evicted) = self.advance_queue() {
+                return Some(evicted);
+            }
+        }
+        None
+    }
+
     /// Evicts, promotes or requeues the head of one queue. The tier must not be empty.
-    fn advance_queue(&mut self) -> Option<Bytes> {
+    fn advance_queue(&mut self) -> Option<(Checksum, V)> {
         let is_probation = self.main_queue.is_empty()
             || self.probation_bytes > self.budget_bytes / PROBATION_DIVISOR;
         let key = if is_probation {
@@ -94,7 +115,7 @@ impl MemoryTier {
             self.main_queue.pop_front()
         }?;
         let entry = self.entries.get_mut(&key)?;
-        let weight = get_weight(&entry.plain);
+        let weight = entry.weight_bytes;
         if is_probation {
             self.probation_bytes -= weight;
         }
@@ -103,9 +124,7 @@ impl MemoryTier {
             self.main_queue.push_back(key);
             return None;
         }
-        if entry.read_count == 0 {
-            metrics::counter!("pagelayer_cache_unread_evictions_total").increment(1);
-        } else if is_probation && self.ghost_keys.insert(key) {
+        if is_probation && entry.read_count == 1 && self.ghost_keys.insert(key) {
             self.ghost_queue.push_back(key);
             let excess_count = self.ghost_queue.len().saturating_sub(self.entries.len());
             for ghost_key in self.ghost_queue.drain(..excess_count) {
@@ -113,7 +132,7 @@ impl MemoryTier {
             }
         }
         self.used_bytes -= weight;
-        self.entries.remove(&key).map(|entry| entry.plain)
+        self.entries.remove(&key).map(|entry| (key, entry.value))
     }
 }
 
@@ -127,17 +146,17 @@ mod tests {
         Checksum::compute(&index.to_le_bytes())
     }
 
-    fn create_tier(page_count: u64) -> MemoryTier {
-        MemoryTier::new(page_count * (PAGE_BYTES + ENTRY_OVERHEAD_BYTES))
+    fn create_tier(page_count: u64) -> Tier<()> {
+        Tier::new(page_count * (PAGE_BYTES + ENTRY_OVERHEAD_BYTES))
     }
 
     /// Reads each page, and returns the number of misses.
-    fn read_pages(tier: &mut MemoryTier, indexes: std::ops::Range<u32>) -> usize {
+    fn read_pages(tier: &mut Tier<()>, indexes: std::ops::Range<u32>) -> usize {
         let mut miss_count = 0;
         for key in indexes.map(get_key) {
             if tier.get(&key).is_none() {
                 miss_count += 1;
-                tier.insert(key, vec![0; PAGE_BYTES as usize].into());
+                tier.insert(key, (), PAGE_BYTES as u32);
                 tier.get(&key);
             }
             assert!(tier.used_bytes() <= tier.budget_bytes);
@@ -166,8 +185,8 @@ mod tests {
 
     #[test]
     fn page_larger_than_the_budget_is_not_stored() {
-        let mut tier = MemoryTier::new(100);
-        tier.insert(get_key(0), vec![0; 101].into());
+        let mut tier = Tier::new(100);
+        tier.insert(get_key(0), (), 101);
         assert_eq!((tier.peek(&get_key(0)), tier.used_bytes()), (None, 0));
     }
 }

@@ -1,0 +1,155 @@
+//! Prepares a staged snapshot: gives it an inode, and fills the caches with its new pages, so that
+//! the first queries after its publication need no request.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use pagelayer_client::{Result, SnapshotReader};
+use pagelayer_core::{DatabaseId, FileId, LayerRef, PageKey, PageRef};
+use pagelayer_rpc::protocol::storage::ReadPriority;
+use tokio::time::Instant;
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::database::Database;
+use crate::inode::InodeUse;
+use crate::pool::InodePool;
+use crate::services::Services;
+
+/// Few enough that a demand read waits behind at most 4 MiB of prefetch.
+const PREFETCH_CONCURRENCY: usize = 16;
+
+/// Returns once the snapshot has its inode. The prefetch runs until the handle is dropped.
+pub async fn prepare_snapshot(
+    database: &Database,
+    pool: &InodePool,
+    reader: SnapshotReader,
+    layer: LayerRef,
+) -> Result<AbortOnDropHandle<()>> {
+    let (services, started_at) = (database.services.clone(), Instant::now());
+    let snapshot_id = reader.record().id;
+    let entries = pool
+        .changes
+        .load(&services.cluster, snapshot_id, layer)
+        .await?;
+    let new_pages: Vec<_> = entries
+        .iter()
+        .filter_map(|entry| Some((entry.key, entry.page?)))
+        .collect();
+    let page_ids = || new_pages.iter().map(|(_, page)| page.id);
+    if let (Some(first_id), Some(last_id)) = (page_ids().min(), page_ids().max()) {
+        services
+            .pages
+            .add_new_pages(database.id, first_id..=last_id);
+    }
+    let latest_id = database.latest.get_known().unwrap_or_default();
+    let previous_id = pool
+        .assign_inode(&reader, FileId::Database, latest_id)
+        .await;
+    // The kernel knows a new inode only after its first lookup, so it cannot be filled in advance.
+    let inode = previous_id.and_then(|_| pool.find_inode(snapshot_id, FileId::Database, None));
+    // The recycled inode also lacks what the seals in between changed.
+    let earlier_keys = previous_id
+        .and_then(|previous_id| pool.changes.list_changed_pages(previous_id, snapshot_id))
+        .unwrap_or_default()
+        .into_iter()
+        .map(|page_number| PageKey {
+            file: FileId::Database,
+            page_number,
+        })
+        .filter(|key| {
+            entries
+                .binary_search_by_key(key, |entry| entry.key)
+                .is_err()
+        })
+        .collect();
+    let prefetch = Prefetch {
+        services,
+        database_id: database.id,
+        reader,
+        target: inode.and_then(|inode| inode.start_use(None)).map(Arc::new),
+    };
+    Ok(AbortOnDropHandle::new(tokio::spawn(async move {
+        let (missing_count, ()) = tokio::join!(
+            prefetch.fetch_new_pages(&new_pages),
+            prefetch.copy_cached_pages(earlier_keys),
+        );
+        let (page_count, duration) = (new_pages.len(), started_at.elapsed());
+        metrics::histogram!("pagelayer_mount_prefetch_duration_seconds").record(duration);
+        metrics::counter!("pagelayer_mount_prefetch_omitted_pages_total")
+            .increment(missing_count as u64);
+        metrics::counter!("pagelayer_mount_prefetched_pages_total")
+            .increment((page_count - missing_count) as u64);
+        metrics::gauge!("pagelayer_mount_prefetched_snapshot_id").set(snapshot_id.0 as f64);
+        tracing::debug!(%snapshot_id, page_count, missing_count, ?previous_id, ?duration, "prefetch finished");
+    })))
+}
+
+struct Prefetch {
+    services: Arc<Services>,
+    database_id: DatabaseId,
+    reader: SnapshotReader,
+    /// The inode whose kernel cache receives the pages.
+    target: Option<Arc<InodeUse>>,
+}
+
+impl Prefetch {
+    /// Returns the number of pages that are over the limit, failed, or could not be kept.
+    async fn fetch_new_pages(&self, pages: &[(PageKey, PageRef)]) -> usize {
+        let count_fitting_pages = |limit_bytes: u64| {
+            let mut total_bytes = 0;
+            let fitting = pages.iter().take_while(|(_, page)| {
+                total_bytes += u64::from(page.length);
+                total_bytes <= limit_bytes
+            });
+            fitting.count()
+        };
+        let page_count = count_fitting_pages(self.services.options.prefetch_size.as_u64());
+        // Later pages would push earlier ones out of memory, so then they all go to disk as well.
+        let needs_disk =
+            page_count > count_fitting_pages(self.services.pages.cache.get_prefetch_capacity());
+        let mut remaining_pages = pages[..page_count].iter();
+        let mut fetches = FuturesUnordered::new();
+        let mut missing_count = pages.len();
+        loop {
+            while fetches.len() < PREFETCH_CONCURRENCY
+                && let Some((key, page)) = remaining_pages.next()
+            {
+                fetches.push(self.fetch_page(*key, *page, needs_disk));
+            }
+            match fetches.next().await {
+                None => return missing_count,
+                Some(Ok(is_kept)) => missing_count -= usize::from(is_kept),
+                Some(Err(error)) => tracing::debug!(%error, "cannot prefetch a page"),
+            }
+        }
+    }
+
+    async fn fetch_page(&self, key: PageKey, page: PageRef, needs_disk: bool) -> Result<bool> {
+        let pages = &self.services.pages;
+        let plain = pages
+            .load(self.database_id, page, ReadPriority::Prefetch)
+            .await?;
+        self.store_in_kernel(key, page, plain.clone()).await;
+        Ok(!needs_disk || pages.cache.persist(&page, &plain).await)
+    }
+
+    async fn copy_cached_pages(&self, keys: Vec<PageKey>) {
+        for key in keys {
+            if let Ok(Some(page)) = self.reader.lookup(key).await
+                && let Some(plain) = self.services.pages.cache.peek(&page)
+            {
+                self.store_in_kernel(key, page, plain).await;
+            }
+        }
+    }
+
+    async fn store_in_kernel(&self, key: PageKey, page: PageRef, plain: Bytes) {
+        if let Some(target) = self.target.clone() {
+            let services = self.services.clone();
+            let store = move || target.store_page(&services, key, &page, &plain);
+            self.services.environment().run_blocking(store).await;
+        }
+    }
+}
