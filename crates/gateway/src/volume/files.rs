@@ -101,12 +101,14 @@ impl File {
         if size_bytes < self.size_bytes {
             let page_count = geometry.page_count(self.kind, size_bytes);
             self.dirty.split_off(&page_count);
-            self.pages.split_off(&page_count);
             if self.kind == FileId::Database {
+                // The tombstones of earlier truncations stay: the snapshot may still have those pages.
                 let removed = page_count..geometry.page_count(self.kind, self.size_bytes);
                 let tombstone = PageVersion::from_page_ref(None);
                 self.pages
                     .extend(removed.map(|number| (number, tombstone.clone())));
+            } else {
+                self.pages.split_off(&page_count);
             }
             self.retained_bytes = self.retained_bytes.min(size_bytes);
         }

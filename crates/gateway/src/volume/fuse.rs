@@ -14,7 +14,7 @@ use fuser::{
     BackgroundSession, Errno, FileAttr, FileHandle, FileType, Filesystem, FopenFlags, Generation,
     INodeNo, InitFlags, KernelConfig, LockOwner, Mode, MountOption, OpenFlags, Owner, RenameFlags,
     ReplyAttr, ReplyCreate, ReplyData, ReplyDirectory, ReplyEmpty, ReplyEntry, ReplyOpen,
-    ReplyWrite, Request, SecurityContext, SetAttr, WriteFlags,
+    ReplyWrite, ReplyXattr, Request, SecurityContext, SetAttr, WriteFlags,
 };
 use pagelayer_core::FileId;
 use tokio::runtime::Handle;
@@ -290,6 +290,11 @@ impl Filesystem for VolumeFileSystem {
     /// The sequencer makes a commit durable before anyone learns of it. `ENOSYS` tells the kernel
     /// to report success without sending further requests.
     fn fsync(&self, _: &Request, _: INodeNo, _: FileHandle, _: bool, reply: ReplyEmpty) {
+        reply.error(Errno::ENOSYS);
+    }
+
+    /// The kernel asks before a write, and stops asking after `ENOSYS`.
+    fn getxattr(&self, _: &Request, _: INodeNo, _: &OsStr, _: u32, reply: ReplyXattr) {
         reply.error(Errno::ENOSYS);
     }
 
