@@ -10,8 +10,8 @@ use bytes::Bytes;
 use prost::Message;
 use tonic::{Response, Status};
 
-use super::session::{decode_transaction_id, encode_transaction_id};
 use super::statement::Statement;
+use super::transaction::{decode_transaction_id, encode_transaction_id};
 use super::{Call, create_invalid_status, create_response, encode_schema};
 
 const CREATE_PREPARED_STATEMENT: &str = "CreatePreparedStatement";
@@ -50,10 +50,11 @@ pub(super) async fn run_action(
         CLOSE_PREPARED_STATEMENT => Ok(Response::new(None)),
         BEGIN_TRANSACTION => {
             let transaction_id = call.sequencer.begin_transaction().await?;
-            call.session.add_transaction(transaction_id);
-            Ok(encode_result(&ActionBeginTransactionResult {
+            let result = ActionBeginTransactionResult {
                 transaction_id: encode_transaction_id(transaction_id),
-            }))
+            };
+            call.authorization
+                .announce_transaction(encode_result(&result), Some(transaction_id))
         }
         END_TRANSACTION => end_transaction(call, &decode_body(action)?).await,
         name => Err(Status::unimplemented(format!(
@@ -68,7 +69,6 @@ async fn end_transaction(
 ) -> Result<Response<Option<Bytes>>, Status> {
     let transaction_id = decode_transaction_id(Some(&request.transaction_id))?
         .ok_or_else(|| Status::invalid_argument("transaction_id is empty"))?;
-    call.session.remove_transaction(transaction_id);
     let commit_sequence = match request.action() {
         EndTransaction::Commit => {
             call.sequencer
@@ -86,7 +86,8 @@ async fn end_transaction(
             ));
         }
     };
-    Ok(create_response(None, commit_sequence))
+    call.authorization
+        .announce_transaction(create_response(None, commit_sequence), None)
 }
 
 fn decode_body<M: ProstMessageExt>(action: &Action) -> Result<M, Status> {

@@ -7,6 +7,7 @@ mod actions;
 mod catalog;
 mod session;
 mod statement;
+mod transaction;
 mod upload;
 
 use std::sync::Arc;
@@ -28,6 +29,7 @@ use prost::Message;
 use tonic::{Request, Response, Status, Streaming};
 
 pub use self::session::FlightSession;
+pub use self::transaction::Authorization;
 use crate::sequencer::{RequestContext, Rows, Sequencer, SequencerError, TransactionId};
 
 /// The largest gRPC message, and so the largest record batch.
@@ -47,6 +49,7 @@ struct Call {
     sequencer: Sequencer,
     session: Arc<FlightSession>,
     idempotency_key: Option<String>,
+    authorization: Authorization,
 }
 
 impl Call {
@@ -68,6 +71,7 @@ impl Call {
                 sequencer,
                 session,
                 idempotency_key,
+                authorization: Authorization::from_metadata(&metadata),
             },
             message,
         ))
@@ -76,7 +80,7 @@ impl Call {
     fn create_context(&self, transaction_id: Option<TransactionId>) -> RequestContext {
         RequestContext {
             session: self.session.engine_session.clone(),
-            transaction_id,
+            transaction_id: transaction_id.or(self.authorization.transaction_id),
             idempotency_key: self.idempotency_key.clone(),
         }
     }

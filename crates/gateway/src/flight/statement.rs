@@ -11,7 +11,7 @@ use pagelayer_core::encoding::StoredFormat;
 use serde::{Deserialize, Serialize};
 use tonic::{Response, Status};
 
-use super::session::decode_transaction_id;
+use super::transaction::decode_transaction_id;
 use super::{Call, catalog, create_invalid_status, create_response, decode_command, encode_schema};
 use crate::sequencer::{Description, Outcome, TransactionId};
 
@@ -43,11 +43,11 @@ impl Statement {
         let statement: Self = HANDLE_FORMAT
             .decode(handle)
             .map_err(create_invalid_status)?;
-        let transaction_id = statement.transaction_id.map(|id| {
-            call.session
-                .resolve_prepared_transaction(TransactionId(id))
-                .0
-        });
+        let transaction_id = call
+            .authorization
+            .transaction_id
+            .map(|id| id.0)
+            .or(statement.transaction_id);
         Ok(Self {
             transaction_id,
             ..statement

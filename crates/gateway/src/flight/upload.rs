@@ -14,8 +14,8 @@ use futures::{StreamExt, TryStreamExt, future, stream};
 use prost::Message;
 use tonic::{Response, Status, Streaming};
 
-use super::session::decode_transaction_id;
 use super::statement::Statement;
+use super::transaction::decode_transaction_id;
 use super::{Call, MAX_MESSAGE_BYTES, create_response, decode_command};
 use crate::sequencer::{BatchStream, IngestMode, IngestTarget, Outcome, SequencerError};
 

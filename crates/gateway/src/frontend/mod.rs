@@ -19,7 +19,7 @@ use tokio::time::Instant;
 use tower::ServiceExt;
 
 use self::forward::{FORWARDED_HEADER, ForwardError, Upstream};
-use crate::flight::FlightSession;
+use crate::flight::{Authorization, FlightSession};
 use crate::term::GatewayState;
 
 /// How long a request waits for an active gateway, so that a failover only delays it.
@@ -101,12 +101,15 @@ async fn handle_request(State(connection): State<Arc<Connection>>, request: Requ
     let authorization = request
         .headers()
         .get(header::AUTHORIZATION)
-        .and_then(|value| value.to_str().ok());
-    let principal =
-        match pagelayer_rpc::http::authorize(&context.authenticator, authorization, Role::Writer) {
-            Ok(principal) => principal,
-            Err((status, message)) => return protocol.create_error_response(status, message),
-        };
+        .and_then(|value| Some(Authorization::parse(value.to_str().ok()?).credentials));
+    let principal = match pagelayer_rpc::http::authorize(
+        &context.authenticator,
+        authorization.as_deref(),
+        Role::Writer,
+    ) {
+        Ok(principal) => principal,
+        Err((status, message)) => return protocol.create_error_response(status, message),
+    };
     let mut request = request.map(hide_cancellation);
     let mut gateway_state = connection.gateway_state.clone();
     let deadline = Instant::now() + ACTIVE_GATEWAY_TIMEOUT;
