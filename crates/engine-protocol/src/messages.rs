@@ -58,6 +58,7 @@ pub enum Request {
     /// One batch.
     CastBatch(TableDefinition),
     Checkpoint,
+    RollPartitions,
     /// Only for a process without a database. `FetchBatch` then returns the rows.
     ReadFile(Box<ReadFile>),
 }

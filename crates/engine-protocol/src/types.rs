@@ -7,6 +7,13 @@ use serde::{Deserialize, Serialize};
 /// The schema of the gateway's own tables. Writers' SQL may read it but not change it.
 pub const PROTECTED_SCHEMA: &str = "__pagelayer";
 
+/// Between a partitioned table's name and a partition's number. Writers may not change, or create,
+/// an object whose name contains [`PROTECTED_SCHEMA`].
+pub const PARTITION_INFIX: &str = "__pagelayer_partition_";
+
+/// The option of `ALTER TABLE ... SET` that partitions a table, and of `RESET` that reverts it.
+pub const PARTITION_OPTION: &str = "partition_max_rows";
+
 /// What the caller should do about an [`EngineError`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum EngineErrorKind {

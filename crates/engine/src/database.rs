@@ -63,12 +63,8 @@ fn open_file(
     if let Some(version) = storage_version.filter(|_| !database_file.exists()) {
         attach_options.push(("storage_version", version));
     }
-    let instance = create_instance(settings)?;
-    let name = database_file
-        .file_stem()
-        .map(Path::new)
-        .map(convert_path)
-        .transpose()?;
+    let mut instance = create_instance(settings)?;
+    let name = convert_path(Path::new(database_file.file_stem().unwrap_or_default()))?;
     instance.attach(name, convert_path(database_file)?, &attach_options)?;
     lock_instance(&instance)?;
     Ok(instance)
@@ -81,8 +77,8 @@ pub fn convert_path(path: &Path) -> EngineResult<&str> {
 
 /// An instance without a database file, which exports Arrow without loss.
 pub fn create_memory_instance(settings: &InstanceSettings) -> EngineResult<Instance> {
-    let instance = create_instance(settings)?;
-    instance.attach(None, ":memory:", &[])?;
+    let mut instance = create_instance(settings)?;
+    instance.attach("memory", ":memory:", &[])?;
     instance.connect()?.run("SET GLOBAL arrow_lossless_conversion = true; SET GLOBAL enable_external_file_cache = false")?;
     lock_instance(&instance)?;
     Ok(instance)

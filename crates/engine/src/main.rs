@@ -9,6 +9,8 @@ mod files;
 mod guard;
 mod interrupt;
 mod normalize;
+mod output;
+mod partition;
 mod server;
 mod session;
 mod tables;

@@ -11,13 +11,11 @@ use pagelayer_engine_protocol::types::*;
 
 use crate::cast::Caster;
 use crate::database::Database;
-use crate::duckdb::{Connection, QueryResult, Statement, TypedName};
+use crate::duckdb::{Connection, Parameters, QueryResult, Statement, TypedName};
 use crate::guard::ApprovedStatement;
 use crate::interrupt::CallState;
-use crate::tables;
-
-/// The most rows that a write with RETURNING, or a query with several parameter rows, may return.
-const MAX_BUFFERED_RESULT_BYTES: usize = 1 << 30;
+use crate::output::Output;
+use crate::{partition, tables};
 
 enum OpenResult {
     Streaming(QueryResult),
@@ -34,6 +32,7 @@ pub struct Session {
     calls: Arc<CallState>,
     /// A request has failed since the last BEGIN, so DuckDB may have aborted the transaction.
     has_failed: bool,
+    is_in_transaction: bool,
     has_changed_settings: bool,
     has_temporary_definitions: bool,
 }
@@ -51,6 +50,7 @@ impl Session {
             database,
             calls,
             has_failed: false,
+            is_in_transaction: false,
             has_changed_settings: false,
             has_temporary_definitions: false,
         })
@@ -62,7 +62,9 @@ impl Session {
         rows: Option<Rows>,
     ) -> EngineResult<(Reply, Vec<Rows>)> {
         let is_begin = matches!(request, Request::Begin);
+        self.is_in_transaction &= !matches!(request, Request::Commit | Request::Rollback);
         let result = self.dispatch(request, rows);
+        self.is_in_transaction |= is_begin && result.is_ok();
         self.has_failed = result.is_err() || (self.has_failed && !is_begin);
         result
     }
@@ -119,8 +121,13 @@ impl Session {
             Request::ExecuteTrusted(sql) => {
                 let parameters = get_batch(rows);
                 for statement in connection.parse(&sql)? {
-                    streams =
-                        Vec::from_iter(self.run_buffered(&statement, parameters.clone(), true)?.1);
+                    let mut output = Output::new(connection, &self.calls, true);
+                    for parameters in
+                        connection.convert_parameters(&statement, parameters.clone())?
+                    {
+                        output.run(&statement, &parameters)?;
+                    }
+                    streams = Vec::from_iter(output.rows);
                 }
                 Reply::Done
             }
@@ -135,8 +142,9 @@ impl Session {
                 require_rows(rows)?,
             )?),
             Request::CreateTable(table, mode) => {
+                let schema = require_rows(rows)?.schema;
                 let table =
-                    tables::create_table(connection, &table, require_rows(rows)?.schema, mode)?;
+                    self.run_atomically(|| tables::create_table(connection, &table, schema, mode))?;
                 self.describe_table(&table, &mut streams)?
             }
             Request::CastBatch(table) => {
@@ -144,6 +152,9 @@ impl Session {
                     streams.push(self.caster.cast_batch(&table, batch, 0)?.into());
                 }
                 Reply::Done
+            }
+            Request::RollPartitions => {
+                Reply::RowCount(self.run_atomically(|| partition::roll_partitions(connection))?)
             }
             Request::Checkpoint => Reply::Checkpoint(match connection.run("CHECKPOINT") {
                 Ok(_) => CheckpointOutcome::Done,
@@ -218,7 +229,7 @@ impl Session {
         };
         let schema = self
             .connection
-            .start(&statement, &[])?
+            .start(&statement, &Parameters::default())?
             .collect_rows()?
             .schema;
         let fields =
@@ -249,71 +260,44 @@ impl Session {
         }
         self.has_changed_settings |= analysis.kind == StatementKind::Session;
         self.has_temporary_definitions |= approved.defines_temporary_object;
-        let parameters = parameters.filter(|batch| batch.num_columns() > 0);
-        if !analysis.writes_or_changes_state()
-            && parameters
-                .as_ref()
-                .is_none_or(|batch| batch.num_rows() == 1)
-        {
-            let values = parameters
-                .map(|batch| self.connection.convert_parameters(batch))
-                .transpose()?;
-            let mut result = self.connection.start(
-                &approved.statement,
-                values.as_ref().map_or(&[], |rows| &rows[0]),
-            )?;
+        let parameter_rows = self
+            .connection
+            .convert_parameters(&approved.statement, parameters)?;
+        if let ([parameters], false) = (&parameter_rows[..], analysis.writes_or_changes_state()) {
+            let mut result = self.connection.start(&approved.statement, parameters)?;
             let schema = result.get_schema()?;
             self.result = Some(OpenResult::Streaming(result));
             return Ok((0, Some(schema)));
         }
-        let (mut changed_row_count, rows) =
-            self.run_buffered(&approved.statement, parameters, analysis.returns_rows)?;
-        let Some(rows) = rows else {
-            return Ok((changed_row_count, None));
-        };
-        if analysis.kind != StatementKind::Query {
-            changed_row_count = rows
-                .batches
+        let mut output = Output::new(&self.connection, &self.calls, analysis.returns_rows);
+        match &approved.partition_statement {
+            Some(statement) => self.run_atomically(|| {
+                partition::execute(&self.connection, statement, &parameter_rows, &mut output)
+            })?,
+            None => parameter_rows
                 .iter()
-                .map(|batch| batch.num_rows() as u64)
-                .sum();
+                .try_for_each(|parameters| output.run(&approved.statement, parameters).map(drop))?,
         }
-        self.result = Some(OpenResult::Buffered(rows.batches.into()));
-        Ok((changed_row_count, Some(rows.schema)))
+        let changed_row_count = if analysis.kind == StatementKind::Query {
+            0
+        } else {
+            output.row_count
+        };
+        let (schema, batches) = output.rows.map(|rows| (rows.schema, rows.batches)).unzip();
+        self.result = batches.map(|batches| OpenResult::Buffered(batches.into()));
+        Ok((changed_row_count, schema))
     }
 
-    /// Runs `statement` to its end for each row of `parameters`, or once.
-    fn run_buffered(
-        &self,
-        statement: &Statement,
-        parameters: Option<RecordBatch>,
-        returns_rows: bool,
-    ) -> EngineResult<(u64, Option<Rows>)> {
-        let value_rows = match parameters {
-            Some(batch) => self.connection.convert_parameters(batch)?,
-            None => vec![Vec::new()],
-        };
-        let (mut changed_row_count, mut buffered_bytes, mut all_rows) = (0, 0, None);
-        for values in value_rows {
-            self.calls.check_interrupt()?;
-            let mut result = self.connection.start(statement, &values)?;
-            if !returns_rows {
-                changed_row_count += result.drain()?;
-                continue;
-            }
-            let schema = result.get_schema()?;
-            let rows = all_rows.get_or_insert_with(|| Rows::empty(schema));
-            while let Some(batch) = result.fetch_batch()? {
-                buffered_bytes += batch.get_array_memory_size();
-                if buffered_bytes > MAX_BUFFERED_RESULT_BYTES {
-                    return Err(EngineError::invalid(format!(
-                        "the statement returns more than the limit of {MAX_BUFFERED_RESULT_BYTES} bytes for a write or a batch of parameters"
-                    )));
-                }
-                rows.batches.push(batch);
-            }
+    /// Runs several statements in the open transaction, or in a new one.
+    fn run_atomically<T>(&self, work: impl FnOnce() -> EngineResult<T>) -> EngineResult<T> {
+        if self.is_in_transaction {
+            return work();
         }
-        Ok((changed_row_count, all_rows))
+        self.connection.run("BEGIN")?;
+        match work() {
+            Ok(value) => self.commit().map(|()| value),
+            Err(error) => self.rollback().and(Err(error)),
+        }
     }
 
     fn fetch_batch(&mut self, mut result: Option<OpenResult>) -> EngineResult<Option<RecordBatch>> {

@@ -7,8 +7,21 @@ use pagelayer_engine_protocol::types::*;
 
 use crate::cast::Caster;
 use crate::duckdb::{Connection, Input};
-use crate::guard::{check_table_is_writable, create_table_name};
+use crate::guard::{check_table_is_writable, create_table_name, resolve_view};
+use crate::partition::{self, PartitionedTable};
 
+/// The partitioned table that `table` names, given that it names no plain table.
+pub fn find_partitioned_table(
+    connection: &Connection,
+    table: &TableReference,
+) -> EngineResult<Option<PartitionedTable>> {
+    match resolve_view(connection, table)? {
+        Some(name) => partition::find_table(connection, &name),
+        None => Ok(None),
+    }
+}
+
+/// The table's name, and the path of the base table that has its definition.
 fn find_table(
     connection: &Connection,
     table: &TableReference,
@@ -17,7 +30,12 @@ fn find_table(
         return Err(EngineError::invalid("the table name is empty"));
     }
     let Some(path) = connection.find_table(table)? else {
-        return Ok(None);
+        let Some(table) = find_partitioned_table(connection, table)? else {
+            return Ok(None);
+        };
+        return Ok(connection
+            .find_table(&table.get_newest_reference())?
+            .map(|path| (table.get_name(), path)));
     };
     let name = create_table_name(&path).ok_or_else(|| {
         EngineError::invalid(format!(
@@ -35,7 +53,10 @@ pub fn resolve_table(connection: &Connection, table: &TableReference) -> EngineR
     }
 }
 
-fn resolve_new_table(connection: &Connection, table: &TableReference) -> EngineResult<TableName> {
+pub fn resolve_new_table(
+    connection: &Connection,
+    table: &TableReference,
+) -> EngineResult<TableName> {
     let defaults = connection.query_text(
         "SELECT system.main.current_database(), system.main.current_schema()",
         &[],
@@ -64,6 +85,24 @@ pub fn describe_table(
         return Ok(None);
     };
     check_table_is_writable(&name)?;
+    let mut definition = TableDefinition {
+        name,
+        ..read_definition(connection, &path)?
+    };
+    if definition.columns.is_empty() {
+        return Ok(None);
+    }
+    definition.has_non_constant_defaults = !definition
+        .columns
+        .iter()
+        .all(|column| caster.has_constant_default(column));
+    let schema = caster.get_schema(&definition)?;
+    Ok(Some((definition, schema)))
+}
+
+/// All but `has_non_constant_defaults`. It has no columns if the table was dropped meanwhile.
+pub fn read_definition(connection: &Connection, path: &[String]) -> EngineResult<TableDefinition> {
+    let name = TableName::new(&path[0], &path[1], &path[2]);
     let path: Vec<&str> = path.iter().map(String::as_str).collect();
     let filter = "WHERE database_name = $1 AND schema_name = $2 AND table_name = $3";
     // One statement, so that all parts come from one version of the catalog.
@@ -102,15 +141,7 @@ pub fn describe_table(
             _ => definition.has_keys = true,
         }
     }
-    if definition.columns.is_empty() {
-        return Ok(None);
-    }
-    definition.has_non_constant_defaults = !definition
-        .columns
-        .iter()
-        .all(|column| caster.has_constant_default(column));
-    let schema = caster.get_schema(&definition)?;
-    Ok(Some((definition, schema)))
+    Ok(definition)
 }
 
 fn get_column_names(schema: &Schema) -> EngineResult<Vec<String>> {
@@ -130,9 +161,15 @@ fn get_column_names(schema: &Schema) -> EngineResult<Vec<String>> {
     names.collect()
 }
 
-pub fn append_rows(connection: &Connection, table: &TableName, rows: Rows) -> EngineResult<u64> {
+pub fn append_rows(connection: &Connection, name: &TableName, rows: Rows) -> EngineResult<u64> {
     let column_list = get_column_names(&rows.schema)?.join(", ");
     let input = Input::register(rows)?;
+    let mut table = name.to_reference();
+    if connection.find_table(&table)?.is_none()
+        && let Some(partitioned) = partition::find_table(connection, &name)?
+    {
+        table = partitioned.get_newest_reference();
+    }
     connection.run(&format!(
         "INSERT INTO {} ({column_list}) FROM {}",
         table.to_sql(),
@@ -159,6 +196,11 @@ pub fn create_table(
         ..name.to_reference()
     };
     let input = Input::register(Rows::empty(schema))?;
+    if mode == CreateMode::Replace
+        && let Some(partitioned) = partition::find_table(connection, &name)?
+    {
+        partition::drop_table(connection, &partitioned)?;
+    }
     connection.run(&format!(
         "CREATE {} {} TABLE {} {} AS SELECT {} FROM {}",
         if mode == CreateMode::Replace {

@@ -2,6 +2,7 @@
 
 use std::marker::PhantomData;
 use std::ptr::{null, null_mut};
+use std::rc::Rc;
 use std::sync::Arc;
 
 use arrow::array::{AsArray, RecordBatch};
@@ -23,6 +24,7 @@ unsafe impl Sync for SharedHandle {}
 
 pub struct Connection {
     shared: Arc<SharedHandle>,
+    catalog: String,
     not_sync: PhantomData<std::cell::Cell<()>>,
 }
 
@@ -37,13 +39,20 @@ impl InterruptHandle {
     }
 }
 
-/// One value of a parameter.
-pub struct Value(Owned<_duckdb_v2_value>);
+struct Value(Owned<_duckdb_v2_value>);
+
+/// The values of one execution, by parameter name.
+#[derive(Default)]
+pub struct Parameters {
+    names: Rc<[String]>,
+    values: Vec<Value>,
+}
 
 impl Connection {
-    pub(super) fn new(handle: Owned<_duckdb_v2_connection>) -> Self {
+    pub(super) fn new(handle: Owned<_duckdb_v2_connection>, catalog: String) -> Self {
         Self {
             shared: Arc::new(SharedHandle(handle)),
+            catalog,
             not_sync: PhantomData,
         }
     }
@@ -57,19 +66,34 @@ impl Connection {
         unsafe { get!(duckdb_v2_connection_get_factory(self.as_raw())) }
     }
 
+    /// The name of the attached database.
+    pub fn get_catalog(&self) -> &str {
+        &self.catalog
+    }
+
     pub fn get_interrupt_handle(&self) -> InterruptHandle {
         InterruptHandle(self.shared.clone())
     }
 
-    /// Starts `statement`, which runs as its result is read. `values` are in parameter order.
-    pub fn start(&self, statement: &Statement, values: &[Value]) -> EngineResult<QueryResult> {
+    /// Starts `statement`, which runs as its result is read. It may use only some of `parameters`.
+    pub fn start(
+        &self,
+        statement: &Statement,
+        parameters: &Parameters,
+    ) -> EngineResult<QueryResult> {
         let parameter_names = statement.get_parameter_names()?;
-        if parameter_names.len() != values.len() {
-            return Err(EngineError::invalid(format!(
-                "the statement has {} parameters, but {} values were bound",
-                parameter_names.len(),
-                values.len()
-            )));
+        let mut values = Vec::new();
+        for (index, name) in parameter_names.iter().enumerate() {
+            let position = match parameters.names.get(index) {
+                Some(other) if other == name => Some(index),
+                _ => parameters
+                    .names
+                    .iter()
+                    .position(|other| other.eq_ignore_ascii_case(name)),
+            };
+            let position = position
+                .ok_or_else(|| EngineError::invalid(format!("parameter ${name} has no value")))?;
+            values.push(&parameters.values[position]);
         }
         let names: Vec<duckdb_v2_str> = parameter_names.iter().map(Into::into).collect();
         let handles: Vec<_> = values.iter().map(|value| value.0.handle).collect();
@@ -97,13 +121,14 @@ impl Connection {
     pub fn run(&self, sql: &str) -> EngineResult<u64> {
         let mut changed_row_count = 0;
         for statement in self.parse(sql)? {
-            changed_row_count = self.start(&statement, &[])?.drain()?;
+            changed_row_count = self.start(&statement, &Parameters::default())?.drain()?;
         }
         Ok(changed_row_count)
     }
 
     pub fn query(&self, sql: &str) -> EngineResult<Rows> {
-        self.start(&self.parse_one(sql)?, &[])?.collect_rows()
+        self.start(&self.parse_one(sql)?, &Parameters::default())?
+            .collect_rows()
     }
 
     /// Runs a query with text parameters, and returns its rows as text.
@@ -123,9 +148,15 @@ impl Connection {
                 )
             }));
         }
+        let parameters = Parameters {
+            names: (1..=values.len())
+                .map(|number| number.to_string())
+                .collect(),
+            values,
+        };
         let mut rows = Vec::new();
         for batch in self
-            .start(&self.parse_one(sql)?, &values)?
+            .start(&self.parse_one(sql)?, &parameters)?
             .collect_rows()?
             .batches
         {
@@ -144,8 +175,24 @@ impl Connection {
         Ok(rows)
     }
 
-    /// Converts each row of `batch` to parameter values.
-    pub fn convert_parameters(&self, batch: RecordBatch) -> EngineResult<Vec<Vec<Value>>> {
+    /// Converts each row of `batch` to the parameters of `statement`, by position. Without a batch
+    /// there is one execution without parameters.
+    pub fn convert_parameters(
+        &self,
+        statement: &Statement,
+        batch: Option<RecordBatch>,
+    ) -> EngineResult<Vec<Parameters>> {
+        let Some(batch) = batch.filter(|batch| batch.num_columns() > 0) else {
+            return Ok(vec![Parameters::default()]);
+        };
+        let names: Rc<[String]> = statement.get_parameter_names()?.into();
+        if names.len() != batch.num_columns() {
+            return Err(EngineError::invalid(format!(
+                "the statement has {} parameters, but {} values were bound",
+                names.len(),
+                batch.num_columns()
+            )));
+        }
         let column_count = batch.num_columns() as u64;
         let input = Input::register(batch.into())?;
         let statement = self.parse_one(&format!("FROM {}", input.to_sql()))?;
@@ -174,7 +221,10 @@ impl Connection {
                         let value = get!(duckdb_v2_vector_get_value(vector, row_index))?;
                         row.push(Value(Owned::new(value, duckdb_v2_value_destroy)));
                     }
-                    rows.push(row);
+                    rows.push(Parameters {
+                        names: names.clone(),
+                        values: row,
+                    });
                 }
             }
         }

@@ -1,14 +1,15 @@
 //! A DuckDB instance.
 
-use std::ptr::null;
-
 use libduckdb_sys::v2::*;
 use pagelayer_engine_protocol::types::EngineResult;
 
 use super::{Connection, Owned, scan};
 
 /// Never destroyed, because closing a database may write to it. The process exits instead.
-pub struct Instance(duckdb_v2_instance_handle);
+pub struct Instance {
+    handle: duckdb_v2_instance_handle,
+    catalog: String,
+}
 
 // SAFETY: DuckDB synchronizes the calls on an instance.
 unsafe impl Send for Instance {}
@@ -22,7 +23,7 @@ impl Instance {
             .map(|(name, value)| (duckdb_v2_str::from(*name), duckdb_v2_str::from(value)))
             .unzip();
         // SAFETY: both arrays have `options.len()` views of live strings.
-        let instance = Self(unsafe {
+        let handle = unsafe {
             let environment = get!(duckdb_v2_environment_create())?;
             get!(duckdb_v2_instance_create_with_options(
                 environment,
@@ -30,23 +31,22 @@ impl Instance {
                 values.as_ptr(),
                 options.len() as u64
             ))?
-        });
+        };
+        let instance = Self {
+            handle,
+            catalog: String::new(),
+        };
         scan::register_functions(&instance.connect()?)?;
         Ok(instance)
     }
 
     /// Attaches `path` as the default database of later connections.
-    pub fn attach(
-        &self,
-        name: Option<&str>,
-        path: &str,
-        options: &[(&str, &str)],
-    ) -> EngineResult<()> {
-        let name = name.map(duckdb_v2_str::from);
+    pub fn attach(&mut self, name: &str, path: &str, options: &[(&str, &str)]) -> EngineResult<()> {
+        name.clone_into(&mut self.catalog);
         // SAFETY: the handles and the strings outlive the calls.
         unsafe {
             let attach_options = Owned::new(
-                get!(duckdb_v2_attach_options_create(self.0))?,
+                get!(duckdb_v2_attach_options_create(self.handle))?,
                 duckdb_v2_attach_options_destroy,
             );
             for &(key, value) in options {
@@ -56,10 +56,9 @@ impl Instance {
                     &value.into()
                 ))?;
             }
-            let name = name.as_ref().map_or(null(), |name| name);
             call!(duckdb_v2_instance_attach(
-                self.0,
-                name,
+                self.handle,
+                &name.into(),
                 &path.into(),
                 attach_options.handle,
                 true
@@ -71,10 +70,10 @@ impl Instance {
         // SAFETY: the instance is alive, and the new handle is owned.
         let handle = unsafe {
             Owned::new(
-                get!(duckdb_v2_connection_create(self.0))?,
+                get!(duckdb_v2_connection_create(self.handle))?,
                 duckdb_v2_connection_destroy,
             )
         };
-        Ok(Connection::new(handle))
+        Ok(Connection::new(handle, self.catalog.clone()))
     }
 }

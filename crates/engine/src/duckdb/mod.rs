@@ -28,7 +28,7 @@ mod scan;
 mod statement;
 
 pub use catalog::TypedName;
-pub use connection::{Connection, InterruptHandle};
+pub use connection::{Connection, InterruptHandle, Parameters};
 pub use input::Input;
 pub use instance::Instance;
 use libduckdb_sys::v2::{DUCKDB_V2_ERROR, duckdb_v2_str};

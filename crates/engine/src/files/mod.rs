@@ -125,7 +125,7 @@ fn read_arrow(path: &Path, is_file_format: bool) -> EngineResult<(SchemaRef, Bat
 }
 
 fn stream_query(connection: Connection, sql: &str) -> EngineResult<(SchemaRef, Batches)> {
-    let mut result = connection.start(&connection.parse_one(sql)?, &[])?;
+    let mut result = connection.start(&connection.parse_one(sql)?, &Default::default())?;
     let schema = pack_booleans(RecordBatch::new_empty(result.get_schema()?))?.schema();
     // A tuple drops the result before its connection.
     let mut query = (result, connection);

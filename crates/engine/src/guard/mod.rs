@@ -15,9 +15,11 @@ use std::collections::BTreeSet;
 
 use pagelayer_engine_protocol::types::*;
 
-pub use self::plan::create_table_name;
+use self::plan::Findings;
+pub use self::plan::{create_table_name, resolve_view};
 use crate::duckdb::StatementType::*;
 use crate::duckdb::{Connection, Signature, Statement, Token};
+use crate::partition::{self, PartitionStatement};
 
 /// The settings that a writer may change for its own connection.
 pub const SESSION_SETTINGS: [&str; 4] = ["timezone", "calendar", "schema", "search_path"];
@@ -70,6 +72,21 @@ const CATALOG_TABLE_FUNCTIONS: &[&str] = &[
 /// Scalar functions that write to the log or bind SQL text.
 const DENIED_SCALAR_FUNCTIONS: [&str; 2] = ["json_serialize_plan", "write_log"];
 
+/// The built-in functions whose result differs between two calls in one transaction.
+const VOLATILE_FUNCTIONS: &[&str] = &[
+    "current_query",
+    "current_query_id",
+    "currval",
+    "gen_random_uuid",
+    "nextval",
+    "random",
+    "setseed",
+    "setval",
+    "uuid",
+    "uuidv4",
+    "uuidv7",
+];
+
 const READ_ONLY_PRAGMAS: &[&str] = &[
     "collations",
     "database_list",
@@ -97,6 +114,8 @@ pub struct ApprovedStatement {
     pub signature: Option<Signature>,
     /// It creates a temporary view, macro, type or sequence, whose use no later plan reveals.
     pub defines_temporary_object: bool,
+    /// Runs instead of `statement`.
+    pub partition_statement: Option<PartitionStatement>,
 }
 
 impl Guard {
@@ -125,6 +144,7 @@ impl Guard {
             statement,
             signature: None,
             defines_temporary_object: false,
+            partition_statement: None,
         };
         let analysis = &mut approved.analysis;
         if matches!(
@@ -137,14 +157,41 @@ impl Guard {
         if analysis.kind != StatementKind::Query {
             syntax::check_protected_schema(&tokens, analysis.kind)?;
         }
+        if analysis.kind != StatementKind::Query {
+            approved.partition_statement = partition::find_statement(connection, sql, &tokens)?;
+        }
+        // A statement on a partitioned table is analyzed as if it named the newest partition.
+        let mut target = None;
+        let partition_sql = match &approved.partition_statement {
+            None => None,
+            Some(PartitionStatement::Rewrite(rewrite)) => {
+                let newest = target.insert(rewrite.table.get_newest_reference());
+                Some(rewrite.get_sql(&newest.to_sql()))
+            }
+            Some(PartitionStatement::Configure { table, .. }) => {
+                let name = crate::tables::resolve_table(connection, table)?;
+                check_table_is_writable(&name)?;
+                (analysis.read_tables, analysis.written_tables) = (vec![name.clone()], vec![name]);
+                analysis.writes_database = true;
+                return Ok(approved);
+            }
+        };
+        let sql = partition_sql.as_deref().unwrap_or(sql);
+        let tokens = if partition_sql.is_some() {
+            connection.tokenize(sql)?
+        } else {
+            tokens
+        };
         // Binding and serializing many literal rows would take longer than inserting them.
         let short_sql = syntax::remove_literal_rows(sql, &tokens)
             .filter(|_| statement_type == DUCKDB_V2_STATEMENT_TYPE_INSERT);
-        let (sql, tokens) = match &short_sql {
-            Some(short_sql) => (short_sql.as_str(), connection.tokenize(short_sql)?),
-            None => (sql, tokens),
+        let sql = short_sql.as_deref().unwrap_or(sql);
+        let tokens = if short_sql.is_some() {
+            connection.tokenize(sql)?
+        } else {
+            tokens
         };
-        approved.signature = match short_sql {
+        approved.signature = match partition_sql.as_ref().or(short_sql.as_ref()) {
             Some(_) => connection.bind(&connection.parse_one(sql)?)?,
             None => connection.bind(&approved.statement)?,
         };
@@ -158,17 +205,23 @@ impl Guard {
             return Ok(approved);
         }
 
-        let mut plan = plan::get_plan(connection, sql)?;
-        if plan.is_none()
-            && let Some(substitute) = syntax::create_plannable_substitute(sql, &tokens)
-        {
-            analysis.reads_unknown_tables = tokens.iter().any(|token| token.is("query_table"));
-            plan = plan::get_plan(connection, &substitute)?;
+        let findings = inspect_plan(connection, sql, &tokens, target.as_ref(), analysis)?;
+        approved.defines_temporary_object = findings.defines_temporary_object;
+        if let Some(PartitionStatement::Rewrite(rewrite)) = &mut approved.partition_statement {
+            // UPDATE and DELETE scan their target, so only another partition reveals the view.
+            let is_other_partition = |name: &TableName| {
+                rewrite.table.has_partition(name)
+                    && (rewrite.table.numbers.len() == 1
+                        || !target
+                            .as_ref()
+                            .is_some_and(|target| target.name.eq_ignore_ascii_case(&name.name)))
+            };
+            rewrite.reads_table = analysis.reads_unknown_tables
+                || analysis.read_tables.iter().any(is_other_partition);
+            rewrite.is_volatile = findings.is_volatile;
         }
-        match plan {
-            Some(plan) => approved.defines_temporary_object = plan::analyze_plan(&plan, analysis)?,
-            None => assume_worst_case(&tokens, analysis)?,
-        }
+        partition::replace_partition_names(connection, &mut analysis.read_tables)?;
+        partition::replace_partition_names(connection, &mut analysis.written_tables)?;
         Ok(approved)
     }
 
@@ -270,6 +323,45 @@ impl Guard {
     }
 }
 
+/// Completes `analysis`. `target` is the partition that stands for a partitioned table in `sql`.
+fn inspect_plan(
+    connection: &Connection,
+    sql: &str,
+    tokens: &[Token],
+    target: Option<&TableReference>,
+    analysis: &mut StatementAnalysis,
+) -> EngineResult<Findings> {
+    let mut plan = plan::get_plan(connection, sql)?;
+    if plan.is_none()
+        && let Some(substitute) = syntax::create_plannable_substitute(sql, tokens)
+    {
+        analysis.reads_unknown_tables = tokens.iter().any(|token| token.is("query_table"));
+        plan = plan::get_plan(connection, &substitute)?;
+    }
+    match plan {
+        Some(plan) => {
+            plan::analyze_plan(&plan, target.map(|target| target.name.as_str()), analysis)
+        }
+        None => assume_worst_case(tokens, analysis).map(|()| Findings {
+            defines_temporary_object: false,
+            is_volatile: true,
+        }),
+    }
+}
+
+/// Whether two executions of `query` on the same data may give different rows.
+pub fn is_volatile_query(connection: &Connection, query: &str) -> EngineResult<bool> {
+    let mut analysis = create_analysis(StatementKind::Query);
+    Ok(inspect_plan(
+        connection,
+        query,
+        &connection.tokenize(query)?,
+        None,
+        &mut analysis,
+    )?
+    .is_volatile)
+}
+
 fn create_analysis(kind: StatementKind) -> StatementAnalysis {
     StatementAnalysis {
         kind,
@@ -306,7 +398,7 @@ fn assume_worst_case(tokens: &[Token], analysis: &mut StatementAnalysis) -> Engi
 }
 
 pub fn check_table_is_writable(table: &TableName) -> EngineResult<()> {
-    if table.schema == PROTECTED_SCHEMA {
+    if table.schema.contains(PROTECTED_SCHEMA) || table.name.contains(PROTECTED_SCHEMA) {
         return Err(create_protected_error());
     }
     Ok(())
@@ -314,7 +406,7 @@ pub fn check_table_is_writable(table: &TableName) -> EngineResult<()> {
 
 fn create_protected_error() -> EngineError {
     EngineError::denied(format!(
-        "schema {PROTECTED_SCHEMA} is protected: writers may name it only in queries"
+        "objects with {PROTECTED_SCHEMA} in their name are protected: writers may name them only in queries"
     ))
 }
 

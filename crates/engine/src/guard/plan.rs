@@ -38,25 +38,49 @@ fn replace_non_finite_numbers(text: &str) -> String {
         })
 }
 
-/// Completes `analysis`, and returns whether the plan defines a temporary object other than a table.
-pub fn analyze_plan(plan: &Value, analysis: &mut StatementAnalysis) -> EngineResult<bool> {
+/// The name of the view that `view` resolves to, without binding the view's query.
+pub fn resolve_view(
+    connection: &Connection,
+    view: &TableReference,
+) -> EngineResult<Option<TableName>> {
+    let plan = get_plan(
+        connection,
+        &format!("DROP VIEW IF EXISTS {}", view.to_sql()),
+    )?;
+    Ok(plan.and_then(|plan| create_table_name(&get_path(&plan["info"]))))
+}
+
+/// What a plan shows beyond the analysis.
+#[derive(Clone, Copy, Default)]
+pub struct Findings {
+    /// A temporary object other than a table.
+    pub defines_temporary_object: bool,
+    pub is_volatile: bool,
+}
+
+/// Completes `analysis`. The plan may write to the partition named `target`, but to no other.
+pub fn analyze_plan(
+    plan: &Value,
+    target: Option<&str>,
+    analysis: &mut StatementAnalysis,
+) -> EngineResult<Findings> {
     let mut visitor = Visitor {
         analysis,
-        defines_temporary_object: false,
+        target,
+        findings: Findings::default(),
     };
     visitor.visit(plan)?;
     let Visitor {
-        analysis,
-        defines_temporary_object,
+        analysis, findings, ..
     } = visitor;
     for tables in [&mut analysis.read_tables, &mut analysis.written_tables] {
         tables.sort();
         tables.dedup();
         analysis.uses_temporary_objects |= tables.iter().any(TableName::is_temporary);
     }
-    analysis.uses_temporary_objects |= defines_temporary_object;
+    analysis.uses_temporary_objects |= findings.defines_temporary_object;
     analysis.writes_database |= analysis.uses_sequences;
-    Ok(defines_temporary_object)
+    Ok(findings)
 }
 
 fn get_path(info: &Value) -> Vec<&str> {
@@ -85,7 +109,8 @@ pub fn create_table_name<S: AsRef<str>>(path: &[S]) -> Option<TableName> {
 
 struct Visitor<'a> {
     analysis: &'a mut StatementAnalysis,
-    defines_temporary_object: bool,
+    target: Option<&'a str>,
+    findings: Findings,
 }
 
 impl Visitor<'_> {
@@ -98,6 +123,7 @@ impl Visitor<'_> {
                     self.visit_operator(operator, value)?;
                 } else if get_text(value, "type") == "BOUND_FUNCTION" {
                     let name = get_function_name(value);
+                    self.findings.is_volatile |= VOLATILE_FUNCTIONS.contains(&name);
                     if DENIED_SCALAR_FUNCTIONS.contains(&name) {
                         return Err(create_function_error(name));
                     }
@@ -144,7 +170,7 @@ impl Visitor<'_> {
                     .any(|constraint| get_text(constraint, "type") == "FOREIGN_KEY");
             }
             "CREATE_VIEW" => {
-                self.defines_temporary_object = info["temporary"] == true;
+                self.findings.defines_temporary_object = info["temporary"] == true;
                 self.add_written_table(&get_path(info))?;
             }
             "CREATE_INDEX" => {
@@ -163,10 +189,11 @@ impl Visitor<'_> {
                 return Err(EngineError::invalid("nested schemas are not supported"));
             }
             "CREATE_SCHEMA" | "CREATE_SEQUENCE" | "CREATE_MACRO" | "CREATE_TYPE" => {
-                self.defines_temporary_object = info["temporary"] == true;
-                self.analysis.writes_database = !self.defines_temporary_object;
-                check_path(&get_path(info))?;
+                self.findings.defines_temporary_object = info["temporary"] == true;
+                self.analysis.writes_database = !self.findings.defines_temporary_object;
+                self.check_path(&get_path(info))?;
             }
+            "SAMPLE" => self.findings.is_volatile = true,
             "CREATE_TRIGGER" => self.add_unknown_write(),
             "ALTER" | "DROP" => self.visit_alter_or_drop(info)?,
             "VACUUM" => {
@@ -203,7 +230,7 @@ impl Visitor<'_> {
 
     fn visit_alter_or_drop(&mut self, info: &Value) -> EngineResult<()> {
         let mut path = get_path(info);
-        check_path(&path)?;
+        self.check_path(&path)?;
         let object_types = [
             get_text(info, "type"),
             get_text(info, "entry_catalog_type"),
@@ -240,13 +267,22 @@ impl Visitor<'_> {
     }
 
     fn add_written_table(&mut self, path: &[&str]) -> EngineResult<()> {
-        check_path(path)?;
+        self.check_path(path)?;
         match create_table_name(path) {
             Some(table) => {
                 self.analysis.writes_database |= !table.is_temporary();
                 self.analysis.written_tables.push(table);
             }
             None => self.add_unknown_write(),
+        }
+        Ok(())
+    }
+
+    fn check_path(&self, path: &[&str]) -> EngineResult<()> {
+        if path.iter().any(|part| {
+            part.to_ascii_lowercase().contains(PROTECTED_SCHEMA) && Some(*part) != self.target
+        }) {
+            return Err(create_protected_error());
         }
         Ok(())
     }
@@ -264,16 +300,6 @@ fn get_function_name(node: &Value) -> &str {
     last_part
         .and_then(Value::as_str)
         .unwrap_or_else(|| get_text(node, "name"))
-}
-
-fn check_path(path: &[&str]) -> EngineResult<()> {
-    if path
-        .iter()
-        .any(|part| part.eq_ignore_ascii_case(PROTECTED_SCHEMA))
-    {
-        return Err(create_protected_error());
-    }
-    Ok(())
 }
 
 fn check_setting(node: &Value) -> EngineResult<()> {

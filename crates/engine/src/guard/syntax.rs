@@ -93,7 +93,7 @@ pub fn check_protected_schema(tokens: &[Token], kind: StatementKind) -> EngineRe
             .get(index + 1)
             .is_some_and(|next| next.text.starts_with('.'));
         let names_schema = match get_name(token) {
-            Some(name) => name == PROTECTED_SCHEMA,
+            Some(name) => name.contains(PROTECTED_SCHEMA),
             // DuckDB accepts a string literal for some identifiers.
             None if is_qualifier || kind == StatementKind::Definition => {
                 let letters = token.text.replace(

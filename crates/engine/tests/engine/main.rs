@@ -4,6 +4,7 @@ mod analysis;
 mod files;
 mod guard;
 mod lifecycle;
+mod partitions;
 mod tables;
 
 use std::path::PathBuf;
@@ -74,6 +75,10 @@ impl Fixture {
         parameters: Option<RecordBatch>,
     ) -> EngineResult<String> {
         self.connection.execute(sql, parameters).await?;
+        Ok(self.fetch_rows().await?.join(";"))
+    }
+
+    async fn fetch_rows(&mut self) -> EngineResult<Vec<String>> {
         let mut rows = Vec::new();
         while let Some(batch) = self.connection.fetch_batch().await? {
             for row_index in 0..batch.num_rows() {
@@ -85,7 +90,7 @@ impl Fixture {
                 rows.push(values.join(","));
             }
         }
-        Ok(rows.join(";"))
+        Ok(rows)
     }
 
     async fn describe(&mut self, name: &str) -> TableDescription {

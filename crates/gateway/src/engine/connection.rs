@@ -271,6 +271,13 @@ impl EngineConnection for ProcessConnection {
         }
     }
 
+    async fn roll_partitions(&mut self) -> EngineResult<u64> {
+        match self.call(Request::RollPartitions, &[]).await?.0 {
+            Reply::RowCount(roll_count) => Ok(roll_count),
+            reply => Err(create_reply_error(reply)),
+        }
+    }
+
     fn get_interrupter(&self) -> Interrupter {
         let calls = self.calls.clone();
         Arc::new(move || calls.interrupt())

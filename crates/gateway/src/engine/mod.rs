@@ -148,6 +148,12 @@ pub trait EngineConnection: Send + 'static {
     /// Runs CHECKPOINT. The connection must have no open transaction.
     async fn checkpoint(&mut self) -> EngineResult<CheckpointOutcome>;
 
+    /// Starts a new partition for each partitioned table whose newest is full, and returns their
+    /// count. No other transaction that writes may be open.
+    async fn roll_partitions(&mut self) -> EngineResult<u64> {
+        Ok(0)
+    }
+
     fn get_interrupter(&self) -> Interrupter;
 }
 

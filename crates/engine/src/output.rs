@@ -1,0 +1,57 @@
+//! Collects the results of the statements that one request runs to their end.
+
+use pagelayer_engine_protocol::frame::Rows;
+use pagelayer_engine_protocol::types::{EngineError, EngineResult};
+
+use crate::duckdb::{Connection, Parameters, Statement};
+use crate::interrupt::CallState;
+
+/// The most that a write with RETURNING, or a query with several parameter rows, may return.
+const MAX_BUFFERED_RESULT_BYTES: usize = 1 << 30;
+
+pub struct Output<'a> {
+    connection: &'a Connection,
+    calls: &'a CallState,
+    returns_rows: bool,
+    size_bytes: usize,
+    /// The rows returned if the statements return rows, and otherwise the rows changed.
+    pub row_count: u64,
+    pub rows: Option<Rows>,
+}
+
+impl<'a> Output<'a> {
+    pub fn new(connection: &'a Connection, calls: &'a CallState, returns_rows: bool) -> Self {
+        Self {
+            connection,
+            calls,
+            returns_rows,
+            size_bytes: 0,
+            row_count: 0,
+            rows: None,
+        }
+    }
+
+    /// Returns this statement's part of `row_count`.
+    pub fn run(&mut self, statement: &Statement, parameters: &Parameters) -> EngineResult<u64> {
+        self.calls.check_interrupt()?;
+        let mut result = self.connection.start(statement, parameters)?;
+        let previous_row_count = self.row_count;
+        if self.returns_rows {
+            let schema = result.get_schema()?;
+            let rows = self.rows.get_or_insert_with(|| Rows::empty(schema));
+            while let Some(batch) = result.fetch_batch()? {
+                self.size_bytes += batch.get_array_memory_size();
+                if self.size_bytes > MAX_BUFFERED_RESULT_BYTES {
+                    return Err(EngineError::invalid(format!(
+                        "the statement returns more than the limit of {MAX_BUFFERED_RESULT_BYTES} bytes for a write or a batch of parameters"
+                    )));
+                }
+                self.row_count += batch.num_rows() as u64;
+                rows.batches.push(batch);
+            }
+        } else {
+            self.row_count += result.drain()?;
+        }
+        Ok(self.row_count - previous_row_count)
+    }
+}

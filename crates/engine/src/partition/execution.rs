@@ -1,0 +1,229 @@
+//! Runs a statement on the partitions, in the caller's transaction.
+
+use std::collections::BTreeSet;
+
+use pagelayer_engine_protocol::types::*;
+
+use super::layout::*;
+use super::registry::PartitionedTable;
+use super::statement::{Action, Modification, PartitionStatement, Rewrite};
+use crate::duckdb::{Connection, Parameters};
+use crate::output::Output;
+use crate::tables::find_partitioned_table;
+
+pub fn execute(
+    connection: &Connection,
+    statement: &PartitionStatement,
+    parameter_rows: &[Parameters],
+    output: &mut Output,
+) -> EngineResult<()> {
+    let rewrite = match statement {
+        PartitionStatement::Configure {
+            table,
+            max_row_count,
+        } => return configure_table(connection, table, *max_row_count),
+        PartitionStatement::Rewrite(rewrite) => rewrite,
+    };
+    let table = &rewrite.table;
+    let mut run_on = |target_sql: &str| {
+        let statement = connection.parse_one(&rewrite.get_sql(target_sql))?;
+        parameter_rows
+            .iter()
+            .try_for_each(|parameters| output.run(&statement, parameters).map(drop))
+    };
+    match &rewrite.action {
+        Action::Insert => run_on(&table.get_newest_reference().to_sql()),
+        Action::ApplyToEach => {
+            table
+                .numbers
+                .iter()
+                .try_for_each(|number| run_on(&table.get_partition_sql(number)))?;
+            store_layout(connection, table)
+        }
+        Action::Rename(name) => {
+            connection.run(&format!(
+                "ALTER VIEW {} RENAME TO {}",
+                table.get_view_sql(),
+                quote_identifier(name)
+            ))?;
+            table.delete_row(connection)?;
+            PartitionedTable {
+                name: name.clone(),
+                ..table.clone()
+            }
+            .insert_row(connection)
+        }
+        Action::Drop => drop_table(connection, table),
+        Action::Replace if rewrite.reads_table => {
+            let replacement = table.get_partition_sql("replacement");
+            run_on(&replacement)?;
+            drop_table(connection, table)?;
+            connection
+                .run(&format!(
+                    "ALTER TABLE {replacement} RENAME TO {}",
+                    quote_identifier(&table.name)
+                ))
+                .map(drop)
+        }
+        Action::Replace => {
+            drop_table(connection, table).and_then(|()| run_on(&table.get_view_sql()))
+        }
+        Action::Modify(modification) => {
+            let mut changed_numbers = BTreeSet::new();
+            for parameters in parameter_rows {
+                changed_numbers.extend(modify_rows(
+                    connection,
+                    rewrite,
+                    modification,
+                    parameters,
+                    output,
+                )?);
+            }
+            drop_empty_partitions(connection, table, changed_numbers)
+        }
+    }
+}
+
+fn configure_table(
+    connection: &Connection,
+    reference: &TableReference,
+    max_row_count: Option<u64>,
+) -> EngineResult<()> {
+    let mut table = match (connection.find_table(reference)?, max_row_count) {
+        (Some(path), Some(max_row_count)) => convert_table(connection, &path, max_row_count)?,
+        (Some(_), None) => return Ok(()),
+        (None, _) => find_partitioned_table(connection, reference)?.ok_or_else(|| {
+            EngineError::new(
+                EngineErrorKind::NotFound,
+                format!("table {} does not exist", reference.to_sql()),
+            )
+        })?,
+    };
+    let Some(max_row_count) = max_row_count else {
+        return revert_table(connection, &table);
+    };
+    table.max_row_count = max_row_count;
+    roll_if_full(connection, &mut table)?;
+    store_layout(connection, &table)
+}
+
+/// Returns the partitions that changed.
+fn modify_rows(
+    connection: &Connection,
+    rewrite: &Rewrite,
+    modification: &Modification,
+    parameters: &Parameters,
+    output: &mut Output,
+) -> EngineResult<Vec<u64>> {
+    let table = &rewrite.table;
+    // A MERGE must see all rows at once. A second partition must not see the changes to the first,
+    // or other values of a volatile source.
+    let is_dependent = modification.is_merge
+        || rewrite.reads_table
+        || (rewrite.is_volatile && modification.has_source);
+    if is_dependent && table.numbers.len() > 1 {
+        return modify_staged_rows(connection, rewrite, modification, parameters, output);
+    }
+    let mut changed_numbers = Vec::new();
+    for &number in &table.numbers {
+        if output.run(
+            &connection.parse_one(&rewrite.get_sql(&table.get_partition_sql(number)))?,
+            parameters,
+        )? > 0
+        {
+            changed_numbers.push(number);
+        }
+    }
+    Ok(changed_numbers)
+}
+
+/// Copies the rows that the statement may change to a staging table, runs it once on that table
+/// while the partitions are unchanged, and then replaces those rows by the staging table's.
+fn modify_staged_rows(
+    connection: &Connection,
+    rewrite: &Rewrite,
+    modification: &Modification,
+    parameters: &Parameters,
+    output: &mut Output,
+) -> EngineResult<Vec<u64>> {
+    let (
+        table,
+        Modification {
+            with_clause,
+            alias,
+            row_filter,
+            ..
+        },
+    ) = (&rewrite.table, modification);
+    let create_branch = |number| {
+        format!(
+            "SELECT {number} AS number, {alias}.rowid AS id FROM {} AS {alias} {row_filter}",
+            table.get_partition_sql(number)
+        )
+    };
+    let row_query = format!(
+        "{with_clause} {}",
+        Vec::from_iter(table.numbers.iter().map(create_branch)).join(" UNION ALL ")
+    );
+    if rewrite.is_volatile && crate::guard::is_volatile_query(connection, &row_query)? {
+        return Err(EngineError::invalid(format!(
+            "table {} is partitioned, so the choice of rows would evaluate a volatile function or a sample more than once; store the source rows in a temporary table first",
+            table.name
+        )));
+    }
+    let (row_ids, staging) = (
+        table.get_partition_sql("row_ids"),
+        table.get_partition_sql("staging"),
+    );
+    let statement = connection.parse_one(&format!(
+        "CREATE TABLE {row_ids} AS SELECT DISTINCT number, id FROM ({row_query})"
+    ))?;
+    connection.start(&statement, parameters)?.drain()?;
+    let numbers = connection.query_text(
+        &format!("SELECT DISTINCT number FROM {row_ids} ORDER BY number"),
+        &[],
+    )?;
+    let numbers: Vec<u64> = numbers
+        .into_iter()
+        .flatten()
+        .flatten()
+        .filter_map(|number| number.parse().ok())
+        .collect();
+    let select_rows = |number: &u64| {
+        format!(
+            "FROM {} WHERE rowid IN (SELECT id FROM {row_ids} WHERE number = {number})",
+            table.get_partition_sql(number)
+        )
+    };
+
+    if modification.only_deletes {
+        for number in &numbers {
+            output.run(
+                &connection.parse_one(&format!("DELETE {}", select_rows(number)))?,
+                &Parameters::default(),
+            )?;
+        }
+    } else {
+        let columns = get_column_list(connection, table)?;
+        create_empty_copy(connection, table, &staging)?;
+        for number in &numbers {
+            connection.run(&format!(
+                "INSERT INTO {staging} ({columns}) SELECT {columns} {}",
+                select_rows(number)
+            ))?;
+        }
+        output.run(
+            &connection.parse_one(&rewrite.get_sql(&staging))?,
+            parameters,
+        )?;
+        for number in &numbers {
+            connection.run(&format!("DELETE {}", select_rows(number)))?;
+        }
+        let newest = table.get_newest_reference().to_sql();
+        connection.run(&format!(
+            "INSERT INTO {newest} ({columns}) SELECT {columns} FROM {staging}; DROP TABLE {staging}"
+        ))?;
+    }
+    connection.run(&format!("DROP TABLE {row_ids}"))?;
+    Ok(numbers)
+}

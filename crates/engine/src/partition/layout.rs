@@ -1,0 +1,245 @@
+//! Converts tables, and adds and drops partitions.
+
+use pagelayer_engine_protocol::types::*;
+
+use super::registry::{PartitionedTable, list_tables};
+use crate::duckdb::Connection;
+use crate::tables::read_definition;
+
+/// The row limit doubles each time a table gains this many partitions, so that their count grows
+/// logarithmically without copying a row. See journal/rolling-partitions.md.
+const PARTITIONS_PER_DOUBLING: usize = 64;
+const CATALOG_FILTER: &str = "WHERE database_name = $1 AND schema_name = $2 AND table_name = $3";
+
+/// Makes a plain table the first partition. `path` is its catalog, schema and name.
+pub fn convert_table(
+    connection: &Connection,
+    path: &[String],
+    max_row_count: u64,
+) -> EngineResult<PartitionedTable> {
+    let [catalog, schema, name] = [0, 1, 2].map(|index| path[index].clone());
+    let definition = read_definition(connection, path)?;
+    let obstacles = [
+        (definition.name.is_temporary(), "is temporary"),
+        (
+            definition.has_keys,
+            "has a key, which DuckDB cannot enforce across tables",
+        ),
+        (definition.has_indexes, "has an index"),
+        (definition.has_triggers, "has a trigger"),
+    ];
+    if let Some((_, reason)) = obstacles.iter().find(|(applies, _)| *applies) {
+        return Err(EngineError::invalid(format!(
+            "table {name} cannot be partitioned: it {reason}"
+        )));
+    }
+    let mut table = PartitionedTable {
+        catalog,
+        schema,
+        stem: name.clone(),
+        name,
+        max_row_count,
+        numbers: vec![1],
+    };
+    // A renamed table keeps its stem.
+    let tables = list_tables(connection, "true")?;
+    for attempt in 2.. {
+        let partition = TableName::new(&table.catalog, &table.schema, &table.get_partition_name(1));
+        if !tables.iter().any(|other| other.has_partition(&partition)) {
+            break;
+        }
+        table.stem = format!("{}_{attempt}", table.name);
+    }
+    connection.run(&format!(
+        "ALTER TABLE {} RENAME TO {}",
+        table.get_view_sql(),
+        quote_identifier(&table.get_partition_name(1))
+    ))?;
+    Ok(table)
+}
+
+/// Copies the rows of the other partitions into the oldest, which becomes the plain table.
+pub fn revert_table(connection: &Connection, table: &PartitionedTable) -> EngineResult<()> {
+    let oldest = table.get_partition_sql(table.numbers[0]);
+    let columns = get_column_list(connection, table)?;
+    table.delete_row(connection)?;
+    connection.run(&format!("DROP VIEW {}", table.get_view_sql()))?;
+    for number in &table.numbers[1..] {
+        let partition = table.get_partition_sql(number);
+        connection.run(&format!("INSERT INTO {oldest} ({columns}) SELECT {columns} FROM {partition}; DROP TABLE {partition}"))?;
+    }
+    connection
+        .run(&format!(
+            "ALTER TABLE {oldest} RENAME TO {}",
+            quote_identifier(&table.name)
+        ))
+        .map(drop)
+}
+
+pub fn drop_table(connection: &Connection, table: &PartitionedTable) -> EngineResult<()> {
+    table.delete_row(connection)?;
+    connection.run(&format!("DROP VIEW {}", table.get_view_sql()))?;
+    for number in &table.numbers {
+        connection.run(&format!("DROP TABLE {}", table.get_partition_sql(number)))?;
+    }
+    Ok(())
+}
+
+/// The quoted names of the stored columns.
+pub fn get_column_list(connection: &Connection, table: &PartitionedTable) -> EngineResult<String> {
+    let path = [
+        table.catalog.clone(),
+        table.schema.clone(),
+        table.get_partition_name(table.get_newest_number()),
+    ];
+    let columns = read_definition(connection, &path)?.columns;
+    Ok(Vec::from_iter(columns.iter().map(|column| quote_identifier(&column.name))).join(", "))
+}
+
+fn query_newest_partition(
+    connection: &Connection,
+    table: &PartitionedTable,
+    sql: &str,
+) -> EngineResult<Vec<Vec<Option<String>>>> {
+    connection.query_text(
+        sql,
+        &[
+            &table.catalog,
+            &table.schema,
+            &table.get_partition_name(table.get_newest_number()),
+        ],
+    )
+}
+
+/// Creates the empty table `name_sql` with the partitions' columns, defaults and constraints.
+pub fn create_empty_copy(
+    connection: &Connection,
+    table: &PartitionedTable,
+    name_sql: &str,
+) -> EngineResult<()> {
+    let rows = query_newest_partition(
+        connection,
+        table,
+        &format!("SELECT sql FROM system.main.duckdb_tables() {CATALOG_FILTER}"),
+    )?;
+    let sql = rows
+        .into_iter()
+        .flatten()
+        .flatten()
+        .next()
+        .unwrap_or_default();
+    let start = connection
+        .tokenize(&sql)?
+        .iter()
+        .find(|token| token.is("("))
+        .map_or(0, |token| token.range.start);
+    connection
+        .run(&format!("CREATE TABLE {name_sql} {}", &sql[start..]))
+        .map(drop)
+}
+
+/// Copies the newest partition's comments to another table or a view.
+fn copy_comments(
+    connection: &Connection,
+    table: &PartitionedTable,
+    object_type: &str,
+    name_sql: &str,
+) -> EngineResult<()> {
+    let sql = format!(
+        "SELECT NULL, comment FROM system.main.duckdb_tables() {CATALOG_FILTER} AND comment IS NOT NULL
+         UNION ALL SELECT column_name, comment FROM system.main.duckdb_columns() {CATALOG_FILTER} AND comment IS NOT NULL"
+    );
+    for row in query_newest_partition(connection, table, &sql)? {
+        let target = match &row[0] {
+            Some(column) => format!("COLUMN {name_sql}.{}", quote_identifier(column)),
+            None => format!("{object_type} {name_sql}"),
+        };
+        connection.run(&format!(
+            "COMMENT ON {target} IS {}",
+            quote_string(row[1].as_deref().unwrap_or_default())
+        ))?;
+    }
+    Ok(())
+}
+
+/// Writes the view and the registry row.
+pub fn store_layout(connection: &Connection, table: &PartitionedTable) -> EngineResult<()> {
+    // Without the catalog, which a clone or an export renames.
+    let create_branch = |number| {
+        let partition = TableReference {
+            catalog: None,
+            ..table.get_reference(table.get_partition_name(number))
+        };
+        format!("SELECT * FROM {}", partition.to_sql())
+    };
+    let branches: Vec<_> = table.numbers.iter().map(create_branch).collect();
+    connection.run(&format!(
+        "CREATE OR REPLACE VIEW {} AS {}",
+        table.get_view_sql(),
+        branches.join(" UNION ALL ")
+    ))?;
+    copy_comments(connection, table, "VIEW", &table.get_view_sql())?;
+    table.insert_row(connection)
+}
+
+/// Adds a partition if the newest is full, and returns whether it did. The caller stores the layout.
+pub fn roll_if_full(connection: &Connection, table: &mut PartitionedTable) -> EngineResult<bool> {
+    let doubling_count = (table.numbers.len() / PARTITIONS_PER_DOUBLING) as u32;
+    let row_limit = table
+        .max_row_count
+        .saturating_mul(2u64.saturating_pow(doubling_count));
+    let newest = table.get_newest_reference().to_sql();
+    if connection
+        .query_text(
+            &format!("SELECT 1 FROM {newest} HAVING count(*) >= {row_limit}"),
+            &[],
+        )?
+        .is_empty()
+    {
+        return Ok(false);
+    }
+    let number = table.get_newest_number() + 1;
+    create_empty_copy(connection, table, &table.get_partition_sql(number))?;
+    copy_comments(connection, table, "TABLE", &table.get_partition_sql(number))?;
+    table.numbers.push(number);
+    Ok(true)
+}
+
+/// Drops those of `numbers` that are empty, except the newest partition.
+pub fn drop_empty_partitions(
+    connection: &Connection,
+    table: &PartitionedTable,
+    numbers: impl IntoIterator<Item = u64>,
+) -> EngineResult<()> {
+    let mut remainder = table.clone();
+    for number in numbers
+        .into_iter()
+        .filter(|number| *number != table.get_newest_number())
+    {
+        let partition = table.get_partition_sql(number);
+        if connection
+            .query_text(&format!("SELECT 1 FROM {partition} LIMIT 1"), &[])?
+            .is_empty()
+        {
+            connection.run(&format!("DROP TABLE {partition}"))?;
+            remainder.numbers.retain(|other| *other != number);
+        }
+    }
+    if remainder.numbers.len() == table.numbers.len() {
+        return Ok(());
+    }
+    store_layout(connection, &remainder)
+}
+
+/// Starts a new partition for each table whose newest is full, in the caller's transaction, and
+/// returns their count. No writer's transaction may be open.
+pub fn roll_partitions(connection: &Connection) -> EngineResult<u64> {
+    let mut roll_count = 0;
+    for mut table in list_tables(connection, "true")? {
+        if roll_if_full(connection, &mut table)? {
+            store_layout(connection, &table)?;
+            roll_count += 1;
+        }
+    }
+    Ok(roll_count)
+}

@@ -1,0 +1,19 @@
+//! Rolling partitions: a large table kept as ordinary tables in arrival order, behind a view with
+//! the table's name. This module makes it look like a plain table to the gateway and to writers.
+//!
+//! - The registry row, the view and the partitions change in one transaction.
+//! - All partitions have the same definition, without keys, indexes or triggers.
+//! - Only the newest partition gains rows. It changes only while no writer's transaction is open
+//!   ([`roll_partitions`]), or in a statement that redefines the table. So dropping an older one
+//!   never loses a concurrent insert.
+//! - A statement that cannot give the result that it has on a plain table is refused.
+
+mod execution;
+mod layout;
+mod registry;
+mod statement;
+
+pub use execution::execute;
+pub use layout::{drop_table, roll_partitions};
+pub use registry::{PartitionedTable, find_table, replace_partition_names};
+pub use statement::{PartitionStatement, find_statement};
