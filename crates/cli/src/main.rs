@@ -8,6 +8,7 @@ mod monitoring;
 mod output;
 mod roles;
 mod status_report;
+mod transfer;
 
 use std::path::PathBuf;
 use std::process::ExitCode;

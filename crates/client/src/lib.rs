@@ -14,8 +14,8 @@ pub use cluster::Cluster;
 pub use compaction::compact_database;
 pub use error::{ClientError, Result};
 pub use layers::{
-    LayerItem, LayerWriter, PageChange, PageTableStream, SnapshotReader, diff_page_tables,
-    write_difference_layer, write_layer,
+    LayerItem, LayerWriter, PageChange, PageTableStream, SnapshotReader, VersionScan,
+    diff_page_tables, write_difference_layer, write_layer,
 };
 pub use lease::{Lease, LeaseCredentials, LeaseOptions, SnapshotPin};
 pub use log::{LogWriter, RecoveredLog, Verdict, decide_segment_end, recover_log};

@@ -1,7 +1,11 @@
 //! The subcommands, other than the roles.
 
+mod branch;
+mod export;
+mod import;
 pub mod init;
 mod seal;
+mod snapshot;
 mod sql;
 mod status;
 pub mod up;
@@ -17,10 +21,26 @@ pub enum ClientCommand {
     Sql(sql::Options),
     /// Show the nodes and the latest snapshot.
     Status,
+    /// Copy a DuckDB file into an empty database. An interrupted import resumes when repeated.
+    Import(import::Options),
+    /// Copy a snapshot into a new DuckDB file.
+    Export(export::Options),
+    /// List, tag and compare snapshots.
+    #[command(subcommand)]
+    Snapshot(snapshot::Command),
+    /// Publish a new snapshot with the contents of an earlier one, and continue writing from there.
+    Restore(branch::RestoreOptions),
+    /// Create a writable database from a snapshot, without copying pages.
+    Clone(branch::CloneOptions),
 }
 
 pub async fn run(context: &CommandContext, command: ClientCommand) -> anyhow::Result<()> {
     match command {
+        ClientCommand::Import(options) => import::run(context, options).await,
+        ClientCommand::Export(options) => export::run(context, options).await,
+        ClientCommand::Snapshot(command) => snapshot::run(context, command).await,
+        ClientCommand::Restore(options) => branch::restore_snapshot(context, options).await,
+        ClientCommand::Clone(options) => branch::clone_snapshot(context, options).await,
         ClientCommand::Seal => seal::run(context).await,
         ClientCommand::Sql(options) => sql::run(context, options).await,
         ClientCommand::Status => status::run(context).await,

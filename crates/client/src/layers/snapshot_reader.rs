@@ -8,7 +8,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::{StreamExt, stream};
 use pagelayer_core::{
     DatabaseId, Manifest, PageKey, PageRef, RaftIndex, SnapshotRecord, SnapshotSelector,
 };
@@ -17,7 +16,7 @@ use pagelayer_rpc::protocol::storage::ReadPriority;
 use parking_lot::RwLock;
 use tokio::time::{Instant, sleep};
 
-use crate::{ClientError, Cluster, PageTableStream, Result};
+use crate::{ClientError, Cluster, PageTableStream, Result, VersionScan};
 
 /// A lookup that takes this long may be waiting for an unreachable replica of a deleted chunk.
 const SLOW_LOOKUP_DELAY: Duration = Duration::from_millis(100);
@@ -129,40 +128,22 @@ impl SnapshotReader {
     }
 
     pub fn stream_pages(&self) -> PageTableStream {
-        struct Scan {
-            reader: SnapshotReader,
-            last_key: Option<PageKey>,
-            source: Option<(Arc<Manifest>, PageTableStream)>,
-        }
-        let scan = Scan {
-            reader: self.clone(),
-            last_key: None,
-            source: None,
-        };
-        stream::try_unfold(scan, |mut scan| async move {
-            loop {
-                let (manifest, pages) = scan.source.get_or_insert_with(|| {
-                    let (reader, manifest) = (&scan.reader, scan.reader.manifest());
-                    let (cluster, id) = (reader.cluster(), reader.record().id);
-                    let pages = cluster.stream_page_table_after(&manifest, id, scan.last_key);
-                    (manifest, pages)
-                });
-                match pages.next().await {
-                    None => return Ok(None),
-                    Some(Ok((key, page))) => {
-                        scan.last_key = Some(key);
-                        return Ok(Some(((key, page), scan)));
-                    }
-                    Some(Err(error)) => scan.reader.recover_from(error, manifest).await?,
-                }
-                scan.source = None;
-            }
-        })
-        .boxed()
+        self.scan_versions().into_page_table(self.record().id)
+    }
+
+    /// Iterates over the versions that this snapshot and older ones can see. The versions of an
+    /// older snapshot are complete only if it stays retained during the scan.
+    pub fn scan_versions(&self) -> VersionScan {
+        let (manifest, id) = (self.manifest(), self.record().id);
+        VersionScan::new(self.cluster(), manifest, id, Some(self.clone()))
     }
 
     /// Succeeds if a read that failed on `used_manifest` can be repeated on another manifest.
-    async fn recover_from(&self, error: ClientError, used_manifest: &Manifest) -> Result<()> {
+    pub(super) async fn recover_from(
+        &self,
+        error: ClientError,
+        used_manifest: &Manifest,
+    ) -> Result<()> {
         if self.refresh_manifest(used_manifest).await? {
             Ok(())
         } else {

@@ -5,12 +5,12 @@ use std::sync::Arc;
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use pagelayer_core::{LayerRef, Manifest, PageKey, PageRef, SnapshotId};
-use pagelayer_index::{Chunk, IndexEntry, Merge, MergeStep, get_visible_limit};
+use pagelayer_index::{Chunk, IndexEntry, Merge, MergeStep};
 use pagelayer_rpc::protocol::storage::ReadPriority;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::chunk_cache::flatten_task_result;
-use crate::{Cluster, Result};
+use crate::{Cluster, Result, VersionScan};
 
 const READ_AHEAD_CHUNK_COUNT: usize = 16;
 
@@ -60,32 +60,7 @@ impl Cluster {
         manifest: Manifest,
         snapshot_id: SnapshotId,
     ) -> PageTableStream {
-        self.stream_page_table_after(&manifest, snapshot_id, None)
-    }
-
-    pub(super) fn stream_page_table_after(
-        &self,
-        manifest: &Manifest,
-        snapshot_id: SnapshotId,
-        after_key: Option<PageKey>,
-    ) -> PageTableStream {
-        let mut layers = manifest.layers.clone();
-        layers.retain(|layer| get_visible_limit(layer, snapshot_id).is_some());
-        let cursor = Box::new(VersionCursor::new(self, &layers, after_key));
-        stream::try_unfold(cursor, move |mut cursor| async move {
-            while let Some(versions) = cursor.next_versions().await? {
-                let mut versions = versions.iter();
-                if let Some(entry) = versions.find(|entry| entry.snapshot_id <= snapshot_id)
-                    && let Some(page) = entry.page
-                    && Some(entry.key) > after_key
-                {
-                    let key = entry.key;
-                    return Ok(Some(((key, page), cursor)));
-                }
-            }
-            Ok(None)
-        })
-        .boxed()
+        VersionScan::new(self, Arc::new(manifest), snapshot_id, None).into_page_table(snapshot_id)
     }
 }
 

@@ -37,14 +37,32 @@ impl Upload {
             timeout,
         };
         let epoch = cluster.call(request).await?;
+        Ok(Self::start_renewal(cluster, epoch))
+    }
+
+    /// Continues the epoch of an earlier process, and fails with `Fenced` if it has ended.
+    pub async fn resume(cluster: &Cluster, epoch: Epoch) -> Result<Self> {
+        cluster.call(RenewUpload { epoch }).await?;
+        // Raft assigns each epoch number once, so a new one selects sequence numbers that no other
+        // process has used or will use under `epoch` (I1).
+        let reservation = Self::begin(cluster, format!("resumption of epoch {epoch}")).await?;
+        let range_index = u32::try_from(reservation.epoch().0 - epoch.0);
+        reservation.end().await;
+        let range_index = range_index.map_err(|_| ClientError::Fenced(epoch))?;
+        let upload = Self::start_renewal(cluster, epoch);
+        upload.writer.skip_to_sequence(u64::from(range_index) << 32);
+        Ok(upload)
+    }
+
+    fn start_renewal(cluster: &Cluster, epoch: Epoch) -> Self {
         let has_ended = CancellationToken::new();
         let renewal = renew_until_ended(cluster.clone(), epoch, has_ended.clone());
-        Ok(Self {
+        Self {
             cluster: cluster.clone(),
             writer: PageWriter::new(cluster, epoch),
             has_ended,
             _renewal: AbortOnDropHandle::new(tokio::spawn(renewal)),
-        })
+        }
     }
 
     pub fn epoch(&self) -> Epoch {

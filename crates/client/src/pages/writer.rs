@@ -85,6 +85,13 @@ impl PageWriter {
         self.shared.state.lock().may_use_reserve = true;
     }
 
+    /// Sets the first sequence number of a writer that has written nothing.
+    pub(super) fn skip_to_sequence(&self, sequence: u64) {
+        self.shared.state.lock().next_sequence = sequence;
+        let progress = &self.shared.progress;
+        progress.send_modify(|progress| progress.durable_sequence = sequence);
+    }
+
     pub fn epoch(&self) -> Epoch {
         self.shared.epoch
     }

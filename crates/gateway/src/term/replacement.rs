@@ -96,7 +96,14 @@ impl ActiveTerm {
     }
 
     async fn check_precondition(&self, origin: ReplacementOrigin) -> Result<(), GatewayError> {
-        if matches!(origin, ReplacementOrigin::Uploader(_)) && !self.sequencer.is_empty().await? {
+        match origin {
+            ReplacementOrigin::Uploader(_) => self.check_empty().await,
+            ReplacementOrigin::Snapshot(_) => Ok(()),
+        }
+    }
+
+    pub(super) async fn check_empty(&self) -> Result<(), GatewayError> {
+        if !self.sequencer.is_empty().await? {
             return Err(GatewayError::Rejected(
                 "the database is not empty: import needs one without tables, views or other objects".to_owned(),
             ));

@@ -33,6 +33,11 @@ pub enum ReplacementSource {
     Restore(SnapshotId),
 }
 
+/// Fails if an import would be refused now, so that a client need not upload its pages first.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CheckImport;
+define_request!(CheckImport => Result<(), GatewayError>, "gateway.check_import", Administrator, Control);
+
 /// Replaces the database's contents in one new snapshot, and returns it once it is published.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReplaceDatabase {

@@ -1,0 +1,93 @@
+//! What the commands that copy whole databases share.
+
+pub mod duckdb_file;
+pub mod importer;
+mod resume_state;
+
+use std::io::IsTerminal;
+use std::time::Duration;
+
+use anyhow::bail;
+use bytesize::ByteSize;
+use indicatif::{ProgressBar, ProgressStyle};
+use pagelayer_client::{Lease, SnapshotPin, SnapshotReader};
+use pagelayer_core::SnapshotSelector;
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::time::{Instant, interval_at};
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::context::CommandContext;
+
+/// The pages that a command reads at a time.
+pub const CONCURRENT_PAGE_COUNT: usize = 64;
+const PROGRESS_LINE_INTERVAL: Duration = Duration::from_secs(10);
+
+/// Runs `work` while the selected snapshot is pinned, and releases the pin however it ends.
+pub async fn with_pinned_snapshot<T>(
+    context: &CommandContext,
+    command_name: &str,
+    selector: SnapshotSelector,
+    work: impl AsyncFnOnce(&SnapshotReader, &SnapshotPin) -> anyhow::Result<T>,
+) -> anyhow::Result<T> {
+    let (cluster, database_id) = (&context.cluster, context.find_database().await?);
+    let holder = format!("{command_name} (process {})", std::process::id());
+    let (pin, view) = Lease::pin_snapshot(cluster, database_id, &holder, selector).await?;
+    let reader = SnapshotReader::new(cluster, database_id, view);
+    let result = run_until_interrupted(work(&reader, &pin)).await;
+    pin.lease().release().await;
+    result
+}
+
+/// Drops `work` on SIGINT or SIGTERM, so that its temporary files are removed.
+async fn run_until_interrupted<T>(
+    work: impl Future<Output = anyhow::Result<T>>,
+) -> anyhow::Result<T> {
+    let mut interrupts = signal(SignalKind::interrupt())?;
+    let mut terminations = signal(SignalKind::terminate())?;
+    tokio::select! {
+        result = work => result,
+        _ = interrupts.recv() => bail!("interrupted by SIGINT"),
+        _ = terminations.recv() => bail!("interrupted by SIGTERM"),
+    }
+}
+
+/// Progress on standard error: a bar on a terminal, and otherwise a line every 10 s.
+pub struct Progress {
+    bar: ProgressBar,
+    _line_printer: Option<AbortOnDropHandle<()>>,
+}
+
+impl Progress {
+    pub fn start(action: &'static str, total_bytes: u64) -> Self {
+        let template = "{msg} {wide_bar} {bytes}/{total_bytes} {bytes_per_sec}, {eta} left";
+        let style = ProgressStyle::with_template(template).expect("the template is valid");
+        let bar = ProgressBar::new(total_bytes)
+            .with_style(style)
+            .with_message(action);
+        let observed_bar = bar.clone();
+        let print_lines = async move {
+            let first_line_at = Instant::now() + PROGRESS_LINE_INTERVAL;
+            let mut ticks = interval_at(first_line_at, PROGRESS_LINE_INTERVAL);
+            loop {
+                ticks.tick().await;
+                let done = ByteSize(observed_bar.position());
+                eprintln!("{action}: {done} of {}", ByteSize(total_bytes));
+            }
+        };
+        Self {
+            bar,
+            _line_printer: (!std::io::stderr().is_terminal())
+                .then(|| AbortOnDropHandle::new(tokio::spawn(print_lines))),
+        }
+    }
+
+    pub fn add_bytes(&self, byte_count: u64) {
+        self.bar.inc(byte_count);
+    }
+}
+
+impl Drop for Progress {
+    fn drop(&mut self) {
+        self.bar.finish_and_clear();
+    }
+}
