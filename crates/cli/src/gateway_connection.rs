@@ -4,13 +4,15 @@ use std::time::Duration;
 
 use anyhow::anyhow;
 use axum::body::Body;
-use axum::http::{HeaderValue, Request, Response, Version, header};
+use axum::http::{HeaderValue, Request, Response, StatusCode, Version, header};
 use hyper::body::Incoming;
 use hyper::client::conn::http2::SendRequest;
 use pagelayer_core::Token;
+use pagelayer_gateway::http::ErrorReply;
 use pagelayer_rpc::http::IDEMPOTENCY_KEY_HEADER;
 use pagelayer_rpc::protocol::metadata::{GatewayInfo, GetActiveGateway};
 use pagelayer_rpc::tls::Tls;
+use serde::de::DeserializeOwned;
 use tokio::time::Instant;
 
 use crate::context::CommandContext;
@@ -36,7 +38,7 @@ pub struct GatewayConnection {
 }
 
 impl GatewayConnection {
-    /// Sends `request`, whose URI needs only a path and a query.
+    /// Sends `request`, whose URI needs only a path and a query. It may have its own key.
     pub async fn send(mut self, mut request: Request<Body>) -> anyhow::Result<Response<Incoming>> {
         *request.uri_mut() = format!(
             "{}{}",
@@ -53,9 +55,40 @@ impl GatewayConnection {
             .insert(header::AUTHORIZATION, self.authorization);
         request
             .headers_mut()
-            .insert(IDEMPOTENCY_KEY_HEADER, self.idempotency_key);
+            .entry(IDEMPOTENCY_KEY_HEADER)
+            .or_insert(self.idempotency_key);
         Ok(self.sender.send_request(request).await?)
     }
+
+    /// Sends `request` to the HTTP endpoint, and parses the reply.
+    pub async fn call_json<T: DeserializeOwned>(
+        self,
+        request: Request<Body>,
+    ) -> Result<T, AttemptError> {
+        let response = self.send(request).await.map_err(AttemptError::Retryable)?;
+        let status = response.status();
+        let body = axum::body::to_bytes(Body::new(response.into_body()), usize::MAX)
+            .await
+            .map_err(|error| AttemptError::Retryable(error.into()))?;
+        if status.is_success() {
+            return serde_json::from_slice(&body)
+                .map_err(|error| AttemptError::Final(error.into()));
+        }
+        let error = match serde_json::from_slice::<ErrorReply>(&body) {
+            Ok(reply) => anyhow!(reply.error),
+            Err(_) => anyhow!("the gateway replied with status {status}"),
+        };
+        Err(match status {
+            StatusCode::SERVICE_UNAVAILABLE | StatusCode::CONFLICT => {
+                AttemptError::Retryable(error)
+            }
+            _ => AttemptError::Final(error),
+        })
+    }
+}
+
+pub fn generate_idempotency_key() -> String {
+    Token::generate().hash()[..32].to_owned()
 }
 
 /// Runs `attempt` on a connection to the active gateway's port `get_uri` until it succeeds or fails
@@ -70,8 +103,7 @@ pub async fn run_with_retries<T>(
     let mut authorization =
         HeaderValue::try_from(format!("Bearer {}", process.config.token.expose_secret()))?;
     authorization.set_sensitive(true);
-    let key_text =
-        idempotency_key.map_or_else(|| Token::generate().hash()[..32].to_owned(), str::to_owned);
+    let key_text = idempotency_key.map_or_else(generate_idempotency_key, str::to_owned);
     let idempotency_key = HeaderValue::try_from(&key_text)
         .map_err(|_| anyhow!("the idempotency key must be printable ASCII"))?;
     let database_id = context.find_database().await?;

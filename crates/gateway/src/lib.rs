@@ -3,6 +3,7 @@
 pub mod engine;
 mod flight;
 mod frontend;
+pub mod http;
 mod process;
 pub mod sequencer;
 mod snapshots;

@@ -11,7 +11,7 @@ use pagelayer_rpc::http::HTTP_ALPN_PROTOCOLS;
 use pagelayer_rpc::protocol::metadata::GatewayInfo;
 use pagelayer_rpc::{ListenOptions, ProcessContext};
 
-use crate::engine::{EngineOptions, ProcessLauncher};
+use crate::engine::{EngineOptions, FileReaders, ProcessLauncher};
 use crate::term::{Gateway, GatewayContext, LocalHost, TermOptions};
 
 #[derive(Clone, Debug, clap::Args)]
@@ -50,6 +50,11 @@ pub async fn run(context: ProcessContext, options: Options) -> anyhow::Result<()
         .and(validate_database_name(&database_name))
         .map_err(|reason| anyhow!(reason))?;
     let _directory_lock = LocalDisk::open_directory(&options.data_dir)?;
+    let file_readers = FileReaders::new(
+        ProcessLauncher::new(options.engine.clone()),
+        options.data_dir.join("uploads"),
+    )
+    .await?;
     let launcher = Arc::new(ProcessLauncher::new(options.engine));
     let host = LocalHost::new(
         context.environment.clone(),
@@ -104,6 +109,7 @@ pub async fn run(context: ProcessContext, options: Options) -> anyhow::Result<()
         context.clone(),
         flight_listener,
         http_listener,
+        crate::http::create_router(file_readers),
         gateway.watch_state(),
     );
     tokio::select! {

@@ -4,6 +4,7 @@ mod branch;
 mod export;
 mod import;
 pub mod init;
+mod load;
 mod seal;
 mod snapshot;
 mod sql;
@@ -19,6 +20,8 @@ pub enum ClientCommand {
     Seal,
     /// Run SQL through the gateway.
     Sql(sql::Options),
+    /// Load Parquet, Arrow, CSV or JSON files into a table, each in one commit.
+    Load(load::Options),
     /// Show the nodes and the latest snapshot.
     Status,
     /// Copy a DuckDB file into an empty database. An interrupted import resumes when repeated.
@@ -41,6 +44,7 @@ pub async fn run(context: &CommandContext, command: ClientCommand) -> anyhow::Re
         ClientCommand::Snapshot(command) => snapshot::run(context, command).await,
         ClientCommand::Restore(options) => branch::restore_snapshot(context, options).await,
         ClientCommand::Clone(options) => branch::clone_snapshot(context, options).await,
+        ClientCommand::Load(options) => load::run(context, options).await,
         ClientCommand::Seal => seal::run(context).await,
         ClientCommand::Sql(options) => sql::run(context, options).await,
         ClientCommand::Status => status::run(context).await,

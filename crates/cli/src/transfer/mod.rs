@@ -84,6 +84,16 @@ impl Progress {
     pub fn add_bytes(&self, byte_count: u64) {
         self.bar.inc(byte_count);
     }
+
+    /// Goes back to `byte_count`, for a retry.
+    pub fn set_bytes(&self, byte_count: u64) {
+        self.bar.set_position(byte_count);
+    }
+
+    /// Hides the bar while `print` runs.
+    pub fn suspend<T>(&self, print: impl FnOnce() -> T) -> T {
+        self.bar.suspend(print)
+    }
 }
 
 impl Drop for Progress {

@@ -63,6 +63,7 @@ pub async fn serve(
     context: ProcessContext,
     flight_listener: Listener,
     http_listener: Listener,
+    http_router: axum::Router,
     gateway_state: watch::Receiver<GatewayState>,
 ) {
     let serve_port = |listener: Listener, protocol, service: axum::Router| {
@@ -90,7 +91,7 @@ pub async fn serve(
             Protocol::Flight,
             crate::flight::create_router()
         ),
-        serve_port(http_listener, Protocol::Http, axum::Router::new()),
+        serve_port(http_listener, Protocol::Http, http_router),
     );
 }
 

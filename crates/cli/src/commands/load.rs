@@ -1,0 +1,269 @@
+//! `pagelayer load`.
+
+use std::collections::HashMap;
+use std::io;
+use std::os::unix::ffi::OsStrExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::{Context, anyhow, ensure};
+use axum::body::Body;
+use axum::http::Request;
+use futures::TryStreamExt;
+use pagelayer_core::{Checksum, CommitSequence};
+use pagelayer_gateway::engine::{FileFormat, TextOptions};
+use pagelayer_gateway::http::{LoadMode, LoadParameters, LoadReply, SnapshotReply};
+use pagelayer_rpc::http::IDEMPOTENCY_KEY_HEADER;
+use serde::Serialize;
+use tempfile::NamedTempFile;
+use tokio_util::io::ReaderStream;
+
+use crate::context::CommandContext;
+use crate::gateway_connection::{
+    AttemptError, GatewayConnection, generate_idempotency_key, run_with_retries,
+};
+use crate::output::print_line;
+use crate::transfer::Progress;
+
+const UPLOAD_CHUNK_BYTES: usize = 1 << 20;
+
+#[derive(clap::Args)]
+pub struct Options {
+    /// The table's name, without quotes.
+    table: String,
+    /// Paths, glob patterns, or `-` for standard input. The files load in this order.
+    #[arg(required = true, value_name = "FILE")]
+    files: Vec<PathBuf>,
+    /// The table's schema [default: main].
+    #[arg(long, value_name = "NAME")]
+    schema: Option<String>,
+    /// What the first file does to the table. The other files append.
+    #[arg(long, value_enum, default_value_t)]
+    mode: LoadMode,
+    /// [default: from the file's contents].
+    #[arg(long)]
+    format: Option<FileFormat>,
+    /// Return only once a published snapshot holds the rows.
+    #[arg(long)]
+    wait: bool,
+    /// Load each path only once for this key, however often the command runs.
+    #[arg(long, value_name = "KEY")]
+    idempotency_key: Option<String>,
+    #[command(flatten)]
+    text: TextOptions,
+}
+
+/// A file that can be read again for each retry.
+struct Input {
+    path: PathBuf,
+    /// The contents of standard input or of a pipe.
+    copy: Option<NamedTempFile>,
+    size_bytes: u64,
+}
+
+#[derive(Serialize)]
+struct FileReport {
+    path: String,
+    #[serde(flatten)]
+    reply: LoadReply,
+}
+
+#[derive(Default, Serialize)]
+struct Report {
+    row_count: u64,
+    commit_sequence: Option<CommitSequence>,
+    snapshot_id: Option<u64>,
+    files: Vec<FileReport>,
+}
+
+pub async fn run(context: &CommandContext, options: Options) -> anyhow::Result<()> {
+    let inputs = tokio::task::block_in_place(|| {
+        let paths = expand_patterns(&options.files)?;
+        paths
+            .into_iter()
+            .map(open_input)
+            .collect::<anyhow::Result<Vec<_>>>()
+    })?;
+    let command_key = (options.idempotency_key.clone()).unwrap_or_else(generate_idempotency_key);
+    let mut report = load_inputs(context, &options, &inputs, &command_key).await?;
+    if let Some(commit_sequence) = report.commit_sequence.filter(|_| options.wait) {
+        report.snapshot_id = Some(wait_for_snapshot(context, commit_sequence, &command_key).await?);
+    }
+    context.print_report(&report, || {
+        let mut text = format!("loaded {} rows into {}", report.row_count, options.table);
+        text.extend(
+            report
+                .commit_sequence
+                .map(|sequence| format!(" at commit sequence {sequence}")),
+        );
+        text.extend(
+            report
+                .snapshot_id
+                .map(|id| format!(", visible in snapshot {id}")),
+        );
+        text
+    })
+}
+
+fn expand_patterns(patterns: &[PathBuf]) -> anyhow::Result<Vec<PathBuf>> {
+    // As in a shell, `*` skips hidden files.
+    let match_options = glob::MatchOptions {
+        require_literal_leading_dot: true,
+        ..glob::MatchOptions::new()
+    };
+    let mut paths = Vec::new();
+    for pattern in patterns {
+        if pattern == Path::new("-") || pattern.exists() {
+            paths.push(pattern.clone());
+            continue;
+        }
+        let pattern = pattern.to_string_lossy();
+        let mut matches = glob::glob_with(&pattern, match_options)
+            .with_context(|| format!("no file is named {pattern}, and it is not a valid pattern"))?
+            .collect::<Result<Vec<_>, _>>()?;
+        matches.retain(|path| !path.is_dir());
+        ensure!(!matches.is_empty(), "no file matches {pattern}");
+        paths.extend(matches);
+    }
+    Ok(paths)
+}
+
+fn open_input(path: PathBuf) -> anyhow::Result<Input> {
+    let copy_stream = |stream: &mut dyn io::Read| {
+        let mut copy = NamedTempFile::new()?;
+        let size_bytes = io::copy(stream, &mut copy)?;
+        io::Result::Ok((Some(copy), size_bytes))
+    };
+    let open = || {
+        if path == Path::new("-") {
+            return copy_stream(&mut io::stdin().lock());
+        }
+        let mut file = std::fs::File::open(&path)?;
+        match file.metadata()? {
+            metadata if metadata.is_file() => Ok((None, metadata.len())),
+            _ => copy_stream(&mut file),
+        }
+    };
+    let (copy, size_bytes) = open().with_context(|| format!("cannot read {}", path.display()))?;
+    Ok(Input {
+        path,
+        copy,
+        size_bytes,
+    })
+}
+
+async fn load_inputs(
+    context: &CommandContext,
+    options: &Options,
+    inputs: &[Input],
+    command_key: &str,
+) -> anyhow::Result<Report> {
+    let progress = Arc::new(Progress::start(
+        "loading",
+        inputs.iter().map(|input| input.size_bytes).sum(),
+    ));
+    let mut report = Report::default();
+    let mut occurrence_counts = HashMap::<_, u64>::new();
+    let mut loaded_bytes = 0;
+    for (index, input) in inputs.iter().enumerate() {
+        let parameters = LoadParameters {
+            table: options.table.clone(),
+            schema: options.schema.clone(),
+            mode: if index == 0 {
+                options.mode
+            } else {
+                LoadMode::Append
+            },
+            format: options.format,
+        };
+        let uri = format!(
+            "/v1/load?{}&{}",
+            serde_urlencoded::to_string(&parameters)?,
+            serde_urlencoded::to_string(&options.text)?
+        );
+        // The key depends on the path, not on `index`: a pattern may match more files next time.
+        let occurrence_count = occurrence_counts.entry(&input.path).or_default();
+        *occurrence_count += 1;
+        let path_checksum = Checksum::compute(input.path.as_os_str().as_bytes());
+        let file_key = format!("{command_key}:{path_checksum}:{occurrence_count}");
+        let attempt = async |connection: GatewayConnection| {
+            progress.set_bytes(loaded_bytes);
+            let request = create_request(&uri, &file_key, input, progress.clone()).await;
+            connection
+                .call_json(request.map_err(AttemptError::Final)?)
+                .await
+        };
+        let path = input.path.display().to_string();
+        let reply: LoadReply = run_with_retries(context, |gateway| &gateway.http_uri, Some(command_key), attempt)
+            .await
+            .map_err(|error| match index {
+                0 => error.context(path.clone()),
+                _ => anyhow!(
+                    "{path}: {error:#}\nThe {index} file(s) before it are loaded. To skip them, repeat the command with --idempotency-key {command_key}"
+                ),
+            })?;
+        loaded_bytes += input.size_bytes;
+        report.row_count += reply.row_count.unwrap_or(0);
+        report.commit_sequence = report.commit_sequence.max(reply.commit_sequence);
+        let file_report = FileReport { path, reply };
+        if !context.is_json {
+            progress.suspend(|| print_line(&format_file_report(&file_report)))?;
+        }
+        report.files.push(file_report);
+    }
+    Ok(report)
+}
+
+async fn create_request(
+    uri: &str,
+    idempotency_key: &str,
+    input: &Input,
+    progress: Arc<Progress>,
+) -> anyhow::Result<Request<Body>> {
+    let file = tokio::fs::File::open(
+        input
+            .copy
+            .as_ref()
+            .map_or(&*input.path, NamedTempFile::path),
+    )
+    .await?;
+    let chunks = ReaderStream::with_capacity(file, UPLOAD_CHUNK_BYTES)
+        .inspect_ok(move |chunk| progress.add_bytes(chunk.len() as u64));
+    Ok(Request::post(uri)
+        .header(IDEMPOTENCY_KEY_HEADER, idempotency_key)
+        .body(Body::from_stream(chunks))?)
+}
+
+fn format_file_report(FileReport { path, reply }: &FileReport) -> String {
+    let row_count = reply.row_count.unwrap_or(0);
+    match reply.header_line {
+        _ if reply.is_duplicate => format!("{path}: already loaded, {row_count} rows"),
+        Some(line) if line > 1 => {
+            format!("{path}: {row_count} rows, after the header on line {line}")
+        }
+        _ => format!("{path}: {row_count} rows"),
+    }
+}
+
+async fn wait_for_snapshot(
+    context: &CommandContext,
+    commit_sequence: CommitSequence,
+    command_key: &str,
+) -> anyhow::Result<u64> {
+    let uri = format!("/v1/snapshot?commit_sequence={commit_sequence}&timeout=1day");
+    let attempt = async |connection: GatewayConnection| {
+        let request = Request::get(&uri).body(Body::empty());
+        connection
+            .call_json(request.map_err(|error| AttemptError::Final(error.into()))?)
+            .await
+    };
+    let reply: SnapshotReply = run_with_retries(
+        context,
+        |gateway| &gateway.http_uri,
+        Some(command_key),
+        attempt,
+    )
+    .await
+    .context("the rows are loaded, but no snapshot holds them yet")?;
+    Ok(reply.snapshot_id)
+}

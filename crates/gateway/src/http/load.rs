@@ -1,0 +1,171 @@
+//! `POST /v1/load`.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::body::Body;
+use axum::extract::rejection::QueryRejection;
+use axum::extract::{Query, State};
+use axum::http::{HeaderMap, header};
+use axum::{Extension, Json};
+use bytes::Bytes;
+use futures::{Stream, StreamExt, TryStreamExt};
+use pagelayer_core::CommitSequence;
+use serde::{Deserialize, Serialize};
+
+use super::{HttpError, create_request_context};
+use crate::engine::*;
+use crate::sequencer::{IngestMode, IngestTarget, Sequencer, SequencerError};
+
+/// An upload that sends nothing for this long is abandoned, which frees its disk space.
+const UPLOAD_IDLE_TIMEOUT: Duration = Duration::from_secs(600);
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
+#[serde(rename_all = "snake_case")]
+#[value(rename_all = "snake_case")]
+pub enum LoadMode {
+    /// Append, and create the table if it is missing.
+    #[default]
+    CreateAppend,
+    /// Fail if the table is missing.
+    Append,
+    /// Fail if the table exists.
+    Create,
+    /// Replace the table, and infer its columns anew.
+    Replace,
+}
+
+/// The query string. The fields of [`TextOptions`] follow it there.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LoadParameters {
+    pub table: String,
+    pub schema: Option<String>,
+    #[serde(default)]
+    pub mode: LoadMode,
+    pub format: Option<FileFormat>,
+}
+
+const PARAMETER_NAMES: [&str; 9] = [
+    "table",
+    "schema",
+    "mode",
+    "format",
+    "encoding",
+    "delimiter",
+    "header_line",
+    "decimal",
+    "date_order",
+];
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct LoadReply {
+    pub row_count: Option<u64>,
+    pub commit_sequence: Option<CommitSequence>,
+    pub is_duplicate: bool,
+    pub header_line: Option<u64>,
+}
+
+pub(super) async fn load_file(
+    State(file_readers): State<Arc<FileReaders>>,
+    Extension(sequencer): Extension<Sequencer>,
+    pairs: Result<Query<Vec<(String, String)>>, QueryRejection>,
+    parameters: Result<Query<LoadParameters>, QueryRejection>,
+    options: Result<Query<TextOptions>, QueryRejection>,
+    headers: HeaderMap,
+    body: Body,
+) -> Result<Json<LoadReply>, HttpError> {
+    if let Some((name, _)) = pairs?
+        .iter()
+        .find(|(name, _)| !PARAMETER_NAMES.contains(&name.as_str()))
+    {
+        return Err(HttpError::invalid(format!(
+            "unknown parameter {name:?}: expected {}",
+            PARAMETER_NAMES.join(", ")
+        )));
+    }
+    let (
+        Query(LoadParameters {
+            table,
+            schema,
+            mode,
+            format,
+        }),
+        Query(mut options),
+    ) = (parameters?, options?);
+    let context = create_request_context(&headers)?;
+    let content_type = headers
+        .get(header::CONTENT_TYPE)
+        .and_then(|value| value.to_str().ok())
+        .unwrap_or_default()
+        .to_ascii_lowercase();
+    if content_type.starts_with("multipart/") {
+        return Err(HttpError::invalid(
+            "send the file itself as the body (curl --data-binary @FILE), not a form",
+        ));
+    }
+    let charset = content_type
+        .split(';')
+        .find_map(|parameter| parameter.trim().strip_prefix("charset="));
+    options.encoding = options
+        .encoding
+        .or(charset.map(|charset| charset.trim_matches('"').to_owned()));
+    let format = format.or(content_type
+        .starts_with("text/csv")
+        .then_some(FileFormat::Csv));
+
+    let upload = file_readers.store_upload(read_chunks(body)).await?;
+    let reference = TableReference {
+        catalog: None,
+        schema,
+        name: table,
+    };
+    let description = match mode {
+        LoadMode::CreateAppend | LoadMode::Append => sequencer.describe_table(&reference).await?,
+        LoadMode::Create | LoadMode::Replace => None,
+    };
+    let definition = description.map(|description| description.definition.clone());
+    let rows = file_readers
+        .read_upload(upload, format, options, definition)
+        .await?;
+    let mode = match mode {
+        LoadMode::CreateAppend => IngestMode::CreateAppend,
+        LoadMode::Append => IngestMode::Append,
+        LoadMode::Create => IngestMode::Create,
+        LoadMode::Replace => IngestMode::Replace,
+    };
+    let target = IngestTarget {
+        catalog: None,
+        schema: reference.schema,
+        table: reference.name,
+        is_temporary: false,
+        mode,
+    };
+    let outcome = sequencer
+        .ingest(
+            &context,
+            target,
+            rows.schema,
+            rows.batches.map_err(SequencerError::from).boxed(),
+        )
+        .await?;
+    Ok(Json(LoadReply {
+        row_count: outcome.row_count,
+        commit_sequence: outcome.commit_sequence,
+        is_duplicate: outcome.is_duplicate,
+        header_line: rows.header_line,
+    }))
+}
+
+fn read_chunks(body: Body) -> impl Stream<Item = EngineResult<Bytes>> {
+    futures::stream::try_unfold(body.into_data_stream(), async |mut chunks| {
+        let chunk = tokio::time::timeout(UPLOAD_IDLE_TIMEOUT, chunks.try_next()).await;
+        let chunk = chunk.map_err(|_| {
+            EngineError::invalid(format!(
+                "the upload sent nothing for {UPLOAD_IDLE_TIMEOUT:?}"
+            ))
+        })?;
+        Ok(chunk
+            .map_err(EngineError::invalid)?
+            .map(|chunk| (chunk, chunks)))
+    })
+}
