@@ -1,6 +1,6 @@
 //! `pagelayer load`.
 
-use std::collections::HashMap;
+use std::collections::BTreeMap;
 use std::io;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
@@ -163,7 +163,7 @@ async fn load_inputs(
         inputs.iter().map(|input| input.size_bytes).sum(),
     ));
     let mut report = Report::default();
-    let mut occurrence_counts = HashMap::<_, u64>::new();
+    let mut occurrence_counts = BTreeMap::<_, u64>::new();
     let mut loaded_bytes = 0;
     for (index, input) in inputs.iter().enumerate() {
         let parameters = LoadParameters {
