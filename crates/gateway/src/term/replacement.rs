@@ -137,7 +137,7 @@ impl ActiveTerm {
             .await?;
             let record = SnapshotRecord {
                 id: snapshot_id,
-                sealed_at: environment.wall_time().max(previous.record().sealed_at),
+                sealed_at: environment.wall_time(),
                 commit_sequence: self.store.get_next_position(),
                 geometry: replacement.geometry,
                 file_sizes: replacement.file_sizes,

@@ -210,8 +210,6 @@ impl Volume {
                 return Ok((previous, entries));
             }
             record.commit_sequence = record.commit_sequence.max(previous.commit_sequence);
-            // A lookup by time needs this order, also when clocks differ or jump.
-            record.sealed_at = record.sealed_at.max(previous.sealed_at);
         }
         Ok((record, entries))
     }
