@@ -11,24 +11,19 @@ import pyarrow as pa
 import pytest
 
 from harness import Cluster, wait_until
+from tests.crash_points import find_crash_points
 
 BATCH_ROW_COUNT = 200
 OPTIONS = {"seal_interval": "300ms", "publication_delay": "10ms"}
 
-COMMIT_POINTS = [
-    "commit.before_pages_durable",
-    "commit.before_file_record",
-    "commit.after_file_record",
-    "commit.before_durable",
-    "commit.after_durable",
+COMMIT_POINTS = find_crash_points("append", "apply", "statement", "commit")
+SEAL_POINTS = find_crash_points("seal")
+STORAGE_WRITE_POINTS = [
+    "storage.before_page_write",
+    "storage.after_page_write",
+    "storage.after_log_write",
 ]
-SEAL_POINTS = ["seal.before_layer", "seal.before_commit", "seal.after_commit"]
-FAILOVER_POINTS = [
-    "failover.after_acquire",
-    "failover.after_fence",
-    "failover.after_replay",
-    "failover.after_engine_start",
-]
+FAILOVER_POINTS = find_crash_points("failover", "log")
 
 
 class Writer(threading.Thread):
@@ -213,13 +208,22 @@ def test_storage_node_killed_during_a_seal_leaves_a_whole_snapshot(
     failover_cluster, load, crash_point
 ):
     active, standby = load.get_roles()
-    storage = failover_cluster.get_process_names("storage")[SEAL_POINTS.index(crash_point)]
+    storage = failover_cluster.get_process_names("storage")[SEAL_POINTS.index(crash_point) % 3]
     failover_cluster.arm_crash_point(active, crash_point, "stop")
     failover_cluster.wait_for_process_state(active, "paused")
     failover_cluster.kill_process(storage)
     failover_cluster.resume_process(active)
     failover_cluster.restart_process(storage)
     load.wait_for_writes(active, standby)
+    load.check_history()
+
+
+@pytest.mark.parametrize("crash_point", STORAGE_WRITE_POINTS)
+def test_storage_node_killed_during_its_write_loses_nothing(failover_cluster, load, crash_point):
+    storage = failover_cluster.get_process_names("storage")[STORAGE_WRITE_POINTS.index(crash_point)]
+    failover_cluster.arm_crash_point(storage, crash_point, "kill")
+    failover_cluster.wait_for_process_state(storage, "exited")
+    load.wait_for_writes(*load.names)
     load.check_history()
 
 

@@ -12,6 +12,7 @@ from harness import REPOSITORY_ROOT
 from tests.history.checkers import find_violations, get_trusted_seal_times
 from tests.history.records import (
     Archival,
+    FailedOpen,
     Fault,
     GatewayRead,
     LatestRead,
@@ -98,6 +99,11 @@ def read_from_replaced_gateway(history):
     return [read._replace(position=read.position - 1)]
 
 
+def refuse_to_open_latest(history):
+    time = history.period.start_time - 100
+    return [FailedOpen("mount-0", time, time + 1, "Input/output error")]
+
+
 PLANTED_BUGS = [
     ("P1", lose_acknowledged_write),
     ("P1", tear_write),
@@ -111,6 +117,7 @@ PLANTED_BUGS = [
     ("P4", serve_after_lease_expiry),
     ("P5", lose_acknowledged_write),
     ("P5", read_from_replaced_gateway),
+    ("availability", refuse_to_open_latest),
 ]
 
 

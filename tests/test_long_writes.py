@@ -141,7 +141,11 @@ def test_backlog_limit_slows_writers_and_loses_nothing(start_cluster):
 
 @pytest.mark.parametrize(
     "crash_point",
-    ["statement.before_log_files", "statement.before_commit_record", "commit.before_acknowledgment"],
+    [
+        "statement.before_log_files",
+        "statement.before_commit_record",
+        "commit.before_acknowledgment",
+    ],
 )
 def test_retry_after_a_crash_in_a_commit_applies_once(cluster, crash_point):
     create_tables(cluster)

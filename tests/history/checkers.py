@@ -18,6 +18,7 @@ from tests.history.records import (
     Archival,
     Commit,
     ExpectedState,
+    FailedOpen,
     Fault,
     GatewayRead,
     LatestRead,
@@ -161,7 +162,8 @@ def check_monotonic_latest(history):
         outages = [
             (fault.started_at, fault.ended_at)
             for fault in history.select(Fault)
-            if len(fault.targets) > 1 or fault.targets[0].startswith((mount_name, "gateway"))
+            if fault.kind != "jump_clock"
+            and (len(fault.targets) > 1 or fault.targets[0].startswith((mount_name, "gateway")))
         ]
         mount_reads = [read for read in finished_reads if read.source == mount_name]
         for snapshot_id, sealed_at in get_trusted_seal_times(history).items():
@@ -230,7 +232,22 @@ def check_fencing(history):
 
 def check_recovery(history):
     """No client or process gave up, and the cluster healed once the faults ended."""
-    return (failure.message for failure in history.select(Failure))
+    yield from (failure.message for failure in history.select(Failure))
+
+
+def check_read_availability(history):
+    """`latest` can be opened unless the mount itself is restarted or cut off for a whole lease."""
+    outages = [
+        fault for fault in history.select(Fault) if fault.kind in {*MOUNT_RESTARTS, "expire_lease"}
+    ]
+    for failure in history.select(FailedOpen):
+        if not any(
+            failure.mount_name in fault.targets
+            and fault.started_at < failure.finished_at
+            and failure.started_at < fault.ended_at + RESTART_SECONDS
+            for fault in outages
+        ):
+            yield str(failure)
 
 
 CHECKERS = {
@@ -240,6 +257,7 @@ CHECKERS = {
     "P4": check_leases,
     "P5": check_fencing,
     "recovery": check_recovery,
+    "availability": check_read_availability,
 }
 
 

@@ -9,7 +9,6 @@ disk, the role's next such fault waits until `status` reports that the role has 
 import contextlib
 import os
 import random
-import re
 import shutil
 import signal
 import threading
@@ -18,7 +17,8 @@ from concurrent.futures import ThreadPoolExecutor
 
 from bench.measure import sleep_until
 from bench.workers import Failure
-from harness import REPOSITORY_ROOT, CommandError, reaper, wait_until
+from harness import CommandError, reaper, wait_until
+from tests.crash_points import find_crash_points
 from tests.history import isolation
 from tests.history.records import Fault
 
@@ -37,20 +37,25 @@ FAULT_WEIGHTS = {
         "wipe": 1,
     },
     "storage": {**PROCESS_FAULTS, **DISK_FAULTS, "crash_point": 2, "kill_two": 1},
-    "metadata": {**PROCESS_FAULTS, **DISK_FAULTS, "kill_two": 1},
-    "mount": {**PROCESS_FAULTS, "kill_children": 5, "flip_bytes": 1, "expire_lease": 2},
+    "metadata": {**PROCESS_FAULTS, **DISK_FAULTS, "crash_point": 1, "kill_two": 1},
+    "mount": {
+        **PROCESS_FAULTS,
+        "kill": 1,
+        "kill_parent": 4,
+        "kill_children": 1,
+        "crash_point": 3,
+        "flip_bytes": 1,
+        "expire_lease": 2,
+    },
     "cluster": {"jump_clock": 6, "kill_all": 1, "fill_all_disks": 1},
 }
 MEAN_GAP_SECONDS = {"gateway": 6, "storage": 3, "metadata": 4, "mount": 4, "cluster": 10}
-
-
-def find_crash_points(role):
-    crate_names = [role, "client"]
-    paths = [
-        path for name in crate_names for path in REPOSITORY_ROOT.glob(f"crates/{name}/src/**/*.rs")
-    ]
-    pattern = re.compile(r'\.crash_point\(\s*"([^"]+)"')
-    return sorted({name for path in paths for name in pattern.findall(path.read_text())})
+CRASH_POINT_GROUPS = {
+    "gateway": ["append", "apply", "statement", "commit", "seal", "log", "failover"],
+    "storage": ["storage", "compaction"],
+    "metadata": ["metadata"],
+    "mount": ["mount"],
+}
 
 
 class FaultInjector:
@@ -175,10 +180,16 @@ class FaultInjector:
         return [process.pid for process in self.cluster.get_process_tree(name)[1:]]
 
     def inject_kill_children(self, name, _generator):
-        """Kills a gateway's engine, or the file system process under a mount's supervisor."""
+        """Kills a gateway's engine or a mount's supervisor."""
         process_ids = self.get_child_process_ids(name)
         reaper.send_signal(process_ids, signal.SIGKILL)
         return None if process_ids else False
+
+    def inject_kill_parent(self, name, generator):
+        """Kills a mount but not its supervisor, so its open files must survive."""
+        self.cluster.kill_process(name, descendants=False)
+        wait_for_outage(generator)
+        self.cluster.restart_process(name)
 
     def inject_pause_children(self, name, generator):
         process_ids = self.get_child_process_ids(name)
@@ -190,7 +201,7 @@ class FaultInjector:
     def inject_crash_point(self, name, generator):
         """Kills or pauses a process at a named step. A failover's steps need a failover first."""
         role = self.get_role(name)
-        crash_point = generator.choice(find_crash_points(role))
+        crash_point = generator.choice(find_crash_points(*CRASH_POINT_GROUPS[role]))
         action = generator.choice(["kill", "stop"])
         names = self.cluster.get_process_names(role) if role == "gateway" else [name]
         paths = {name: self.cluster.arm_crash_point(name, crash_point, action) for name in names}

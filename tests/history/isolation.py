@@ -2,6 +2,7 @@
 
 import contextlib
 import ctypes
+import ipaddress
 import itertools
 import json
 import os
@@ -9,16 +10,20 @@ import shutil
 import subprocess
 from pathlib import Path
 
+from pyroute2 import IPRoute
+from pyroute2.protocols import ETH_P_IP
+
 CLONE_NEWNS, CLONE_NEWUSER, CLONE_NEWNET = 0x20000, 0x10000000, 0x40000000
 DISK_SIZE = "50%"
+# The ingress hook of the loopback interface, for IPv4.
+FILTER_LOCATION = {"index": 1, "parent": 0xFFFFFFF2, "protocol": ETH_P_IP}
+# Offsets in an IPv4 packet without options.
+SOURCE_ADDRESS_OFFSET, DESTINATION_ADDRESS_OFFSET = 12, 16
+SOURCE_PORT_OFFSET, DESTINATION_PORT_OFFSET = 20, 22
 
 
-def run_program(*command, standard_input=None):
-    # Debian keeps `ip` and `tc` outside an ordinary user's PATH.
-    path = shutil.which(command[0], path=f"{os.environ['PATH']}:/usr/sbin:/sbin")
-    if path is None:
-        raise FileNotFoundError(f"missing prerequisite: {command[0]}")
-    subprocess.run([path, *map(str, command[1:])], input=standard_input, text=True, check=True)
+def run_program(*command):
+    subprocess.run(list(map(str, command)), check=True)
 
 
 def enter_namespaces():
@@ -33,11 +38,12 @@ def enter_namespaces():
         Path("/proc/self/uid_map").write_text(f"0 {user_id} 1")
         Path("/proc/self/gid_map").write_text(f"0 {group_id} 1")
     run_program("mount", "--make-rprivate", "/")
-    run_program("ip", "link", "set", "lo", "up")
-    # Packets that are redirected to `sink` arrive at `drain`, which drops them.
-    run_program("ip", "link", "add", "sink", "up", "type", "veth", "peer", "name", "drain")
-    run_program("ip", "link", "set", "drain", "up")
-    run_program("tc", "qdisc", "add", "dev", "lo", "clsact")
+    with IPRoute() as netlink:
+        # Packets that are redirected to `sink` arrive at `drain`, which drops them.
+        netlink.link("add", ifname="sink", kind="veth", peer="drain")
+        for link in netlink.get_links():
+            netlink.link("set", index=link["index"], state="up")
+        netlink.tc("add", "clsact", FILTER_LOCATION["index"])
 
 
 def run_isolated_round(arguments, seed):
@@ -72,23 +78,33 @@ class Network:
     @contextlib.contextmanager
     def drop_packets(self, links):
         """`links` are (sender, receiver) pairs. Covers the connections that either side opened."""
-        matches = []
+        filters = []
         for sender, receiver in links:
+            source = format_address_key(self.addresses[sender], SOURCE_ADDRESS_OFFSET)
+            destination = format_address_key(self.addresses[receiver], DESTINATION_ADDRESS_OFFSET)
             for port in self.get_ports(receiver):
-                matches.append(f"src {self.addresses[sender]} match ip dport {port} 0xffff")
+                filters.append([source, f"{port:#x}/0xffff+{DESTINATION_PORT_OFFSET}"])
             for port in self.get_ports(sender):
-                matches.append(f"dst {self.addresses[receiver]} match ip sport {port} 0xffff")
-        priority = next(self.filter_priorities)
-        script = "".join(
-            f"filter add dev lo ingress pref {priority} protocol ip u32 match ip {match} "
-            "action mirred egress redirect dev sink\n"
-            for match in matches
-        )
-        run_program("tc", "-batch", "-", standard_input=script)
-        try:
-            yield
-        finally:
-            run_program("tc", "filter", "del", "dev", "lo", "ingress", "pref", priority)
+                filters.append([destination, f"{port:#x}/0xffff+{SOURCE_PORT_OFFSET}"])
+        location = {**FILTER_LOCATION, "prio": next(self.filter_priorities)}
+        with IPRoute() as netlink:
+            [sink_index] = netlink.link_lookup(ifname="sink")
+            action = {
+                "kind": "mirred",
+                "direction": "egress",
+                "action": "redirect",
+                "ifindex": sink_index,
+            }
+            for keys in filters:
+                netlink.tc("add-filter", "u32", **location, target=1, keys=keys, action=action)
+            try:
+                yield
+            finally:
+                netlink.tc("del-filter", **location, info=location["prio"] << 16)
+
+
+def format_address_key(address, offset):
+    return f"{int(ipaddress.IPv4Address(address)):#x}/0xffffffff+{offset}"
 
 
 def mount_disk(directory):

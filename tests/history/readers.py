@@ -1,4 +1,4 @@
-"""Clients that read through the mounts and the CLI. They retry when an open fails."""
+"""Clients that read through the mounts and the CLI. They record a failed open and try again."""
 
 import contextlib
 import datetime
@@ -15,7 +15,14 @@ from bench.freight.systems import create_execute
 from harness.commands import CommandError, run_cli_json
 from harness.endpoints import parse_snapshot_id
 from tests.history import operations, writers
-from tests.history.records import Archival, LatestRead, PinnedRead, SnapshotEntry, SnapshotRead
+from tests.history.records import (
+    Archival,
+    FailedOpen,
+    LatestRead,
+    PinnedRead,
+    SnapshotEntry,
+    SnapshotRead,
+)
 
 READ_BYTES = 300_000
 SAMPLED_RANGE_COUNT = 24
@@ -23,9 +30,20 @@ SAMPLED_RANGE_COUNT = 24
 SAMPLED_TABLE_COUNT = 6
 
 
+@contextlib.contextmanager
+def record_failed_open(emit, mount_index):
+    started_at = time.time()
+    try:
+        yield
+    except OSError as error:
+        emit(FailedOpen(f"mount-{mount_index}", started_at, time.time(), str(error)))
+        raise
+
+
 def read_latest(emit, endpoints, mount_index):
     started_at = time.time()
-    target = os.readlink(endpoints.get_database_path("latest", mount_index).parent)
+    with record_failed_open(emit, mount_index):
+        target = os.readlink(endpoints.get_database_path("latest", mount_index).parent)
     snapshot_id = parse_snapshot_id(target)
     emit(LatestRead(f"mount-{mount_index}", snapshot_id, started_at, time.time()))
     return snapshot_id
@@ -107,6 +125,8 @@ def query_snapshot(emit, endpoints, workload, mount_index, snapshot, first_event
     except duckdb.Error as error:
         if not is_open_error(error):
             emit(PinnedRead(mount_name, -1, opened_at, opened_at, time.time(), error=str(error)))
+        elif snapshot == "latest":
+            emit(FailedOpen(mount_name, opened_at, time.time(), str(error)))
         return None
     with connection:
         execute = create_execute(connection)
@@ -172,7 +192,8 @@ def read_pinned_ranges(emit, period, endpoints, seed, mount_index, maximum_hold_
         with contextlib.suppress(OSError), contextlib.ExitStack() as stack:
             snapshot_id = read_latest(emit, endpoints, mount_index)
             opened_at = time.time()
-            file = os.open(endpoints.get_database_path(snapshot_id, mount_index), os.O_RDONLY)
+            with record_failed_open(emit, mount_index):
+                file = os.open(endpoints.get_database_path(snapshot_id, mount_index), os.O_RDONLY)
             stack.callback(os.close, file)
             offset_generator = random.Random(snapshot_id)
             offsets = offset_generator.choices(range(os.fstat(file).st_size), k=SAMPLED_RANGE_COUNT)

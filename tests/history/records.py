@@ -78,6 +78,15 @@ class PinnedRead(NamedTuple):
     error: str | None = None
 
 
+class FailedOpen(NamedTuple):
+    """A failed attempt to resolve or open `latest`."""
+
+    mount_name: str
+    started_at: float
+    finished_at: float
+    error: str
+
+
 class Archival(NamedTuple):
     """In the final snapshot: which move took a write from the queue table to the archive table."""
 

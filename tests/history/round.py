@@ -29,8 +29,9 @@ UP_ARGUMENTS = [
     f"--retention={RETENTION_SECONDS}s",
     f"--lease-duration={LEASE_SECONDS}s",
     f"--mounts={MOUNT_COUNT}",
-    # A small cache, so that pinned readers fetch old page versions from the storage nodes.
+    # Small caches, so that pinned readers fetch old page versions from the storage nodes.
     "--mount-arg=--memory-cache-size=64MiB",
+    "--mount-arg=--disk-cache-size=128MiB",
 ]
 
 
