@@ -18,6 +18,8 @@ pub fn load_config(global: &GlobalOptions) -> anyhow::Result<Config> {
 pub struct CommandContext {
     pub cluster: Cluster,
     pub database_name: String,
+    /// Whether `database_name` comes from `--database`.
+    pub has_database_option: bool,
     pub is_json: bool,
 }
 
@@ -31,6 +33,7 @@ impl CommandContext {
         Ok(Self {
             cluster: Cluster::connect(&ProcessContext::from_config(config)?),
             database_name,
+            has_database_option: global.database.is_some(),
             is_json: global.json,
         })
     }

@@ -6,6 +6,7 @@ mod context;
 mod gateway_connection;
 mod monitoring;
 mod output;
+mod pin_report;
 mod roles;
 mod status_report;
 mod transfer;

@@ -16,5 +16,5 @@ mod policy;
 pub use builder::{InvalidLayer, LayerBuilder, MAX_CHUNK_ITEMS};
 pub use chunk::{ChildRef, Chunk, IndexEntry};
 pub use lookup::{LayerLookup, get_visible_limit, search_layer};
-pub use merge::{Merge, MergeStep, get_merged_range, retain_visible_versions};
+pub use merge::{Merge, MergeStep, get_merged_range, list_visible_pages, retain_visible_versions};
 pub use policy::select_layers_to_merge;

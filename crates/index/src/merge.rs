@@ -1,8 +1,9 @@
 //! A streaming merge of adjacent layers, and the rule for the versions that it keeps (I3).
 
 use std::collections::VecDeque;
+use std::ops::Range;
 
-use pagelayer_core::{LayerRef, PageKey, SnapshotId};
+use pagelayer_core::{LayerRef, PageKey, PageRef, SnapshotId};
 
 use crate::IndexEntry;
 
@@ -97,6 +98,20 @@ pub fn retain_visible_versions(
             })
     });
     while includes_oldest_layer && versions.pop_if(|entry| entry.page.is_none()).is_some() {}
+}
+
+/// Lists the pages among `versions` (newest first) that some of `snapshot_ids` (ascending) see, each
+/// with the indexes of those snapshots.
+pub fn list_visible_pages(
+    versions: &[IndexEntry],
+    snapshot_ids: &[SnapshotId],
+) -> impl Iterator<Item = (PageRef, Range<usize>)> {
+    let mut end = snapshot_ids.len();
+    versions.iter().filter_map(move |entry| {
+        let start = snapshot_ids[..end].partition_point(|id| *id < entry.snapshot_id);
+        let indexes = start..std::mem::replace(&mut end, start);
+        Some((entry.page?, indexes)).filter(|(_, indexes)| !indexes.is_empty())
+    })
 }
 
 /// The first and last snapshot id of the merge of `layers`.

@@ -3,10 +3,10 @@
 use std::sync::Arc;
 
 use pagelayer_core::disk::Disk;
-use pagelayer_core::{BootId, EncodedPage, Environment, PageId};
+use pagelayer_core::{BootId, EncodedPage, Environment, PageId, PageRef};
 use pagelayer_rpc::protocol::storage::{
-    AppendLog, CheckPages, FenceLog, GetPages, MAX_READ_BYTES, MAX_REQUEST_PAGE_COUNT, PutPages,
-    ReadLog, ReadPriority, RepairLog, StorageError,
+    AppendLog, CheckPages, CopyState, FenceLog, GetPages, MAX_READ_BYTES, MAX_REQUEST_PAGE_COUNT,
+    PutPages, ReadLog, ReadPriority, RepairLog, StorageError, VerifyPages,
 };
 use pagelayer_rpc::{Authenticator, Router};
 use parking_lot::Mutex;
@@ -76,6 +76,7 @@ impl Service {
             .add_route(self, Self::put_pages)
             .add_route(self, Self::get_pages)
             .add_route(self, Self::check_pages)
+            .add_route(self, Self::verify_pages)
             .add_route(self, Self::copy_pages)
             .add_route(self, Self::confirm_pages)
             .add_route(self, |service, ListUnsettledPages| async move {
@@ -172,6 +173,22 @@ impl Service {
             page_ids.into_iter().map(is_held).collect()
         };
         Ok(self.run_read(ReadPriority::Prefetch, check).await)
+    }
+
+    async fn verify_pages(
+        self: Arc<Self>,
+        request: VerifyPages,
+    ) -> Result<Vec<CopyState>, StorageError> {
+        check_page_count(request.pages.len())?;
+        let verify = move |pages: &PageStore| {
+            let verify_page = |page: &PageRef| match pages.read_page(page.id) {
+                Some((_, encoded)) if encoded.decode(page).is_ok() => CopyState::Valid,
+                None if pages.get_stored_bytes(&[page.id]) == 0 => CopyState::Missing,
+                _ => CopyState::Damaged,
+            };
+            request.pages.iter().map(verify_page).collect()
+        };
+        Ok(self.run_read(ReadPriority::Prefetch, verify).await)
     }
 
     async fn copy_pages(

@@ -4,12 +4,14 @@ mod branch;
 mod export;
 mod import;
 pub mod init;
+mod lease;
 mod load;
 mod seal;
 mod snapshot;
 mod sql;
 mod status;
 pub mod up;
+mod verify;
 
 use crate::context::CommandContext;
 
@@ -31,6 +33,11 @@ pub enum ClientCommand {
     /// List, tag and compare snapshots.
     #[command(subcommand)]
     Snapshot(snapshot::Command),
+    /// List and revoke the leases that pin snapshots.
+    #[command(subcommand)]
+    Lease(lease::Command),
+    /// Check every retained snapshot against its digest, and every copy of its pages.
+    Verify,
     /// Publish a new snapshot with the contents of an earlier one, and continue writing from there.
     Restore(branch::RestoreOptions),
     /// Create a writable database from a snapshot, without copying pages.
@@ -45,6 +52,8 @@ pub async fn run(context: &CommandContext, command: ClientCommand) -> anyhow::Re
         ClientCommand::Restore(options) => branch::restore_snapshot(context, options).await,
         ClientCommand::Clone(options) => branch::clone_snapshot(context, options).await,
         ClientCommand::Load(options) => load::run(context, options).await,
+        ClientCommand::Lease(command) => lease::run(context, command).await,
+        ClientCommand::Verify => verify::run(context).await,
         ClientCommand::Seal => seal::run(context).await,
         ClientCommand::Sql(options) => sql::run(context, options).await,
         ClientCommand::Status => status::run(context).await,

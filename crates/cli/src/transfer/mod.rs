@@ -39,7 +39,7 @@ pub async fn with_pinned_snapshot<T>(
 }
 
 /// Drops `work` on SIGINT or SIGTERM, so that its temporary files are removed.
-async fn run_until_interrupted<T>(
+pub async fn run_until_interrupted<T>(
     work: impl Future<Output = anyhow::Result<T>>,
 ) -> anyhow::Result<T> {
     let mut interrupts = signal(SignalKind::interrupt())?;

@@ -5,6 +5,7 @@ mod diff;
 mod lookup;
 mod snapshot_reader;
 mod stream;
+mod superseded;
 mod version_scan;
 mod writer;
 
@@ -13,5 +14,6 @@ pub use diff::{PageChange, diff_page_tables, write_difference_layer};
 pub use snapshot_reader::SnapshotReader;
 pub(crate) use stream::VersionCursor;
 pub use stream::{LayerItem, PageTableStream};
+pub use superseded::SupersededPages;
 pub use version_scan::VersionScan;
 pub use writer::{LayerWriter, write_layer};

@@ -148,3 +148,18 @@ pub struct CheckPages {
     pub verify: bool,
 }
 define_request!(CheckPages => Result<Vec<bool>, StorageError>, "storage.check_pages", Administrator, Bulk);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum CopyState {
+    Valid,
+    Missing,
+    Damaged,
+}
+
+/// Reads each page on the node, and compares its plain bytes with the reference's checksum.
+/// The node repairs a copy that it finds damaged.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct VerifyPages {
+    pub pages: Vec<PageRef>,
+}
+define_request!(VerifyPages => Result<Vec<CopyState>, StorageError>, "storage.verify_pages", Administrator, Bulk);
