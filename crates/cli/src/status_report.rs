@@ -1,9 +1,16 @@
 //! The cluster's state as `pagelayer status` and the status page show it.
 
+use std::time::Duration;
+
 use pagelayer_client::Cluster;
 use pagelayer_core::{CommitSequence, SnapshotId};
 use pagelayer_rpc::protocol::metadata::{ClusterStatus, GetStatus, StorageNodeState};
 use serde::Serialize;
+
+use crate::pin_report::{PinReport, collect_pins};
+
+/// `status` must answer while storage nodes are down. `lease list` waits longer.
+const PIN_MEASUREMENT_TIMEOUT: Duration = Duration::from_millis(500);
 
 #[derive(Serialize)]
 pub struct StatusReport {
@@ -21,6 +28,8 @@ pub struct StatusReport {
     pub metadata_leader: String,
     pub databases: Vec<String>,
     pub nodes: Vec<NodeReport>,
+    #[serde(flatten)]
+    pub pins: PinReport,
 }
 
 #[derive(Serialize)]
@@ -45,7 +54,8 @@ pub async fn collect_status(
     cluster: &Cluster,
     database_name: &str,
 ) -> anyhow::Result<StatusReport> {
-    cluster.find_database(database_name).await?;
+    let database_id = cluster.find_database(database_name).await?;
+    let pins = collect_pins(cluster, database_id, PIN_MEASUREMENT_TIMEOUT).await?;
     let status = cluster.call(GetStatus).await?;
     let database = status
         .databases
@@ -83,6 +93,7 @@ pub async fn collect_status(
             .chain(list_storage_nodes(&status))
             .chain(gateways)
             .collect(),
+        pins,
     })
 }
 

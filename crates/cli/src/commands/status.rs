@@ -4,6 +4,7 @@ use bytesize::ByteSize;
 
 use crate::context::CommandContext;
 use crate::output::format_table;
+use crate::pin_report::format_pins;
 use crate::status_report::{NodeReport, StatusReport, collect_status};
 
 pub async fn run(context: &CommandContext) -> anyhow::Result<()> {
@@ -43,7 +44,8 @@ fn format_status(report: &StatusReport) -> String {
         ["NODE", "ROLE", "STATE", "ADDRESS", "USAGE"],
         report.nodes.iter().map(format_node),
     );
-    [format_table(["database", &report.database], summary), nodes].join("\n")
+    let summary = format_table(["database", &report.database], summary);
+    [summary, nodes, format_pins(&report.pins)].join("\n")
 }
 
 fn format_node(node: &NodeReport) -> [String; 5] {
