@@ -264,10 +264,7 @@ class Cluster(ProcessGroup):
 
     def get_metrics(self, name: str) -> dict[str, float]:
         """Returns each Prometheus series of a process, keyed by `name{labels}`."""
-        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-        opener.addheaders = [("authorization", f"Bearer {self.description['token']}")]
-        with opener.open(self.get_process(name)["metrics_uri"], timeout=30) as response:
-            return dict(parse_metrics(response.read().decode()))
+        return fetch_metrics(self.get_process(name)["metrics_uri"], self.description["token"])
 
     def sum_metric(self, metric_name: str, *process_names: str) -> float:
         """Sums a metric over its labels and over the processes. An absent metric counts as 0."""
@@ -281,6 +278,13 @@ class Cluster(ProcessGroup):
 
 def index_by_name(entries: list[dict[str, Any]]) -> dict[str, dict[str, Any]]:
     return {entry["name"]: entry for entry in entries}
+
+
+def fetch_metrics(uri: str, token: str) -> dict[str, float]:
+    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    opener.addheaders = [("authorization", f"Bearer {token}")]
+    with opener.open(uri, timeout=30) as response:
+        return dict(parse_metrics(response.read().decode()))
 
 
 def parse_metrics(text: str) -> Iterator[tuple[str, float]]:

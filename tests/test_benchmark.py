@@ -40,7 +40,9 @@ def test_two_hosts_drive_a_running_cluster(start_cluster, tmp_path):
     endpoints = cluster.endpoints
     gateway = [f"--database={endpoints.database}", f"--flight-uri={endpoints.flight_uris[0]}"]
     environment = {"PAGELAYER_TOKEN": endpoints.token}
-    read_output(start_benchmark("setup", *SMALL_WORKLOAD, *gateway, environment=environment))
+    read_output(
+        start_benchmark("setup", "--generate", *SMALL_WORKLOAD, *gateway, environment=environment)
+    )
     cluster.seal()
 
     common = [*SMALL_LOAD, *gateway, "--writer-hosts=2", f"--start-time={time.time() + 20}"]
@@ -51,11 +53,22 @@ def test_two_hosts_drive_a_running_cluster(start_cluster, tmp_path):
             f"--host-index={index}",
             f"--mount={endpoints.mounts[index]}",
             f"--output={tmp_path}/{index}.json",
-            option,
+            *options,
             environment=environment,
         )
-        for index, option in enumerate(
-            [f"--config={cluster.description['config']}", "--long-lived"]
+        for index, options in enumerate(
+            [
+                [f"--config={cluster.description['config']}"],
+                [
+                    "--long-lived",
+                    "--sparse-floor",
+                    "--scan-fraction=0",
+                    "--scanners=2",
+                    "--pinned-scanners=1",
+                    "--label=query",
+                    f"--metrics-uri={cluster.get_process('mount-1')['metrics_uri']}",
+                ],
+            ]
         )
     ]
     for host in hosts:
@@ -65,6 +78,8 @@ def test_two_hosts_drive_a_running_cluster(start_cluster, tmp_path):
     assert report["acknowledgment"]["count"] == 36
     assert report["refresh"]["all"]["count"] == report["refresh"]["floor"]["count"] == 12
     assert report["checked_snapshot_count"] >= 1
+    assert report["range_scan"]["count"] > 0
+    assert report["usage"]["query"]["mount_read_bytes_total"]["sum"] > 0
 
 
 def create_valid_records():

@@ -40,7 +40,10 @@ def test_replace_discards_rows_and_columns(shared_cluster, table_name):
 
 
 def test_empty_input_creates_an_empty_table(shared_cluster, table_name):
-    assert shared_cluster.ingest(table_name, FIRST.schema.empty_table(), "create") == 0
+    with pytest.raises(Error, match="RecordBatch with 0 rows"):
+        shared_cluster.ingest(table_name, FIRST.schema.empty_table(), "create")
+    empty_batch = pa.RecordBatch.from_pylist([], FIRST.schema)
+    assert shared_cluster.ingest(table_name, empty_batch, "create") == 0
     assert read_sealed_rows(shared_cluster, table_name) == []
 
 

@@ -5,6 +5,7 @@
 """
 
 import argparse
+import dataclasses
 import json
 import os
 import sys
@@ -12,7 +13,7 @@ import tempfile
 from pathlib import Path
 from typing import Any
 
-from bench.freight import clients, local
+from bench.freight import clients, generation, local, scanners, usage
 from bench.freight.host import HostOptions, create_pagelayer_tasks, run_host
 from bench.freight.peers import PEER_NAMES
 from bench.freight.peers.run import measure_peer
@@ -20,6 +21,7 @@ from bench.freight.records import Result, load_result, merge_results
 from bench.freight.report import create_report, format_report
 from bench.freight.systems import GatewaySink
 from bench.freight.workload import Workload
+from bench.workers import Task
 from harness import Cluster, Endpoints
 
 CORE_COUNT = len(os.sched_getaffinity(0))
@@ -45,7 +47,13 @@ def create_parser() -> argparse.ArgumentParser:
     add("--synchronize", action="store_true", help="all readers refresh when latest changes")
     add("--floor-directory", type=Path, default=get_default_floor_directory())
     add("--no-floor", action="store_true")
-    add("--output", type=Path, help="result file with every record")
+    add("--sparse-floor", action="store_true", help="copy only what recent dashboards read")
+    defaults = scanners.ScannerOptions()
+    add("--scanners", type=int, default=0, help="processes that scan ranges of the history")
+    add("--pinned-scanners", type=int, default=0, help="scanners that keep their first snapshot")
+    add("--scanner-rows", type=int, default=defaults.row_count, help="rows in each range")
+    add("--scanner-interval", type=float, default=defaults.interval_seconds, help="0: unpaced")
+    add("--output", type=Path, help="result file with every record, as gzipped JSON")
 
     gateway = argparse.ArgumentParser(add_help=False)
     gateway.add_argument("--flight-uri", action="append", default=[], help="token: PAGELAYER_TOKEN")
@@ -64,6 +72,7 @@ def create_parser() -> argparse.ArgumentParser:
 
     command = commands.add_parser("setup", parents=[workload, gateway], help="create the tables")
     command.set_defaults(function=set_up_tables)
+    command.add_argument("--generate", action="store_true", help="compute the rows in the gateway")
 
     command = commands.add_parser("host", parents=[workload, load, gateway], help="run one host")
     command.set_defaults(function=run_one_host)
@@ -74,10 +83,15 @@ def create_parser() -> argparse.ArgumentParser:
     add("--mount", type=Path, action="append", default=[])
     add("--observer-mount", type=Path, help="for the floor's copy and the snapshot checks")
     add("--config", type=Path, help="check every snapshot; pass it on one host")
+    add("--label", help="record this machine's CPU time and counters under this label")
+    add("--metrics-uri", help="of this machine's pagelayer process")
 
     command = commands.add_parser("merge", help="check and summarize result files")
     command.set_defaults(function=merge_files)
     command.add_argument("files", type=Path, nargs="+")
+    command.add_argument(
+        "--clock-error", type=float, default=0, help="seconds by which two hosts' clocks may differ"
+    )
     return parser
 
 
@@ -97,6 +111,8 @@ def get_workload(arguments: argparse.Namespace) -> Workload:
 
 
 def get_host_options(arguments: argparse.Namespace, **overrides: Any) -> HostOptions:
+    if arguments.sparse_floor and arguments.scan_fraction:
+        sys.exit("--sparse-floor requires --scan-fraction 0")
     return HostOptions(
         workload=get_workload(arguments),
         duration_seconds=arguments.duration,
@@ -107,6 +123,13 @@ def get_host_options(arguments: argparse.Namespace, **overrides: Any) -> HostOpt
         reader_thread_count=arguments.reader_threads,
         is_long_lived=arguments.long_lived,
         floor_directory=None if arguments.no_floor else arguments.floor_directory,
+        is_floor_sparse=arguments.sparse_floor,
+        scanner_options=scanners.ScannerOptions(
+            arguments.scanners,
+            arguments.pinned_scanners,
+            arguments.scanner_rows,
+            arguments.scanner_interval,
+        ),
         **overrides,
     )
 
@@ -117,9 +140,9 @@ def create_sink(arguments: argparse.Namespace) -> GatewaySink:
     return GatewaySink(Endpoints(arguments.database, token, uris, (), (), arguments.ca_file))
 
 
-def print_report(result: Result, **additions: Any) -> int:
+def print_report(result: Result, clock_error_seconds: float = 0, **additions: Any) -> int:
     """Prints a table and one JSON line, and returns the exit status."""
-    report = create_report(result) | additions
+    report = create_report(result, clock_error_seconds) | additions
     for name, system_report in {**report.get("peers", {}), "pagelayer": report}.items():
         print(f"\n{name}\n{format_report(system_report)}", file=sys.stderr, flush=True)
     print(json.dumps(report))
@@ -154,7 +177,12 @@ def run_locally(arguments: argparse.Namespace) -> int:
 
 
 def set_up_tables(arguments: argparse.Namespace) -> int:
-    clients.create_tables(create_sink(arguments), get_workload(arguments))
+    sink, workload = create_sink(arguments), get_workload(arguments)
+    if arguments.generate:
+        clients.create_tables(sink, dataclasses.replace(workload, history_seconds=0))
+        generation.generate_history(sink, workload)
+    else:
+        clients.create_tables(sink, workload)
     print("The tables are loaded. Run `pagelayer seal` before starting the hosts.", file=sys.stderr)
     return 0
 
@@ -162,8 +190,8 @@ def set_up_tables(arguments: argparse.Namespace) -> int:
 def run_one_host(arguments: argparse.Namespace) -> int:
     if arguments.output is None:
         sys.exit("host requires --output")
-    if (arguments.readers or arguments.config) and not arguments.mount:
-        sys.exit("--mount is required unless --readers is 0 and --config is absent")
+    if (arguments.readers or arguments.scanners or arguments.config) and not arguments.mount:
+        sys.exit("--mount is required with --readers, --scanners or --config")
     if arguments.host_index < arguments.writer_hosts and not arguments.flight_uri:
         sys.exit("--flight-uri is required when --host-index is below --writer-hosts")
     options = get_host_options(
@@ -179,12 +207,16 @@ def run_one_host(arguments: argparse.Namespace) -> int:
         observer_source = options.create_file_source(arguments.observer_mount / database, database)
     sink = create_sink(arguments) if arguments.flight_uri else None
     with create_pagelayer_tasks(options, sink, sources, observer_source, arguments.config) as tasks:
+        if arguments.label:
+            token = os.environ.get("PAGELAYER_TOKEN", "")
+            usage_options = usage.UsageOptions(arguments.label, arguments.metrics_uri, token)
+            tasks.append(Task(usage.measure_usage, (usage_options,)))
         run_host(options, tasks).save(arguments.output)
     return 0
 
 
 def merge_files(arguments: argparse.Namespace) -> int:
-    return print_report(merge_results(map(load_result, arguments.files)))
+    return print_report(merge_results(map(load_result, arguments.files)), arguments.clock_error)
 
 
 if __name__ == "__main__":

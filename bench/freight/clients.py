@@ -12,15 +12,14 @@ import numpy as np
 
 from bench.freight import workload as data
 from bench.freight.dashboards import Dashboard, compute_digest, draw_dashboard, run_dashboard
-from bench.freight.records import Emit, Overrun, Refresh, Write
+from bench.freight.records import Emit, Overrun, Refresh, Write, report_read_errors
 from bench.freight.systems import FileSource, Sink, Source
-from bench.freight.workload import Job, Workload
+from bench.freight.workload import GOLDEN_RATIO, Job, Workload
 from bench.measure import sleep_until
 from bench.workers import Failure, Period
 
 # A client that has not finished this long after the end of the period gives up.
 OVERRUN_LIMIT_SECONDS = 30
-GOLDEN_RATIO = 0.6180339887
 
 
 def create_tables(sink: Sink, workload: Workload, has_keys: bool = True) -> None:
@@ -123,14 +122,15 @@ def run_reader(
             emit(Overrun(f"reader {reader_index}", time.time() - scheduled_at))
             return
         dashboard = draw_dashboard(workload, generator, options.scan_fraction)
-        refresh = time_refresh(source, workload, dashboard, "warm", scheduled_at)
-        if snapshot_id is not None and refresh.snapshot_id is not None:
-            if refresh.snapshot_id < snapshot_id:
-                emit(Failure(f"latest went back from {snapshot_id} to {refresh.snapshot_id}"))
-            if refresh.snapshot_id != snapshot_id:
-                refresh = refresh._replace(category="first_after_seal")
-        snapshot_id = refresh.snapshot_id
-        emit(refresh)
+        with report_read_errors(emit):
+            refresh = time_refresh(source, workload, dashboard, "warm", scheduled_at)
+            if snapshot_id is not None and refresh.snapshot_id is not None:
+                if refresh.snapshot_id < snapshot_id:
+                    emit(Failure(f"latest went back from {snapshot_id} to {refresh.snapshot_id}"))
+                if refresh.snapshot_id != snapshot_id:
+                    refresh = refresh._replace(category="first_after_seal")
+            snapshot_id = refresh.snapshot_id
+            emit(refresh)
         if floor is not None:
             # A stall of `source` must not count against the floor.
             floor_scheduled_at = max(scheduled_at + interval / 2, time.time())

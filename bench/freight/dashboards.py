@@ -105,7 +105,7 @@ def aggregate(uses: Integers, groups: Integers, labels: Sequence[object], *sums:
     return [(label, *row) for label, row in zip(labels, totals.T.tolist(), strict=True) if row[0]]
 
 
-@functools.lru_cache(maxsize=4096)
+@functools.lru_cache(maxsize=65_536)
 def compute_window_answers(seed: int, job: Job, row_count: int) -> list[Rows]:
     pool = data.create_pool_columns(seed)
     uses = count_pool_uses(job, get_window_start(job, row_count), row_count)
@@ -141,14 +141,13 @@ def compute_expected_answers(
     ]
 
 
-def are_events_intact(execute: Execute, seed: int, job: Job, start: int, end: int) -> bool:
-    """Checks sums over every column of the events from `start` on against events up to `end`."""
-    if start >= end:
-        return True
+@functools.cache
+def create_check_terms(seed: int) -> dict[str, Integers]:
+    """Returns an SQL expression for each payload column, with its value in each pool row."""
     pool = data.create_pool_columns(seed)
     phrase_lengths = np.array(list(map(len, data.NOTE_PHRASES)))
     plain_columns = ["shipment_id", "carrier_id", "origin_hub", "destination_hub", "weight_grams"]
-    terms = {
+    return {
         **{name: pool[name] for name in [*plain_columns, "charge_cents"]},
         **{f"round({name} * 1e6)::BIGINT": pool[name] for name in ["latitude", "longitude"]},
         "strlen(status)": np.array(list(map(len, data.STATUSES)))[pool["status"]],
@@ -157,11 +156,21 @@ def are_events_intact(execute: Execute, seed: int, job: Job, start: int, end: in
         + phrase_lengths[pool["second_phrase"]]
         + 12,
     }
+
+
+def are_events_intact(
+    execute: Execute, seed: int, job: Job, start: int, end: int, is_tail: bool = True
+) -> bool:
+    """Checks sums over every column of the events `start` to `end`. No event follows a tail."""
+    if start >= end:
+        return True
+    terms = create_check_terms(seed)
     uses = count_pool_uses(job, start, end)
     actual = execute(
         "SELECT count(*), sum(event_id), epoch_us(max(event_time)), "
         + ", ".join(f"sum({term})" for term in terms)
         + f" FROM {job.table_name} WHERE event_id >= {start}"
+        + ("" if is_tail else f" AND event_id < {end}")
     )
     expected = (
         end - start,

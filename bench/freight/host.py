@@ -5,10 +5,10 @@ import math
 import socket
 import tempfile
 from collections.abc import Callable, Iterator, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 
-from bench.freight import clients, observers
+from bench.freight import clients, observers, scanners, sparse_floor
 from bench.freight.progress import ProgressPrinter
 from bench.freight.records import Record, Result
 from bench.freight.systems import FileSource, Sink, Source
@@ -32,6 +32,8 @@ class HostOptions:
     host_index: int = 0
     # Hosts 0 to `writer_host_count` - 1 share the ingest jobs.
     writer_host_count: int = 1
+    is_floor_sparse: bool = False
+    scanner_options: scanners.ScannerOptions = field(default_factory=scanners.ScannerOptions)
 
     def create_file_source(self, directory: Path, database: str) -> FileSource:
         return FileSource(directory, database, self.reader_thread_count, self.is_long_lived)
@@ -75,6 +77,14 @@ def create_pagelayer_tasks(
         Task(observers.watch_publications, (source, f"{socket.gethostname()}:{source.directory}"))
         for source in sources
     ]
+    scanner_count = options.scanner_options.scanner_count
+    for index in range(scanner_count):
+        source, scanner_index = (
+            sources[index % len(sources)],
+            options.host_index * scanner_count + index,
+        )
+        scanner_arguments = (source, options.workload, options.scanner_options, scanner_index)
+        tasks.append(Task(scanners.run_scanner, scanner_arguments))
     floor = None
     with contextlib.ExitStack() as stack:
         if observer_source and config_path:
@@ -87,8 +97,12 @@ def create_pagelayer_tasks(
             floor = options.create_file_source(
                 Path(directory, observer_source.database), observer_source.database
             )
-            observers.copy_latest_snapshot(observer_source, floor.directory)
-            tasks.append(Task(observers.update_floor, (observer_source, floor)))
+            if options.is_floor_sparse:
+                sparse_floor.create_sparse_copy(observer_source, floor, options.workload)
+                tasks.append(Task(sparse_floor.relink_sparse_copy, (observer_source, floor)))
+            else:
+                observers.copy_latest_snapshot(observer_source, floor)
+                tasks.append(Task(observers.update_floor, (observer_source, floor)))
         yield tasks + create_client_tasks(options, sink, sources, floor)
 
 

@@ -9,7 +9,7 @@ from pathlib import Path
 import duckdb
 
 from bench.freight.dashboards import are_events_intact, count_rows
-from bench.freight.records import Emit, Publication, Snapshot
+from bench.freight.records import Emit, Publication, Snapshot, report_read_errors
 from bench.freight.systems import FileSource, create_execute
 from bench.freight.workload import Workload
 from bench.measure import sleep_until
@@ -26,7 +26,9 @@ def watch_publications(emit: Emit, period: Period, source: FileSource, mount_nam
     snapshot_id = source.read_latest_snapshot_id()
     while time.time() < period.end_time:
         time.sleep(0.02)
-        latest_id = source.read_latest_snapshot_id()
+        latest_id = snapshot_id
+        with report_read_errors(emit):
+            latest_id = source.read_latest_snapshot_id()
         if latest_id < snapshot_id:
             emit(Failure(f"{mount_name}: latest went back from {snapshot_id} to {latest_id}"))
         elif latest_id > snapshot_id:
@@ -37,9 +39,9 @@ def watch_publications(emit: Emit, period: Period, source: FileSource, mount_nam
 def audit_snapshots(
     emit: Emit, period: Period, source: FileSource, config_path: Path, workload: Workload
 ) -> None:
-    """Records the row counts of every snapshot, and checks every row when it first appears."""
+    """Records the row counts of every snapshot, and checks every new row when it first appears."""
     snapshot_id = source.read_latest_snapshot_id() - 1
-    row_counts = [0] * workload.job_count
+    row_counts = [job.history_row_count for job in workload.jobs]
     while time.time() < period.end_time:
         if source.read_latest_snapshot_id() <= snapshot_id:
             time.sleep(0.2)
@@ -57,7 +59,7 @@ def audit_snapshot(
     emit: Emit, source: FileSource, workload: Workload, snapshot_id: int, checked_counts: list[int]
 ) -> list[int]:
     """Checks each table's rows from `checked_counts` on, and returns the row counts."""
-    path = source.directory / f"snapshots/{snapshot_id}/{source.database}.duckdb"
+    path = source.get_path(snapshot_id)
     with duckdb.connect(path, True, {"threads": source.thread_count}) as connection:
         execute = create_execute(connection)
         row_counts = count_rows(execute, workload.jobs)
@@ -67,21 +69,18 @@ def audit_snapshot(
     return row_counts
 
 
-def copy_latest_snapshot(source: FileSource, floor_directory: Path) -> int:
-    """Copies the latest snapshot to the same layout under `floor_directory`, and returns its id."""
+def copy_latest_snapshot(source: FileSource, floor: FileSource) -> int:
+    """Copies the latest snapshot to `floor`, and returns its id."""
     snapshot_id = source.read_latest_snapshot_id()
-    relative_path = f"snapshots/{snapshot_id}"
-    file_name = f"{source.database}.duckdb"
-    (floor_directory / relative_path).mkdir(parents=True)
+    path, copy_path = source.get_path(snapshot_id), floor.get_path(snapshot_id)
+    copy_path.parent.mkdir(parents=True)
     # The open file pins the snapshot until its WAL is copied too.
-    with (source.directory / relative_path / file_name).open("rb") as database_file:
-        with (floor_directory / relative_path / file_name).open("wb") as copy_file:
+    with path.open("rb") as database_file:
+        with copy_path.open("wb") as copy_file:
             shutil.copyfileobj(database_file, copy_file, 1 << 20)
         with contextlib.suppress(FileNotFoundError):
-            wal_path = f"{relative_path}/{file_name}.wal"
-            shutil.copyfile(source.directory / wal_path, floor_directory / wal_path)
-    (floor_directory / "next").symlink_to(relative_path)
-    (floor_directory / "next").replace(floor_directory / "latest")
+            shutil.copyfile(f"{path}.wal", f"{copy_path}.wal")
+    floor.publish_snapshot(snapshot_id)
     return snapshot_id
 
 
@@ -93,8 +92,8 @@ def update_floor(_emit: Emit, period: Period, source: FileSource, floor: FileSou
             time.sleep(0.2)
             continue
         started_at = time.time()
-        previous_id, snapshot_id = snapshot_id, copy_latest_snapshot(source, floor.directory)
+        previous_id, snapshot_id = snapshot_id, copy_latest_snapshot(source, floor)
         next_copy_at = started_at + (time.time() - started_at) / FLOOR_COPY_DUTY_CYCLE
         time.sleep(FLOOR_COPY_GRACE_SECONDS)
-        shutil.rmtree(floor.directory / f"snapshots/{previous_id}")
+        shutil.rmtree(floor.get_path(previous_id).parent)
         sleep_until(min(next_copy_at, period.end_time))

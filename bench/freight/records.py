@@ -1,13 +1,21 @@
 """What the clients observe, and the result file that holds it. Times are Unix seconds."""
 
+import contextlib
 import dataclasses
+import gzip
 import json
-from collections.abc import Callable, Iterable
+import socket
+import time
+from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 from typing import NamedTuple, TypeVar, get_args
 
+import duckdb
+
 from bench.freight.workload import Workload
 from bench.workers import Failure, Period
+
+READ_ERROR_DELAY_SECONDS = 0.5
 
 
 class Write(NamedTuple):
@@ -27,6 +35,13 @@ class Refresh(NamedTuple):
     snapshot_id: int | None
     row_counts: list[int]
     answer_digest: str
+    scheduled_at: float
+    finished_at: float
+
+
+class RangeScan(NamedTuple):
+    # What DuckDB read from the mount.
+    read_bytes: int
     scheduled_at: float
     finished_at: float
 
@@ -53,6 +68,14 @@ class ProcessSample(NamedTuple):
     cpu_seconds: float
 
 
+class Usage(NamedTuple):
+    """The increase of one machine's counters during the period."""
+
+    label: str
+    host_name: str
+    increases: dict[str, float]
+
+
 class Overrun(NamedTuple):
     """A client gave up, because it was too far behind its schedule at the end of the period."""
 
@@ -60,10 +83,22 @@ class Overrun(NamedTuple):
     backlog_seconds: float
 
 
-Record = Write | Refresh | Snapshot | Publication | ProcessSample | Overrun | Failure
+Record = (
+    Write | Refresh | RangeScan | Snapshot | Publication | ProcessSample | Usage | Overrun | Failure
+)
 Emit = Callable[[Record], None]
 RECORD_TYPES = {record_type.__name__: record_type for record_type in get_args(Record)}
 SelectedRecord = TypeVar("SelectedRecord")
+
+
+@contextlib.contextmanager
+def report_read_errors(emit: Emit) -> Iterator[None]:
+    """Records a failed read as a violation, and lets the client continue."""
+    try:
+        yield
+    except (duckdb.Error, OSError) as error:
+        emit(Failure(f"read error on {socket.gethostname()} at {time.time():.1f}: {error}"))
+        time.sleep(READ_ERROR_DELAY_SECONDS)
 
 
 @dataclasses.dataclass
@@ -81,11 +116,11 @@ class Result:
             "period": dataclasses.asdict(self.period),
             "records": [[type(record).__name__, *record] for record in self.records],
         }
-        path.write_text(json.dumps(document))
+        path.write_bytes(gzip.compress(json.dumps(document).encode()))
 
 
 def load_result(path: Path) -> Result:
-    document = json.loads(path.read_text())
+    document = json.loads(gzip.decompress(path.read_bytes()))
     return Result(
         Workload(**document["workload"]),
         Period(**document["period"]),

@@ -13,9 +13,11 @@ from bench.freight.records import (
     Overrun,
     ProcessSample,
     Publication,
+    RangeScan,
     Refresh,
     Result,
     Snapshot,
+    Usage,
     Write,
 )
 from bench.freight.workload import Workload
@@ -58,16 +60,18 @@ def check_completeness(name: str, missing: Sequence[Write], cut_time: float) -> 
         yield f"{name} lacks {write}, acknowledged before {cut_time}"
 
 
-def check_order(name: str, included: Sequence[Write], missing: Sequence[Write]) -> Iterator[str]:
+def check_order(
+    name: str, included: Sequence[Write], missing: Sequence[Write], clock_error_seconds: float = 0
+) -> Iterator[str]:
     """No missing write was acknowledged before an included one was sent."""
     if included and missing:
         last = max(included, key=lambda write: write.sent_at)
         first = min(missing, key=lambda write: write.acknowledged_at)
-        if first.acknowledged_at < last.sent_at:
+        if first.acknowledged_at < last.sent_at - clock_error_seconds:
             yield f"{name} holds a write sent at {last.sent_at}, but lacks {first}"
 
 
-def check_prefixes(result: Result) -> Iterator[str]:
+def check_prefixes(result: Result, clock_error_seconds: float) -> Iterator[str]:
     """Every snapshot holds whole writes, in acknowledgment order, up to `sealed_at` at least."""
     writes = result.select(Write)
     boundaries = {(write.job_index, write.position) for write in writes}
@@ -77,8 +81,8 @@ def check_prefixes(result: Result) -> Iterator[str]:
         for job_index, row_count in set(enumerate(snapshot.row_counts)) - boundaries:
             yield f"{name}: job {job_index} has {row_count} rows, which no write ends at"
         included, missing = split_writes(writes, snapshot.row_counts)
-        yield from check_completeness(name, missing, snapshot.sealed_at)
-        yield from check_order(name, included, missing)
+        yield from check_completeness(name, missing, snapshot.sealed_at - clock_error_seconds)
+        yield from check_order(name, included, missing, clock_error_seconds)
 
 
 def compute_visibility_times(result: Result) -> list[tuple[Snapshot, float]]:
@@ -171,12 +175,47 @@ def summarize_processes(result: Result) -> dict[str, Any]:
     return summaries
 
 
-def find_violations(result: Result) -> list[str]:
+def summarize_usage(result: Result) -> dict[str, Any]:
+    """Returns each counter's rate per second, as the sum and the maximum over a label's hosts."""
+    rates: dict[str, dict[str, list[float]]] = defaultdict(lambda: defaultdict(list))
+    for usage in result.select(Usage):
+        for name, increase in usage.increases.items():
+            rates[usage.label][name].append(increase / result.period.duration_seconds)
+    return {
+        label: {
+            name: {"sum": round(sum(values), 3), "max": round(max(values), 3)}
+            for name, values in sorted(counters.items())
+        }
+        for label, counters in rates.items()
+    }
+
+
+def summarize_range_scans(result: Result) -> dict[str, Any]:
+    scans = result.select(RangeScan)
+    end_time = max([result.period.end_time, *(scan.finished_at for scan in scans)])
+    read_bytes = sum(scan.read_bytes for scan in scans)
+    return {
+        **summarize_latencies(scan.finished_at - scan.scheduled_at for scan in scans),
+        "bytes_per_second": round(read_bytes / (end_time - result.period.start_time)),
+    }
+
+
+def find_write_gaps(result: Result) -> list[dict[str, float]]:
+    """Returns each interval of a second or more without any acknowledgment."""
+    times = sorted(write.acknowledged_at for write in result.select(Write))
+    return [
+        {"at": round(start - result.period.start_time, 1), "seconds": round(end - start, 2)}
+        for start, end in itertools.pairwise(times)
+        if end - start >= 1
+    ]
+
+
+def find_violations(result: Result, clock_error_seconds: float = 0) -> list[str]:
     return [
         *(failure.message for failure in result.select(Failure)),
         *map(str, result.select(Overrun)),
         *check_refreshes(result),
-        *check_prefixes(result),
+        *check_prefixes(result, clock_error_seconds),
         *(
             f"snapshot {snapshot.snapshot_id} was visible after {at - snapshot.sealed_at:.1f} s"
             for snapshot, at in compute_visibility_times(result)
@@ -185,10 +224,10 @@ def find_violations(result: Result) -> list[str]:
     ]
 
 
-def create_report(result: Result) -> dict[str, Any]:
+def create_report(result: Result, clock_error_seconds: float = 0) -> dict[str, Any]:
     writes, refreshes = result.select(Write), result.select(Refresh)
     period, jobs = result.period, result.workload.jobs
-    violations = find_violations(result)
+    violations = find_violations(result, clock_error_seconds)
     row_count = sum(jobs[write.job_index].batch_row_count for write in writes)
     end_time = max([period.end_time, *(write.acknowledged_at for write in writes)])
     return {
@@ -196,7 +235,7 @@ def create_report(result: Result) -> dict[str, Any]:
         "duration_seconds": period.duration_seconds,
         "violation_count": len(violations),
         "first_violations": violations[:10],
-        "checked_answer_count": len(refreshes),
+        "checked_answer_count": len(refreshes) + len(result.select(RangeScan)),
         "checked_snapshot_count": len(result.select(Snapshot)),
         "database_bytes": max((one.size_bytes for one in result.select(Snapshot)), default=None),
         "rows_per_second": round(row_count / (end_time - period.start_time)),
@@ -204,7 +243,9 @@ def create_report(result: Result) -> dict[str, Any]:
         "acknowledgment": summarize_latencies(
             write.acknowledged_at - write.scheduled_at for write in writes
         ),
+        "write_gaps": find_write_gaps(result),
         **summarize_freshness(result),
+        "range_scan": summarize_range_scans(result),
         "refresh": summarize_refreshes(refreshes),
         **{
             f"{kind}_refresh": summarize_refreshes(
@@ -213,6 +254,7 @@ def create_report(result: Result) -> dict[str, Any]:
             for kind in ["recent", "scan"]
         },
         "processes": summarize_processes(result),
+        "usage": summarize_usage(result),
     }
 
 
@@ -225,6 +267,7 @@ def format_report(report: dict[str, Any]) -> str:
             "seal_interval",
             "seal_to_visible",
             "acknowledgment_to_visible",
+            "range_scan",
         ]
     }
     for group in ["refresh", "recent_refresh", "scan_refresh"]:

@@ -72,6 +72,14 @@ class FileSource:
     def read_latest_snapshot_id(self) -> int:
         return parse_snapshot_id(os.readlink(self.directory / "latest"))
 
+    def get_path(self, snapshot_id: int) -> Path:
+        return self.directory / f"snapshots/{snapshot_id}/{self.database}.duckdb"
+
+    def publish_snapshot(self, snapshot_id: int) -> None:
+        """Points `latest` of the floor's directory at `snapshot_id`."""
+        (self.directory / "next").symlink_to(f"snapshots/{snapshot_id}")
+        (self.directory / "next").replace(self.directory / "latest")
+
     @contextlib.contextmanager
     def open(self) -> Iterator[tuple[Execute, int | None]]:
         if self.is_long_lived:

@@ -18,6 +18,8 @@ POOL_ROW_COUNT = 262_147
 CARRIER_COUNT = 200
 SHIPMENT_COUNT = 200_000
 HUB_COUNT = 300
+# Its multiples modulo 1 spread the clients' phases evenly.
+GOLDEN_RATIO = 0.6180339887
 FIRST_EVENT_MICROSECONDS = 1_767_225_600_000_000
 STATUSES = ["booked", "customs_hold", "delivered", "departed", "in_transit", "picked_up"]
 REGIONS = ["africa", "americas", "asia", "europe", "oceania"]

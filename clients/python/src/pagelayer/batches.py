@@ -25,6 +25,14 @@ def split_batches(batches: Iterable[pa.RecordBatch]) -> Iterator[pa.RecordBatch]
             yield from split_batches(halves)
 
 
+def create_messages(stream: pa.RecordBatchReader) -> Iterator[pa.RecordBatch]:
+    """Yields at least one batch, because ADBC sends the command only with the first."""
+    batches = split_batches(stream)
+    first_batch = next(batches, None)
+    yield pa.RecordBatch.from_pylist([], stream.schema) if first_batch is None else first_batch
+    yield from batches
+
+
 def convert_to_table(data: Any) -> pa.Table:
     pandas = sys.modules.get("pandas")
     if pandas is not None and isinstance(data, pandas.DataFrame):
@@ -41,12 +49,12 @@ def open_replayable(data: Any) -> Iterator[Callable[[], pa.RecordBatchReader]]:
     """
     if not hasattr(data, "__arrow_c_stream__") or isinstance(data, Sized):
         table = convert_to_table(data)
-        batches = list(split_batches(table.to_batches()))
+        batches = list(create_messages(table.to_reader()))
         yield lambda: pa.RecordBatchReader.from_batches(table.schema, batches)
         return
     with tempfile.NamedTemporaryFile(prefix="pagelayer-") as spool_file:
         stream = pa.RecordBatchReader.from_stream(data)
         with pa.ipc.new_stream(spool_file.name, stream.schema) as spool:
-            for batch in split_batches(stream):
+            for batch in create_messages(stream):
                 spool.write_batch(batch)
         yield lambda: pa.ipc.open_stream(pa.OSFile(spool_file.name))

@@ -27,7 +27,12 @@ pub(super) async fn handle_upload(
     call: &Call,
     mut messages: Streaming<FlightData>,
 ) -> Result<Response<Bytes>, Status> {
-    let mut first_message = messages.message().await?.unwrap_or_default();
+    let mut first_message = messages.message().await?.ok_or_else(|| {
+        Status::invalid_argument(
+            "the upload has no message, so its table and mode are unknown and nothing was written. \
+             ADBC sends none for data without a record batch: pass a RecordBatch with 0 rows",
+        )
+    })?;
     let descriptor = first_message
         .flight_descriptor
         .take()

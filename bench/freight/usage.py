@@ -1,0 +1,56 @@
+"""What a machine and its pagelayer process did during the period."""
+
+import contextlib
+import socket
+import time
+from collections import Counter
+from dataclasses import dataclass
+
+import psutil
+
+from bench.freight.records import Emit, Usage
+from bench.measure import sleep_until
+from bench.workers import Period
+from harness.cluster import fetch_metrics
+
+SAMPLE_INTERVAL_SECONDS = 5
+
+
+@dataclass(frozen=True)
+class UsageOptions:
+    # Machines with the same label are summarized together.
+    label: str
+    metrics_uri: str | None
+    token: str
+
+
+def read_counters(options: UsageOptions) -> Counter[str]:
+    cpu_times = psutil.cpu_times()
+    counters: dict[str, float] = {
+        "machine_cpu_seconds": sum(cpu_times) - cpu_times.idle - cpu_times.iowait,
+        "pagelayer_cpu_seconds": sum(
+            sum(process.info["cpu_times"][:2])
+            for process in psutil.process_iter(["name", "cpu_times"])
+            if process.info["name"].startswith("pagelayer") and process.info["cpu_times"]
+        ),
+    }
+    # The process may be down.
+    with contextlib.suppress(OSError):
+        metrics = fetch_metrics(options.metrics_uri, options.token) if options.metrics_uri else {}
+        for series, value in metrics.items():
+            if series.partition("{")[0].endswith("_total"):
+                counters[series.removeprefix("pagelayer_")] = value
+    return Counter(counters)
+
+
+def measure_usage(emit: Emit, period: Period, options: UsageOptions) -> None:
+    """Sums the counters' increases, so that a restart, which resets them, loses one interval."""
+    sleep_until(period.start_time)
+    previous = read_counters(options)
+    increases: Counter[str] = Counter()
+    while time.time() < period.end_time:
+        sleep_until(min(time.time() + SAMPLE_INTERVAL_SECONDS, period.end_time))
+        current = read_counters(options)
+        increases += current - previous
+        previous = Counter({**previous, **current})
+    emit(Usage(options.label, socket.gethostname(), dict(increases)))
