@@ -8,7 +8,9 @@ import pyarrow as pa
 import pytest
 from adbc_driver_manager import Error
 
+from harness.commands import run_cli
 from harness.endpoints import connect_flight
+from harness.tools import wait_until
 
 
 def read_token(cluster, role):
@@ -119,3 +121,58 @@ def test_credentials_are_private_and_never_logged(shared_cluster):
     logs = shared_cluster.format_logs(line_count=10**6)
     for role in ["reader", "writer", "administrator", "server"]:
         assert read_token(shared_cluster, role) not in logs
+
+
+def test_revocation_stops_an_open_connection(shared_cluster, table_name):
+    token = shared_cluster.run_cli_json("token", "create", "loader", "--role", "writer")["token"]
+
+    def is_accepted(connection):
+        try:
+            connection.cursor().adbc_ingest(table_name, pa.table({"id": [1]}), "create_append")
+        except Error as error:
+            assert "UNAUTHENTICATED" in str(error)
+            return False
+        return True
+
+    with connect_flight(shared_cluster.endpoints.flight_uris[0], token) as connection:
+        wait_until(lambda: is_accepted(connection), "the gateways know the token")
+        shared_cluster.run_cli("token", "revoke", "loader")
+        wait_until(lambda: not is_accepted(connection), "the gateways know the revocation")
+    expected_entry = {"name": "loader", "role": "writer", "is_revoked": True}
+    assert expected_entry in shared_cluster.run_cli_json("token", "list")
+    assert token not in shared_cluster.format_logs(line_count=10**6)
+    for name in shared_cluster.get_process_names("metadata"):
+        for path in Path(shared_cluster.get_process(name)["data_dir"]).iterdir():
+            assert token.encode() not in path.read_bytes()
+
+
+def test_token_file_has_only_its_role(shared_cluster, tmp_path):
+    path = tmp_path / "analyst.toml"
+    shared_cluster.run_cli("token", "create", "analyst", "--role", "reader", "--output", path)
+    assert stat.S_IMODE(path.stat().st_mode) == 0o600
+    run_cli(path, "snapshot", "list")
+    for arguments in [
+        ["sql", "CREATE TABLE refused (id INT)"],
+        ["token", "create", "escalated", "--role", "administrator"],
+        ["token", "revoke", "writer"],
+        ["node", "drain", "storage-0"],
+        ["node", "remove", "metadata-0"],
+    ]:
+        result = run_cli(path, *arguments, check=False)
+        assert result.returncode == 1
+        assert "has the role reader" in result.stderr
+
+
+@pytest.mark.parametrize(
+    ("arguments", "expected_message"),
+    [
+        (["create", "writer", "--role", "writer"], "already exists"),
+        (["create", "a/b", "--role", "writer"], "invalid token name"),
+        (["revoke", "absent"], '"absent"'),
+        (["revoke", "server"], "restart every server"),
+    ],
+)
+def test_token_command_refuses_bad_arguments(shared_cluster, arguments, expected_message):
+    result = shared_cluster.run_cli("token", *arguments, check=False)
+    assert result.returncode == 1
+    assert expected_message in result.stderr

@@ -18,6 +18,10 @@ pub trait Platform: Send + Sync + 'static {
     fn random_u64(&self) -> u64;
     /// Whether blocking work must run on the calling thread, for determinism.
     fn is_single_threaded(&self) -> bool;
+    /// On a single thread, the time that the next piece of blocking work appears to take.
+    fn get_blocking_delay(&self) -> Duration {
+        Duration::ZERO
+    }
     /// Called at each named crash point. The calling task sleeps for the returned time.
     fn enter_crash_point(&self, name: &'static str) -> Option<Duration>;
 }
@@ -60,13 +64,20 @@ impl Environment {
         &self,
         work: impl FnOnce() -> T + Send + 'static,
     ) -> T {
-        if self.0.is_single_threaded() {
-            return work();
-        }
-        match tokio::task::spawn_blocking(work)
-            .await
-            .map_err(tokio::task::JoinError::try_into_panic)
-        {
+        let task = if self.0.is_single_threaded() {
+            let delay = self.0.get_blocking_delay();
+            if delay.is_zero() {
+                return work();
+            }
+            // Like a thread, the task goes on when this future is dropped.
+            tokio::spawn(async move {
+                tokio::time::sleep(delay).await;
+                work()
+            })
+        } else {
+            tokio::task::spawn_blocking(work)
+        };
+        match task.await.map_err(tokio::task::JoinError::try_into_panic) {
             Ok(value) => value,
             Err(Ok(panic)) => std::panic::resume_unwind(panic),
             // The runtime is shutting down and is about to drop the calling task.

@@ -6,10 +6,12 @@ mod import;
 pub mod init;
 mod lease;
 mod load;
+mod node;
 mod seal;
 mod snapshot;
 mod sql;
 mod status;
+mod token;
 pub mod up;
 mod verify;
 
@@ -18,6 +20,9 @@ use crate::context::CommandContext;
 /// The commands that talk to a running cluster.
 #[derive(clap::Subcommand)]
 pub enum ClientCommand {
+    /// Add, drain or remove a storage or metadata node.
+    #[command(subcommand)]
+    Node(node::Command),
     /// Seal a snapshot now, and return once it is published.
     Seal,
     /// Run SQL through the gateway.
@@ -42,6 +47,9 @@ pub enum ClientCommand {
     Restore(branch::RestoreOptions),
     /// Create a writable database from a snapshot, without copying pages.
     Clone(branch::CloneOptions),
+    /// Create, list or revoke tokens.
+    #[command(subcommand)]
+    Token(token::Command),
 }
 
 pub async fn run(context: &CommandContext, command: ClientCommand) -> anyhow::Result<()> {
@@ -54,6 +62,8 @@ pub async fn run(context: &CommandContext, command: ClientCommand) -> anyhow::Re
         ClientCommand::Load(options) => load::run(context, options).await,
         ClientCommand::Lease(command) => lease::run(context, command).await,
         ClientCommand::Verify => verify::run(context).await,
+        ClientCommand::Node(command) => node::run(context, command).await,
+        ClientCommand::Token(command) => token::run(context, command).await,
         ClientCommand::Seal => seal::run(context).await,
         ClientCommand::Sql(options) => sql::run(context, options).await,
         ClientCommand::Status => status::run(context).await,

@@ -144,12 +144,10 @@ impl Sealer {
     }
 
     fn is_seal_needed(&self) -> bool {
-        let last_commit_sequence = self.state.last_commit_sequence.load(Ordering::SeqCst);
-        // The first seal of a term finds out whether recovery changed the files.
-        self.has_wal
-            || self
-                .committed_cut
-                .is_none_or(|cut| last_commit_sequence > cut.0)
+        // The first seal of a term finds out whether recovery changed the files. A checkpoint's own
+        // records lie above its cut: one more seal, which adds no snapshot, trims them from the log.
+        let last_position = self.state.get_last_position();
+        self.has_wal || self.committed_cut.is_none_or(|cut| last_position > cut)
     }
 
     /// Returns false if seals are suspended.

@@ -44,7 +44,7 @@ define_request!(GetMemberState => MemberState, "raft.get_member_state", Administ
 pub struct MemberState {
     pub node_id: u64,
     vote: Option<Vote>,
-    last_log_id: Option<LogId>,
+    pub last_log_id: Option<LogId>,
     membership: StoredMembership,
 }
 

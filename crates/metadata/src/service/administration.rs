@@ -98,44 +98,56 @@ impl Service {
     }
 
     pub(super) async fn add_metadata_node(&self, request: AddMetadataNode) -> MetadataResult<()> {
-        let node = &request.node;
-        validate_name("metadata node", &node.name).map_err(MetadataError::Invalid)?;
+        let AddMetadataNode { name, address } = request;
+        validate_name("metadata node", &name).map_err(MetadataError::Invalid)?;
         self.confirm_leadership().await?;
         let members = Members::inspect(self.get_leader_raft()?);
-        let member = Member::from(node);
-        if let Some((id, other)) = members.membership.nodes().find(|(id, other)| {
-            (**id == node.id || other.name == node.name || other.address == node.address)
-                && (**id != node.id || **other != member)
-        }) {
-            return Err(MetadataError::Invalid(format!(
-                "metadata node {:?} already has id {id} and address {}: a new node needs its own id, name and address",
-                other.name, other.address
-            )));
+        let describe_node = |reason: &str| format!("metadata node {name:?} at {address} {reason}");
+        let query = GetMemberState { min_term: 0 };
+        let state = (self
+            .context
+            .rpc
+            .call(&address, &query, UNREACHABLE_TIMEOUT)
+            .await)
+            .map_err(|error| {
+                let reason = describe_node(&format!("does not answer: {error}"));
+                if error.is_retryable() {
+                    MetadataError::Conflict(reason)
+                } else {
+                    MetadataError::Invalid(reason)
+                }
+            })?;
+        let node_id = state.node_id;
+        if let Some((id, other)) = (members.membership.nodes())
+            .find(|(id, other)| (**id == node_id) != (other.name == name))
+        {
+            return Err(MetadataError::Invalid(describe_node(&format!(
+                "has id {node_id}, and member {:?} has id {id}: a new node needs its own id and name",
+                other.name
+            ))));
         }
-        let create_conflict = |reason| {
-            let (name, address) = (&node.name, &node.address);
-            MetadataError::Conflict(format!("metadata node {name:?} at {address} {reason}"))
-        };
-        if members.membership.get_node(&node.id).is_none() {
-            let query = (self.context.rpc).call(
-                &node.address,
-                &GetMemberState { min_term: 0 },
-                UNREACHABLE_TIMEOUT,
-            );
-            if !query.await.is_ok_and(|state| state.node_id == node.id) {
-                return Err(create_conflict("is not running"));
+        if members.membership.get_node(&node_id).is_none() {
+            // Its log may come from a group that it founded under a wrong configuration.
+            if state.last_log_id.is_some() {
+                return Err(MetadataError::Invalid(describe_node(
+                    "already has a Raft log: start it with an empty data directory, and with the current members in its configuration",
+                )));
             }
-            let change = ChangeMembers::AddNodes([(node.id, member)].into());
-            self.change_membership(change).await?;
+            let member = Member {
+                name: name.clone(),
+                address: address.clone(),
+            };
+            self.change_membership(ChangeMembers::AddNodes([(node_id, member)].into()))
+                .await?;
         }
         let configurations = members.membership.get_joint_config();
-        if matches!(&configurations[..], [voters] if voters.contains(&node.id)) {
+        if matches!(&configurations[..], [voters] if voters.contains(&node_id)) {
             return Ok(());
         }
-        if !members.caught_up_ids.contains(&node.id) {
-            return Err(create_conflict("is catching up"));
+        if !members.caught_up_ids.contains(&node_id) {
+            return Err(MetadataError::Conflict(describe_node("is catching up")));
         }
-        let change = ChangeMembers::AddVoterIds([node.id].into());
+        let change = ChangeMembers::AddVoterIds([node_id].into());
         self.change_membership(change).await
     }
 

@@ -46,6 +46,7 @@ pub fn add_routes(router: &mut Router, service: &Arc<Service>) {
         RegisterStorageNode => register_storage_node,
         ReportStorageNode => report_storage_node,
         CheckStorageNodeDrained => check_storage_node_drained,
+        CheckStorageNodeFilled => check_storage_node_filled,
         RemoveStorageNode => remove_storage_node,
         AddMetadataNode => add_metadata_node,
         RemoveMetadataNode => remove_metadata_node,

@@ -52,6 +52,59 @@ impl Timers {
             NodeHealth::Down
         }
     }
+
+    fn list_placement_nodes(
+        &mut self,
+        state: &State,
+        rereplication_delay: Duration,
+    ) -> PlacementNodes {
+        let nodes = state
+            .cluster
+            .view
+            .storage_nodes
+            .iter()
+            .map(|(node_id, node)| {
+                let node = PlacementNode {
+                    failure_domain: node.failure_domain.clone(),
+                    health: self.get_node_health(state, *node_id, rereplication_delay),
+                    is_draining: node.state == StorageNodeState::Draining,
+                };
+                (*node_id, node)
+            });
+        nodes.collect()
+    }
+
+    /// Fails with `Conflict` while a node may lack pages that it has been assigned.
+    fn check_repair_is_complete(
+        &mut self,
+        state: &State,
+        rereplication_delay: Duration,
+    ) -> MetadataResult<()> {
+        for (node_id, node) in &state.cluster.view.storage_nodes {
+            let has_groups = state
+                .cluster
+                .view
+                .placement
+                .iter()
+                .any(|group| group.contains(node_id));
+            let reason = match self.get_node_health(state, *node_id, rereplication_delay) {
+                NodeHealth::Down | NodeHealth::Lost if has_groups => "is down".to_owned(),
+                NodeHealth::Repairing => {
+                    let heartbeat = self.get_heartbeat(*node_id, node);
+                    match heartbeat.and_then(|heartbeat| heartbeat.report.missing_page_count) {
+                        Some(count @ 1..) => format!("has {count} pages left to copy"),
+                        _ => "is checking its pages".to_owned(),
+                    }
+                }
+                _ => continue,
+            };
+            return Err(MetadataError::Conflict(format!(
+                "storage node {:?} {reason}",
+                node.name
+            )));
+        }
+        Ok(())
+    }
 }
 
 impl Service {
@@ -148,17 +201,9 @@ impl Service {
         let (inputs, placement, may_have_pages) = self
             .read_with_timers(|state, timers| {
                 let view = &state.cluster.view;
-                let nodes = view.storage_nodes.iter().map(|(node_id, node)| {
-                    let node = PlacementNode {
-                        failure_domain: node.failure_domain.clone(),
-                        health: timers.get_node_health(state, *node_id, delay),
-                        is_draining: node.state == StorageNodeState::Draining,
-                    };
-                    (*node_id, node)
-                });
                 let inputs = PlacementInputs {
                     cluster_version: view.version,
-                    nodes: nodes.collect(),
+                    nodes: timers.list_placement_nodes(state, delay),
                 };
                 Ok((inputs, view.placement.clone(), state.may_have_pages()))
             })
@@ -200,16 +245,8 @@ impl Service {
                     "storage node {name:?} is not draining"
                 )));
             }
+            timers.check_repair_is_complete(state, delay)?;
             state.check_node_is_unused(node_id)?;
-            for (other_id, other) in &state.cluster.view.storage_nodes {
-                let health = timers.get_node_health(state, *other_id, delay);
-                if *other_id != node_id && health == NodeHealth::Repairing {
-                    return Err(MetadataError::Conflict(format!(
-                        "storage node {:?} is still copying pages",
-                        other.name
-                    )));
-                }
-            }
             // Only the node itself knows of the unsettled pages that it has yet to hand over.
             let report = (timers.get_heartbeat(node_id, node)).map(|heartbeat| &heartbeat.report);
             let is_empty = report.is_some_and(|report| {
@@ -234,6 +271,34 @@ impl Service {
         let node_id = self.find_drained_node(&request.name).await?;
         (node_id.map(drop))
             .ok_or_else(|| MetadataError::NotFound(format!("storage node {:?}", request.name)))
+    }
+
+    pub(super) async fn check_storage_node_filled(
+        &self,
+        request: CheckStorageNodeFilled,
+    ) -> MetadataResult<()> {
+        let (name, delay) = (&request.name, self.get_settings().rereplication_delay);
+        self.read_with_timers(|state, timers| {
+            let (_, node) = (state.cluster.find_node(name))
+                .ok_or_else(|| MetadataError::NotFound(format!("storage node {name:?}")))?;
+            if !node.is_up {
+                return Err(MetadataError::Conflict(format!(
+                    "storage node {name:?} is down"
+                )));
+            }
+            timers.check_repair_is_complete(state, delay)?;
+            let (nodes, placement) = (
+                timers.list_placement_nodes(state, delay),
+                &state.cluster.view.placement,
+            );
+            if state.may_have_pages() && plan_next_placement(&nodes, placement).is_some() {
+                return Err(MetadataError::Conflict(
+                    "more placement groups are about to move".to_owned(),
+                ));
+            }
+            Ok(())
+        })
+        .await
     }
 
     pub(super) async fn remove_storage_node(

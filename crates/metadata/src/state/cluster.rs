@@ -186,16 +186,21 @@ impl State {
     pub fn check_node_is_unused(&self, node_id: NodeId) -> MetadataResult<()> {
         let groups = self.cluster.view.placement.iter();
         let group_count = groups.filter(|group| group.contains(&node_id)).count();
-        let segment_count = (self.databases.values())
-            .flat_map(|database| &database.segments)
-            .filter(|segment| segment.replicas.iter().any(|(id, _)| *id == node_id))
-            .count();
-        if group_count + segment_count == 0 {
-            return Ok(());
+        if group_count > 0 {
+            return Err(MetadataError::Conflict(format!(
+                "the node still has {group_count} placement groups"
+            )));
         }
-        Err(MetadataError::Conflict(format!(
-            "the node still has {group_count} placement groups and {segment_count} log segments"
-        )))
+        for database in self.databases.values() {
+            let mut replicas = (database.segments.iter()).flat_map(|segment| &segment.replicas);
+            if replicas.any(|(id, _)| *id == node_id) {
+                return Err(MetadataError::Conflict(format!(
+                    "the node holds log segments of database {:?} until that database's gateway has sealed",
+                    database.name
+                )));
+            }
+        }
+        Ok(())
     }
 
     pub(super) fn remove_storage_node(&mut self, node_id: NodeId) -> MetadataResult<()> {

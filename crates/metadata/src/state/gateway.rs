@@ -8,7 +8,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use pagelayer_core::{DatabaseId, Epoch};
+use pagelayer_core::{CommitSequence, DatabaseId, Epoch};
 use pagelayer_rpc::protocol::metadata::*;
 use pagelayer_rpc::protocol::storage::SegmentHeader;
 use serde::{Deserialize, Serialize};
@@ -29,7 +29,16 @@ impl GatewayLease {
     }
 }
 
+fn ends_by(segment: &LogSegment, position: CommitSequence) -> bool {
+    segment.end_position.is_some_and(|end| end <= position)
+}
+
 impl Database {
+    fn trim_log(&mut self) {
+        let replay_position = self.recovery_point.replay_position();
+        (self.segments).retain(|segment| !ends_by(segment, replay_position));
+    }
+
     pub fn get_gateway_lease(&self, epoch: Epoch) -> MetadataResult<&GatewayLease> {
         match &self.gateway {
             Some(lease) if lease.epoch == epoch => Ok(lease),
@@ -160,6 +169,7 @@ impl State {
         }
         database.replaced_segment_id = last_segment_id;
         database.segments.push(segment.clone());
+        database.trim_log();
         self.last_segment_id = segment.header.segment_id;
         Ok(segment)
     }
@@ -200,15 +210,12 @@ impl State {
         }
         database.watermarks.insert(request.epoch, request.watermark);
 
-        let ends_by = |segment: &LogSegment, position| {
-            segment.end_position.is_some_and(|end| end <= position)
-        };
         if database.segments.iter().all(|segment| {
             segment.header.epoch == request.epoch || ends_by(segment, new_point.file_position)
         }) {
             (database.watermarks).retain(|epoch, _| *epoch == request.epoch);
         }
-        (database.segments).retain(|segment| !ends_by(segment, new_point.replay_position()));
+        database.trim_log();
         Ok(())
     }
 

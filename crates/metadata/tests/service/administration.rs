@@ -130,7 +130,14 @@ async fn every_member_is_replaced_in_turn() {
         let node = create_node(old_index + 3);
         cluster.config.metadata_nodes.push(node.clone());
         cluster.start_node(old_index + 3).await;
-        repeat_until_complete(&cluster, AddMetadataNode { node }).await;
+        repeat_until_complete(
+            &cluster,
+            AddMetadataNode {
+                name: node.name,
+                address: node.address,
+            },
+        )
+        .await;
         let name = cluster.config.metadata_nodes.remove(0).name;
         repeat_until_complete(&cluster, RemoveMetadataNode { name }).await;
         cluster.stop_node(old_index).await;

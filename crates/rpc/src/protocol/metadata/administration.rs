@@ -2,7 +2,6 @@
 //! remains to be done, until they are complete; the caller repeats them.
 
 use pagelayer_core::TokenRecord;
-use pagelayer_core::config::MetadataNode;
 use serde::{Deserialize, Serialize};
 
 use super::define_metadata_request;
@@ -22,6 +21,13 @@ pub struct CheckStorageNodeDrained {
 }
 define_metadata_request!(CheckStorageNodeDrained => (), "check_storage_node_drained", Administrator);
 
+/// Succeeds once a node is up, the placement is balanced, and no node is still copying pages.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CheckStorageNodeFilled {
+    pub name: String,
+}
+define_metadata_request!(CheckStorageNodeFilled => (), "check_storage_node_filled", Administrator);
+
 /// Forgets a drained node.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RemoveStorageNode {
@@ -29,10 +35,11 @@ pub struct RemoveStorageNode {
 }
 define_metadata_request!(RemoveStorageNode => (), "remove_storage_node", Administrator);
 
-/// Adds a running node to Raft, and makes it a voter once it has caught up.
+/// Adds a running node with an empty disk to Raft, and makes it a voter once it has caught up.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct AddMetadataNode {
-    pub node: MetadataNode,
+    pub name: String,
+    pub address: String,
 }
 define_metadata_request!(AddMetadataNode => (), "add_metadata_node", Administrator);
 

@@ -1,0 +1,115 @@
+//! `pagelayer token`.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::ensure;
+use pagelayer_core::config::TlsFiles;
+use pagelayer_core::{Config, Role, Token, TokenRecord};
+use pagelayer_rpc::protocol::metadata::{CreateToken, RevokeToken};
+use serde_json::json;
+
+use crate::bundle::write_private_file;
+use crate::context::CommandContext;
+use crate::output::format_table;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Create a token and print it. The cluster keeps only its hash.
+    Create {
+        name: String,
+        /// reader, writer or administrator.
+        #[arg(long)]
+        role: Role,
+        /// Write a configuration file with the token instead of printing it.
+        #[arg(long, value_name = "FILE")]
+        output: Option<PathBuf>,
+    },
+    /// List the names and roles of all tokens.
+    List,
+    /// Refuse a token from now on, also on open connections.
+    Revoke { name: String },
+}
+
+pub async fn run(context: &CommandContext, command: Command) -> anyhow::Result<()> {
+    match command {
+        Command::Create { name, role, output } => {
+            create_token(context, &name, role, output.as_deref()).await
+        }
+        Command::List => list_tokens(context).await,
+        Command::Revoke { name } => {
+            context
+                .cluster
+                .call(RevokeToken { name: name.clone() })
+                .await?;
+            context.print_report(&json!({ "name": name, "is_revoked": true }), || {
+                format!("Revoked token {name}")
+            })
+        }
+    }
+}
+
+async fn create_token(
+    context: &CommandContext,
+    name: &str,
+    role: Role,
+    output: Option<&Path>,
+) -> anyhow::Result<()> {
+    let token = Token::generate();
+    let request = CreateToken {
+        record: TokenRecord::new(name, role, &token),
+    };
+    let Some(path) = output else {
+        context.cluster.call(request).await?;
+        let secret = token.expose_secret();
+        return context.print_report(
+            &json!({ "name": name, "role": role, "token": secret }),
+            || secret.to_owned(),
+        );
+    };
+    ensure!(!path.exists(), "{} already exists", path.display());
+    // The file comes first, so that a wrong path does not use up the name.
+    write_private_file(path, &create_client_config(context, token).await?.to_toml())?;
+    if let Err(error) = context.cluster.call(request).await {
+        std::fs::remove_file(path)?;
+        return Err(error.into());
+    }
+    context.print_report(
+        &json!({ "name": name, "role": role, "config": path }),
+        || format!("Wrote {} with {role} token {name}", path.display()),
+    )
+}
+
+/// The caller's configuration with another token, and without its other credentials.
+async fn create_client_config(context: &CommandContext, token: Token) -> anyhow::Result<Config> {
+    let config = &context.cluster.context().config;
+    let ca_file = config
+        .tls
+        .as_ref()
+        .map(|tls| std::path::absolute(&tls.ca_file));
+    Ok(Config {
+        database: context.database_name.clone(),
+        token,
+        metadata_nodes: context.cluster.refresh_view().await?.metadata_nodes.clone(),
+        bootstrap_tokens: Vec::new(),
+        tls: ca_file.transpose()?.map(|ca_file| TlsFiles {
+            ca_file,
+            certificate_file: None,
+            key_file: None,
+        }),
+        ..Config::clone(config)
+    })
+}
+
+async fn list_tokens(context: &CommandContext) -> anyhow::Result<()> {
+    let view = context.cluster.refresh_view().await?;
+    let report: Vec<_> = (view.tokens.iter())
+        .map(|token| json!({ "name": token.name, "role": token.role, "is_revoked": token.is_revoked }))
+        .collect();
+    context.print_report(&report, || {
+        let rows = view.tokens.iter().map(|token| {
+            let state = if token.is_revoked { "revoked" } else { "valid" };
+            [token.name.clone(), token.role.to_string(), state.to_owned()]
+        });
+        format_table(["NAME", "ROLE", "STATE"], rows)
+    })
+}
