@@ -18,6 +18,7 @@ import psutil
 
 from bench.measure import summarize_latencies
 from harness import Cluster, wait_until
+from harness.storage import wait_for_replication
 from harness.tools import get_binary_path
 
 SMALL_PAGE_BYTES = 16
@@ -59,14 +60,6 @@ def get_memory_mb(cluster: Cluster, name: str) -> int:
     return round(psutil.Process(cluster.get_process(name)["pid"]).memory_info().rss / 1e6)
 
 
-def wait_for_replication(cluster: Cluster) -> None:
-    def is_replicated() -> bool:
-        nodes = cluster.get_status()["nodes"]
-        return all(node["state"] == "up" for node in nodes if node["role"] == "storage")
-
-    wait_until(is_replicated, "every storage node has caught up", LONG_TIMEOUT_SECONDS)
-
-
 def wait_until_idle(cluster: Cluster) -> None:
     """Waits for reconciliation and compaction, which run on the storage nodes."""
     names = cluster.get_process_names("storage")
@@ -77,7 +70,7 @@ def wait_until_idle(cluster: Cluster) -> None:
         return get_cpu_seconds(cluster, *names) - cpu_seconds < 0.5
 
     wait_until(is_idle, "the storage nodes are idle", LONG_TIMEOUT_SECONDS)
-    wait_for_replication(cluster)
+    wait_for_replication(cluster, LONG_TIMEOUT_SECONDS)
 
 
 def restart_node(cluster: Cluster, name: str, wipes_disk: bool) -> Report:
@@ -97,7 +90,7 @@ def restart_node(cluster: Cluster, name: str, wipes_disk: bool) -> Report:
     cluster.restart_process(name)
     wait_until(lambda: get_state() != "down", f"{name} serves", LONG_TIMEOUT_SECONDS)
     serving_seconds = time.monotonic() - started_at
-    wait_for_replication(cluster)
+    wait_for_replication(cluster, LONG_TIMEOUT_SECONDS)
     return {
         "serving_seconds": round(serving_seconds, 2),
         "caught_up_seconds": round(time.monotonic() - started_at, 2),

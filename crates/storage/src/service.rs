@@ -160,18 +160,10 @@ impl Service {
     }
 
     async fn check_pages(self: Arc<Self>, request: CheckPages) -> Result<Vec<bool>, StorageError> {
-        let CheckPages { page_ids, verify } = request;
+        let CheckPages { page_ids } = request;
         check_page_count(page_ids.len())?;
-        let check = move |pages: &PageStore| {
-            let is_held = |id| {
-                if verify {
-                    pages.read_page(id).is_some()
-                } else {
-                    pages.holds_page(id)
-                }
-            };
-            page_ids.into_iter().map(is_held).collect()
-        };
+        let check =
+            move |pages: &PageStore| page_ids.iter().map(|id| pages.holds_page(*id)).collect();
         Ok(self.run_read(ReadPriority::Prefetch, check).await)
     }
 

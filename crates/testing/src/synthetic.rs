@@ -85,7 +85,7 @@ pub struct SyntheticDatabase {
     name: String,
     pub pages: PageWriter,
     recovery_point: RecoveryPoint,
-    digest: TableDigest,
+    pub digest: TableDigest,
     /// The newest snapshot; its id is 0 before the first seal.
     pub latest: SyntheticSnapshot,
 }

@@ -141,11 +141,10 @@ pub struct RepairLog {
 }
 define_request!(RepairLog => Result<CommitSequence, StorageError>, "storage.repair_log", Administrator, Log);
 
-/// Returns whether the node durably holds each page. With `verify`, it reads and checks the bytes.
+/// Returns whether the node durably holds each page. It reads none.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CheckPages {
     pub page_ids: Vec<PageId>,
-    pub verify: bool,
 }
 define_request!(CheckPages => Result<Vec<bool>, StorageError>, "storage.check_pages", Administrator, Bulk);
 

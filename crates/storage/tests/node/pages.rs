@@ -155,12 +155,7 @@ async fn a_flipped_byte_in_any_file_costs_at_most_one_page_which_a_put_restores(
 
             let page_ids = pages.iter().map(|(page, _)| page.id).collect();
             assert_eq!(
-                damaged_node
-                    .call(CheckPages {
-                        page_ids,
-                        verify: false
-                    })
-                    .await,
+                damaged_node.call(CheckPages { page_ids }).await,
                 Ok(served_flags)
             );
             damaged_node.put_pages(&pages).await.unwrap();

@@ -17,7 +17,7 @@ use crate::{CALL_TIMEOUT, Fixture, PAGE_BYTES};
 const COLLECTION_TIME: Duration = Duration::from_secs(20);
 
 impl Fixture {
-    async fn pin_latest(&self) -> (LeaseId, SyntheticSnapshot) {
+    pub async fn pin_latest(&self) -> (LeaseId, SyntheticSnapshot) {
         sleep(Duration::from_millis(100)).await;
         let snapshot = self.database.latest.clone();
         let request = CreateLease {
@@ -45,7 +45,7 @@ impl Fixture {
         (lease_id, snapshot)
     }
 
-    async fn overwrite_blocks(&mut self, seal_count: usize, block_count: u64) {
+    pub async fn overwrite_blocks(&mut self, seal_count: usize, block_count: u64) {
         for _ in 0..seal_count {
             self.database.seal(0..block_count).await.unwrap();
             sleep(Duration::from_millis(200)).await;

@@ -3,6 +3,7 @@
 mod collection;
 mod log_segments;
 mod repair;
+mod verification;
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -66,7 +67,6 @@ impl Fixture {
     async fn check_pages(&self, node_name: &str, page_ids: &[PageId]) -> Vec<bool> {
         let request = CheckPages {
             page_ids: page_ids.to_vec(),
-            verify: false,
         };
         self.client
             .context()
