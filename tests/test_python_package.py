@@ -125,6 +125,23 @@ def test_writer_does_not_retry_an_invalid_write(shared_cluster):
     assert writer.attempt_count == 1
 
 
+def test_writer_ignores_a_grpc_code_in_the_text_of_an_error(shared_cluster):
+    with create_writer(shared_cluster) as writer, pytest.raises(Error, match="planted"):
+        writer.query("SELECT error('planted (Unavailable; Prepare)')")
+    assert writer.attempt_count == 1
+
+
+def test_writer_retries_an_error_that_a_standby_sends(cluster):
+    cluster.execute("CREATE TABLE totals AS SELECT 0 AS total")
+    active_index = cluster.get_active_gateway_index()
+    cluster.arm_crash_point(cluster.get_active_gateway(), "commit.before_acknowledgment", "kill")
+    standby_uri = cluster.endpoints.flight_uris[1 - active_index]
+    with Writer(standby_uri, cluster.endpoints.token) as writer:
+        writer.execute("UPDATE totals SET total = total + 1")
+        assert writer.attempt_count > 1
+    assert cluster.execute("FROM totals") == [(1,)]
+
+
 def test_writer_applies_each_write_once_across_a_failover(cluster):
     cluster.execute("CREATE TABLE items (id BIGINT)", "CREATE TABLE totals AS SELECT 0 AS total")
     written_ids, attempt_counts = [], []

@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import re
 import time
 import uuid
 from collections.abc import Callable, Sequence
@@ -17,10 +18,10 @@ IDEMPOTENCY_KEY_OPTION = "adbc.flight.sql.rpc.call_header.idempotency-key"
 MAXIMUM_MESSAGE_BYTES = 256 << 20
 # Gateways remember a key for an hour, so a later retry could repeat its write.
 MAXIMUM_RETRY_TIMEOUT_SECONDS = 1800
-# The gRPC codes CANCELLED, DEADLINE_EXCEEDED and UNAVAILABLE: the write may have committed.
-OUTCOME_UNKNOWN_CODES = {1, 4, 14}
-# RESOURCE_EXHAUSTED and ABORTED: the write had no effect, and may succeed later.
-REFUSAL_CODES = {8, 10}
+# The gRPC codes after which the write may have committed.
+OUTCOME_UNKNOWN_CODES = {"Canceled", "DeadlineExceeded", "Unavailable"}
+# The write had no effect, and may succeed later.
+REFUSAL_CODES = {"ResourceExhausted", "Aborted"}
 
 Value = TypeVar("Value")
 
@@ -31,6 +32,12 @@ class OutcomeUnknownError(Exception):
     def __init__(self, message: str, idempotency_key: str | None = None) -> None:
         super().__init__(message)
         self.idempotency_key = idempotency_key
+
+
+def parse_grpc_code(error: flight_sql.Error) -> str | None:
+    """ADBC omits `vendor_code` if a reply has headers, but always appends "(CODE; CALL)"."""
+    codes = re.findall(r" \(([A-Za-z]+); ", str(error))
+    return codes[-1] if codes else None
 
 
 class Writer:
@@ -137,9 +144,10 @@ class Writer:
                     with contextlib.suppress(flight_sql.Error):
                         cursor.close()
             except flight_sql.Error as error:
-                if error.vendor_code not in OUTCOME_UNKNOWN_CODES | REFUSAL_CODES:
+                code = parse_grpc_code(error)
+                if code not in OUTCOME_UNKNOWN_CODES | REFUSAL_CODES:
                     raise
-                is_outcome_unknown |= error.vendor_code in OUTCOME_UNKNOWN_CODES
+                is_outcome_unknown |= code in OUTCOME_UNKNOWN_CODES
                 deadline = deadline or time.monotonic() + self._retry_timeout_seconds
                 self.close()
                 if time.monotonic() >= deadline:
