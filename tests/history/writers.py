@@ -14,7 +14,7 @@ import urllib.parse
 
 import duckdb
 import pyarrow as pa
-from adbc_driver_manager import Error
+from adbc_driver_manager import AdbcStatusCode, Error, NotSupportedError, OperationalError
 from pagelayer.writer import IDEMPOTENCY_KEY_OPTION
 
 from bench.freight.records import Write
@@ -53,11 +53,20 @@ def get_call_timeout_seconds(job_index):
     return 60 if job_index % 2 else 4
 
 
+def begin_transaction(connection):
+    try:
+        connection.set_autocommit(False)
+    except NotSupportedError as error:
+        # ADBC asks for the server's capabilities once, when it connects, and ignores a failure.
+        status = AdbcStatusCode.IO
+        raise OperationalError(f"{error} (Unavailable; connect)", status_code=status) from error
+
+
 def send_operation(cursor, operation, idempotency_key):
     connection = cursor.connection.adbc_connection
     key_option = {IDEMPOTENCY_KEY_OPTION: idempotency_key}
     if operation.is_transaction:
-        connection.set_autocommit(False)
+        begin_transaction(connection)
     else:
         cursor.adbc_statement.set_options(**key_option)
     if operation.ingest_table:

@@ -19,6 +19,7 @@ use super::*;
 const MAX_PROCESS_COUNT: usize = 8;
 const PROCESS_MEMORY_LIMIT_BYTES: u64 = 2 << 30;
 const PROCESS_THREAD_COUNT: usize = 2;
+const EXIT_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(2);
 const FILE_NAME: &str = "upload";
 
 pub struct FileReaders {
@@ -123,22 +124,16 @@ impl FileReaders {
             _upload: upload,
             _permit: permit,
         };
-        let (reply, streams) = reading
-            .connection
-            .call(Request::ReadFile(Box::new(request)), &[])
-            .await
-            .map_err(convert_crash)?;
+        let request = Request::ReadFile(Box::new(request));
+        let result = reading.connection.call(request, &[]).await;
+        let (reply, streams) = convert_crash(&reading.process, result).await?;
         let (Reply::FileOpened { header_line }, [rows]) = (&reply, &streams[..]) else {
             return Err(create_reply_error(reply));
         };
         let batches = futures::stream::try_unfold(reading, |mut reading| async move {
-            let Some(batch) = reading
-                .connection
-                .call_for_batches(Request::FetchBatch, None)
-                .await
-                .map_err(convert_crash)?
-                .pop()
-            else {
+            let connection = &mut reading.connection;
+            let result = connection.call_for_batches(Request::FetchBatch, None).await;
+            let Some(batch) = convert_crash(&reading.process, result).await?.pop() else {
                 reading.readers.idle_processes.lock().push(reading.process);
                 return Ok(None);
             };
@@ -166,11 +161,20 @@ impl FileReaders {
 }
 
 /// The crash of a reader says nothing about the database's engine.
-fn convert_crash(error: EngineError) -> EngineError {
-    if error.is_fatal() {
-        return EngineError::invalid(format!(
-            "the file is malformed or too large, and its reader stopped: {error}"
+async fn convert_crash<T>(process: &EngineProcess, result: EngineResult<T>) -> EngineResult<T> {
+    let error = match result {
+        Err(error) if error.is_fatal() => error,
+        result => return result,
+    };
+    // SIGKILL comes from an operator or from the kernel's out-of-memory killer, not from the file.
+    let exit_cause = tokio::time::timeout(EXIT_TIMEOUT, process.wait_for_exit()).await;
+    if exit_cause.is_ok_and(|cause| cause.to_string().contains("SIGKILL")) {
+        return Err(EngineError::new(
+            EngineErrorKind::ResourceExhausted,
+            "the file's reader was killed, possibly for lack of memory; the load had no effect",
         ));
     }
-    error
+    Err(EngineError::invalid(format!(
+        "the file is malformed or too large, and its reader stopped: {error}"
+    )))
 }
