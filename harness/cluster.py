@@ -143,6 +143,15 @@ class Cluster(ProcessGroup):
             environment=self._environment,
         )
 
+    def run_cli_until_crash(self, crash_point: str, *arguments: object) -> None:
+        """Runs `pagelayer`, which must send itself SIGKILL at `crash_point`."""
+        directory = self.arm_crash_point("command", crash_point, "kill").parent
+        environment = {**self._environment, CRASH_POINT_VARIABLE: str(directory)}
+        config_path = self.description["config"]
+        result = run_cli(config_path, *arguments, check=False, environment=environment)
+        if result.returncode != -signal.SIGKILL:
+            raise CommandError(f"{arguments} did not reach {crash_point}: {result.stderr}")
+
     def run_cli_json(self, *arguments: object, timeout_seconds: float = 120) -> Any:
         return run_cli_json(self.description["config"], *arguments, timeout_seconds=timeout_seconds)
 

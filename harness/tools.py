@@ -1,6 +1,8 @@
 """Paths of the built programs, and helpers that need no cluster."""
 
+import contextlib
 import os
+import socket
 import subprocess
 import sys
 import time
@@ -34,6 +36,14 @@ def wait_until(
             raise TimeoutError(f"timed out after {timeout_seconds} s waiting until {description}")
         time.sleep(interval_seconds)
     return value
+
+
+def find_free_ports(count: int) -> list[int]:
+    with contextlib.ExitStack() as stack:
+        sockets = [
+            stack.enter_context(socket.create_server(("127.0.0.1", 0))) for _ in range(count)
+        ]
+        return [listener.getsockname()[1] for listener in sockets]
 
 
 def get_python_environment(duckdb_version: str | None = None) -> dict[str, str]:

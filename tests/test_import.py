@@ -1,11 +1,13 @@
 """`import` takes the files of every supported DuckDB version, and refuses damaged ones."""
 
 import os
+import subprocess
 
 import duckdb
 import pytest
 
 from harness import run_python
+from harness.tools import get_binary_path
 
 ROW_COUNT = 300_000
 SUMMARY_QUERY = "SELECT count(*), sum(id), count(DISTINCT name) FROM items"
@@ -101,3 +103,46 @@ def test_database_with_unsealed_writes_is_not_overwritten(cluster, tmp_path):
     cluster.execute("INSERT INTO existing VALUES (2)")
     cluster.seal()
     assert cluster.query("FROM existing ORDER BY id") == [(1,), (2,)]
+
+
+def create_large_file(directory, mebibytes):
+    """Creates a table `blobs` that does not compress."""
+    path = directory / "large.duckdb"
+    with duckdb.connect(path) as connection:
+        connection.execute(
+            "CREATE TABLE blobs AS SELECT hash(range) AS value FROM range(?)", [mebibytes << 17]
+        )
+    return path
+
+
+@pytest.mark.parametrize("crash_point", ["after_part", "before_commit", "after_commit"])
+def test_killed_import_resumes(cluster, tmp_path, crash_point):
+    path = create_large_file(tmp_path, 48)
+    arguments = ["import", path, "--state-dir", tmp_path / "state"]
+    snapshots = cluster.list_snapshots()
+    cluster.run_cli_until_crash(f"import.{crash_point}", *arguments)
+    if crash_point != "after_commit":
+        assert cluster.list_snapshots() == snapshots
+    assert "resuming after 32" in cluster.run_cli(*arguments).stderr
+    assert cluster.endpoints.get_database_path().read_bytes() == path.read_bytes()
+    assert not list((tmp_path / "state").iterdir())
+
+
+def test_import_of_a_changed_file_starts_again(cluster, tmp_path):
+    path = create_large_file(tmp_path, 48)
+    arguments = ["import", path, "--state-dir", tmp_path / "state"]
+    cluster.run_cli_until_crash("import.after_part", *arguments)
+    with duckdb.connect(path) as connection:
+        connection.execute("UPDATE blobs SET value = 0 WHERE rowid < 10")
+    assert "has changed" in cluster.run_cli(*arguments).stderr
+    assert cluster.endpoints.get_database_path().read_bytes() == path.read_bytes()
+
+
+def test_import_shows_progress_on_a_terminal(cluster, tmp_path):
+    controller, terminal = os.openpty()
+    command = [get_binary_path(), "--config", cluster.description["config"], "import"]
+    environment = {**os.environ, "TERM": "xterm"}
+    subprocess.run([*command, create_file(tmp_path)], stderr=terminal, env=environment, check=True)
+    os.close(terminal)
+    assert b"importing" in os.read(controller, 65536)
+    os.close(controller)

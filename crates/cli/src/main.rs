@@ -1,5 +1,6 @@
 //! The `pagelayer` command.
 
+mod backup;
 mod bundle;
 mod commands;
 mod context;

@@ -14,11 +14,10 @@ use futures::{StreamExt, TryStreamExt};
 use pagelayer_client::SnapshotReader;
 use pagelayer_core::{FileId, PageKey, PageRef, SnapshotSelector, TableDigest};
 use pagelayer_rpc::protocol::storage::ReadPriority;
-use tokio_util::task::AbortOnDropHandle;
 
 use super::import::get_file_path;
 use crate::context::CommandContext;
-use crate::transfer::{CONCURRENT_PAGE_COUNT, Progress, with_pinned_snapshot};
+use crate::transfer::{CONCURRENT_PAGE_COUNT, Progress, run_in_task, with_pinned_snapshot};
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -70,8 +69,7 @@ async fn export_snapshot(reader: &SnapshotReader, path: &Path) -> anyhow::Result
     let mut copies = (reader.stream_pages())
         .map(|item| async {
             let (key, page) = item?;
-            let copy = copy_page(reader.clone(), files.clone(), key, page);
-            AbortOnDropHandle::new(tokio::spawn(copy)).await??;
+            run_in_task(copy_page(reader.clone(), files.clone(), key, page)).await?;
             anyhow::Ok((key, page))
         })
         .buffer_unordered(CONCURRENT_PAGE_COUNT);

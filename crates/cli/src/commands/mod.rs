@@ -1,5 +1,6 @@
 //! The subcommands, other than the roles.
 
+mod backup;
 mod branch;
 mod export;
 mod import;
@@ -50,6 +51,9 @@ pub enum ClientCommand {
     /// Create, list or revoke tokens.
     #[command(subcommand)]
     Token(token::Command),
+    /// Back up to a directory or to S3, and restore from there.
+    #[command(subcommand)]
+    Backup(backup::Command),
 }
 
 pub async fn run(context: &CommandContext, command: ClientCommand) -> anyhow::Result<()> {
@@ -57,6 +61,7 @@ pub async fn run(context: &CommandContext, command: ClientCommand) -> anyhow::Re
         ClientCommand::Import(options) => import::run(context, options).await,
         ClientCommand::Export(options) => export::run(context, options).await,
         ClientCommand::Snapshot(command) => snapshot::run(context, command).await,
+        ClientCommand::Backup(command) => backup::run(context, command).await,
         ClientCommand::Restore(options) => branch::restore_snapshot(context, options).await,
         ClientCommand::Clone(options) => branch::clone_snapshot(context, options).await,
         ClientCommand::Load(options) => load::run(context, options).await,

@@ -1,5 +1,6 @@
 //! What the commands that copy whole databases share.
 
+pub mod checked_record;
 pub mod duckdb_file;
 pub mod importer;
 mod resume_state;
@@ -36,6 +37,14 @@ pub async fn with_pinned_snapshot<T>(
     let result = run_until_interrupted(work(&reader, &pin)).await;
     pin.lease().release().await;
     result
+}
+
+/// Starts `work` on another core. Dropping the result cancels it.
+pub fn run_in_task<T: Send + 'static>(
+    work: impl Future<Output = anyhow::Result<T>> + Send + 'static,
+) -> impl Future<Output = anyhow::Result<T>> {
+    let task = AbortOnDropHandle::new(tokio::spawn(work));
+    async { task.await? }
 }
 
 /// Drops `work` on SIGINT or SIGTERM, so that its temporary files are removed.

@@ -8,6 +8,8 @@ use pagelayer_core::encoding::{DecodeError, StoredFormat};
 use pagelayer_core::{Checksum, Epoch, LayerRef, PageKey, SnapshotId};
 use serde::{Deserialize, Serialize};
 
+use super::checked_record::{decode_checked, encode_checked};
+
 const STATE_FORMAT: StoredFormat = StoredFormat {
     name: "import state",
     version: 1,
@@ -44,13 +46,7 @@ impl StateFile {
     /// Returns `None` for an absent or damaged file: the import then starts from the beginning.
     pub fn load(&self) -> anyhow::Result<Option<ResumeState>> {
         let bytes = std::fs::read(&self.0).unwrap_or_default();
-        let Some((body, checksum)) = bytes.split_last_chunk() else {
-            return Ok(None);
-        };
-        if Checksum::compute(body) != Checksum(*checksum) {
-            return Ok(None);
-        }
-        match STATE_FORMAT.decode(body) {
+        match decode_checked(STATE_FORMAT, &bytes) {
             Err(DecodeError::Malformed(_)) => Ok(None),
             result => Ok(Some(result.with_context(|| self.0.display().to_string())?)),
         }
@@ -60,10 +56,8 @@ impl StateFile {
         let write_file = || -> io::Result<()> {
             let directory = self.0.parent().expect("the path has a file name");
             std::fs::create_dir_all(directory)?;
-            let body = STATE_FORMAT.encode(state);
             let mut file = tempfile::NamedTempFile::new_in(directory)?;
-            file.write_all(&body)?;
-            file.write_all(&Checksum::compute(&body).0)?;
+            file.write_all(&encode_checked(STATE_FORMAT, state))?;
             file.as_file().sync_data()?;
             file.persist(&self.0)?;
             Ok(())

@@ -1,0 +1,168 @@
+//! `pagelayer backup`.
+
+use anyhow::{Context, ensure};
+use bytesize::ByteSize;
+use futures::{StreamExt, TryStreamExt, stream};
+use pagelayer_client::SnapshotReader;
+use pagelayer_core::{SnapshotId, SnapshotSelector};
+use serde::Serialize;
+
+use super::seal::print_snapshot;
+use crate::backup::create::create_backup;
+use crate::backup::repository::Repository;
+use crate::backup::restore::stream_backup_pages;
+use crate::context::CommandContext;
+use crate::output::format_table;
+use crate::transfer::importer::{ImportSource, ResumeOptions, import_database};
+use crate::transfer::with_pinned_snapshot;
+
+const CONCURRENT_MANIFEST_COUNT: usize = 16;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Copy a snapshot's pages that URL lacks. An interrupted backup resumes when repeated.
+    Create {
+        #[command(flatten)]
+        location: Location,
+        /// An id, a tag, an RFC 3339 time or `latest`.
+        #[arg(long, default_value = "latest")]
+        snapshot: SnapshotSelector,
+        /// Send every page, and depend on no earlier backup.
+        #[arg(long)]
+        full: bool,
+    },
+    /// List the complete backups, oldest first.
+    List {
+        #[command(flatten)]
+        location: Location,
+    },
+    /// Copy a backup into an empty database. An interrupted restore resumes when repeated.
+    Restore {
+        #[command(flatten)]
+        location: Location,
+        /// A name from `backup list` [default: the newest backup].
+        #[arg(long, value_name = "NAME")]
+        backup: Option<String>,
+        #[command(flatten)]
+        resume: ResumeOptions,
+    },
+}
+
+#[derive(clap::Args)]
+pub struct Location {
+    /// A directory, or s3://BUCKET/PREFIX with the usual AWS_* environment variables.
+    url: String,
+}
+
+#[derive(Serialize)]
+struct BackupSummary {
+    backup: String,
+    database: String,
+    snapshot_id: SnapshotId,
+    sealed_at: String,
+    size_bytes: u64,
+}
+
+pub async fn run(context: &CommandContext, command: Command) -> anyhow::Result<()> {
+    match command {
+        Command::Create {
+            location: Location { url },
+            snapshot,
+            full,
+        } => (run_create(context, &url, snapshot, full).await)
+            .with_context(|| format!("cannot back up to {url}")),
+        Command::List {
+            location: Location { url },
+        } => (run_list(context, &url).await).with_context(|| format!("cannot list {url}")),
+        Command::Restore {
+            location: Location { url },
+            backup,
+            resume,
+        } => (run_restore(context, &url, backup, &resume).await)
+            .with_context(|| format!("cannot restore from {url}")),
+    }
+}
+
+async fn run_create(
+    context: &CommandContext,
+    url: &str,
+    selector: SnapshotSelector,
+    is_full: bool,
+) -> anyhow::Result<()> {
+    let create = async |reader: &SnapshotReader, _: &_| {
+        let repository = Repository::open(url, true)?;
+        create_backup(&repository, &context.database_name, reader, is_full).await
+    };
+    let report = with_pinned_snapshot(context, "backup", selector, create).await?;
+    context.print_report(&report, || {
+        format!(
+            "backup {} of snapshot {}: sent {} of {} pages ({})",
+            report.backup,
+            report.snapshot_id,
+            report.sent_page_count,
+            report.page_count,
+            ByteSize(report.sent_bytes)
+        )
+    })
+}
+
+async fn run_list(context: &CommandContext, url: &str) -> anyhow::Result<()> {
+    let repository = Repository::open(url, false)?;
+    let read_summary = async |backup: String| {
+        let manifest = repository.read_manifest(&backup).await?;
+        anyhow::Ok(BackupSummary {
+            backup,
+            database: manifest.database,
+            snapshot_id: manifest.snapshot_id,
+            sealed_at: manifest.sealed_at.to_string(),
+            size_bytes: manifest.file_sizes.total_bytes(),
+        })
+    };
+    let summaries: Vec<_> = stream::iter(repository.list_backups().await?)
+        .map(read_summary)
+        .buffered(CONCURRENT_MANIFEST_COUNT)
+        .try_collect()
+        .await?;
+    context.print_report(&summaries, || {
+        let rows = summaries.iter().map(|summary| {
+            [
+                summary.backup.clone(),
+                summary.database.clone(),
+                summary.snapshot_id.to_string(),
+                summary.sealed_at.clone(),
+                ByteSize(summary.size_bytes).to_string(),
+            ]
+        });
+        format_table(
+            ["BACKUP", "DATABASE", "SNAPSHOT", "SEALED AT", "SIZE"],
+            rows,
+        )
+    })
+}
+
+async fn run_restore(
+    context: &CommandContext,
+    url: &str,
+    requested_name: Option<String>,
+    resume: &ResumeOptions,
+) -> anyhow::Result<()> {
+    let repository = Repository::open(url, false)?;
+    let names = repository.list_backups().await?;
+    let newest_name = names.last().context("it holds no complete backup")?;
+    let name = requested_name.unwrap_or_else(|| newest_name.clone());
+    ensure!(
+        names.contains(&name),
+        "it holds no complete backup named {name:?}: see `pagelayer backup list`"
+    );
+    let manifest = repository.read_manifest(&name).await?;
+    let source = ImportSource {
+        name: repository.location.clone(),
+        fingerprint: name,
+        geometry: manifest.geometry,
+        file_sizes: manifest.file_sizes,
+        expected_digest: Some(manifest.digest),
+    };
+    let stream_pages = |after_key| stream_backup_pages(repository, manifest.table_names, after_key);
+    let record = import_database(context, resume, &source, stream_pages).await?;
+    print_snapshot(context, &record)
+}
