@@ -8,7 +8,7 @@ from dataclasses import dataclass
 
 import psutil
 
-from bench.freight.records import Emit, Usage
+from bench.freight.records import Emit, ProcessSample, Usage
 from bench.measure import sleep_until
 from bench.workers import Period
 from harness.cluster import fetch_metrics
@@ -24,15 +24,28 @@ class UsageOptions:
     token: str
 
 
-def read_counters(options: UsageOptions) -> Counter[str]:
+def sample_pagelayer_processes(name: str) -> ProcessSample:
+    """Sums over the role's process and its children."""
+    processes = [
+        process.info
+        for process in psutil.process_iter(["name", "cpu_times", "memory_info"])
+        if all(process.info.values()) and process.info["name"].startswith("pagelayer")
+    ]
+    return ProcessSample(
+        name,
+        time.time(),
+        sum(process["memory_info"].rss for process in processes),
+        sum(sum(process["cpu_times"][:2]) for process in processes),
+    )
+
+
+def read_counters(emit: Emit, options: UsageOptions) -> Counter[str]:
+    sample = sample_pagelayer_processes(f"{options.label} {socket.gethostname()}")
+    emit(sample)
     cpu_times = psutil.cpu_times()
-    counters: dict[str, float] = {
+    counters = {
         "machine_cpu_seconds": sum(cpu_times) - cpu_times.idle - cpu_times.iowait,
-        "pagelayer_cpu_seconds": sum(
-            sum(process.info["cpu_times"][:2])
-            for process in psutil.process_iter(["name", "cpu_times"])
-            if process.info["name"].startswith("pagelayer") and process.info["cpu_times"]
-        ),
+        "pagelayer_cpu_seconds": sample.cpu_seconds,
     }
     # The process may be down.
     with contextlib.suppress(OSError):
@@ -46,11 +59,11 @@ def read_counters(options: UsageOptions) -> Counter[str]:
 def measure_usage(emit: Emit, period: Period, options: UsageOptions) -> None:
     """Sums the counters' increases, so that a restart, which resets them, loses one interval."""
     sleep_until(period.start_time)
-    previous = read_counters(options)
+    previous = read_counters(emit, options)
     increases: Counter[str] = Counter()
     while time.time() < period.end_time:
         sleep_until(min(time.time() + SAMPLE_INTERVAL_SECONDS, period.end_time))
-        current = read_counters(options)
+        current = read_counters(emit, options)
         increases += current - previous
         previous = Counter({**previous, **current})
     emit(Usage(options.label, socket.gethostname(), dict(increases)))
