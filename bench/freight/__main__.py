@@ -5,6 +5,7 @@
 """
 
 import argparse
+import contextlib
 import dataclasses
 import json
 import os
@@ -14,12 +15,13 @@ from pathlib import Path
 from typing import Any
 
 from bench.freight import clients, generation, local, scanners, usage
-from bench.freight.host import HostOptions, create_pagelayer_tasks, run_host
+from bench.freight.host import HostOptions, create_client_tasks, create_pagelayer_tasks, run_host
 from bench.freight.peers import PEER_NAMES
 from bench.freight.peers.run import measure_peer
+from bench.freight.peers.server import ServerClient
 from bench.freight.records import Result, load_result, merge_results
 from bench.freight.report import create_report, format_report
-from bench.freight.systems import GatewaySink
+from bench.freight.systems import GatewaySink, Sink
 from bench.freight.workload import Workload
 from bench.workers import Task
 from harness import Cluster, Endpoints
@@ -57,6 +59,7 @@ def create_parser() -> argparse.ArgumentParser:
 
     gateway = argparse.ArgumentParser(add_help=False)
     gateway.add_argument("--flight-uri", action="append", default=[], help="token: PAGELAYER_TOKEN")
+    gateway.add_argument("--server-uri", help="use this bench.freight.peers.server, not pagelayer")
     gateway.add_argument("--ca-file", type=Path)
     gateway.add_argument("--database", default="freight")
 
@@ -134,7 +137,9 @@ def get_host_options(arguments: argparse.Namespace, **overrides: Any) -> HostOpt
     )
 
 
-def create_sink(arguments: argparse.Namespace) -> GatewaySink:
+def create_sink(arguments: argparse.Namespace) -> Sink:
+    if arguments.server_uri:
+        return ServerClient(arguments.server_uri)
     token = os.environ.get("PAGELAYER_TOKEN", "")
     uris = tuple(arguments.flight_uri)
     return GatewaySink(Endpoints(arguments.database, token, uris, (), (), arguments.ca_file))
@@ -187,26 +192,35 @@ def set_up_tables(arguments: argparse.Namespace) -> int:
     return 0
 
 
-def run_one_host(arguments: argparse.Namespace) -> int:
-    if arguments.output is None:
-        sys.exit("host requires --output")
+def create_host_tasks(
+    arguments: argparse.Namespace, options: HostOptions
+) -> contextlib.AbstractContextManager[list[Task]]:
+    if arguments.server_uri:
+        client = ServerClient(arguments.server_uri, options.is_long_lived)
+        return contextlib.nullcontext(create_client_tasks(options, client, [client], None))
     if (arguments.readers or arguments.scanners or arguments.config) and not arguments.mount:
         sys.exit("--mount is required with --readers, --scanners or --config")
     if arguments.host_index < arguments.writer_hosts and not arguments.flight_uri:
         sys.exit("--flight-uri is required when --host-index is below --writer-hosts")
-    options = get_host_options(
-        arguments,
-        start_time=arguments.start_time,
-        host_index=arguments.host_index,
-        writer_host_count=arguments.writer_hosts,
-    )
     database = arguments.database
     sources = [options.create_file_source(mount / database, database) for mount in arguments.mount]
     observer_source = next(iter(sources), None)
     if arguments.observer_mount:
         observer_source = options.create_file_source(arguments.observer_mount / database, database)
     sink = create_sink(arguments) if arguments.flight_uri else None
-    with create_pagelayer_tasks(options, sink, sources, observer_source, arguments.config) as tasks:
+    return create_pagelayer_tasks(options, sink, sources, observer_source, arguments.config)
+
+
+def run_one_host(arguments: argparse.Namespace) -> int:
+    if arguments.output is None:
+        sys.exit("host requires --output")
+    options = get_host_options(
+        arguments,
+        start_time=arguments.start_time,
+        host_index=arguments.host_index,
+        writer_host_count=arguments.writer_hosts,
+    )
+    with create_host_tasks(arguments, options) as tasks:
         if arguments.label:
             token = os.environ.get("PAGELAYER_TOKEN", "")
             usage_options = usage.UsageOptions(arguments.label, arguments.metrics_uri, token)
