@@ -36,6 +36,7 @@ pub enum Request {
         database_file: PathBuf,
         is_read_only: bool,
         storage_version: Option<String>,
+        vacuum_share: f64,
         settings: InstanceSettings,
     },
     Ping,
@@ -53,6 +54,7 @@ pub enum Request {
     ResolveTable(TableReference),
     /// The rows.
     Append(TableName),
+    RewriteLastRows(TableName, u64),
     /// The schema.
     CreateTable(TableReference, CreateMode),
     /// One batch.

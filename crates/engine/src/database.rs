@@ -2,7 +2,7 @@
 //!
 //! - DuckDB never checkpoints by itself, at a WAL size or at shutdown.
 //! - DuckDB opens only the database's files and the spill directory, and no setting but a
-//!   connection's time zone and search path can change.
+//!   connection's time zone and search path, and the engine's own vacuum setting, can change.
 
 use std::path::Path;
 
@@ -11,12 +11,14 @@ use pagelayer_engine_protocol::types::{EngineError, EngineResult, quote_string};
 
 use crate::duckdb::Instance;
 use crate::guard::{Guard, SESSION_SETTINGS};
+use crate::vacuum::{VACUUM_SETTING, Vacuum};
 
 pub struct Database {
     pub instance: Instance,
     /// Has no database file, so casts on it never wait for a checkpoint or for storage.
     pub cast_instance: Instance,
     pub guard: Guard,
+    pub vacuum: Vacuum,
 }
 
 impl Database {
@@ -24,6 +26,7 @@ impl Database {
         database_file: &Path,
         is_read_only: bool,
         storage_version: Option<&str>,
+        vacuum_share: f64,
         settings: &InstanceSettings,
     ) -> EngineResult<Self> {
         let open_cast_instance = || {
@@ -44,6 +47,7 @@ impl Database {
                 instance,
                 cast_instance,
                 guard,
+                vacuum: Vacuum::new(vacuum_share, settings.thread_count),
             })
         })
     }
@@ -115,7 +119,7 @@ fn create_instance(settings: &InstanceSettings) -> EngineResult<Instance> {
 fn lock_instance(instance: &Instance) -> EngineResult<()> {
     let allowed_settings = SESSION_SETTINGS.map(quote_string).join(", ");
     instance.connect()?.run(&format!(
-        "SET allowed_configs = [{allowed_settings}]; SET enable_external_access = false; SET lock_configuration = true"
+        "SET allowed_configs = [{allowed_settings}, '{VACUUM_SETTING}']; SET enable_external_access = false; SET lock_configuration = true"
     ))?;
     Ok(())
 }

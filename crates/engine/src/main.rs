@@ -14,6 +14,7 @@ mod partition;
 mod server;
 mod session;
 mod tables;
+mod vacuum;
 
 use pagelayer_engine_protocol::messages::PROTOCOL_VERSION;
 

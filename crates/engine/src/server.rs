@@ -156,12 +156,14 @@ fn handle_request(
             database_file,
             is_read_only,
             storage_version,
+            vacuum_share,
             settings,
         } => {
             let database = Database::open(
                 &database_file,
                 is_read_only,
                 storage_version.as_deref(),
+                vacuum_share,
                 &settings,
             )?;
             DATABASE

@@ -141,6 +141,13 @@ impl Session {
                 &table,
                 require_rows(rows)?,
             )?),
+            Request::RewriteLastRows(table, row_count) => {
+                Reply::RowCount(self.run_atomically(|| {
+                    self.database
+                        .vacuum
+                        .rewrite_last_rows(connection, &table, row_count)
+                })?)
+            }
             Request::CreateTable(table, mode) => {
                 let schema = require_rows(rows)?.schema;
                 let table =
@@ -156,15 +163,21 @@ impl Session {
             Request::RollPartitions => {
                 Reply::RowCount(self.run_atomically(|| partition::roll_partitions(connection))?)
             }
-            Request::Checkpoint => Reply::Checkpoint(match connection.run("CHECKPOINT") {
-                Ok(_) => CheckpointOutcome::Done,
-                Err(error) if error.kind == EngineErrorKind::Conflict => {
-                    CheckpointOutcome::Refused {
-                        reason: error.message,
+            Request::Checkpoint => Reply::Checkpoint(
+                match self
+                    .database
+                    .vacuum
+                    .run_checkpoint(&self.database.instance, connection)
+                {
+                    Ok(()) => CheckpointOutcome::Done,
+                    Err(error) if error.kind == EngineErrorKind::Conflict => {
+                        CheckpointOutcome::Refused {
+                            reason: error.message,
+                        }
                     }
-                }
-                Err(error) => return Err(error),
-            }),
+                    Err(error) => return Err(error),
+                },
+            ),
         };
         Ok((reply, streams))
     }

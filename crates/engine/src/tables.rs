@@ -161,15 +161,24 @@ fn get_column_names(schema: &Schema) -> EngineResult<Vec<String>> {
     names.collect()
 }
 
+/// The table itself, or its newest partition.
+pub fn find_insert_target(
+    connection: &Connection,
+    name: &TableName,
+) -> EngineResult<TableReference> {
+    let table = name.to_reference();
+    if connection.find_table(&table)?.is_none()
+        && let Some(partitioned) = partition::find_table(connection, name)?
+    {
+        return Ok(partitioned.get_newest_reference());
+    }
+    Ok(table)
+}
+
 pub fn append_rows(connection: &Connection, name: &TableName, rows: Rows) -> EngineResult<u64> {
     let column_list = get_column_names(&rows.schema)?.join(", ");
     let input = Input::register(rows)?;
-    let mut table = name.to_reference();
-    if connection.find_table(&table)?.is_none()
-        && let Some(partitioned) = partition::find_table(connection, &name)?
-    {
-        table = partitioned.get_newest_reference();
-    }
+    let table = find_insert_target(connection, name)?;
     connection.run(&format!(
         "INSERT INTO {} ({column_list}) FROM {}",
         table.to_sql(),

@@ -117,6 +117,13 @@ impl ProcessConnection {
         Ok(streams.into_iter().flat_map(|rows| rows.batches).collect())
     }
 
+    async fn call_for_count(&mut self, request: Request, streams: &[Rows]) -> EngineResult<u64> {
+        match self.call(request, streams).await?.0 {
+            Reply::RowCount(count) => Ok(count),
+            reply => Err(create_reply_error(reply)),
+        }
+    }
+
     async fn call_for_table(
         &mut self,
         request: Request,
@@ -223,14 +230,13 @@ impl EngineConnection for ProcessConnection {
         let Some(schema) = batches.first().map(RecordBatch::schema) else {
             return Ok(0);
         };
-        match self
-            .call(Request::Append(table.clone()), &[Rows { schema, batches }])
-            .await?
-            .0
-        {
-            Reply::RowCount(row_count) => Ok(row_count),
-            reply => Err(create_reply_error(reply)),
-        }
+        self.call_for_count(Request::Append(table.clone()), &[Rows { schema, batches }])
+            .await
+    }
+
+    async fn rewrite_last_rows(&mut self, table: &TableName, row_count: u64) -> EngineResult<u64> {
+        self.call_for_count(Request::RewriteLastRows(table.clone(), row_count), &[])
+            .await
     }
 
     async fn create_table(
@@ -272,10 +278,7 @@ impl EngineConnection for ProcessConnection {
     }
 
     async fn roll_partitions(&mut self) -> EngineResult<u64> {
-        match self.call(Request::RollPartitions, &[]).await?.0 {
-            Reply::RowCount(roll_count) => Ok(roll_count),
-            reply => Err(create_reply_error(reply)),
-        }
+        self.call_for_count(Request::RollPartitions, &[]).await
     }
 
     fn get_interrupter(&self) -> Interrupter {

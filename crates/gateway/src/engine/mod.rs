@@ -36,6 +36,10 @@ pub struct EngineOptions {
     /// An existing or imported database keeps its version.
     #[arg(long, value_name = "VERSION")]
     pub storage_version: Option<String>,
+    /// The percentage of the time that checkpoints may spend merging small or partly deleted row
+    /// groups. It delays snapshots by that share of the seal interval [default: 2].
+    #[arg(long, value_name = "PERCENT", value_parser = clap::value_parser!(u8).range(0..=100))]
+    pub vacuum_percent: Option<u8>,
 }
 
 /// The files of one engine.
@@ -133,6 +137,16 @@ pub trait EngineConnection: Send + 'static {
     /// matched by name and cast; missing ones take their defaults. It works on every table, also
     /// a protected one, so pass a writer's table through `describe_table` first.
     async fn append(&mut self, table: &TableName, batches: Vec<RecordBatch>) -> EngineResult<u64>;
+
+    /// Deletes up to `row_count` rows from the end of `table` and inserts them again, so that they
+    /// share a row group with the rows that the transaction appends next. Returns their count.
+    async fn rewrite_last_rows(
+        &mut self,
+        _table: &TableName,
+        _row_count: u64,
+    ) -> EngineResult<u64> {
+        Ok(0)
+    }
 
     /// Creates a writer's table with the DuckDB types of `schema`. Catalog `temp` makes it temporary.
     async fn create_table(

@@ -31,6 +31,7 @@ use super::local_cast::cast_locally;
 use super::*;
 
 const BINARY_NAME: &str = "pagelayer-engine";
+const DEFAULT_VACUUM_PERCENT: u8 = 2;
 const MAX_CONCURRENT_CASTS: usize = 16;
 
 #[derive(Clone, Debug)]
@@ -133,6 +134,11 @@ impl EngineLauncher for ProcessLauncher {
             database_file: std::path::absolute(files.database_file).map_err(EngineError::fatal)?,
             is_read_only: files.is_read_only,
             storage_version: self.options.storage_version.clone(),
+            vacuum_share: f64::from(
+                self.options
+                    .vacuum_percent
+                    .unwrap_or(DEFAULT_VACUUM_PERCENT),
+            ) / 100.0,
             settings: self.prepare_instance(files.spill_directory).await?,
         };
         let process = self.spawn()?;

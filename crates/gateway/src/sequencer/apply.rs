@@ -3,6 +3,10 @@
 //! Each transaction holds a prefix of each of its tables' queues and the progress rows that say
 //! so, which makes recovery exact (I4). It runs under the commit gate, in a task that no client
 //! can cancel.
+//!
+//! Appends that fill a row group together with the table's tail take the tail with them. That
+//! changes row ids, but only along with an append, so a transaction that has seen the old ones
+//! conflicts when it takes the table's barrier.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -11,21 +15,22 @@ use std::time::Duration;
 use arrow::array::RecordBatch;
 use futures::future::try_join_all;
 use futures::stream::FuturesUnordered;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, stream};
 use pagelayer_core::CommitSequence;
 
-use super::backlog::{PendingAppend, QueueSummary, ROW_GROUP_ROWS};
+use super::backlog::{PendingAppend, QueueSummary};
 use super::footprint::TableSet;
 use super::keys::CommittedKey;
 use super::record::decode_batches;
+use super::row_groups::ROW_GROUP_ROWS;
 use super::state::State;
 use super::{Result, SequencerError};
 use crate::engine::{EngineConnection, TableName};
 
 /// The most engine transactions that one call, or the background task, runs at once.
 const PARALLELISM: usize = 8;
-/// The most bytes in one call to the engine.
-const CALL_BYTES: usize = 16 << 20;
+/// The most bytes that one blocking task decodes.
+const DECODE_BYTES: usize = 16 << 20;
 /// The fixed cost of applying to a table, as a number of bytes.
 const TABLE_COST_BYTES: usize = 128 << 10;
 const RETRY_DELAY: Duration = Duration::from_millis(100);
@@ -34,7 +39,14 @@ const MAX_ATTEMPTS: u32 = 300;
 impl State {
     /// Applies every append to `tables` that was logged before the call.
     pub async fn apply_pending(self: &Arc<Self>, tables: &TableSet) -> Result<()> {
-        let last_position = self.get_last_position();
+        self.apply_up_to(tables, self.get_last_position()).await
+    }
+
+    async fn apply_up_to(
+        self: &Arc<Self>,
+        tables: &TableSet,
+        last_position: CommitSequence,
+    ) -> Result<()> {
         if self.backlog.summarize(tables, last_position).is_empty() {
             return Ok(());
         }
@@ -143,35 +155,42 @@ impl State {
         table: &TableName,
         appends: &[PendingAppend],
     ) -> Result<()> {
-        let mut calls = vec![Vec::new()];
-        let mut call_bytes = 0;
+        let mut chunks = vec![Vec::new()];
+        let mut chunk_bytes = 0;
         for append in appends {
-            if call_bytes > 0 && call_bytes + append.body.len() > CALL_BYTES {
-                calls.push(Vec::new());
-                call_bytes = 0;
+            if chunk_bytes > 0 && chunk_bytes + append.body.len() > DECODE_BYTES {
+                chunks.push(Vec::new());
+                chunk_bytes = 0;
             }
-            call_bytes += append.body.len();
-            calls
+            chunk_bytes += append.body.len();
+            chunks
                 .last_mut()
                 .expect("it starts with one")
                 .push(append.body.clone());
         }
-        let decode_call = |bodies: Vec<bytes::Bytes>| {
+        let decode_chunk = |bodies: Vec<bytes::Bytes>| {
             self.environment
                 .run_blocking(move || -> Result<Vec<RecordBatch>> {
                     let batches = bodies.into_iter().map(decode_batches);
                     Ok(batches.collect::<Result<Vec<_>, _>>()?.concat())
                 })
         };
-        let mut calls = stream::iter(calls).map(decode_call).buffered(2);
-        while let Some(batches) = calls.try_next().await? {
-            let row_count = connection.append(table, batches).await?;
-            metrics::counter!("pagelayer_gateway_applied_rows_total").increment(row_count);
+        let row_count: u64 = appends.iter().map(|append| append.row_count).sum();
+        let tail_row_count = self.backlog.get_tail_row_count(table);
+        let mut rewritten_count = 0;
+        if tail_row_count > 0 && tail_row_count + row_count >= ROW_GROUP_ROWS {
+            rewritten_count = connection.rewrite_last_rows(table, tail_row_count).await?;
         }
+        let chunks = stream::iter(chunks).map(decode_chunk).buffered(4).boxed();
+        self.row_group_writer
+            .append(connection, table, rewritten_count, chunks)
+            .await?;
+        metrics::counter!("pagelayer_gateway_applied_rows_total").increment(row_count);
+        metrics::counter!("pagelayer_gateway_rewritten_rows_total").increment(rewritten_count);
         Ok(())
     }
 
-    /// Applies each queue once it holds a row group. Shorter queues wait for the seal, whose
+    /// Applies each queue once it fills a row group. Shorter queues wait for the seal, whose
     /// checkpoint removes their WAL before it is logged, unless the backlog is under pressure.
     pub async fn run_applier(self: Arc<Self>) -> Result<()> {
         let mut running = FuturesUnordered::new();
@@ -182,7 +201,7 @@ impl State {
                 .summarize(&TableSet::all(), CommitSequence(u64::MAX));
             let is_under_pressure = self.backlog.is_under_pressure();
             queues.retain(|queue| {
-                (is_under_pressure || queue.row_count >= ROW_GROUP_ROWS)
+                (is_under_pressure || queue.row_group_end.is_some())
                     && !running_tables.contains(&queue.table)
             });
             queues.sort_by_key(|queue| std::cmp::Reverse(queue.size_bytes));
@@ -194,10 +213,12 @@ impl State {
                     drop(state.commit_gate.read().await);
                     let tables = TableSet::from_name(&table);
                     let queues = state.backlog.summarize(&tables, CommitSequence(u64::MAX));
-                    if is_under_pressure
-                        || queues.iter().any(|queue| queue.row_count >= ROW_GROUP_ROWS)
-                    {
-                        state.apply_pending(&tables).await?;
+                    match queues.first().and_then(|queue| queue.row_group_end) {
+                        Some(position) => state.apply_up_to(&tables, position).await?,
+                        None if state.backlog.is_under_pressure() => {
+                            state.apply_pending(&tables).await?
+                        }
+                        None => {}
                     }
                     Ok(table)
                 }));

@@ -4,6 +4,9 @@
 //!   every unapplied append below the log's next position, in order.
 //! - An append leaves its queue only after the engine has committed it.
 //! - Space is granted in arrival order, so under backpressure every writer advances.
+//!
+//! A table's *tail* is the applied appends after its last full row group. The count is a hint: a
+//! wrong one only leaves row groups for DuckDB's vacuum.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -16,11 +19,9 @@ use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 use super::Result;
 use super::footprint::TableSet;
 use super::keys::KeyRecord;
+use super::row_groups::ROW_GROUP_ROWS;
 use crate::engine::TableName;
 use crate::store::MAX_RECORD_BYTES;
-
-/// DuckDB writes a transaction of at least this many rows to blocks instead of the WAL.
-pub const ROW_GROUP_ROWS: u64 = 122_880;
 
 #[derive(Clone)]
 pub struct PendingAppend {
@@ -36,14 +37,37 @@ struct TableQueue {
     appends: VecDeque<(PendingAppend, Option<OwnedSemaphorePermit>)>,
     row_count: u64,
     size_bytes: usize,
+    tail_row_count: u64,
     apply_lock: Arc<tokio::sync::Mutex<()>>,
+}
+
+impl TableQueue {
+    /// The last append that it takes to fill as many row groups as possible, if that is any.
+    fn find_row_group_end(&self) -> Option<CommitSequence> {
+        let row_count = self.tail_row_count + self.row_count;
+        let mut spare_row_count = row_count % ROW_GROUP_ROWS;
+        if row_count < ROW_GROUP_ROWS {
+            return None;
+        }
+        let mut appends = self.appends.iter().rev();
+        appends.find_map(
+            |(append, _)| match spare_row_count.checked_sub(append.row_count) {
+                Some(remaining_count) => {
+                    spare_row_count = remaining_count;
+                    None
+                }
+                None => Some(append.position),
+            },
+        )
+    }
 }
 
 /// One table's queue at one instant.
 pub struct QueueSummary {
     pub table: TableName,
-    pub row_count: u64,
     pub size_bytes: usize,
+    /// The appends up to this position and the tail fill row groups, with the least remainder.
+    pub row_group_end: Option<CommitSequence>,
     /// Held while the table's appends are applied. Take several in the order of their names.
     pub apply_lock: Arc<tokio::sync::Mutex<()>>,
 }
@@ -52,7 +76,7 @@ pub struct Backlog {
     queues: Mutex<BTreeMap<TableName, TableQueue>>,
     space: Arc<Semaphore>,
     capacity_bytes: usize,
-    /// Notified when a queue holds a row group, or the backlog is under pressure.
+    /// Notified when a queue and its tail fill a row group, or the backlog is under pressure.
     pub apply_needed: Notify,
 }
 
@@ -89,7 +113,7 @@ impl Backlog {
 
     /// Whether queues should be applied before they hold a row group.
     pub fn is_under_pressure(&self) -> bool {
-        self.get_size_bytes() > self.capacity_bytes / 4
+        self.get_size_bytes() > self.capacity_bytes / 2
     }
 
     /// Queues the append that `log_append` logs, and returns its position.
@@ -106,7 +130,7 @@ impl Backlog {
         queue.row_count += append.row_count;
         queue.size_bytes += append.body.len();
         queue.appends.push_back((append, reservation));
-        if queue.row_count >= ROW_GROUP_ROWS || self.is_under_pressure() {
+        if queue.tail_row_count + queue.row_count >= ROW_GROUP_ROWS || self.is_under_pressure() {
             self.apply_needed.notify_one();
         }
         Ok(position)
@@ -127,7 +151,7 @@ impl Backlog {
         });
         let summaries = selected.map(|(table, queue)| QueueSummary {
             table: table.clone(),
-            row_count: queue.row_count,
+            row_group_end: queue.find_row_group_end(),
             size_bytes: queue.size_bytes,
             apply_lock: queue.apply_lock.clone(),
         });
@@ -148,6 +172,22 @@ impl Backlog {
             .collect()
     }
 
+    pub fn get_tail_row_count(&self, table: &TableName) -> u64 {
+        let queues = self.queues.lock();
+        queues.get(table).map_or(0, |queue| queue.tail_row_count)
+    }
+
+    /// Call it when another write has changed `tables`.
+    pub fn forget_tails(&self, tables: &TableSet) {
+        let mut queues = self.queues.lock();
+        for (_, queue) in queues
+            .iter_mut()
+            .filter(|(table, _)| tables.contains(table))
+        {
+            queue.tail_row_count = 0;
+        }
+    }
+
     /// The caller holds the table's apply lock.
     pub fn remove_applied(&self, table: &TableName, last_position: CommitSequence) {
         let mut queues = self.queues.lock();
@@ -161,6 +201,7 @@ impl Backlog {
         for (append, _) in &applied {
             queue.row_count -= append.row_count;
             queue.size_bytes -= append.body.len();
+            queue.tail_row_count = (queue.tail_row_count + append.row_count) % ROW_GROUP_ROWS;
         }
         // Free the memory outside the lock.
         drop(queues);
@@ -168,7 +209,9 @@ impl Backlog {
 
     pub fn remove_empty_queues(&self) {
         self.queues.lock().retain(|_, queue| {
-            !queue.appends.is_empty() || Arc::strong_count(&queue.apply_lock) > 1
+            !queue.appends.is_empty()
+                || queue.tail_row_count > 0
+                || Arc::strong_count(&queue.apply_lock) > 1
         });
     }
 

@@ -29,6 +29,7 @@ mod options;
 mod protected;
 mod record;
 mod recovery;
+mod row_groups;
 mod script;
 mod seal;
 mod session;
@@ -109,6 +110,7 @@ impl Sequencer {
             backlog,
             catalog: Default::default(),
             locks: Default::default(),
+            row_group_writer: Default::default(),
             admission: Default::default(),
             commit_gate: Default::default(),
             unlogged_commit_count: Default::default(),

@@ -3,16 +3,16 @@
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, stream};
 
 use super::catalog::Catalog;
 use super::footprint::Footprint;
 use super::session::ConnectionLease;
 use super::spool::{Spool, SpoolSpace};
+use super::state::State;
 use super::{IngestMode, Outcome, Result, SequencerError};
 use crate::engine::{
-    CreateMode, EngineConnection, EngineErrorKind, StatementAnalysis, StatementKind, TableName,
-    TableReference,
+    CreateMode, EngineConnection, StatementAnalysis, StatementKind, TableName, TableReference,
 };
 
 const UNUSED_TABLE_NAME: &str = "__pagelayer_unused_name";
@@ -80,11 +80,11 @@ impl Operation {
         &self,
         plan: &Plan,
         connection: &mut dyn EngineConnection,
-        spool_space: &Arc<SpoolSpace>,
+        state: &State,
     ) -> Result<Outcome> {
         match self {
-            Self::Statement(statement) => statement.run(plan, connection, spool_space).await,
-            Self::Load(load) => load.run(plan, connection).await,
+            Self::Statement(statement) => statement.run(plan, connection, &state.spool_space).await,
+            Self::Load(load) => load.run(plan, connection, state).await,
         }
     }
 }
@@ -156,7 +156,12 @@ impl Load {
         ))
     }
 
-    async fn run(&self, plan: &Plan, connection: &mut dyn EngineConnection) -> Result<Outcome> {
+    async fn run(
+        &self,
+        plan: &Plan,
+        connection: &mut dyn EngineConnection,
+        state: &State,
+    ) -> Result<Outcome> {
         let table = plan.table.as_ref().expect("the plan of a load has a table");
         let create_mode = match self.mode {
             IngestMode::Create => Some(CreateMode::Create),
@@ -179,16 +184,11 @@ impl Load {
         // The columns of an empty load must fit too.
         let empty_chunk =
             (self.rows.row_count() == 0).then(|| Ok(vec![RecordBatch::new_empty(schema.clone())]));
-        let mut chunks = self.rows.read_chunks().chain(stream::iter(empty_chunk));
-        while let Some(batches) = chunks.try_next().await? {
-            connection
-                .append(table, batches)
-                .await
-                .map_err(|error| match error.kind {
-                    EngineErrorKind::NotFound => SequencerError::Conflict(error.message),
-                    _ => error.into(),
-                })?;
-        }
+        let chunks = self.rows.read_chunks().chain(stream::iter(empty_chunk));
+        state
+            .row_group_writer
+            .append(connection, table, 0, chunks.boxed())
+            .await?;
         Ok(Outcome {
             row_count: Some(self.rows.row_count()),
             ..Outcome::default()

@@ -21,6 +21,7 @@ use super::explicit::ExplicitTransactions;
 use super::keys::{ClaimResult, KeyClaim, Keys};
 use super::locks::TableLocks;
 use super::protected::ProtectedTables;
+use super::row_groups::RowGroupWriter;
 use super::seal::SealSignals;
 use super::session::SessionRegistry;
 use super::spool::SpoolSpace;
@@ -41,6 +42,7 @@ pub struct State {
     pub has_protected_tables: OnceCell<()>,
     pub keys: Arc<Keys>,
     pub backlog: Backlog,
+    pub row_group_writer: RowGroupWriter,
     pub catalog: Catalog,
     pub locks: TableLocks,
     pub admission: Admission,

@@ -179,7 +179,7 @@ impl Transaction {
             }
         }
         let interrupter = connection.get_interrupter();
-        let work = operation.run(plan, connection, &self.state.spool_space);
+        let work = operation.run(plan, connection, &self.state);
         let work = self
             .ticket
             .cancellation
@@ -258,6 +258,7 @@ impl Transaction {
             state.fail(reason.clone());
         }
         state.catalog.finish_commit(&self.footprint);
+        state.backlog.forget_tails(&self.footprint.get_written());
         state.unlogged_commit_count.fetch_sub(1, Ordering::SeqCst);
         let commit_sequence = result?;
         state.record_commit_sequence(commit_sequence);
