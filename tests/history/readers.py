@@ -184,6 +184,16 @@ def query_pinned_snapshots(emit, period, endpoints, workload, mount_index, maxim
         )
 
 
+def read_range(file, offset):
+    """If a page fails after cached ones, the kernel returns those, and fails only the next read."""
+    data = b""
+    while part := os.pread(file, READ_BYTES - len(data), offset + len(data)):
+        data += part
+        if len(data) == READ_BYTES:
+            break
+    return data
+
+
 def read_pinned_ranges(emit, period, endpoints, seed, mount_index, maximum_hold_seconds):
     """Rereads the same ranges of an open file. All readers of a snapshot choose the same ranges."""
     generator = random.Random(f"{seed}-{mount_index}-{maximum_hold_seconds}")
@@ -203,7 +213,7 @@ def read_pinned_ranges(emit, period, endpoints, seed, mount_index, maximum_hold_
                 try:
                     if generator.random() < 0.5:
                         os.posix_fadvise(file, offset, READ_BYTES, os.POSIX_FADV_DONTNEED)
-                    data = os.pread(file, READ_BYTES, offset)
+                    data = read_range(file, offset)
                     outcome = {"digest": hashlib.sha1(data).hexdigest()}
                 except OSError as error:
                     outcome = {"error": error.strerror}
