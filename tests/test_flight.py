@@ -1,6 +1,7 @@
 """Flight SQL as the stock ADBC driver uses it, on the active gateway and through the standby."""
 
 import threading
+from concurrent.futures import ThreadPoolExecutor
 
 import adbc_driver_manager
 import pyarrow as pa
@@ -38,6 +39,24 @@ def test_ingest_joins_the_open_transaction(shared_cluster, connect, table_name):
         assert list_ids(shared_cluster, table_name) == []
         connection.commit()
     assert list_ids(shared_cluster, table_name) == [2]
+
+
+def test_ingest_right_after_begin_never_autocommits(shared_cluster, table_name):
+    """The driver updates its headers asynchronously, and about 1 request in 100 overtakes that."""
+    shared_cluster.execute(f"CREATE TABLE {table_name} (id BIGINT)")
+
+    def ingest_and_roll_back(index):
+        with (
+            shared_cluster.endpoints.connect_writer(index % 2, autocommit=False) as connection,
+            connection.cursor() as cursor,
+        ):
+            for _ in range(10):
+                cursor.adbc_ingest(table_name, pa.table({"id": [index]}), mode="append")
+                connection.rollback()
+
+    with ThreadPoolExecutor(8) as executor:
+        list(executor.map(ingest_and_roll_back, range(100)))
+    assert shared_cluster.execute(f"FROM {table_name}") == []
 
 
 def test_executemany_binds_each_row(shared_cluster, connect, table_name):

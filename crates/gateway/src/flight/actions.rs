@@ -50,6 +50,7 @@ pub(super) async fn run_action(
         CLOSE_PREPARED_STATEMENT => Ok(Response::new(None)),
         BEGIN_TRANSACTION => {
             let transaction_id = call.sequencer.begin_transaction().await?;
+            call.session.set_open_transaction(Some(transaction_id));
             let result = ActionBeginTransactionResult {
                 transaction_id: encode_transaction_id(transaction_id),
             };
@@ -86,6 +87,7 @@ async fn end_transaction(
             ));
         }
     };
+    call.session.set_open_transaction(None);
     call.authorization
         .announce_transaction(create_response(None, commit_sequence), None)
 }

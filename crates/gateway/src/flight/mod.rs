@@ -77,10 +77,14 @@ impl Call {
         ))
     }
 
+    fn get_implicit_transaction(&self) -> Option<TransactionId> {
+        self.authorization.get_implicit_transaction(&self.session)
+    }
+
     fn create_context(&self, transaction_id: Option<TransactionId>) -> RequestContext {
         RequestContext {
             session: self.session.engine_session.clone(),
-            transaction_id: transaction_id.or(self.authorization.transaction_id),
+            transaction_id: transaction_id.or(self.get_implicit_transaction()),
             idempotency_key: self.idempotency_key.clone(),
         }
     }

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tonic::Status;
 
-use crate::sequencer::{Rows, Session};
+use crate::sequencer::{Rows, Session, TransactionId};
 
 /// Beyond this many results that were not fetched, the oldest is dropped.
 const MAX_PENDING_RESULT_COUNT: usize = 64;
@@ -22,9 +22,19 @@ pub struct FlightSession {
 struct SessionState {
     pending_results: BTreeMap<u64, (Bytes, Rows)>,
     next_result_index: u64,
+    open_transaction: Option<Option<TransactionId>>,
 }
 
 impl FlightSession {
+    /// Returns `None` until this connection has begun or ended a transaction.
+    pub(super) fn get_open_transaction(&self) -> Option<Option<TransactionId>> {
+        self.state.lock().open_transaction
+    }
+
+    pub(super) fn set_open_transaction(&self, transaction_id: Option<TransactionId>) {
+        self.state.lock().open_transaction = Some(transaction_id);
+    }
+
     /// Keeps `rows` for `DoGet`, and returns their ticket.
     pub(super) fn store_result(&self, rows: Rows) -> Bytes {
         // Random, so that a ticket from before a reconnect never names another result.

@@ -44,8 +44,7 @@ impl Statement {
             .decode(handle)
             .map_err(create_invalid_status)?;
         let transaction_id = call
-            .authorization
-            .transaction_id
+            .get_implicit_transaction()
             .map(|id| id.0)
             .or(statement.transaction_id);
         Ok(Self {
@@ -125,6 +124,7 @@ pub(super) async fn get_flight_info(
     descriptor: FlightDescriptor,
 ) -> Result<Response<FlightInfo>, Status> {
     let command = decode_command(&descriptor.cmd)?;
+    let is_sql_info = matches!(command, Command::CommandGetSqlInfo(_));
     let (rows, row_count, commit_sequence) = match get_query_statement(call, &command)? {
         Some(statement) => {
             let outcome = statement.execute(call, None).await?;
@@ -147,7 +147,14 @@ pub(super) async fn get_flight_info(
     info.endpoint.extend(rows.map(|rows| {
         FlightEndpoint::new().with_ticket(Ticket::new(call.session.store_result(rows)))
     }));
-    Ok(create_response(info, commit_sequence))
+    let response = create_response(info, commit_sequence);
+    if is_sql_info {
+        let transaction_id = call.get_implicit_transaction();
+        return call
+            .authorization
+            .announce_transaction(response, transaction_id);
+    }
+    Ok(response)
 }
 
 pub(super) async fn get_result_schema(call: &Call, command: Command) -> Result<SchemaRef, Status> {

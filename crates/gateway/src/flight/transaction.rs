@@ -1,37 +1,62 @@
 //! How a request names its transaction.
 //!
 //! The ADBC driver sends no transaction id with a bulk ingest, and a stale one with a statement that
-//! it prepared before the last commit. The connection cannot stand in for the id, because gRPC
-//! reconnects silently after a failover. But the driver replaces its `authorization` header with
-//! the one in a response, so `BeginTransaction` answers `Bearer TOKEN;transaction=ID`, and
-//! `EndTransaction` answers `Bearer TOKEN`.
+//! it prepared before the last commit. Two sources supply the id, since neither suffices alone:
+//!
+//! - The connection remembers its open transaction, but gRPC reconnects silently after a failover.
+//! - The driver replaces its `authorization` header with the one in a response, so
+//!   `BeginTransaction` answers `Bearer TOKEN;transaction=ID` and `EndTransaction` answers
+//!   `Bearer TOKEN;transaction=none`. After a streaming call such as these it does so on another
+//!   goroutine, so its next request may still carry the previous header.
+//!
+//! The connection therefore decides once it has seen either call, and the header until then. Both
+//! apply only to clients that echo the header. `GetSqlInfo`, a unary call that the driver needs
+//! before any transaction, gives them their first one. See journal/flight-transactions.md.
 
 use bytes::Bytes;
 use tonic::metadata::MetadataMap;
 use tonic::{Response, Status};
 
-use super::create_invalid_status;
+use super::{FlightSession, create_invalid_status};
 use crate::sequencer::TransactionId;
 
 const HEADER_NAME: &str = "authorization";
 const SEPARATOR: &str = ";transaction=";
+const NO_TRANSACTION: &str = "none";
 
 pub struct Authorization {
     pub credentials: String,
-    pub transaction_id: Option<TransactionId>,
+    /// Whether the header is one that a gateway announced.
+    is_echoed: bool,
+    transaction_id: Option<TransactionId>,
 }
 
 impl Authorization {
     pub fn parse(header: &str) -> Self {
         let parts = header
             .split_once(SEPARATOR)
-            .and_then(|(credentials, id)| Some((credentials, id.parse().ok()?)));
+            .and_then(|(credentials, id)| match id {
+                NO_TRANSACTION => Some((credentials, None)),
+                id => Some((credentials, Some(TransactionId(id.parse().ok()?)))),
+            });
         Self {
             credentials: parts
                 .map_or(header, |(credentials, _)| credentials)
                 .to_owned(),
-            transaction_id: parts.map(|(_, id)| TransactionId(id)),
+            is_echoed: parts.is_some(),
+            transaction_id: parts.and_then(|(_, id)| id),
         }
+    }
+
+    /// The transaction of a request whose message names none.
+    pub(super) fn get_implicit_transaction(
+        &self,
+        session: &FlightSession,
+    ) -> Option<TransactionId> {
+        let transaction_id = session
+            .get_open_transaction()
+            .unwrap_or(self.transaction_id);
+        transaction_id.filter(|_| self.is_echoed)
     }
 
     pub(super) fn from_metadata(metadata: &MetadataMap) -> Self {
@@ -49,10 +74,8 @@ impl Authorization {
         mut response: Response<T>,
         transaction_id: Option<TransactionId>,
     ) -> Result<Response<T>, Status> {
-        let suffix = transaction_id
-            .map(|id| format!("{SEPARATOR}{}", id.0))
-            .unwrap_or_default();
-        let header = format!("{}{suffix}", self.credentials)
+        let id = transaction_id.map_or(NO_TRANSACTION.to_owned(), |id| id.0.to_string());
+        let header = format!("{}{SEPARATOR}{id}", self.credentials)
             .parse()
             .map_err(create_invalid_status)?;
         response.metadata_mut().insert(HEADER_NAME, header);
