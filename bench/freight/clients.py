@@ -46,7 +46,8 @@ def create_tables(sink: Sink, workload: Workload, has_keys: bool = True) -> None
 def run_job(emit: Emit, period: Period, sink: Sink, workload: Workload, job: Job) -> None:
     phase = job.index * GOLDEN_RATIO % 1
     with contextlib.closing(sink):
-        sink.execute("SELECT 1")
+        # The job continues where an earlier run ended.
+        initial_row_count = sink.count_rows(job.table_name)
         for batch_index in itertools.count():
             scheduled_at = period.start_time + (batch_index + phase) * job.batch_interval_seconds
             if scheduled_at >= period.end_time:
@@ -54,7 +55,7 @@ def run_job(emit: Emit, period: Period, sink: Sink, workload: Workload, job: Job
             if time.time() > period.end_time + OVERRUN_LIMIT_SECONDS:
                 emit(Overrun(f"job {job.index}", time.time() - scheduled_at))
                 return
-            first_event_id = job.history_row_count + batch_index * job.batch_row_count
+            first_event_id = initial_row_count + batch_index * job.batch_row_count
             batch = workload.create_events(job, first_event_id, job.batch_row_count)
             sleep_until(scheduled_at)
             sent_at = time.time()

@@ -3,6 +3,7 @@
 import contextlib
 import datetime
 import shutil
+import sys
 import time
 from pathlib import Path
 
@@ -41,7 +42,8 @@ def audit_snapshots(
 ) -> None:
     """Records the row counts of every snapshot, and checks every new row when it first appears."""
     snapshot_id = source.read_latest_snapshot_id() - 1
-    row_counts = [job.history_row_count for job in workload.jobs]
+    # The first snapshot's rows are older than the run, and can exceed what one host can read.
+    row_counts = [sys.maxsize] * workload.job_count
     while time.time() < period.end_time:
         if source.read_latest_snapshot_id() <= snapshot_id:
             time.sleep(0.2)

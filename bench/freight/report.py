@@ -75,7 +75,11 @@ def check_prefixes(result: Result, clock_error_seconds: float) -> Iterator[str]:
     """Every snapshot holds whole writes, in acknowledgment order, up to `sealed_at` at least."""
     writes = result.select(Write)
     boundaries = {(write.job_index, write.position) for write in writes}
-    boundaries |= {(job.index, job.history_row_count) for job in result.workload.jobs}
+    for job in result.workload.jobs:
+        starts = (
+            one.position - job.batch_row_count for one in writes if one.job_index == job.index
+        )
+        boundaries.add((job.index, min(starts, default=job.history_row_count)))
     for snapshot in result.select(Snapshot):
         name = f"snapshot {snapshot.snapshot_id}"
         for job_index, row_count in set(enumerate(snapshot.row_counts)) - boundaries:

@@ -20,6 +20,8 @@ class Sink(Protocol):
 
     def execute(self, statement: str) -> object: ...
 
+    def count_rows(self, table_name: str) -> int: ...
+
     def load(self, table_name: str, data: pa.RecordBatchReader) -> None:
         """Appends a stream to the table, and creates the table if it does not exist."""
 
@@ -47,6 +49,9 @@ class GatewaySink(pagelayer.Writer):
             ca_file=endpoints.ca_file,
             call_timeout_seconds=call_timeout_seconds,
         )
+
+    def count_rows(self, table_name: str) -> int:
+        return int(self.query(f"SELECT count(*) FROM {table_name}")[0][0].as_py())
 
     def load(self, table_name: str, data: pa.RecordBatchReader) -> None:
         self.ingest(table_name, data.read_all(), "create_append")

@@ -109,6 +109,9 @@ class ServerClient:
         with writer:
             writer.write_table(table)
 
+    def count_rows(self, table_name: str) -> int:
+        return int(self.execute(f"SELECT count(*) FROM {table_name}")[0][0])
+
     def load(self, table_name: str, data: pa.RecordBatchReader) -> None:
         self.send_table("load", table_name, data.read_all())
 
