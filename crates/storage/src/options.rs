@@ -34,6 +34,9 @@ pub struct Options {
     /// Bytes per second that the scrubber verifies.
     #[arg(long, value_name = "SIZE", default_value_t = DEFAULT_SCRUB_RATE)]
     pub scrub_rate: ByteSize,
+    /// Size at which a file of pages is closed.
+    #[arg(long, value_name = "SIZE", default_value_t = ByteSize(DEFAULT_SEGMENT_BYTES))]
+    pub segment_size: ByteSize,
 }
 
 impl Options {
@@ -42,6 +45,7 @@ impl Options {
             failure_domain: self.failure_domain.as_ref().unwrap_or(&self.name).clone(),
             repair_rate: self.repair_rate,
             scrub_rate: self.scrub_rate,
+            segment_bytes: self.segment_size.0,
             ..NodeOptions::new(&self.name, address)
         }
     }
@@ -86,7 +90,7 @@ impl NodeOptions {
         }
         ensure!(
             self.segment_bytes <= MAX_SEGMENT_BYTES,
-            "segment_bytes is {}: expected at most {MAX_SEGMENT_BYTES}",
+            "--segment-size is {} bytes: expected at most {MAX_SEGMENT_BYTES}",
             self.segment_bytes
         );
         Ok(())

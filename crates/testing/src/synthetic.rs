@@ -7,7 +7,7 @@ use pagelayer_client::{
     compact_database,
 };
 use pagelayer_core::{
-    Checksum, DatabaseId, Epoch, FileId, FileSizes, Geometry, RecoveryPoint, SnapshotId,
+    Checksum, DatabaseId, Epoch, FileId, FileSizes, Geometry, PageKey, RecoveryPoint, SnapshotId,
     SnapshotRecord, SnapshotSelector, TableDigest,
 };
 use pagelayer_rpc::protocol::metadata::{
@@ -86,6 +86,8 @@ pub struct SyntheticDatabase {
     pub pages: PageWriter,
     recovery_point: RecoveryPoint,
     pub digest: TableDigest,
+    /// Its blocks may be larger than the generated pages, which readers pad with zeros.
+    pub geometry: Geometry,
     /// The newest snapshot; its id is 0 before the first seal.
     pub latest: SyntheticSnapshot,
 }
@@ -103,6 +105,9 @@ impl SyntheticDatabase {
             pages: PageWriter::new(client, Epoch::default()),
             recovery_point: RecoveryPoint::default(),
             digest: TableDigest::default(),
+            geometry: Geometry {
+                block_bytes: page_bytes as u32,
+            },
             latest: SyntheticSnapshot {
                 database_id,
                 id: SnapshotId(0),
@@ -158,21 +163,54 @@ impl SyntheticDatabase {
             } else {
                 self.latest.block_versions.push(snapshot_id.0 as u32);
             }
-            let page = self.pages.write(self.latest.generate_page(block_id)).await;
-            self.digest.add(key, page.checksum);
-            layer_writer
-                .push(IndexEntry {
-                    key,
-                    snapshot_id,
-                    page: Some(page),
-                })
-                .await?;
+            let bytes = self.latest.generate_page(block_id);
+            self.write_page(&mut layer_writer, key, bytes).await?;
         }
-        let layer = layer_writer.finish(snapshot_id, snapshot_id).await?;
+        self.commit_layer(layer_writer).await
+    }
 
-        let geometry = Geometry {
-            block_bytes: self.latest.page_bytes as u32,
+    /// Replaces the headers and the first blocks by those of a DuckDB file, and seals, so that a
+    /// gateway can open the database. Call it last: `latest` does not describe these pages.
+    pub async fn seal_file(&mut self, file: Bytes) -> Result<SnapshotId> {
+        let mut layer_writer = LayerWriter::new(&self.pages);
+        for page_number in 0..self
+            .geometry
+            .page_count(FileId::Database, file.len() as u64)
+        {
+            let key = PageKey {
+                file: FileId::Database,
+                page_number,
+            };
+            if let Some(block_id) = page_number.checked_sub(Geometry::HEADER_PAGE_COUNT) {
+                self.digest
+                    .remove(key, Checksum::compute(&self.latest.generate_page(block_id)));
+            }
+            let offset = self.geometry.page_offset(key) as usize;
+            let bytes = file.slice(offset..offset + self.geometry.page_bytes(key));
+            self.write_page(&mut layer_writer, key, bytes).await?;
+        }
+        self.commit_layer(layer_writer).await
+    }
+
+    async fn write_page(
+        &mut self,
+        layer_writer: &mut LayerWriter,
+        key: PageKey,
+        bytes: Bytes,
+    ) -> Result<()> {
+        let page = self.pages.write(bytes).await;
+        self.digest.add(key, page.checksum);
+        let entry = IndexEntry {
+            key,
+            snapshot_id: self.latest.id.next(),
+            page: Some(page),
         };
+        layer_writer.push(entry).await
+    }
+
+    async fn commit_layer(&mut self, layer_writer: LayerWriter) -> Result<SnapshotId> {
+        let (snapshot_id, geometry) = (self.latest.id.next(), self.geometry);
+        let layer = layer_writer.finish(snapshot_id, snapshot_id).await?;
         let mut file_sizes = FileSizes::default();
         file_sizes[FileId::Database] = Some(
             geometry.page_offset(Geometry::block_key(self.latest.block_versions.len() as u64)),

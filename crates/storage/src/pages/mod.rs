@@ -46,6 +46,7 @@ pub struct Usage {
 /// Methods that are not `async` may block on the disk or on the catalog.
 pub struct PageStore {
     directory: Directory,
+    max_segment_bytes: usize,
     catalog: RwLock<Catalog>,
     open_files: Mutex<BTreeMap<SegmentNumber, Arc<dyn DiskFile>>>,
     write_queue: mpsc::Sender<writer::PendingWrite>,

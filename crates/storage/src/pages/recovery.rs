@@ -70,11 +70,12 @@ impl PageStore {
         let (write_queue, pending_writes) = mpsc::channel(MAX_QUEUED_WRITE_COUNT);
         let store = Arc::new(Self {
             directory: directory.clone(),
+            max_segment_bytes: max_segment_bytes as usize,
             catalog: RwLock::new(catalog),
             open_files: Mutex::default(),
             write_queue,
         });
-        let writer = SegmentWriter::new(store.clone(), next_number, max_segment_bytes);
+        let writer = SegmentWriter::new(store.clone(), next_number);
         Ok((
             store,
             AbortOnDropHandle::new(tokio::spawn(writer.run(pending_writes))),

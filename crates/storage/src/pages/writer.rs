@@ -106,7 +106,7 @@ impl PageStore {
                 offset,
                 length,
             });
-            if records.len() >= WRITE_BYTES {
+            if records.len() >= WRITE_BYTES.min(self.max_segment_bytes) {
                 writes.push((std::mem::take(&mut records), std::mem::take(&mut entries)));
             }
         }
@@ -141,16 +141,14 @@ struct OpenSegment {
 pub struct SegmentWriter {
     store: Arc<PageStore>,
     next_number: SegmentNumber,
-    max_segment_bytes: u64,
     open_segment: Option<OpenSegment>,
 }
 
 impl SegmentWriter {
-    pub fn new(store: Arc<PageStore>, next_number: SegmentNumber, max_segment_bytes: u64) -> Self {
+    pub fn new(store: Arc<PageStore>, next_number: SegmentNumber) -> Self {
         Self {
             store,
             next_number,
-            max_segment_bytes,
             open_segment: None,
         }
     }
@@ -165,7 +163,7 @@ impl SegmentWriter {
             } else {
                 EXCLUSIVE_BATCH_BYTES
             };
-            while batch_bytes < max_batch_bytes
+            while batch_bytes < max_batch_bytes.min(self.store.max_segment_bytes)
                 && let Ok(write) = pending_writes.try_recv()
             {
                 batch_bytes += write.records.len();
@@ -199,7 +197,7 @@ impl SegmentWriter {
             let _ = segment.file.set_size(segment.size_bytes);
         }
         let is_open = result.is_ok()
-            && segment.size_bytes < self.max_segment_bytes
+            && segment.size_bytes < self.store.max_segment_bytes as u64
             && segment.record_count < MAX_SEGMENT_RECORD_COUNT;
 
         let mut catalog = self.store.catalog.write();

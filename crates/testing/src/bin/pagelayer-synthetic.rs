@@ -28,6 +28,7 @@ struct Arguments {
     /// The database to create.
     #[arg(long)]
     database: String,
+    /// The stored size of each block of 256 KiB.
     #[arg(long)]
     page_bytes: usize,
 }
@@ -39,6 +40,8 @@ enum Command {
     Append { page_count: u64 },
     /// Replaces random pages, and seals.
     Overwrite { page_count: usize },
+    /// Puts a DuckDB file in front of the generated pages, and seals.
+    Install { path: PathBuf },
     /// Compares random pages of the latest snapshot with what was written.
     Verify { page_count: usize },
     /// Reads and verifies random pages, without a cache, in a closed loop.
@@ -56,6 +59,7 @@ async fn main() -> anyhow::Result<()> {
     let client = connect(&config).await?;
     let mut database =
         SyntheticDatabase::create(&client, &arguments.database, arguments.page_bytes).await?;
+    database.geometry.block_bytes = 256 * 1024;
     let mut random = SmallRng::seed_from_u64(0);
     let mut lines = BufReader::new(tokio::io::stdin()).lines();
     while let Some(line) = lines.next_line().await? {
@@ -73,6 +77,9 @@ async fn main() -> anyhow::Result<()> {
             }
             Command::Overwrite { page_count } => {
                 database.seal(select_blocks(page_count)).await?;
+            }
+            Command::Install { path } => {
+                database.seal_file(std::fs::read(path)?.into()).await?;
             }
             Command::Verify { page_count } => {
                 let reader = database
