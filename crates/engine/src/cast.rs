@@ -68,24 +68,34 @@ impl Caster {
         let input = Input::register(batch.clone().into())?;
         let output = self
             .select(&expressions, &input.to_sql())
-            .map_err(|error| {
-                let mut columns = table.columns.iter().zip(&sources);
-                let is_data_error = error.kind == EngineErrorKind::Invalid;
-                columns
-                    .find_map(|(column, source)| {
-                        self.explain_failure(
-                            &table.name,
-                            column,
-                            batch.project(&[source.filter(|_| is_data_error)?]).ok()?,
-                            preceding_row_count,
-                        )
-                    })
-                    .unwrap_or(error)
+            .map_err(|error| match error.kind {
+                EngineErrorKind::Invalid => self
+                    .find_invalid_value(table, &batch, preceding_row_count)
+                    .unwrap_or(error),
+                _ => error,
             })?;
         for (column, array) in table.columns.iter().zip(output.columns()) {
             check_not_null(&table.name, column, array, preceding_row_count)?;
         }
         Ok(output)
+    }
+
+    /// An error that names a value of `batch` that its column cannot hold, if there is one.
+    pub fn find_invalid_value(
+        &self,
+        table: &TableDefinition,
+        batch: &RecordBatch,
+        preceding_row_count: usize,
+    ) -> Option<EngineError> {
+        let sources = match_columns(table, batch.schema_ref()).ok()?;
+        table
+            .columns
+            .iter()
+            .zip(sources)
+            .find_map(|(column, source)| {
+                let values = batch.project(&[source?]).ok()?;
+                self.explain_failure(&table.name, column, values, preceding_row_count)
+            })
     }
 
     /// If the only column of `batch` does not cast, bisects it for the first value that fails.

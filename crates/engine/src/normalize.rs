@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use arrow::array::{Array, AsArray, RecordBatch, make_array};
-use arrow::compute::{CastOptions, cast_with_options};
+use arrow::array::{Array, ArrayRef, AsArray, RecordBatch, UnionArray, make_array};
+use arrow::compute::{CastOptions, cast_with_options, union_extract};
 use arrow::datatypes::*;
 use arrow::error::ArrowError;
 use pagelayer_engine_protocol::frame::Rows;
@@ -22,10 +22,6 @@ pub fn normalize_rows(rows: Rows) -> EngineResult<Rows> {
         return Ok(rows);
     }
     let schema = Arc::new(Schema::new(fields));
-    let options = CastOptions {
-        safe: false,
-        ..CastOptions::default()
-    };
     let mut batches = Vec::new();
     for batch in &rows.batches {
         let columns = batch
@@ -33,7 +29,7 @@ pub fn normalize_rows(rows: Rows) -> EngineResult<Rows> {
             .iter()
             .zip(schema.fields())
             .map(|(column, field)| {
-                cast_with_options(column, field.data_type(), &options)
+                convert_array(column, field.data_type())
                     .map_err(|error| create_column_error(field, error))
             });
         batches.push(RecordBatch::try_new(
@@ -42,6 +38,27 @@ pub fn normalize_rows(rows: Rows) -> EngineResult<Rows> {
         )?);
     }
     Ok(Rows { schema, batches })
+}
+
+fn convert_array(array: &dyn Array, target: &DataType) -> Result<ArrayRef, ArrowError> {
+    let (Some(union), DataType::Union(members, _)) = (array.as_union_opt(), target) else {
+        let options = CastOptions {
+            safe: false,
+            ..CastOptions::default()
+        };
+        return cast_with_options(array, target, &options);
+    };
+    // Arrow has no cast between unions.
+    let children = members
+        .iter()
+        .map(|(_, member)| convert_array(&union_extract(union, member.name())?, member.data_type()))
+        .collect::<Result<_, _>>()?;
+    Ok(Arc::new(UnionArray::try_new(
+        members.clone(),
+        union.type_ids().clone(),
+        None,
+        children,
+    )?))
 }
 
 fn create_column_error(field: &Field, error: ArrowError) -> EngineError {
@@ -125,6 +142,13 @@ fn normalize_type(data_type: &DataType) -> DataType {
         }
         DataType::Struct(fields) => DataType::Struct(fields.iter().map(normalize_field).collect()),
         DataType::Map(entries, is_sorted) => DataType::Map(normalize_field(entries), *is_sorted),
+        DataType::Union(members, _) => DataType::Union(
+            members
+                .iter()
+                .map(|(type_id, member)| (type_id, normalize_field(member)))
+                .collect(),
+            UnionMode::Sparse,
+        ),
         other => other.clone(),
     }
 }

@@ -136,11 +136,9 @@ impl Session {
             Request::Rollback => self.rollback().map(|()| Reply::Done)?,
             Request::DescribeTable(table) => self.describe_table(&table, &mut streams)?,
             Request::ResolveTable(table) => Reply::Name(tables::resolve_table(connection, &table)?),
-            Request::Append(table) => Reply::RowCount(tables::append_rows(
-                connection,
-                &table,
-                require_rows(rows)?,
-            )?),
+            Request::Append(table) => {
+                Reply::RowCount(self.append_rows(&table, require_rows(rows)?)?)
+}
             Request::RewriteLastRows(table, row_count) => {
                 Reply::RowCount(self.run_atomically(|| {
                     self.database
@@ -299,6 +297,30 @@ impl Session {
         let (schema, batches) = output.rows.map(|rows| (rows.schema, rows.batches)).unzip();
         self.result = batches.map(|batches| OpenResult::Buffered(batches.into()));
         Ok((changed_row_count, schema))
+    }
+
+    fn append_rows(&self, table: &TableName, rows: Rows) -> EngineResult<u64> {
+        let batches = rows.batches.clone();
+        tables::append_rows(&self.connection, table, rows).map_err(|error| {
+            // DuckDB's error names no column, and it has aborted this connection's transaction.
+            let find_invalid_value = || {
+                let connection = self.database.instance.connect().ok()?;
+                let (definition, _) =
+                    tables::describe_table(&connection, &self.caster, &table.to_reference())
+                        .ok()??;
+                let mut row_count = 0;
+                batches.iter().find_map(|batch| {
+                    row_count += batch.num_rows();
+                    self.caster
+                        .find_invalid_value(&definition, batch, row_count - batch.num_rows())
+                })
+            };
+            let is_cast_error = error.message.starts_with("Conversion Error");
+            is_cast_error
+                .then(find_invalid_value)
+                .flatten()
+                .unwrap_or(error)
+        })
     }
 
     /// Runs several statements in the open transaction, or in a new one.

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use anyhow::{Context, anyhow, ensure};
 use axum::body::Body;
 use axum::http::Request;
+use clap::ValueEnum;
 use futures::TryStreamExt;
 use pagelayer_core::{Checksum, CommitSequence};
 use pagelayer_gateway::engine::{FileFormat, TextOptions};
@@ -174,7 +175,7 @@ async fn load_inputs(
             } else {
                 LoadMode::Append
             },
-            format: options.format,
+            format: options.format.or(find_json_format(&input.path)),
         };
         let uri = format!(
             "/v1/load?{}&{}",
@@ -212,6 +213,13 @@ async fn load_inputs(
         report.files.push(file_report);
     }
     Ok(report)
+}
+
+/// Malformed JSON could otherwise pass for CSV.
+fn find_json_format(path: &Path) -> Option<FileFormat> {
+    FileFormat::from_str(path.extension()?.to_str()?, true)
+        .ok()
+        .filter(|format| *format == FileFormat::Json)
 }
 
 async fn create_request(

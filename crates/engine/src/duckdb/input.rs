@@ -26,6 +26,8 @@ static NEXT_INPUT_ID: AtomicI64 = AtomicI64::new(0);
 pub struct Input {
     id: i64,
     function_name: &'static str,
+    /// The columns of type `arrow.json`, whose text DuckDB's importer does not validate.
+    json_indexes: Vec<usize>,
 }
 
 pub(super) struct Parts {
@@ -69,12 +71,26 @@ impl Input {
         } else {
             SERIAL_FUNCTION_NAME
         };
+        let fields = input.schema.fields();
+        let json_indexes = (0..fields.len())
+            .filter(|&index| fields[index].extension_type_name() == Some("arrow.json"))
+            .collect();
         INPUTS.lock().insert(id, input);
-        Ok(Self { id, function_name })
+        Ok(Self {
+            id,
+            function_name,
+            json_indexes,
+        })
     }
 
     pub fn to_sql(&self) -> String {
-        format!("system.main.{}({})", self.function_name, self.id)
+        let scan = format!("system.main.{}({})", self.function_name, self.id);
+        if self.json_indexes.is_empty() {
+            return scan;
+        }
+        let create_cast = |index| format!("c{index}::VARCHAR::JSON AS c{index}");
+        let casts = Vec::from_iter(self.json_indexes.iter().map(create_cast));
+        format!("(SELECT * REPLACE ({}) FROM {scan})", casts.join(", "))
     }
 }
 

@@ -46,12 +46,16 @@ pub fn count_line_breaks(text: &[u8]) -> u64 {
     (0..text.len()).filter(|&index| is_break(index)).count() as u64
 }
 
-fn parse_rows(sample: &[u8], delimiter: u8) -> Vec<Row> {
-    let mut reader = csv::ReaderBuilder::new()
+pub fn create_csv_reader<R: std::io::Read>(input: R, delimiter: u8) -> csv::Reader<R> {
+    csv::ReaderBuilder::new()
         .delimiter(delimiter)
         .has_headers(false)
         .flexible(true)
-        .from_reader(sample);
+        .from_reader(input)
+}
+
+fn parse_rows(sample: &[u8], delimiter: u8) -> Vec<Row> {
+    let mut reader = create_csv_reader(sample, delimiter);
     let (mut rows, mut record) = (Vec::<Row>::new(), csv::ByteRecord::new());
     let (mut line, mut previous_start) = (1, 0);
     let is_break = |byte: &&u8| matches!(byte, b'\r' | b'\n');

@@ -104,6 +104,19 @@ pub fn is_iso_date(text: &str) -> bool {
         && !text.ends_with(['m', 'M'])
 }
 
+/// Whether `text` is a valid date or timestamp as DuckDB prints it. Much faster than `parse_date`.
+pub fn is_canonical_date(text: &str) -> bool {
+    const PATTERN: &[u8] = b"0000-00-00 00:00:00.000000";
+    let matches_pattern = |(byte, pattern): (u8, &u8)| match pattern {
+        b'0' => byte.is_ascii_digit(),
+        b' ' => matches!(byte, b' ' | b'T'),
+        _ => byte == *pattern,
+    };
+    matches!(text.len(), 10 | 19 | 21..=26)
+        && text.bytes().zip(PATTERN).all(matches_pattern)
+        && text.parse::<Date>().is_ok()
+}
+
 pub fn parse_date(text: &str) -> Option<DateText<'_>> {
     let (matched_text, [first, separator, second, third]) = DATE.captures(text)?.extract();
     let time = match &text[matched_text.len()..] {

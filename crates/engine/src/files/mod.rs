@@ -4,6 +4,7 @@
 mod csv_layout;
 mod dates;
 mod decoding;
+mod line_breaks;
 mod numbers;
 mod profile;
 mod text;
@@ -26,6 +27,7 @@ use crate::database::{convert_path, create_memory_instance};
 use crate::duckdb::{Connection, Instance};
 
 const ARROW_FILE_MAGIC: &[u8] = b"ARROW1";
+const NICE_INCREMENT: i32 = 5;
 
 static INSTANCE: OnceLock<Instance> = OnceLock::new();
 
@@ -64,6 +66,12 @@ fn open_file(request: ReadFile) -> EngineResult<(SchemaRef, Batches, Option<u64>
     let instance = match INSTANCE.get() {
         Some(instance) => instance,
         None => {
+            // Threads inherit the priority, so parsing yields the cores to acknowledgments.
+            let _ = rustix::process::nice(NICE_INCREMENT);
+            rayon::ThreadPoolBuilder::new()
+                .num_threads(request.settings.thread_count.unwrap_or(0))
+                .build_global()
+                .map_err(EngineError::fatal)?;
             let instance = create_memory_instance(&request.settings)?;
             INSTANCE.get_or_init(|| instance)
         }

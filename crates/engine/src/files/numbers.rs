@@ -15,6 +15,11 @@ fn is_digits(text: &str) -> bool {
     text.bytes().all(|byte| byte.is_ascii_digit())
 }
 
+/// Whether `text` is an integer that needs no rewriting and cannot be a code with leading zeros.
+pub fn is_plain_integer(text: &str) -> bool {
+    !text.is_empty() && is_digits(text) && (text.len() == 1 || !text.starts_with('0'))
+}
+
 pub fn is_non_finite(text: &str) -> bool {
     ["nan", "inf", "infinity"].iter().any(|word| {
         text.trim_start_matches(['-', '+'])

@@ -2,13 +2,15 @@
 
 use pagelayer_engine_protocol::files::{DateOrder, DecimalSeparator};
 
-use super::dates::{DATE_ORDERS, is_iso_date, parse_date, parse_time};
-use super::numbers::{is_non_finite, parse_number};
+use super::dates::{DATE_ORDERS, is_canonical_date, is_iso_date, parse_date, parse_time};
+use super::numbers::{is_non_finite, is_plain_integer, parse_number};
 
 /// Longer integers may not fit a BIGINT.
 const MAX_INTEGER_DIGIT_COUNT: usize = 18;
 /// Enough to print any DOUBLE.
 const MAX_DOUBLE_DIGIT_COUNT: usize = 17;
+/// Fewer numbers do not show that a column is meant to hold numbers.
+const MIN_OUTLIER_NUMBER_COUNT: usize = 3;
 
 /// Whether `text` means NULL in a column that does not hold text.
 pub fn is_null_marker(text: &str) -> bool {
@@ -44,6 +46,9 @@ pub struct Profile {
     /// The type is given, so a value that does not parse is reported later and ends nothing here.
     has_fixed_type: bool,
     has_values: bool,
+    /// In a new column, the values that are not numbers, counted until there are two.
+    non_numbers: Vec<Example>,
+    number_count: usize,
     /// Values that are numbers only with a decimal point, only with a comma, or differently with both.
     pub point_example: Option<Example>,
     pub comma_example: Option<Example>,
@@ -68,6 +73,8 @@ impl Profile {
             is_boolean: is_number && !has_fixed_type,
             has_fixed_type,
             has_values: false,
+            non_numbers: Vec::new(),
+            number_count: 0,
             point_example: None,
             comma_example: None,
             ambiguous_number: None,
@@ -83,7 +90,11 @@ impl Profile {
 
     /// Whether more values can change anything.
     pub fn is_open(&self) -> bool {
-        self.is_number || self.is_date || self.is_time || self.is_boolean
+        self.is_number
+            || self.is_date
+            || self.is_time
+            || self.is_boolean
+            || self.non_numbers.len() == 1
     }
 
     pub fn add_value(&mut self, text: &str, row_number: usize) {
@@ -94,17 +105,29 @@ impl Profile {
         self.is_boolean &= text.eq_ignore_ascii_case("true") || text.eq_ignore_ascii_case("false");
         self.is_time = self.is_time
             && parse_time(text).is_some_and(|time| time.zone.is_none() && time.seconds.len() <= 10);
-        self.is_number =
-            self.is_number && (self.add_number(text, row_number) || self.has_fixed_type);
+        if self.is_number || self.non_numbers.len() == 1 {
+            self.is_number &= self.add_number(text, row_number) || self.has_fixed_type;
+        }
         self.is_date = self.is_date && (self.add_date(text, row_number) || self.has_fixed_type);
     }
 
     fn add_number(&mut self, text: &str, row_number: usize) -> bool {
+        if is_plain_integer(text) {
+            self.number_count += 1;
+            self.max_digit_count = self.max_digit_count.max(text.len());
+            return true;
+        }
         let with_point = parse_number(text, DecimalSeparator::Point);
         let with_comma = parse_number(text, DecimalSeparator::Comma);
         let (example, number) = match (&with_point, &with_comma) {
             (None, None) => {
                 self.has_fraction = [true; 2];
+                if !is_non_finite(text) && !self.has_fixed_type {
+                    self.non_numbers.push(Example {
+                        row_number,
+                        text: text.to_owned(),
+                    });
+                }
                 return is_non_finite(text);
             }
             (Some(number), None) => (Some(&mut self.point_example), number),
@@ -114,6 +137,7 @@ impl Profile {
                 number,
             ),
         };
+        self.number_count += 1;
         if let Some(example @ None) = example {
             *example = Some(Example {
                 row_number,
@@ -148,6 +172,10 @@ impl Profile {
         if self.has_fixed_type && is_iso_date(text) {
             return true;
         }
+        if is_canonical_date(text) {
+            self.has_time |= text.len() > "2024-12-31".len();
+            return true;
+        }
         let Some(date) = parse_date(text) else {
             return false;
         };
@@ -179,6 +207,13 @@ impl Profile {
             });
         }
         true
+    }
+
+    /// The value that alone would make a column of numbers text, such as "Total" or "#DIV/0!".
+    pub fn get_only_non_number(&self) -> Option<&Example> {
+        let is_outlier =
+            self.non_numbers.len() == 1 && self.number_count >= MIN_OUTLIER_NUMBER_COUNT;
+        self.non_numbers.first().filter(|_| is_outlier)
     }
 
     /// Whether a new column holds numbers. Values with both separators stay text.

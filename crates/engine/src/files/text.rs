@@ -8,15 +8,18 @@ use arrow::array::{Array, ArrayRef, AsArray, RecordBatch, StringBuilder};
 use arrow::datatypes::{Schema, SchemaRef};
 use pagelayer_engine_protocol::files::{DateOrder, DecimalSeparator, TextOptions};
 use pagelayer_engine_protocol::types::*;
+use rayon::prelude::*;
 
 use super::csv_layout::find_column;
 use super::dates::{is_iso_date, parse_date, parse_time};
-use super::numbers::{is_non_finite, parse_number};
+use super::numbers::{is_non_finite, is_plain_integer, parse_number};
 use super::profile::{Example, Profile, is_null_marker};
 use super::text_sources::{SourceColumn, TextSource};
 use super::{Batches, stream_query};
 use crate::cast::{Caster, shorten};
 use crate::duckdb::Instance;
+
+const GROUP_BYTES: usize = 32 << 20;
 
 #[derive(Clone, Copy, PartialEq)]
 enum Category {
@@ -115,6 +118,9 @@ impl Column {
         output: &mut String,
     ) -> Result<(), &'static str> {
         match category {
+            Category::Integer | Category::Fraction if is_plain_integer(text) => {
+                output.push_str(text)
+            }
             Category::Integer | Category::Fraction => match parse_number(text, self.separator) {
                 _ if is_json && text.contains(',') => return Err("is not a JSON number"),
                 Some(number) if category == Category::Integer && !number.is_exact_integer() => {
@@ -180,7 +186,7 @@ fn create_unknown_column_error(table: &TableDefinition, name: &str) -> EngineErr
 }
 
 pub fn read_text(
-    instance: &Instance,
+    instance: &'static Instance,
     source: TextSource,
     table: Option<&TableDefinition>,
     options: &TextOptions,
@@ -224,11 +230,7 @@ pub fn read_text(
     });
     let text_schema = Arc::new(Schema::new(Vec::from_iter(fields)));
     pagelayer_engine_protocol::columns::match_columns(&definition, &text_schema)?;
-    let mut row_count = 0;
-    let batches = source_batches.map(move |batch| {
-        let batch = batch?;
-        let preceding_row_count = row_count;
-        row_count += batch.num_rows();
+    let convert_batch = move |caster: &Caster, (batch, preceding_row_count): NumberedBatch| {
         let arrays = columns.iter().map(|column| {
             column.rewrite_array(
                 batch.column(column.source_index),
@@ -239,8 +241,49 @@ pub fn read_text(
         let batch =
             RecordBatch::try_new(text_schema.clone(), arrays.collect::<EngineResult<_>>()?)?;
         caster.cast_batch(&definition, batch, preceding_row_count)
+    };
+    let batches = group_batches(source_batches).flat_map(move |group| match group {
+        Ok(group) => group
+            .into_par_iter()
+            .map(|batch| convert_batch(&Caster(instance.connect()?), batch))
+            .collect(),
+        Err(error) => vec![Err(error)],
     });
     Ok((schema, Box::new(batches)))
+}
+
+/// A batch, and the number of rows before it.
+type NumberedBatch = (RecordBatch, usize);
+
+/// Collects the batches that the threads process at the same time.
+fn group_batches(batches: Batches) -> impl Iterator<Item = EngineResult<Vec<NumberedBatch>>> {
+    let (mut batches, mut row_count) = (batches.fuse(), 0);
+    std::iter::from_fn(move || {
+        let (mut group, mut size_bytes) = (Vec::new(), 0);
+        while size_bytes < GROUP_BYTES
+            && let Some(batch) = batches.next()
+        {
+            let batch = match batch {
+                Ok(batch) => batch,
+                Err(error) => return Some(Err(error)),
+            };
+            let preceding_row_count = row_count;
+            row_count += batch.num_rows();
+            size_bytes += batch.get_array_memory_size();
+            group.push((batch, preceding_row_count));
+        }
+        (!group.is_empty()).then_some(Ok(group))
+    })
+}
+
+/// The trimmed values of a text column, with their row numbers.
+fn get_values(group: &[NumberedBatch], column_index: usize) -> impl Iterator<Item = (&str, usize)> {
+    group.iter().flat_map(move |(batch, preceding_row_count)| {
+        let values = batch.column(column_index).as_string::<i32>().iter();
+        values
+            .zip(preceding_row_count + 1..)
+            .filter_map(|(text, row_number)| Some((text?.trim(), row_number)))
+    })
 }
 
 fn profile_columns(
@@ -248,24 +291,17 @@ fn profile_columns(
     source: &TextSource,
     columns: &mut [Column],
 ) -> EngineResult<()> {
-    let mut row_count = 0;
-    for batch in batches {
-        let batch = batch?;
-        let get_values = |index: usize| {
-            let values = batch
-                .column(index)
-                .as_string::<i32>()
-                .iter()
-                .zip(row_count + 1..);
-            values.filter_map(|(text, row_number)| Some((text?.trim(), row_number)))
-        };
+    for group in group_batches(batches) {
+        let group = group?;
         for (index, _) in source
             .columns
             .iter()
             .enumerate()
             .filter(|(_, column)| column.name.is_empty() && column.duckdb_type == "VARCHAR")
         {
-            if let Some((text, row_number)) = get_values(index).find(|(text, _)| !text.is_empty()) {
+            if let Some((text, row_number)) =
+                get_values(&group, index).find(|(text, _)| !text.is_empty())
+            {
                 return Err(EngineError::invalid(format!(
                     "field {} of row {row_number} is {}, but the header on line {} has no name for it (if that is not the header, set the option `header_line`)",
                     index + 1,
@@ -274,11 +310,13 @@ fn profile_columns(
                 )));
             }
         }
-        for column in columns.iter_mut().filter(|column| column.profile.is_open()) {
-            get_values(column.source_index)
+        let open_columns = columns
+            .par_iter_mut()
+            .filter(|column| column.profile.is_open());
+        open_columns.for_each(|column| {
+            get_values(&group, column.source_index)
                 .for_each(|(text, row_number)| column.profile.add_value(text, row_number));
-        }
-        row_count += batch.num_rows();
+        });
     }
     Ok(())
 }
@@ -304,6 +342,13 @@ fn settle_columns(
 
     for column in columns {
         let profile = &column.profile;
+        if let Some(Example { text, row_number }) = profile.get_only_non_number() {
+            return Err(column.create_error(
+                text,
+                *row_number,
+                "is the column's only value that is not a number: correct it, remove its row if that holds totals or units, or create the table first",
+            ));
+        }
         let is_integer = categorize(&column.target.duckdb_type) == Category::Integer;
         column.separator = match (options.decimal, &profile.ambiguous_number) {
             _ if !profile.holds_numbers() => DecimalSeparator::Point,

@@ -8,6 +8,7 @@ use pagelayer_engine_protocol::types::*;
 use serde_json::json;
 
 use super::csv_layout::{SAMPLE_BYTES, count_line_breaks, find_column, find_layout};
+use super::line_breaks::normalize_line_breaks;
 use super::{convert_io_error, read_prefix};
 use crate::database::convert_path;
 use crate::duckdb::Connection;
@@ -64,6 +65,7 @@ pub fn describe_csv(
     } else {
         count_line_breaks(&sample) + 1
     };
+    let path = &normalize_line_breaks(path, layout.delimiter)?;
 
     let column_indexes = 0..layout.column_names.len();
     let types: Vec<_> = column_indexes
@@ -71,7 +73,7 @@ pub fn describe_csv(
         .map(|index| format!("c{index}: 'VARCHAR'"))
         .collect();
     let fields: Vec<_> = column_indexes
-        .map(|index| format!("c{index} ~ '(?s).*\\S.*'"))
+        .map(|index| format!("regexp_matches(c{index}, '\\S')"))
         .collect();
     let query = format!(
         "FROM read_csv({}, auto_detect = false, header = false, skip = {skipped_line_count}, delim = {}, quote = '\"', escape = '\"',

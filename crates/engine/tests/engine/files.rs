@@ -68,6 +68,8 @@ async fn saved_files_load_like_clean_ones() {
         clean.trim_end(),
         &clean.replace('\n', "\r"),
         &format!("\u{feff}{}", clean.replace('\n', "\r\n")),
+        &clean.replacen('\n', "\r\n", 2),
+        &clean.replace('\n', "\n  \n"),
         &clean.replace(',', ", "),
         &clean.replace('\n', ",,\n"),
         &clean.replace('\n', "\n\n,,,\n"),
@@ -180,7 +182,7 @@ async fn inferred_types_lose_nothing() {
     let mut loader = Loader::start("").await;
     let file = "zip,long,count,ratio,flag,moment,zoned,time,version,late_text\n".to_owned()
         + &"01234,12345678901234567890,N/A,1,TRUE,1/25/2027 1:05 PM,2027-01-25T13:05:00+01:00,9:30,1.2.24,1\n".repeat(30_000)
-        + "5,5,5,0.5,false,1/26/2027,2027-01-25T13:05:00Z,23:59:59,1.3.24,x\n";
+        + &"5,5,5,0.5,false,1/26/2027,2027-01-25T13:05:00Z,23:59:59,1.3.24,x\n".repeat(2);
     let rows = loader
         .load("new", file.as_bytes(), TextOptions::default())
         .await
@@ -197,6 +199,35 @@ async fn inferred_types_lose_nothing() {
             .unwrap(),
         "VARCHAR;VARCHAR;BIGINT;DOUBLE;BOOLEAN;TIMESTAMP;TIMESTAMP WITH TIME ZONE;TIME;VARCHAR;VARCHAR"
     );
+}
+
+#[tokio::test]
+async fn a_row_of_totals_or_units_does_not_make_a_new_column_text() {
+    let mut loader = Loader::start("").await;
+    for (file, expected) in [
+        (
+            "id,weight\n1,5\n2,6\n3,7\nTotal,18\n",
+            "row 4: 'Total' is the column's only value",
+        ),
+        (
+            "id,weight\n,kg\n1,5\n2,6\n3,7\n",
+            "row 1: 'kg' is the column's only value",
+        ),
+    ] {
+        let result = loader
+            .load("new", file.as_bytes(), TextOptions::default())
+            .await;
+        let message = result.unwrap_err().message;
+        assert!(message.contains(expected), "{message}");
+    }
+}
+
+#[tokio::test]
+async fn mixed_line_breaks_stay_inside_quotes() {
+    let mut loader = Loader::start("").await;
+    let file = b"id,note\r\n1,5\" pipe\n2,\"a\n \r\nb\"\r\n \r\n3,c";
+    let rows = loader.load("new", file, TextOptions::default()).await;
+    assert_eq!(rows.unwrap(), "1,5\" pipe;2,a\n \r\nb;3,c");
 }
 
 #[tokio::test]

@@ -10,15 +10,19 @@ use parking_lot::Mutex;
 use tempfile::TempDir;
 use tokio::io::AsyncWriteExt;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio_util::task::AbortOnDropHandle;
 
 use super::connection::{ProcessConnection, create_reply_error};
 use super::process::EngineProcess;
 use super::*;
+use crate::sequencer::get_batch_bytes;
 
 /// Further loads wait, after their upload.
 const MAX_PROCESS_COUNT: usize = 8;
 const PROCESS_MEMORY_LIMIT_BYTES: u64 = 2 << 30;
-const PROCESS_THREAD_COUNT: usize = 2;
+const MAX_PROCESS_THREAD_COUNT: usize = 8;
+/// The size of the batches that are fetched while the caller processes earlier ones.
+const READ_AHEAD_BYTES: usize = 32 << 20;
 const EXIT_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(2);
 const FILE_NAME: &str = "upload";
 
@@ -36,8 +40,10 @@ pub struct FileRows {
     pub schema: SchemaRef,
     /// For CSV, the line on which the column names were found.
     pub header_line: Option<u64>,
-    pub batches: BoxStream<'static, EngineResult<RecordBatch>>,
+    pub batches: Batches,
 }
+
+type Batches = BoxStream<'static, EngineResult<RecordBatch>>;
 
 struct Reading {
     readers: Arc<FileReaders>,
@@ -51,9 +57,10 @@ struct Reading {
 impl FileReaders {
     /// Empties `directory`, and keeps uploads there.
     pub async fn new(launcher: ProcessLauncher, directory: PathBuf) -> EngineResult<Arc<Self>> {
+        let core_count = std::thread::available_parallelism().map_or(1, usize::from);
         let settings = InstanceSettings {
             memory_limit_bytes: PROCESS_MEMORY_LIMIT_BYTES,
-            thread_count: Some(PROCESS_THREAD_COUNT),
+            thread_count: Some(core_count.min(MAX_PROCESS_THREAD_COUNT)),
             ..launcher.prepare_instance(directory).await?
         };
         let permits = Arc::new(Semaphore::new(MAX_PROCESS_COUNT));
@@ -142,7 +149,7 @@ impl FileReaders {
         Ok(FileRows {
             schema: rows.schema.clone(),
             header_line: *header_line,
-            batches: batches.boxed(),
+            batches: read_ahead(batches.boxed()),
         })
     }
 
@@ -158,6 +165,29 @@ impl FileReaders {
         let connection = process.open_connection().await?;
         Ok((process, connection))
     }
+}
+
+/// Polls `batches` in a task that ends when the result is dropped.
+fn read_ahead(mut batches: Batches) -> Batches {
+    let (sender, receiver) = futures::channel::mpsc::unbounded();
+    let memory = Arc::new(Semaphore::new(READ_AHEAD_BYTES));
+    let task = AbortOnDropHandle::new(tokio::spawn(async move {
+        while let Some(batch) = batches.next().await {
+            let size_bytes = batch
+                .as_ref()
+                .map_or(0, get_batch_bytes)
+                .clamp(1, READ_AHEAD_BYTES);
+            let permit = memory.clone().acquire_many_owned(size_bytes as u32).await;
+            drop(sender.unbounded_send((batch, permit)));
+        }
+    }));
+    // A task that did not finish must not look like the end of the file.
+    let task_error = futures::stream::once(task)
+        .filter_map(async |result| Some(Err(EngineError::invalid(result.err()?))));
+    receiver
+        .map(|(batch, _permit)| batch)
+        .chain(task_error)
+        .boxed()
 }
 
 /// The crash of a reader says nothing about the database's engine.

@@ -12,6 +12,7 @@ use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt};
 use pagelayer_core::CommitSequence;
 use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
 
 use super::{HttpError, create_request_context};
 use crate::engine::*;
@@ -113,7 +114,9 @@ pub(super) async fn load_file(
         .starts_with("text/csv")
         .then_some(FileFormat::Csv));
 
+    let started_at = Instant::now();
     let upload = file_readers.store_upload(read_chunks(body)).await?;
+    let uploaded_after = started_at.elapsed();
     let reference = TableReference {
         catalog: None,
         schema,
@@ -127,6 +130,7 @@ pub(super) async fn load_file(
     let rows = file_readers
         .read_upload(upload, format, options, definition)
         .await?;
+    let opened_after = started_at.elapsed();
     let mode = match mode {
         LoadMode::CreateAppend => IngestMode::CreateAppend,
         LoadMode::Append => IngestMode::Append,
@@ -148,6 +152,7 @@ pub(super) async fn load_file(
             rows.batches.map_err(SequencerError::from).boxed(),
         )
         .await?;
+    tracing::debug!(?uploaded_after, ?opened_after, committed_after = ?started_at.elapsed(), "loaded a file");
     Ok(Json(LoadReply {
         row_count: outcome.row_count,
         commit_sequence: outcome.commit_sequence,

@@ -53,6 +53,7 @@ pub use self::error::{Result, SequencerError};
 use self::keys::Keys;
 pub use self::options::Options;
 use self::protected::ProtectedTables;
+pub(crate) use self::record::get_batch_bytes;
 use self::seal::Sealer;
 pub use self::session::Session;
 use self::spool::SpoolSpace;

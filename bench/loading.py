@@ -1,0 +1,113 @@
+"""`pagelayer load` and HTTP against embedded DuckDB. docs/loading.md describes the method.
+
+Run it as `python -m bench.loading`. It prints one JSON line for each case.
+"""
+
+import argparse
+import http.client
+import json
+import time
+import urllib.parse
+from collections.abc import Callable
+from functools import partial
+from pathlib import Path
+
+import duckdb
+
+from bench.measure import summarize_latencies
+from harness import Cluster
+
+ROWS_SQL = """
+SELECT range AS event_id, hash(range) % 1000000 AS shipment_id,
+    TIMESTAMP '2027-01-01' + to_milliseconds(range * 7) AS scanned_at,
+    DATE '2027-01-01' + (hash(range, 1) % 90)::INTEGER AS due_on,
+    (hash(range, 2) % 1000000 / 100)::DECIMAL(9, 2) AS price, hash(range, 3) % 9000 / 8 AS weight,
+    hash(range, 4) % 7 = 0 AS is_late, 'depot ' || hash(range, 5) % 500 AS depot,
+    md5(range::VARCHAR) AS note
+FROM range({row_count})"""
+FORMATS = ["parquet", "csv", "json"]
+SMALL_ROW_COUNT = 1000
+
+
+def time_call(function: Callable[[], object]) -> float:
+    start = time.perf_counter()
+    function()
+    return time.perf_counter() - start
+
+
+def write_file(directory: Path, file_format: str, row_count: int) -> Path:
+    path = directory / f"{row_count}.{file_format}"
+    with duckdb.connect() as connection:
+        connection.execute(f"COPY ({ROWS_SQL.format(row_count=row_count)}) TO '{path}'")
+    return path
+
+
+def compare_large_load(
+    cluster: Cluster, reference: duckdb.DuckDBPyConnection, path: Path, is_new: bool, repeats: int
+) -> dict[str, list[float]]:
+    """Alternates both systems, and checks that they hold the same rows."""
+    reset_sql = "DROP TABLE IF EXISTS t"
+    if not is_new:
+        reset_sql += f"; CREATE TABLE t AS {ROWS_SQL.format(row_count=0)}"
+    load_sql = f"{'CREATE TABLE t AS' if is_new else 'INSERT INTO t'} FROM '{path}'"
+    digest_sql = "SELECT count(*), bit_xor(hash(COLUMNS(*)::VARCHAR)) FROM t"
+    pagelayer_seconds, duckdb_seconds = [], []
+    for _ in range(repeats):
+        cluster.execute(reset_sql)
+        cluster.seal()
+        reference.execute(reset_sql)
+        pagelayer_seconds.append(round(time_call(lambda: cluster.run_cli("load", "t", path)), 2))
+        duckdb_seconds.append(round(time_call(lambda: reference.execute(load_sql)), 2))
+        assert cluster.execute(digest_sql) == reference.execute(digest_sql).fetchall()
+    return {"pagelayer_seconds": pagelayer_seconds, "duckdb_seconds": duckdb_seconds}
+
+
+def compare_small_load(
+    cluster: Cluster, reference: duckdb.DuckDBPyConnection, path: Path, repeats: int
+) -> dict[str, float | None]:
+    reset_sql = f"CREATE OR REPLACE TABLE t AS {ROWS_SQL.format(row_count=0)}"
+    cluster.execute(reset_sql)
+    reference.execute(reset_sql)
+    uri = cluster.endpoints.http_uris[cluster.get_active_gateway_index()]
+    connection = http.client.HTTPConnection(urllib.parse.urlsplit(uri).netloc)
+    headers = {"authorization": f"Bearer {cluster.endpoints.token}"}
+
+    def post_file() -> None:
+        connection.request("POST", "/v1/load?table=t", path.read_bytes(), headers)
+        assert json.load(connection.getresponse())["row_count"] == SMALL_ROW_COUNT
+
+    calls: dict[str, Callable[[], object]] = {
+        "http": post_file,
+        "command": partial(cluster.run_cli, "load", "t", path),
+        "duckdb": partial(reference.execute, f"INSERT INTO t FROM '{path}'"),
+    }
+    return {
+        f"{name}_p50_ms": summarize_latencies(time_call(call) for _ in range(repeats))["p50_ms"]
+        for name, call in calls.items()
+    }
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--rows", type=int, default=5_000_000, help="rows of a large file")
+    parser.add_argument("--repeats", type=int, default=3)
+    parser.add_argument("--formats", nargs="+", choices=FORMATS, default=FORMATS)
+    arguments = parser.parse_args()
+    with (
+        Cluster(retention="1s") as cluster,
+        duckdb.connect(cluster.directory / "reference.duckdb") as reference,
+    ):
+        for file_format in arguments.formats:
+            path = write_file(cluster.directory, file_format, SMALL_ROW_COUNT)
+            small_result = compare_small_load(cluster, reference, path, 20 * arguments.repeats)
+            print(json.dumps({"file": path.name, **small_result}), flush=True)
+            path = write_file(cluster.directory, file_format, arguments.rows)
+            for is_new in [False, True]:
+                result = compare_large_load(cluster, reference, path, is_new, arguments.repeats)
+                case = {"file": path.name, "bytes": path.stat().st_size, "is_new_table": is_new}
+                print(json.dumps(case | result), flush=True)
+            path.unlink()
+
+
+if __name__ == "__main__":
+    main()
