@@ -13,6 +13,9 @@ use crate::duckdb::Instance;
 use crate::guard::{Guard, SESSION_SETTINGS};
 use crate::vacuum::{VACUUM_SETTING, Vacuum};
 
+/// How far the threads of a query may run ahead of the caller that fetches its rows.
+pub const STREAMING_SETTING: &str = "max_streaming_buffer_size";
+
 pub struct Database {
     pub instance: Instance,
     /// Has no database file, so casts on it never wait for a checkpoint or for storage.
@@ -70,7 +73,7 @@ fn open_file(
     let mut instance = create_instance(settings)?;
     let name = convert_path(Path::new(database_file.file_stem().unwrap_or_default()))?;
     instance.attach(name, convert_path(database_file)?, &attach_options)?;
-    lock_instance(&instance)?;
+    lock_instance(&instance, &SESSION_SETTINGS)?;
     Ok(instance)
 }
 
@@ -84,7 +87,7 @@ pub fn create_memory_instance(settings: &InstanceSettings) -> EngineResult<Insta
     let mut instance = create_instance(settings)?;
     instance.attach("memory", ":memory:", &[])?;
     instance.connect()?.run("SET GLOBAL arrow_lossless_conversion = true; SET GLOBAL enable_external_file_cache = false")?;
-    lock_instance(&instance)?;
+    lock_instance(&instance, &[STREAMING_SETTING])?;
     Ok(instance)
 }
 
@@ -116,8 +119,9 @@ fn create_instance(settings: &InstanceSettings) -> EngineResult<Instance> {
     Ok(instance)
 }
 
-fn lock_instance(instance: &Instance) -> EngineResult<()> {
-    let allowed_settings = SESSION_SETTINGS.map(quote_string).join(", ");
+fn lock_instance(instance: &Instance, allowed_settings: &[&str]) -> EngineResult<()> {
+    let allowed_settings =
+        Vec::from_iter(allowed_settings.iter().copied().map(quote_string)).join(", ");
     instance.connect()?.run(&format!(
         "SET allowed_configs = [{allowed_settings}, '{VACUUM_SETTING}']; SET enable_external_access = false; SET lock_configuration = true"
     ))?;

@@ -138,7 +138,7 @@ impl Session {
             Request::ResolveTable(table) => Reply::Name(tables::resolve_table(connection, &table)?),
             Request::Append(table) => {
                 Reply::RowCount(self.append_rows(&table, require_rows(rows)?)?)
-}
+            }
             Request::RewriteLastRows(table, row_count) => {
                 Reply::RowCount(self.run_atomically(|| {
                     self.database

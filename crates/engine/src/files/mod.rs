@@ -23,10 +23,12 @@ use pagelayer_engine_protocol::messages::ReadFile;
 use pagelayer_engine_protocol::types::*;
 
 use crate::cast::pack_booleans;
-use crate::database::{convert_path, create_memory_instance};
+use crate::database::{STREAMING_SETTING, convert_path, create_memory_instance};
 use crate::duckdb::{Connection, Instance};
 
 const ARROW_FILE_MAGIC: &[u8] = b"ARROW1";
+/// With the default of 10 MiB, all threads but one wait for the rows before theirs.
+const STREAMING_BUFFER_SIZE: &str = "384MiB";
 const NICE_INCREMENT: i32 = 5;
 
 static INSTANCE: OnceLock<Instance> = OnceLock::new();
@@ -133,6 +135,9 @@ fn read_arrow(path: &Path, is_file_format: bool) -> EngineResult<(SchemaRef, Bat
 }
 
 fn stream_query(connection: Connection, sql: &str) -> EngineResult<(SchemaRef, Batches)> {
+    connection.run(&format!(
+        "SET {STREAMING_SETTING} = '{STREAMING_BUFFER_SIZE}'"
+    ))?;
     let mut result = connection.start(&connection.parse_one(sql)?, &Default::default())?;
     let schema = pack_booleans(RecordBatch::new_empty(result.get_schema()?))?.schema();
     // A tuple drops the result before its connection.

@@ -103,9 +103,14 @@ pub fn describe_json(
     path: &Path,
     table: Option<&TableDefinition>,
 ) -> EngineResult<TextSource> {
-    let prefix = read_prefix(path, 4096)?;
-    let format = if prefix.trim_ascii_start().starts_with(b"[") {
+    let prefix = read_prefix(path, SAMPLE_BYTES)?;
+    let mut lines = prefix.trim_ascii_start().split(|byte| *byte == b'\n');
+    let first_line = lines.next().unwrap_or_default();
+    let format = if first_line.starts_with(b"[") {
         "array"
+    } else if serde_json::from_slice::<serde::de::IgnoredAny>(first_line).is_ok() {
+        // The only format that DuckDB reads on several threads.
+        "newline_delimited"
     } else {
         "unstructured"
     };
