@@ -22,6 +22,11 @@ def parse_arguments():
     add("--jobs", type=int, default=120)
     add("--rows-per-second", type=int, default=150_000)
     add("--fault-kind", action="append", help="inject only these kinds")
+    add(
+        "--maintenance",
+        action="store_true",
+        help="instead of faults: add, drain and replace nodes, and restart every process",
+    )
     add("--output-directory", type=Path, default=Path("target/history"), help="histories and logs")
     return parser.parse_args()
 
@@ -49,7 +54,9 @@ def main():
         counts.update(summary["counts"])
         print(
             f"seed {summary['seed']}: {summary['faults'].total()} faults, "
-            f"{summary['counts']['snapshots']} snapshots, {summary['violation_count']} violations",
+            f"{summary['counts']['snapshots']} snapshots, {summary['rows_per_second']} rows/s, "
+            f"longest write gap {summary['max_write_gap_seconds']} s, "
+            f"{summary['violation_count']} violations",
             flush=True,
         )
         for promise, messages in summary["violations"].items():

@@ -74,7 +74,7 @@ class FaultInjector:
         self.lane_locks = {role: threading.Lock() for role in FAULT_WEIGHTS if role != "cluster"}
         self.damaged_at = {}
 
-    def run_lanes(self, period):
+    def run_schedule(self, period):
         with ThreadPoolExecutor(len(FAULT_WEIGHTS)) as executor:
             list(executor.map(lambda role: self.run_lane(role, period), FAULT_WEIGHTS))
         for role in self.lane_locks:
@@ -125,6 +125,15 @@ class FaultInjector:
             return False
         status = self.get_status()
         return status is not None and is_role_healthy(status, role)
+
+    def is_cluster_healthy(self):
+        status = self.get_status()
+        roles = ["metadata", "storage"]
+        return (
+            status
+            and status["active_gateway"]
+            and all(is_role_healthy(status, role) for role in roles)
+        )
 
     def restart_exited_processes(self, role):
         for name in self.cluster.get_process_names(role):

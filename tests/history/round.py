@@ -2,6 +2,7 @@
 
 import contextlib
 import datetime
+import itertools
 import pickle
 import shutil
 import tempfile
@@ -17,7 +18,8 @@ from bench.workers import Failure, Task, run_tasks
 from harness import Cluster, wait_until
 from tests.history import isolation, operations, readers, writers
 from tests.history.checkers import find_violations
-from tests.history.faults import FaultInjector, is_role_healthy
+from tests.history.faults import FaultInjector
+from tests.history.maintenance import INITIAL_STORAGE_NODE_COUNT, MaintenanceRunner
 from tests.history.records import Fault, History, PinnedRead, SnapshotRead
 
 MOUNT_COUNT = 2
@@ -86,28 +88,25 @@ def audit_final_state(emit, cluster, injector, workload):
         for archival in readers.read_archivals(execute):
             emit(archival)
 
-    def is_healthy():
-        status = injector.get_status()
-        return status and all(is_role_healthy(status, role) for role in ["metadata", "storage"])
-
-    wait_until(is_healthy, "`status` reports every node healthy", 90, 0.5)
+    wait_until(injector.is_cluster_healthy, "`status` reports every node healthy", 90, 0.5)
     # The first pass finds corrupt copies that nothing has read yet, which starts their repair.
     for _ in range(5):
         result = cluster.run_cli("verify", check=False)
         if result.returncode == 0:
             return
-        wait_until(is_healthy, "corrupt copies are repaired", 90, 3)
+        wait_until(injector.is_cluster_healthy, "corrupt copies are repaired", 90, 3)
     emit(Failure(f"`pagelayer verify` failed: {result.stdout[-2000:]}{result.stderr[-2000:]}"))
 
 
 def record_history(cluster, network, workload, arguments):
     create_tables(cluster, workload)
-    injector = FaultInjector(cluster, network, workload.seed, LEASE_SECONDS, arguments.fault_kind)
+    injector_type = MaintenanceRunner if arguments.maintenance else FaultInjector
+    injector = injector_type(cluster, network, workload.seed, LEASE_SECONDS, arguments.fault_kind)
     threads = []
 
     def inject_faults(period):
         with record_exception(injector.records.append, "fault injection"):
-            injector.run_lanes(period)
+            injector.run_schedule(period)
 
     def start_injector(period, _records):
         if not threads:
@@ -135,15 +134,27 @@ def summarize_history(history, violations):
     writes = history.select(Write)
     jobs = history.workload.jobs
     row_count = sum(jobs[w.job_index].batch_row_count for w in writes if w.job_index < len(jobs))
+    acknowledgment_times = sorted(write.acknowledged_at for write in writes)
+    gaps = [later - earlier for earlier, later in itertools.pairwise(acknowledgment_times)]
+    faults, pinned_reads = history.select(Fault), history.select(PinnedRead)
     return {
+        "rows_per_second": round(
+            row_count / (acknowledgment_times[-1] - history.period.start_time)
+        ),
+        "max_write_gap_seconds": round(max(gaps), 1),
         "seed": history.workload.seed,
-        "faults": Counter(fault.kind for fault in history.select(Fault)),
+        "faults": Counter(fault.kind for fault in faults),
         "counts": {
             **Counter(type(record).__name__ for record in history.records),
             "snapshots": len({read.snapshot_id for read in history.select(SnapshotRead)}),
             "freight_rows": row_count,
             "retried_writes": sum(write.attempt_count > 1 for write in writes),
-            "failed_pinned_reads": sum(bool(read.error) for read in history.select(PinnedRead)),
+            "failed_pinned_reads": sum(bool(read.error) for read in pinned_reads),
+            "reads_past_retention": sum(
+                not read.error and read.started_at > read.opened_at + 2 * RETENTION_SECONDS
+                for read in pinned_reads
+            ),
+            "faults_after_load": sum(f.started_at > history.period.end_time for f in faults),
         },
         "violation_count": sum(map(len, violations.values())),
         "violations": {promise: messages[:3] for promise, messages in violations.items()},
@@ -154,7 +165,7 @@ def run_round(arguments, seed):
     """Returns a summary. Saves the history and the logs under `arguments.output_directory`."""
     workload = Workload(seed, arguments.jobs, arguments.rows_per_second, history_seconds=1)
     # With 4 nodes, log segments move and pages have different replica sets.
-    storage_node_count = 3 + seed % 2
+    storage_node_count = INITIAL_STORAGE_NODE_COUNT if arguments.maintenance else 3 + seed % 2
     process_names = list_process_names(storage_node_count)
     output_directory = arguments.output_directory / f"seed-{seed}"
     shutil.rmtree(output_directory, ignore_errors=True)
