@@ -40,6 +40,8 @@ class Cluster(ProcessGroup):
         ]
         super().__init__(environment)
         self.description: dict[str, Any] = {}
+        # A handle includes the start time, so it never names a later process with the same id.
+        self._handles: dict[str, psutil.Process] = {}
         self.up_process: subprocess.Popen[bytes] | None = None
 
     def __enter__(self) -> Self:
@@ -76,6 +78,9 @@ class Cluster(ProcessGroup):
                 + self.format_logs()
             )
         self.description = json.loads(description_path.read_text())
+        self._handles = {
+            entry["name"]: psutil.Process(entry["pid"]) for entry in self.description["processes"]
+        }
 
     def stop(self) -> int:
         """Sends SIGTERM to `pagelayer up` and returns its exit status. Keeps the data."""
@@ -188,9 +193,18 @@ class Cluster(ProcessGroup):
         """Returns the entry of cluster.json, whose `pid` follows restarts."""
         return index_by_name(self.description["processes"])[name]
 
+    def _get_handle(self, name: str) -> psutil.Process:
+        """Raises `NoSuchProcess` once the process is gone, also if its id has been reused."""
+        process_id = self.get_process(name)["pid"]
+        if name not in self._handles or self._handles[name].pid != process_id:
+            self._handles[name] = psutil.Process(process_id)
+        if not self._handles[name].is_running():
+            raise psutil.NoSuchProcess(process_id)
+        return self._handles[name]
+
     def get_process_state(self, name: str) -> Literal["running", "paused", "exited"]:
         try:
-            process = psutil.Process(self.get_process(name)["pid"])
+            process = self._get_handle(name)
             status = process.status()
             # Other threads keep sockets and locks open after the main thread has become a zombie.
             if status == psutil.STATUS_ZOMBIE and process.num_threads() <= 1:
@@ -205,7 +219,7 @@ class Cluster(ProcessGroup):
     def get_process_tree(self, name: str) -> list[psutil.Process]:
         """Returns the process and then its descendants, such as a gateway's engine."""
         try:
-            process = psutil.Process(self.get_process(name)["pid"])
+            process = self._get_handle(name)
             return [process, *process.children(recursive=True)]
         except psutil.NoSuchProcess:
             return []
@@ -237,6 +251,7 @@ class Cluster(ProcessGroup):
             **(environment or {}),
         }
         entry["pid"] = self.spawn_process(name, entry["command"], variables).pid
+        self._handles[name] = psutil.Process(entry["pid"])
 
     def wipe_process(self, name: str) -> None:
         """Kills the process and empties its data directory."""

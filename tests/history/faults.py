@@ -15,9 +15,11 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+import psutil
+
 from bench.measure import sleep_until
 from bench.workers import Failure
-from harness import CommandError, reaper, wait_until
+from harness import CommandError, wait_until
 from tests.crash_points import find_crash_points
 from tests.history import isolation
 from tests.history.records import Fault
@@ -185,14 +187,11 @@ class FaultInjector:
         wait_for_outage(generator)
         self.cluster.resume_process(name)
 
-    def get_child_process_ids(self, name):
-        return [process.pid for process in self.cluster.get_process_tree(name)[1:]]
-
     def inject_kill_children(self, name, _generator):
         """Kills a gateway's engine or a mount's supervisor."""
-        process_ids = self.get_child_process_ids(name)
-        reaper.send_signal(process_ids, signal.SIGKILL)
-        return None if process_ids else False
+        children = self.cluster.get_process_tree(name)[1:]
+        signal_processes(children, signal.SIGKILL)
+        return None if children else False
 
     def inject_kill_parent(self, name, generator):
         """Kills a mount but not its supervisor, so its open files must survive."""
@@ -201,11 +200,11 @@ class FaultInjector:
         self.cluster.restart_process(name)
 
     def inject_pause_children(self, name, generator):
-        process_ids = self.get_child_process_ids(name)
-        reaper.send_signal(process_ids, signal.SIGSTOP)
+        children = self.cluster.get_process_tree(name)[1:]
+        signal_processes(children, signal.SIGSTOP)
         time.sleep(generator.uniform(1, 3 * MAXIMUM_OUTAGE_SECONDS))
-        reaper.send_signal(process_ids, signal.SIGCONT)
-        return None if process_ids else False
+        signal_processes(children, signal.SIGCONT)
+        return None if children else False
 
     def inject_crash_point(self, name, generator):
         """Kills or pauses a process at a named step. A failover's steps need a failover first."""
@@ -317,6 +316,12 @@ class FaultInjector:
                 stack.enter_context(isolation.fill_disk(self.get_data_directory(name)))
             wait_for_outage(generator)
         return {"targets": tuple(names), "started_at": started_at}
+
+
+def signal_processes(processes, signal_number):
+    for process in processes:
+        with contextlib.suppress(psutil.NoSuchProcess):
+            process.send_signal(signal_number)
 
 
 def wait_for_outage(generator):

@@ -130,6 +130,7 @@ def query_snapshot(emit, endpoints, workload, mount_index, snapshot, first_event
         return None
     with connection:
         execute = create_execute(connection)
+        execute("SET enable_progress_bar = false")
         [(resolved_path,)] = execute("SELECT path FROM duckdb_databases() WHERE NOT internal")
         snapshot_id = parse_snapshot_id(resolved_path)
         if snapshot == "latest":

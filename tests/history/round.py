@@ -82,6 +82,7 @@ def audit_final_state(emit, cluster, injector, workload):
     snapshot_id = readers.run_command(emit, cluster.description["config"], "seal")
     with cluster.connect_reader(snapshot_id, MOUNT_COUNT - 1) as connection:
         execute = create_execute(connection)
+        execute("SET enable_progress_bar = false")
         first_event_ids = dict.fromkeys(range(workload.job_count), 0)
         states, defects = readers.read_states(execute, workload, first_event_ids)
         emit(SnapshotRead(snapshot_id, f"mount-{MOUNT_COUNT - 1}", states, defects))
