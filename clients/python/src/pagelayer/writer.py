@@ -40,6 +40,15 @@ def parse_grpc_code(error: flight_sql.Error) -> str | None:
     return codes[-1] if codes else None
 
 
+def close_cursor(cursor: flight_sql.Cursor) -> None:
+    """Closing is a call to the gateway, whose failure does not change the outcome."""
+    try:
+        cursor.close()
+    except flight_sql.Error:
+        # ADBC has released the statement. Its finalizer would try again, and print a traceback.
+        cursor._closed = True
+
+
 class Writer:
     """A connection that retries on the next gateway. Use one `Writer` for each thread.
 
@@ -140,9 +149,7 @@ class Writer:
                 try:
                     return call(cursor)
                 finally:
-                    # Closing is a call to the gateway, whose failure does not change the outcome.
-                    with contextlib.suppress(flight_sql.Error):
-                        cursor.close()
+                    close_cursor(cursor)
             except flight_sql.Error as error:
                 code = parse_grpc_code(error)
                 if code not in OUTCOME_UNKNOWN_CODES | REFUSAL_CODES:
