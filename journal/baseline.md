@@ -1,0 +1,32 @@
+# Baseline
+
+The tag `baseline` is commit `38c86ecbd8114d6f1ec46d23f0353ddcb99c43dd`, the first on which the whole benchmark ran.
+Nothing in it had been tuned. Later work is measured against it.
+
+Method: `python -m bench.freight run --duration 90`, six runs on one otherwise idle 32-core AMD EPYC VM, with the data on
+its local disk. 120 jobs wrote 150,000 rows/s while 50 readers on 3 mounts refreshed. The database grew to 1.15 GB, and
+each mount had 1 GiB of memory cache. Each run has 1,800 refreshes and 11,498 acknowledgments, and no violation.
+
+| Figure, ms | Run 1 | 2 | 3 | 4 | 5 | 6 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Refresh p50 | 85.8 | 83.6 | 85.4 | 82.1 | 78.8 | 75.7 |
+| Refresh p99 | 158.8 | 189.6 | 153.7 | 150.7 | 133.7 | 129.7 |
+| Floor p99 | 145.3 | 158.5 | 130.1 | 124.2 | 123.3 | 113.3 |
+| Refresh p50 / floor | 1.06 | 1.06 | 1.06 | 1.05 | 1.06 | 1.06 |
+| Refresh p99 / floor | 1.09 | 1.20 | 1.18 | 1.21 | 1.08 | 1.15 |
+| Cold host p50 (14 samples) | 150 | 154 | 153 | 160 | 148 | 137 |
+| Acknowledgment p50 | 9.8 | 9.5 | 9.3 | 8.9 | 8.6 | 8.4 |
+| Acknowledgment p99 | 36.3 | 39.8 | 31.9 | 27.2 | 32.9 | 27.4 |
+| Seal to visible, p50 | 5,391 | 6,056 | 5,852 | 5,269 | 5,356 | 4,911 |
+| Seal to visible, maximum | 12,258 | 10,643 | 11,274 | 11,136 | 10,434 | 11,123 |
+| Acknowledgment to visible p99 | 21,484 | 19,903 | 20,594 | 20,323 | 19,628 | 20,316 |
+
+The storage nodes held 5.5 to 5.8 GB at the end.
+
+What the figures showed:
+
+- The checkpoint was the first bottleneck. With 120 tables it took 5 to 12 s, close to the 15 s of P3.
+- The same commit became 12% faster from run 1 to run 6, and so did the floor. Only alternated runs, or ratios to the
+  floor of the same run, can be compared.
+- A first attempt on a machine that was also compiling (load average 170) gave a refresh p50 of 5.7 s and a floor of 1 s.
+  An open-loop benchmark on saturated cores measures its own queue.
