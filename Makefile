@@ -9,7 +9,7 @@ PEERS ?= duckdb-server ducklake
 # Each test worker runs a cluster of ten processes.
 TEST_WORKERS ?= $(shell n=$$(nproc); echo $$((n < 3 ? 3 : n > 8 ? 8 : n)))
 
-.PHONY: build test test-rust test-python demo bench history lint tools libduckdb check-prerequisites
+.PHONY: build test test-rust test-python demo bench history simulate lint tools libduckdb check-prerequisites
 
 build: libduckdb
 	cargo build --release --locked
@@ -30,6 +30,9 @@ bench: build .venv/installed $(if $(filter ducklake,$(PEERS)),.tools/duckdb-2.0.
 
 history: build .venv/installed
 	$(VENV)/python -m tests.history $(ARGS)
+
+simulate:
+	cargo run --release --locked -p pagelayer-simulation -- sweep $(ARGS)
 
 lint: check-prerequisites .venv/installed
 	cargo fmt --check

@@ -1,0 +1,318 @@
+//! A connection to the model engine. It runs the statements of [`super::statements`], and the
+//! sequencer's CREATE, SELECT and DELETE statements on its protected tables.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use arrow::array::RecordBatch;
+use arrow::datatypes::{Schema, SchemaRef};
+use async_trait::async_trait;
+use pagelayer_gateway::engine::*;
+
+use super::Database;
+use super::files::{Change, Row, Tables, Value};
+use super::rows::{convert_to_batch, convert_to_rows, create_id_batch};
+use super::statements::{Statement, create_name, matches_condition, parse_name_after};
+
+/// It reports a key, so that its ingests take the statement path. The key is not enforced, so a
+/// write that is applied twice shows as a duplicate row.
+pub const KEYED_TABLE: &str = "ledger";
+const MAX_SCAN_MS: u64 = 512;
+
+struct Transaction {
+    database: Arc<Database>,
+    /// Taken at the first access, and includes `changes`.
+    snapshot: Option<Tables>,
+    changes: Vec<Change>,
+    blocks_checkpoints: bool,
+}
+
+impl Drop for Transaction {
+    fn drop(&mut self) {
+        (self.database.blocking_transaction_count)
+            .fetch_sub(usize::from(self.blocks_checkpoints), Ordering::Relaxed);
+    }
+}
+
+pub(super) struct ModelConnection {
+    database: Arc<Database>,
+    transaction: Option<Transaction>,
+    result: Option<RecordBatch>,
+}
+
+impl ModelConnection {
+    pub fn new(database: Arc<Database>) -> Self {
+        Self {
+            database,
+            transaction: None,
+            result: None,
+        }
+    }
+
+    fn get_tables(&mut self) -> Tables {
+        let get_committed = || self.database.committed.lock().clone();
+        match &mut self.transaction {
+            Some(transaction) => transaction
+                .snapshot
+                .get_or_insert_with(get_committed)
+                .clone(),
+            None => get_committed(),
+        }
+    }
+
+    fn get_rows(&mut self, name: &str) -> EngineResult<Arc<Vec<Row>>> {
+        let rows = self.get_tables().remove(name);
+        rows.ok_or_else(|| EngineError::new(EngineErrorKind::NotFound, format!("no table {name}")))
+    }
+
+    async fn make_change(&mut self, change: Change) -> EngineResult<()> {
+        let mut tables = self.get_tables();
+        let Some(transaction) = &mut self.transaction else {
+            return self.commit_changes(vec![change]).await;
+        };
+        if !matches!(change, Change::Insert(..) | Change::CreateTable(_))
+            && !transaction.blocks_checkpoints
+        {
+            transaction.blocks_checkpoints = true;
+            (self.database.blocking_transaction_count).fetch_add(1, Ordering::Relaxed);
+        }
+        change.apply(&mut tables);
+        transaction.snapshot = Some(tables);
+        transaction.changes.push(change);
+        Ok(())
+    }
+
+    async fn commit_changes(&mut self, changes: Vec<Change>) -> EngineResult<()> {
+        if changes.is_empty() {
+            return Ok(());
+        }
+        let database = self.database.clone();
+        let commit = async move {
+            let mut files = database.files.lock().await;
+            (files.commit(&database.volume, &database.random, &changes)).await?;
+            *database.committed.lock() = files.tables.clone();
+            Ok(())
+        };
+        self.database.run_file_operation(commit).await
+    }
+
+    async fn insert_rows(&mut self, table: &str, rows: Vec<Row>) -> EngineResult<u64> {
+        self.get_rows(table)?;
+        let row_count = rows.len() as u64;
+        self.make_change(Change::Insert(table.to_owned(), rows))
+            .await?;
+        Ok(row_count)
+    }
+
+    async fn replace_table(&mut self, table: &str) -> EngineResult<()> {
+        self.make_change(Change::DropTable(table.to_owned()))
+            .await?;
+        self.make_change(Change::CreateTable(table.to_owned()))
+            .await
+    }
+
+    /// Returns the number of changed rows, and leaves the rows of a query in `result`.
+    async fn run_statement(&mut self, sql: &str) -> EngineResult<u64> {
+        self.result = None;
+        match Statement::parse(sql) {
+            Some(Statement::Rebuild(table)) => {
+                let rows = self.get_rows(table)?.to_vec();
+                self.database.random.sleep_up_to(MAX_SCAN_MS).await;
+                self.replace_table(table).await?;
+                return self.insert_rows(table, rows).await;
+            }
+            Some(Statement::Copy { source, target }) => {
+                let rows = self.get_rows(source)?.to_vec();
+                self.database.random.sleep_up_to(MAX_SCAN_MS).await;
+                return self.insert_rows(target, rows).await;
+            }
+            Some(Statement::Rename { old_name, new_name }) => {
+                let change = Change::RenameTable(old_name.to_owned(), new_name.to_owned());
+                return self.make_change(change).await.map(|()| 0);
+            }
+            _ => {}
+        }
+        if sql.starts_with("CREATE TABLE") {
+            let name = parse_name_after(sql, "EXISTS");
+            self.make_change(Change::CreateTable(name)).await?;
+        } else if sql.contains("duckdb_tables()") {
+            let names = self.get_tables().into_keys();
+            let rows: Vec<_> = names.map(|name| vec![Value::Text(name)]).collect();
+            self.result = convert_to_batch(&rows);
+        } else if sql.starts_with("SELECT") {
+            let rows = self.get_rows(&parse_name_after(sql, "FROM"))?;
+            self.result = convert_to_batch(&rows);
+        } else if let Some((_, condition)) = sql.split_once(" WHERE ") {
+            let name = parse_name_after(sql, "FROM");
+            let mut rows = self.get_rows(&name)?.to_vec();
+            rows.retain(|row| matches_condition(condition, row));
+            let row_count = rows.len() as u64;
+            if row_count > 0 {
+                self.make_change(Change::Delete(name, rows)).await?;
+            }
+            return Ok(row_count);
+        } else {
+            assert!(
+                sql.starts_with("CREATE SCHEMA"),
+                "the model engine cannot run {sql:?}"
+            );
+        }
+        Ok(0)
+    }
+}
+
+fn describe_table(name: &str) -> TableDescription {
+    let column = ColumnDescription {
+        name: "id".to_owned(),
+        duckdb_type: "UBIGINT".to_owned(),
+        is_nullable: false,
+        default_expression: None,
+    };
+    TableDescription {
+        definition: TableDefinition {
+            name: create_name(name),
+            columns: vec![column],
+            has_keys: name == KEYED_TABLE,
+            has_checks: false,
+            has_indexes: false,
+            has_generated_columns: false,
+            has_non_constant_defaults: false,
+            has_triggers: false,
+        },
+        schema: create_id_batch(&[]).schema(),
+    }
+}
+
+#[async_trait]
+impl EngineConnection for ModelConnection {
+    async fn split(&mut self, sql: &str) -> EngineResult<Vec<String>> {
+        self.database.begin_call().await?;
+        Ok(sql.split(';').map(|part| part.trim().to_owned()).collect())
+    }
+
+    async fn analyze(&mut self, statement: &str) -> EngineResult<AnalyzedStatement> {
+        self.database.begin_call().await?;
+        let statement = Statement::parse(statement).expect("the workload sends known statements");
+        let analysis = statement.analyze();
+        for table in &analysis.read_tables {
+            self.get_rows(&table.name)?;
+        }
+        Ok(AnalyzedStatement {
+            analysis,
+            parameter_schema: Arc::new(Schema::empty()),
+            result_schema: Arc::new(Schema::empty()),
+        })
+    }
+
+    async fn execute(
+        &mut self,
+        statement: &str,
+        _: Option<RecordBatch>,
+    ) -> EngineResult<Execution> {
+        self.database.begin_call().await?;
+        Ok(Execution {
+            changed_row_count: self.run_statement(statement).await?,
+            result_schema: self.result.as_ref().map(RecordBatch::schema),
+        })
+    }
+
+    async fn fetch_batch(&mut self) -> EngineResult<Option<RecordBatch>> {
+        self.database.begin_call().await?;
+        Ok(self.result.take())
+    }
+
+    async fn execute_trusted(
+        &mut self,
+        sql: &str,
+        _: Option<RecordBatch>,
+    ) -> EngineResult<Vec<RecordBatch>> {
+        self.database.begin_call().await?;
+        for statement in sql.split(';') {
+            self.run_statement(statement.trim()).await?;
+        }
+        Ok(Vec::from_iter(self.result.take()))
+    }
+
+    async fn begin(&mut self) -> EngineResult<()> {
+        self.database.begin_call().await?;
+        assert!(self.transaction.is_none(), "BEGIN inside a transaction");
+        self.transaction = Some(Transaction {
+            database: self.database.clone(),
+            snapshot: None,
+            changes: Vec::new(),
+            blocks_checkpoints: false,
+        });
+        Ok(())
+    }
+
+    async fn commit(&mut self) -> EngineResult<()> {
+        self.database.begin_call().await?;
+        let mut transaction = self
+            .transaction
+            .take()
+            .expect("COMMIT inside a transaction");
+        (self.commit_changes(std::mem::take(&mut transaction.changes))).await
+    }
+
+    async fn rollback(&mut self) -> EngineResult<()> {
+        self.transaction = None;
+        self.database.begin_call().await
+    }
+
+    async fn describe_table(
+        &mut self,
+        table: &TableReference,
+    ) -> EngineResult<Option<TableDescription>> {
+        self.database.begin_call().await?;
+        Ok((self.get_rows(&table.name).ok()).map(|_| describe_table(&table.name)))
+    }
+
+    async fn append(&mut self, table: &TableName, batches: Vec<RecordBatch>) -> EngineResult<u64> {
+        self.database.begin_call().await?;
+        let rows = batches.iter().flat_map(convert_to_rows).collect();
+        self.insert_rows(&table.name, rows).await
+    }
+
+    async fn create_table(
+        &mut self,
+        table: &TableReference,
+        _: SchemaRef,
+        mode: CreateMode,
+    ) -> EngineResult<TableDescription> {
+        self.database.begin_call().await?;
+        if mode == CreateMode::Replace {
+            self.replace_table(&table.name).await?;
+        } else {
+            (self.make_change(Change::CreateTable(table.name.clone()))).await?;
+        }
+        Ok(describe_table(&table.name))
+    }
+
+    async fn resolve_table(&mut self, table: &TableReference) -> EngineResult<TableName> {
+        Ok(create_name(&table.name))
+    }
+
+    async fn checkpoint(&mut self) -> EngineResult<CheckpointOutcome> {
+        self.database.begin_call().await?;
+        if self
+            .database
+            .blocking_transaction_count
+            .load(Ordering::Relaxed)
+            > 0
+        {
+            let reason = "a transaction has uncommitted changes".to_owned();
+            return Ok(CheckpointOutcome::Refused { reason });
+        }
+        let database = self.database.clone();
+        let checkpoint = async move {
+            let mut files = database.files.lock().await;
+            files.checkpoint(&database.volume, &database.random).await
+        };
+        self.database.run_file_operation(checkpoint).await?;
+        Ok(CheckpointOutcome::Done)
+    }
+
+    fn get_interrupter(&self) -> Interrupter {
+        Arc::new(|| {})
+    }
+}

@@ -1,0 +1,141 @@
+//! A model of DuckDB on the production volume: snapshot isolation, a WAL and checkpoints.
+
+mod connection;
+pub mod files;
+pub mod rows;
+mod statements;
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+
+use arrow::array::RecordBatch;
+use async_trait::async_trait;
+use pagelayer_gateway::engine::{
+    Engine, EngineConnection, EngineError, EngineResult, TableDescription,
+};
+use pagelayer_gateway::term::EngineHost;
+use pagelayer_gateway::volume::Volume;
+use parking_lot::Mutex;
+use tokio_util::sync::CancellationToken;
+
+pub use self::connection::KEYED_TABLE;
+use self::connection::ModelConnection;
+use self::files::{Files, Tables};
+use crate::history::History;
+use crate::world::Random;
+
+/// The engine of each gateway that has one, so that a fault can kill it.
+pub type EngineSlot = Arc<Mutex<Option<CancellationToken>>>;
+
+pub struct ModelHost {
+    pub random: Random,
+    pub history: History,
+    pub slot: EngineSlot,
+}
+
+#[async_trait]
+impl EngineHost for ModelHost {
+    fn get_database_path(&self) -> PathBuf {
+        "freight.duckdb".into()
+    }
+
+    async fn start_engine(&self, volume: Volume) -> anyhow::Result<Arc<dyn Engine>> {
+        let mut files = Files::parse(&Files::read_pages(&volume).await?).inspect_err(|error| {
+            (self.history)
+                .record_violation(format!("P1: the recovered files are damaged: {error}"));
+        })?;
+        files.prepare_for_writing(&volume).await?;
+        let exit = CancellationToken::new();
+        *self.slot.lock() = Some(exit.clone());
+        Ok(Arc::new(ModelEngine(Arc::new(Database {
+            volume,
+            random: self.random.clone(),
+            committed: Mutex::new(files.tables.clone()),
+            files: tokio::sync::Mutex::new(files),
+            blocking_transaction_count: AtomicUsize::new(0),
+            exit,
+        }))))
+    }
+
+    async fn stop_engine(&self) {
+        if let Some(exit) = self.slot.lock().take() {
+            exit.cancel();
+        }
+    }
+}
+
+struct Database {
+    volume: Volume,
+    random: Random,
+    committed: Mutex<Tables>,
+    /// Held during a commit or checkpoint.
+    files: tokio::sync::Mutex<Files>,
+    /// While there is one, a checkpoint is refused.
+    blocking_transaction_count: AtomicUsize,
+    exit: CancellationToken,
+}
+
+impl Database {
+    /// Runs `work` like a process would: to its end even if the caller leaves, unless it is killed.
+    async fn run_file_operation<F>(self: &Arc<Self>, work: F) -> EngineResult<()>
+    where
+        F: Future<Output = anyhow::Result<()>> + Send + 'static,
+    {
+        let exit = self.exit.clone();
+        let task = tokio::spawn(async move {
+            let result = tokio::select! {
+                biased;
+                () = exit.cancelled() => Err(anyhow::anyhow!("killed")),
+                result = work => result,
+            };
+            result.inspect_err(|_| exit.cancel())
+        });
+        (task.await.map_err(EngineError::fatal)?).map_err(EngineError::fatal)
+    }
+
+    /// The round trip to the engine process.
+    async fn begin_call(&self) -> EngineResult<()> {
+        if self.random.draw_bool(0.25) {
+            self.random.sleep_up_to(8).await;
+        }
+        if self.exit.is_cancelled() {
+            return Err(EngineError::fatal("killed"));
+        }
+        Ok(())
+    }
+}
+
+struct ModelEngine(Arc<Database>);
+
+#[async_trait]
+impl Engine for ModelEngine {
+    async fn connect(&self) -> EngineResult<Box<dyn EngineConnection>> {
+        self.0.begin_call().await?;
+        Ok(Box::new(ModelConnection::new(self.0.clone())))
+    }
+
+    async fn cast_batch(
+        &self,
+        _: &TableDescription,
+        batch: RecordBatch,
+    ) -> EngineResult<RecordBatch> {
+        self.0.begin_call().await?;
+        Ok(batch
+            .project(&[0])
+            .expect("every batch starts with the id column"))
+    }
+
+    async fn ping(&self) -> EngineResult<()> {
+        self.0.begin_call().await
+    }
+
+    async fn wait_for_exit(&self) -> EngineError {
+        self.0.exit.cancelled().await;
+        EngineError::fatal("killed")
+    }
+
+    fn kill(&self) {
+        self.0.exit.cancel();
+    }
+}

@@ -1,0 +1,107 @@
+//! The SQL that the workload sends. A writer's table has one column, `id`.
+
+use pagelayer_gateway::engine::{StatementAnalysis, StatementKind, TableName};
+
+use super::files::Row;
+use super::rows::get_integer;
+
+#[derive(Clone, Copy)]
+pub enum Statement<'a> {
+    Select(&'a str),
+    Delete(&'a str),
+    Rebuild(&'a str),
+    Copy {
+        source: &'a str,
+        target: &'a str,
+    },
+    Rename {
+        old_name: &'a str,
+        new_name: &'a str,
+    },
+}
+
+impl<'a> Statement<'a> {
+    pub fn parse(sql: &'a str) -> Option<Self> {
+        Some(match sql.split_whitespace().collect::<Vec<_>>()[..] {
+            ["SELECT", "id", "FROM", table] => Self::Select(table),
+            ["DELETE", "FROM", table, "WHERE", "id", ..] => Self::Delete(table),
+            [
+                "CREATE",
+                "OR",
+                "REPLACE",
+                "TABLE",
+                table,
+                "AS",
+                "FROM",
+                source,
+            ] if source == table => Self::Rebuild(table),
+            ["INSERT", "INTO", target, "FROM", source] => Self::Copy { source, target },
+            ["ALTER", "TABLE", old_name, "RENAME", "TO", new_name] => {
+                Self::Rename { old_name, new_name }
+            }
+            _ => return None,
+        })
+    }
+
+    pub fn analyze(self) -> StatementAnalysis {
+        let (kind, read_tables, written_tables) = match self {
+            Self::Select(table) => (StatementKind::Query, vec![table], vec![]),
+            Self::Delete(table) => (StatementKind::Modify, vec![table], vec![table]),
+            Self::Rebuild(table) => (StatementKind::CreateTableAs, vec![table], vec![table]),
+            Self::Copy { source, target } => (StatementKind::Insert, vec![source], vec![target]),
+            Self::Rename { old_name, new_name } => {
+                (StatementKind::Definition, vec![], vec![old_name, new_name])
+            }
+        };
+        StatementAnalysis {
+            kind,
+            written_tables: written_tables.into_iter().map(create_name).collect(),
+            writes_unknown_tables: false,
+            read_tables: read_tables.into_iter().map(create_name).collect(),
+            reads_unknown_tables: false,
+            writes_database: kind != StatementKind::Query,
+            uses_temporary_objects: false,
+            uses_sequences: false,
+            uses_connection_state: false,
+            returns_rows: kind == StatementKind::Query,
+        }
+    }
+}
+
+pub fn create_name(name: &str) -> TableName {
+    TableName::new("freight", "main", name)
+}
+
+/// The unqualified name that follows `keyword`.
+pub fn parse_name_after(sql: &str, keyword: &str) -> String {
+    let mut words = sql.split_whitespace().skip_while(|word| *word != keyword);
+    let name = words.nth(1).and_then(|name| name.rsplit('.').next());
+    let name = name.unwrap_or_else(|| panic!("the model engine cannot parse {sql:?}"));
+    name.trim_matches('"').to_owned()
+}
+
+/// Evaluates a WHERE clause: comparisons of a column with a number, joined by OR.
+pub fn matches_condition(condition: &str, row: &Row) -> bool {
+    condition.split(" OR ").any(|comparison| {
+        let [column, operator, number] = comparison.split_whitespace().collect::<Vec<_>>()[..]
+        else {
+            panic!("the model engine cannot parse {condition:?}");
+        };
+        let column_index = match column {
+            "id" | "lineage" => 0,
+            "log_position" => 3,
+            "clock_seconds" => 4,
+            _ => panic!("the model engine has no column {column:?}"),
+        };
+        let (value, number) = (
+            get_integer(row, column_index),
+            number.parse().expect("a number"),
+        );
+        match operator {
+            "=" => value == number,
+            "<>" => value != number,
+            "<" => value < number,
+            _ => panic!("the model engine has no operator {operator:?}"),
+        }
+    })
+}

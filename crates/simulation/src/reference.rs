@@ -1,0 +1,123 @@
+//! The reference model: what each write means when writes run one at a time, in commit order.
+
+use std::collections::BTreeMap;
+
+use pagelayer_core::CommitSequence;
+use serde::{Deserialize, Serialize};
+
+use crate::history::Write;
+
+/// The sorted ids of each table that has rows. An id occurs in one write only.
+pub type Contents = BTreeMap<String, Vec<u64>>;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Effect {
+    Insert {
+        table: String,
+        ids: Vec<u64>,
+    },
+    /// Drops the table, and creates it with these rows.
+    Replace {
+        table: String,
+        ids: Vec<u64>,
+    },
+    Delete {
+        table: String,
+        id: u64,
+    },
+    /// Deletes the rows of all writers.
+    DeleteAll {
+        table: String,
+    },
+    /// Replaces the table with a copy of itself.
+    Rebuild {
+        table: String,
+    },
+    /// Copies all rows to `target`, then deletes them from `source`.
+    Move {
+        source: String,
+        target: String,
+    },
+    /// Exchanges the names of two tables.
+    Swap {
+        first: String,
+        second: String,
+    },
+}
+
+impl Effect {
+    /// Returns the row count that the gateway must report, if it is defined.
+    fn apply(&self, contents: &mut Contents) -> Option<u64> {
+        let mut take_rows = |table: &String| contents.remove(table).unwrap_or_default();
+        let (row_count, new_tables) = match self {
+            Self::Insert { table, ids } => {
+                let rows = [take_rows(table), ids.clone()].concat();
+                (Some(ids.len()), vec![(table, rows)])
+            }
+            Self::Replace { table, ids } => (Some(ids.len()), vec![(table, ids.clone())]),
+            Self::Delete { table, id } => {
+                let mut rows = take_rows(table);
+                let row_count = rows.extract_if(.., |row| row == id).count();
+                (Some(row_count), vec![(table, rows)])
+            }
+            Self::DeleteAll { table } => (Some(take_rows(table).len()), Vec::new()),
+            Self::Rebuild { table } => {
+                let rows = take_rows(table);
+                (Some(rows.len()), vec![(table, rows)])
+            }
+            Self::Move { source, target } => {
+                let rows = [take_rows(source), take_rows(target)].concat();
+                (None, vec![(target, rows)])
+            }
+            Self::Swap { first, second } => {
+                let tables = vec![(first, take_rows(second)), (second, take_rows(first))];
+                (None, tables)
+            }
+        };
+        for (table, mut rows) in new_tables {
+            rows.sort_unstable();
+            contents.insert(table.clone(), rows);
+        }
+        contents.retain(|_, rows| !rows.is_empty());
+        row_count.map(|count| count as u64)
+    }
+}
+
+/// The contents after each commit.
+pub struct Versions(BTreeMap<CommitSequence, Contents>);
+
+impl Versions {
+    /// Fails if the gateway reported other row counts than a serial execution gives.
+    pub fn replay_writes(writes: &[Write]) -> anyhow::Result<Self> {
+        let mut writes: Vec<_> = writes.iter().collect();
+        writes.sort_by_key(|write| write.commit_sequence);
+        let mut contents = Contents::new();
+        let mut versions = BTreeMap::from([(CommitSequence::default(), contents.clone())]);
+        // Merged writes share a commit sequence. They commute, apart from their row counts.
+        for group in writes.chunk_by(|left, right| left.commit_sequence == right.commit_sequence) {
+            let effects = group.iter().flat_map(|write| &write.effects);
+            let counts: Vec<_> = effects.map(|effect| effect.apply(&mut contents)).collect();
+            let expected: Option<u64> = counts.into_iter().sum();
+            let reported: Option<u64> = group.iter().map(|write| write.row_count).sum();
+            anyhow::ensure!(
+                expected
+                    .zip(reported)
+                    .is_none_or(|(left, right)| left == right),
+                "{reported:?} rows changed, expected {expected:?}: {group:?}"
+            );
+            versions.insert(group[0].commit_sequence, contents.clone());
+        }
+        Ok(Self(versions))
+    }
+
+    pub fn get_contents(&self, last_sequence: CommitSequence) -> &Contents {
+        let version = self.0.range(..=last_sequence).next_back();
+        version.expect("there is a version at sequence 0").1
+    }
+
+    /// The contents at `first` and after every later commit up to `last`.
+    pub fn list_contents(&self, first: CommitSequence, last: CommitSequence) -> Vec<&Contents> {
+        let versions = self.0.range(first..=last).map(|(_, contents)| contents);
+        versions.collect()
+    }
+}
