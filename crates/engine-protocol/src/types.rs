@@ -146,6 +146,9 @@ impl fmt::Display for TableName {
     }
 }
 
+/// A database file's catalog name is its stem, after this character if the stem has one.
+pub const CATALOG_NAME_SEPARATOR: char = '~';
+
 pub fn quote_identifier(identifier: &str) -> String {
     format!("\"{}\"", identifier.replace('"', "\"\""))
 }
@@ -194,6 +197,16 @@ pub struct StatementAnalysis {
     pub uses_connection_state: bool,
     /// It returns rows, and not only a count: a query, or RETURNING.
     pub returns_rows: bool,
+    pub source_query: Option<SourceQuery>,
+}
+
+/// The query of a `CREATE TABLE AS` or an `INSERT ... SELECT`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SourceQuery {
+    /// With the statement's common table expressions, so that it can run alone.
+    pub sql: String,
+    /// Its bytes in the statement.
+    pub range: std::ops::Range<usize>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -7,7 +7,9 @@
 use std::path::Path;
 
 use pagelayer_engine_protocol::messages::InstanceSettings;
-use pagelayer_engine_protocol::types::{EngineError, EngineResult, quote_string};
+use pagelayer_engine_protocol::types::{
+    CATALOG_NAME_SEPARATOR, EngineError, EngineResult, quote_string,
+};
 
 use crate::duckdb::Instance;
 use crate::guard::{Guard, SESSION_SETTINGS};
@@ -72,6 +74,7 @@ fn open_file(
     }
     let mut instance = create_instance(settings)?;
     let name = convert_path(Path::new(database_file.file_stem().unwrap_or_default()))?;
+    let name = name.rsplit(CATALOG_NAME_SEPARATOR).next().unwrap_or(name);
     instance.attach(name, convert_path(database_file)?, &attach_options)?;
     lock_instance(&instance, &SESSION_SETTINGS)?;
     Ok(instance)

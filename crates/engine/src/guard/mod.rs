@@ -9,6 +9,7 @@
 //! 4. The bound plan, in which views and macros are expanded (`plan.rs`).
 
 mod plan;
+mod source_query;
 mod syntax;
 
 use std::collections::BTreeSet;
@@ -160,6 +161,7 @@ impl Guard {
         if analysis.kind != StatementKind::Query {
             approved.partition_statement = partition::find_statement(connection, sql, &tokens)?;
         }
+        let source_query = source_query::find_source_query(sql, &tokens);
         // A statement on a partitioned table is analyzed as if it named the newest partition.
         let mut target = None;
         let partition_sql = match &approved.partition_statement {
@@ -206,6 +208,11 @@ impl Guard {
         }
 
         let findings = inspect_plan(connection, sql, &tokens, target.as_ref(), analysis)?;
+        if statement_type == DUCKDB_V2_STATEMENT_TYPE_INSERT
+            || analysis.kind == StatementKind::CreateTableAs
+        {
+            analysis.source_query = source_query;
+        }
         approved.defines_temporary_object = findings.defines_temporary_object;
         if let Some(PartitionStatement::Rewrite(rewrite)) = &mut approved.partition_statement {
             // UPDATE and DELETE scan their target, so only another partition reveals the view.
@@ -374,6 +381,7 @@ fn create_analysis(kind: StatementKind) -> StatementAnalysis {
         uses_sequences: false,
         uses_connection_state: kind == StatementKind::Session,
         returns_rows: false,
+        source_query: None,
     }
 }
 

@@ -49,7 +49,7 @@ pub struct EngineFiles {
     pub database_file: PathBuf,
     /// A directory on local disk for this engine alone. It is created and emptied at start.
     pub spill_directory: PathBuf,
-    /// For a second engine that runs long queries on a snapshot.
+    /// For a second engine that runs long queries on a snapshot. It gets the lowest CPU priority.
     pub is_read_only: bool,
 }
 
@@ -57,6 +57,30 @@ pub struct EngineFiles {
 pub trait EngineLauncher: Send + Sync + 'static {
     /// Returns once the database is open and its WAL is replayed.
     async fn launch(&self, files: EngineFiles) -> EngineResult<Arc<dyn Engine>>;
+}
+
+/// The table of a [`QueryResult`].
+pub const RESULT_TABLE: &str = "result";
+
+/// A DuckDB file that the main engine can attach. Dropping it removes the file's directory.
+pub struct QueryResult {
+    pub path: PathBuf,
+}
+
+impl Drop for QueryResult {
+    fn drop(&mut self) {
+        if let Some(directory) = self.path.parent().map(PathBuf::from) {
+            // The next engine start removes whatever this leaves.
+            std::thread::spawn(move || std::fs::remove_dir_all(directory));
+        }
+    }
+}
+
+#[async_trait]
+pub trait QueryRunner: Send + Sync + 'static {
+    /// Runs a writer's query on the latest snapshot. `name` is a unique identifier that needs no
+    /// quotes. Dropping the future ends the query. No error is fatal.
+    async fn run_query(&self, name: &str, query: &str) -> EngineResult<QueryResult>;
 }
 
 /// One DuckDB instance. Dropping it kills the process.

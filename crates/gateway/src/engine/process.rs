@@ -21,6 +21,7 @@ use parking_lot::Mutex;
 use rustix::net::{
     AddressFamily, SendAncillaryBuffer, SendAncillaryMessage, SendFlags, SocketFlags, SocketType,
 };
+use rustix::process::Pid;
 use tokio::io::Interest;
 use tokio::net::UnixDatagram;
 use tokio::sync::{Semaphore, watch};
@@ -32,6 +33,7 @@ use super::*;
 
 const BINARY_NAME: &str = "pagelayer-engine";
 const DEFAULT_VACUUM_PERCENT: u8 = 2;
+const LOWEST_PRIORITY: i32 = 19;
 const MAX_CONCURRENT_CASTS: usize = 16;
 
 #[derive(Clone, Debug)]
@@ -142,6 +144,9 @@ impl EngineLauncher for ProcessLauncher {
             settings: self.prepare_instance(files.spill_directory).await?,
         };
         let process = self.spawn()?;
+        if files.is_read_only {
+            process.lower_priority();
+        }
         if let Err(error) = process.open_connection().await?.call(request, &[]).await {
             return Err(EngineError::fatal(format!(
                 "the engine cannot open the database: {error}"
@@ -179,6 +184,7 @@ impl ControlSocket {
 }
 
 pub(super) struct EngineProcess {
+    process_id: Option<Pid>,
     control: Arc<ControlSocket>,
     next_connection_id: AtomicU64,
     /// For casts and pings.
@@ -210,6 +216,7 @@ impl EngineProcess {
         let kill_request = CancellationToken::new();
         let (exit_sender, exit_cause) = watch::channel(None);
         tracing::debug!(process_id = child.id(), "started an engine");
+        let process_id = child.id().and_then(|id| Pid::from_raw(id as i32));
         tokio::spawn({
             let kill_request = kill_request.clone();
             async move {
@@ -231,6 +238,7 @@ impl EngineProcess {
             }
         });
         Ok(Self {
+            process_id,
             control: Arc::new(ControlSocket(UnixDatagram::from_std(control.into())?)),
             next_connection_id: AtomicU64::new(0),
             idle_connections: Mutex::default(),
@@ -238,6 +246,16 @@ impl EngineProcess {
             kill_request,
             exit_cause,
         })
+    }
+
+    /// Call it before the first connection: only later threads inherit the priority.
+    fn lower_priority(&self) {
+        if self.process_id.is_some()
+            && let Err(error) =
+                rustix::process::setpriority_process(self.process_id, LOWEST_PRIORITY)
+        {
+            tracing::warn!(%error, "cannot lower the priority of an engine");
+        }
     }
 
     pub(super) async fn open_connection(&self) -> EngineResult<ProcessConnection> {

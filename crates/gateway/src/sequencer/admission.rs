@@ -16,6 +16,8 @@ const MAX_OPEN_TRANSACTIONS: usize = 256;
 struct OpenTransaction {
     started_at: Instant,
     has_barrier: bool,
+    /// Its statement can start again outside the engine.
+    is_restartable: bool,
     cancellation: Cancellation,
 }
 
@@ -56,6 +58,7 @@ impl Admission {
                 let transaction = OpenTransaction {
                     started_at: Instant::now(),
                     has_barrier: false,
+                    is_restartable: false,
                     cancellation: cancellation.clone(),
                 };
                 state.open.insert(state.next_number, transaction);
@@ -116,11 +119,32 @@ impl Admission {
             blocker.cancellation.cancel(error);
             number
         };
-        let ended = self.wait_until(|state| !state.open.contains_key(&number));
+        self.wait_until_ended(&[number], timeout).await;
+        true
+    }
+
+    /// Cancels the restartable transactions, and waits up to `timeout` for their end.
+    pub async fn cancel_restartable(&self, timeout: Duration) {
+        let mut numbers = Vec::new();
+        for (number, open) in self
+            .0
+            .borrow()
+            .open
+            .iter()
+            .filter(|(_, open)| open.is_restartable)
+        {
+            open.cancellation.cancel(create_restart_error());
+            numbers.push(*number);
+        }
+        self.wait_until_ended(&numbers, timeout).await;
+    }
+
+    async fn wait_until_ended(&self, numbers: &[u64], timeout: Duration) {
+        let ended =
+            self.wait_until(|state| !numbers.iter().any(|number| state.open.contains_key(number)));
         if tokio::time::timeout(timeout, ended).await.is_err() {
             tracing::warn!(?timeout, "a cancelled transaction is still open");
         }
-        true
     }
 
     pub fn cancel_all(&self, error: &SequencerError) {
@@ -148,14 +172,27 @@ pub struct AdmissionTicket {
 
 impl AdmissionTicket {
     pub fn record_barrier(&self) {
+        self.update(|open| open.has_barrier = true);
+    }
+
+    pub fn set_restartable(&self, is_restartable: bool) {
+        self.update(|open| open.is_restartable = is_restartable);
+    }
+
+    pub fn must_restart(&self) -> bool {
+        self.cancellation.check() == Err(create_restart_error())
+    }
+
+    fn update(&self, change: impl FnOnce(&mut OpenTransaction)) {
         self.state.send_if_modified(|state| {
-            state
-                .open
-                .entry(self.number)
-                .and_modify(|open| open.has_barrier = true);
+            state.open.entry(self.number).and_modify(change);
             false
         });
     }
+}
+
+fn create_restart_error() -> SequencerError {
+    SequencerError::Conflict("a seal interrupted the statement".to_owned())
 }
 
 impl Drop for AdmissionTicket {

@@ -3,6 +3,7 @@
 //! Short writes to one table share a transaction. DuckDB has no savepoints, so when one of them
 //! fails, the others run again without it, and it runs alone: it fails only on committed state.
 
+use std::borrow::Cow;
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
@@ -13,6 +14,7 @@ use super::cancellation::Cancellation;
 use super::catalog::CatalogVersion;
 use super::footprint::{Footprint, TableSet};
 use super::keys::KeyClaim;
+use super::long_query::LongQuery;
 use super::operation::{Operation, Plan};
 use super::session::ConnectionLease;
 use super::state::State;
@@ -84,39 +86,76 @@ impl State {
         self: &Arc<Self>,
         lease: &mut ConnectionLease,
         request: &Request,
-        mut first_plan: Option<(Plan, Option<CatalogVersion>)>,
+        first_plan: Option<(Plan, Option<CatalogVersion>)>,
     ) -> Result<Outcome> {
+        let mut long_query = None;
+        let result = self
+            .run_attempts(lease, request, first_plan, &mut long_query)
+            .await;
+        if let Some(long_query) = long_query {
+            long_query.finish(lease).await;
+        }
+        result
+    }
+
+    /// Sets `long_query` if a seal interrupts the statement.
+    async fn run_attempts(
+        self: &Arc<Self>,
+        lease: &mut ConnectionLease,
+        request: &Request,
+        mut first_plan: Option<(Plan, Option<CatalogVersion>)>,
+        long_query: &mut Option<LongQuery>,
+    ) -> Result<Outcome> {
+        let (mut operations, cancellation) =
+            (Cow::from(&request.operations), &request.cancellation);
         let mut expected = Footprint::default();
-        if request.operations.len() > 1 {
+        if operations.len() > 1 {
             // Later operations can be planned only after the earlier ones have run.
             let is_statement = |operation| matches!(operation, &Operation::Statement(_));
-            expected.read.is_all = request.operations.iter().any(is_statement);
+            expected.read.is_all = operations.iter().any(is_statement);
             expected.writes_database = matches!(request.claim, Ok(Some(_)));
         }
-        let mut attempts_left = MAX_ATTEMPTS + request.operations.len();
+        let mut attempts_left = MAX_ATTEMPTS + operations.len();
+        let owner = self.locks.create_owner();
         loop {
+            let check_long_query = || {
+                long_query
+                    .iter()
+                    .try_for_each(|query| query.check_definitions(self))
+            };
+            check_long_query()?;
             let (plan, version) = match first_plan.take() {
                 Some(first_plan) => first_plan,
                 None => {
                     let version = self.catalog.get_version();
-                    (
-                        request.operations[0].plan(lease, &self.catalog).await?,
-                        version,
-                    )
+                    (operations[0].plan(lease, &self.catalog).await?, version)
                 }
             };
             expected.extend(&plan.footprint);
-            let mut transaction = Transaction::begin(
-                self,
-                &mut **lease,
-                &expected,
-                version,
-                &request.cancellation,
-            )
-            .await?;
+            let mut transaction =
+                Transaction::begin(self, &mut **lease, owner, &expected, version, cancellation)
+                    .await?;
+            if let Err(error) = check_long_query() {
+                return transaction.rollback(&mut **lease).await.and(Err(error));
+            }
+            let candidate = (long_query.is_none() && !lease.has_state())
+                .then(|| LongQuery::prepare(self, &transaction, &operations, &plan));
             let result = self
-                .run_operations(&mut transaction, lease, request, plan)
+                .run_operations(&mut transaction, lease, request, &operations, plan)
                 .await;
+            if let Some(Some(candidate)) = candidate {
+                transaction.ticket.set_restartable(false);
+                if transaction.ticket.must_restart() {
+                    let query =
+                        long_query
+                            .insert(candidate)
+                            .run(self, transaction, lease, cancellation);
+                    if let Some(operation) = query.await? {
+                        (operations, expected) = (vec![operation].into(), Footprint::default());
+                    }
+                    continue;
+                }
+            }
             // A retry takes all the barriers that this attempt found before its snapshot.
             expected.extend(&transaction.footprint);
             let result = match result {
@@ -139,11 +178,12 @@ impl State {
         transaction: &mut Transaction,
         lease: &mut ConnectionLease,
         request: &Request,
+        operations: &[Operation],
         first_plan: Plan,
     ) -> Result<Outcome> {
         let mut first_plan = Some(first_plan);
         let mut total = Outcome::default();
-        for operation in &request.operations {
+        for operation in operations {
             let plan = match first_plan.take() {
                 Some(plan) => plan,
                 None => operation.plan(lease, &self.catalog).await?,
@@ -267,6 +307,7 @@ impl State {
         let transaction = Transaction::begin(
             self,
             connection,
+            self.locks.create_owner(),
             &writes[0].plan.footprint,
             None,
             &uncancelled,

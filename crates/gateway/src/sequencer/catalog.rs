@@ -56,7 +56,12 @@ struct CatalogState {
     redefinitions: ChangeTimes,
     version: u64,
     committing_change_count: usize,
+    retention: ChangeTimeRetention,
 }
+
+/// While a clone exists, the change times are kept.
+#[derive(Clone, Default)]
+pub struct ChangeTimeRetention(Arc<()>);
 
 #[derive(Default)]
 pub struct Catalog(Mutex<CatalogState>);
@@ -119,9 +124,16 @@ impl Catalog {
         }
     }
 
+    pub fn retain_change_times(&self) -> ChangeTimeRetention {
+        self.0.lock().retention.clone()
+    }
+
     /// Frees the change times. No transaction may be open.
     pub fn clear_change_times(&self) {
         let mut state = self.0.lock();
+        if Arc::strong_count(&state.retention.0) > 1 {
+            return;
+        }
         state.writes.by_table.clear();
         state.redefinitions.by_table.clear();
     }

@@ -210,7 +210,15 @@ impl State {
             // Its later statements may read any table, and its commit may record a key.
             expected.read.is_all = true;
             self.create_protected_tables().await?;
-            Transaction::begin(self, &mut *lease, &expected, None, cancellation).await
+            Transaction::begin(
+                self,
+                &mut *lease,
+                self.locks.create_owner(),
+                &expected,
+                None,
+                cancellation,
+            )
+            .await
         };
         match begin.await {
             Ok(transaction) => {

@@ -199,11 +199,20 @@ impl State {
     ) -> Result<Option<Outcome>> {
         let row_count = loads.iter().map(|load| load.rows.row_count()).sum();
         let mut size_bytes = loads.iter().map(|load| load.rows.size_bytes()).sum::<u64>();
+        let mut awaited_reservation = None;
         loop {
-            // A barrier waits for the insert lock, so its holder must not wait for space.
-            let mut reservation = self.backlog.reserve(size_bytes as usize).await;
-            let Some((description, _lock)) = self.lock_appendable_table(table).await? else {
+            // A writer that waits for a barrier holds no space that other tables need.
+            let Some((description, lock)) = self.lock_appendable_table(table).await? else {
                 return Ok(None);
+            };
+            let reservation = awaited_reservation.take();
+            let Some(mut reservation) =
+                reservation.or_else(|| self.backlog.try_reserve(size_bytes as usize))
+            else {
+                // A barrier waits for the insert lock, so its holder must not wait for space.
+                drop(lock);
+                awaited_reservation = Some(self.backlog.reserve(size_bytes as usize).await);
+                continue;
             };
             let mut batches = Vec::new();
             for load in loads {

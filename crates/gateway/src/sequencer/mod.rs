@@ -24,6 +24,7 @@ mod footprint;
 mod ingest;
 mod keys;
 mod locks;
+mod long_query;
 mod operation;
 mod options;
 mod protected;
@@ -58,7 +59,7 @@ use self::seal::Sealer;
 pub use self::session::Session;
 use self::spool::SpoolSpace;
 use self::state::State;
-use crate::engine::{Engine, TableDescription, TableReference};
+use crate::engine::{Engine, QueryRunner, TableDescription, TableReference};
 use crate::store::Store;
 
 /// The time between checks for idle transactions, idle sessions and expired keys.
@@ -69,6 +70,7 @@ pub struct SequencerContext {
     pub store: Arc<dyn Store>,
     /// Open on the store's database file.
     pub engine: Arc<dyn Engine>,
+    pub query_runner: Option<Arc<dyn QueryRunner>>,
     /// A local directory for loads and results that do not fit in memory.
     pub spool_disk: Arc<dyn Disk>,
     pub seal_interval: Duration,
@@ -87,6 +89,7 @@ impl Sequencer {
             environment,
             store,
             engine,
+            query_runner,
             spool_disk,
             seal_interval,
             options,
@@ -106,6 +109,7 @@ impl Sequencer {
             options,
             store,
             engine,
+            query_runner,
             connections,
             protected,
             backlog,

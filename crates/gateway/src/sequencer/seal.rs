@@ -26,6 +26,10 @@ const SHORT_TRANSACTION_AGE: Duration = Duration::from_millis(750);
 const CHECKPOINT_ATTEMPTS: u32 = 3;
 const CHECKPOINT_RETRY_DELAY: Duration = Duration::from_millis(10);
 const CANCELLATION_TIMEOUT: Duration = Duration::from_secs(2);
+/// A checkpoint compresses the WAL's rows on one core. Above this size a seal starts early, which
+/// bounds the time from the cut to the snapshot, and slows the writers through the backlog.
+const EARLY_SEAL_WAL_BYTES: u64 = 256 << 20;
+const WAL_POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// The time between deletions of obsolete progress rows and keys.
 const CLEANUP_INTERVAL: Duration = Duration::from_secs(60);
 
@@ -129,6 +133,7 @@ impl Sealer {
                 biased;
                 _ = requests.wait_for(|number| *number > served_request_number) => {}
                 () = sleep_until(next_seal_at) => {}
+                () = wait_for_large_wal(&state), if !sealer.has_wal => {}
             }
             served_request_number = *requests.borrow();
             next_seal_at = Instant::now() + seal_interval;
@@ -158,6 +163,10 @@ impl Sealer {
         state
             .admission
             .wait_for_short_transactions(SHORT_TRANSACTION_AGE)
+            .await;
+        state
+            .admission
+            .cancel_restartable(CANCELLATION_TIMEOUT)
             .await;
         let gate = state.commit_gate.write().await;
         let sealed_at = state.environment.wall_time();
@@ -276,6 +285,15 @@ impl Sealer {
             .admission
             .cancel_blocker(error, CANCELLATION_TIMEOUT)
             .await
+    }
+}
+
+async fn wait_for_large_wal(state: &State) {
+    loop {
+        sleep(WAL_POLL_INTERVAL).await;
+        if state.store.get_load().wal_bytes > EARLY_SEAL_WAL_BYTES {
+            return;
+        }
     }
 }
 

@@ -26,7 +26,7 @@ use super::seal::SealSignals;
 use super::session::SessionRegistry;
 use super::spool::SpoolSpace;
 use super::{Options, Outcome, Result, SequencerError};
-use crate::engine::Engine;
+use crate::engine::{Engine, QueryRunner};
 use crate::store::Store;
 
 pub struct State {
@@ -34,6 +34,7 @@ pub struct State {
     pub options: Options,
     pub store: Arc<dyn Store>,
     pub engine: Arc<dyn Engine>,
+    pub query_runner: Option<Arc<dyn QueryRunner>>,
     pub connections: ConnectionPool,
     pub spool_space: Arc<SpoolSpace>,
     pub protected: ProtectedTables,

@@ -33,12 +33,12 @@ const DEADLOCK_TIMEOUT: Duration = Duration::from_secs(3);
 pub struct Transaction {
     state: Arc<State>,
     owner: LockOwner,
-    snapshot_time: WriteTime,
+    pub snapshot_time: WriteTime,
     /// What its operations have done or tried.
     pub footprint: Footprint,
     barrier_tables: TableSet,
-    barriers: Vec<TableLock>,
-    ticket: AdmissionTicket,
+    pub barriers: Vec<TableLock>,
+    pub ticket: AdmissionTicket,
 }
 
 impl Transaction {
@@ -47,6 +47,7 @@ impl Transaction {
     pub async fn begin(
         state: &Arc<State>,
         connection: &mut dyn EngineConnection,
+        owner: LockOwner,
         expected: &Footprint,
         planned_version: Option<CatalogVersion>,
         cancellation: &Cancellation,
@@ -56,7 +57,7 @@ impl Transaction {
             state.create_protected_tables().await?;
         }
         let mut transaction = cancellation
-            .run(Self::admit(state, &expected.barrier))
+            .run(Self::admit(state, owner, &expected.barrier))
             .await?;
         let mut tables = expected.get_written();
         let reads_other_tables = !expected.read.is_subset(&tables);
@@ -86,8 +87,7 @@ impl Transaction {
     }
 
     /// Never holds a barrier while a seal delays admission, because appends would wait too.
-    async fn admit(state: &Arc<State>, barrier_tables: &TableSet) -> Self {
-        let owner = state.locks.create_owner();
+    async fn admit(state: &Arc<State>, owner: LockOwner, barrier_tables: &TableSet) -> Self {
         loop {
             state.admission.wait_until_available().await;
             let mut barriers = Vec::new();

@@ -139,6 +139,7 @@ impl Gateway {
             environment: process.environment.clone(),
             store: store.clone(),
             engine,
+            query_runner: context.host.create_query_runner(store.volume().clone()),
             spool_disk: context.spool_disk.clone(),
             seal_interval: process.config.settings.seal_interval,
             options: context.sequencer_options.clone(),

@@ -12,7 +12,8 @@ use pagelayer_core::{Environment, FileId};
 use parking_lot::Mutex;
 
 use super::active::run_teardown_step;
-use crate::engine::{Engine, EngineFiles, EngineLauncher};
+use super::query_runner::SnapshotQueryRunner;
+use crate::engine::{Engine, EngineFiles, EngineLauncher, QueryRunner};
 use crate::volume::{Volume, VolumeMount};
 
 /// The simulation implements this with a model engine that calls the volume directly.
@@ -22,6 +23,11 @@ pub trait EngineHost: Send + Sync + 'static {
 
     /// The future may be dropped. [`Self::stop_engine`] follows every call, whatever its outcome.
     async fn start_engine(&self, volume: Volume) -> anyhow::Result<Arc<dyn Engine>>;
+
+    /// Without one, long queries stay in the main engine.
+    fn create_query_runner(&self, _volume: Volume) -> Option<Arc<dyn QueryRunner>> {
+        None
+    }
 
     /// Called after the term has ended. Returns within a bounded time.
     async fn stop_engine(&self);
@@ -94,6 +100,16 @@ impl EngineHost for LocalHost {
         let engine = self.launcher.launch(files).await?;
         *self.engine.lock() = Some(engine.clone());
         Ok(engine)
+    }
+
+    fn create_query_runner(&self, volume: Volume) -> Option<Arc<dyn QueryRunner>> {
+        Some(Arc::new(SnapshotQueryRunner::new(
+            self.launcher.clone(),
+            volume,
+            &self.database_name,
+            &self.mount_directory,
+            &self.spill_directory,
+        )))
     }
 
     async fn stop_engine(&self) {

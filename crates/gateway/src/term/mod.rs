@@ -5,6 +5,7 @@
 
 mod active;
 mod host;
+mod query_runner;
 mod replacement;
 mod watchdog;
 

@@ -158,10 +158,14 @@ impl Filesystem for VolumeFileSystem {
     }
 
     fn lookup(&self, _: &Request, _: INodeNo, name: &OsStr, reply: ReplyEntry) {
-        let result = self.parse_name(name, FileError::NotFound).and_then(|name| {
-            let inode = self.volume.find_file(name).ok_or(FileError::NotFound)?;
-            get_attributes(&self.volume, to_number(inode))
-        });
+        let inode = match self.parse_name(name, FileError::NotFound) {
+            Ok(name) => self.volume.find_file(name),
+            Err(_) => {
+                Volume::parse_snapshot_file_name(&self.database_name, &name.to_string_lossy())
+            }
+        };
+        let result = (inode.ok_or(FileError::NotFound))
+            .and_then(|inode| get_attributes(&self.volume, to_number(inode)));
         match result {
             Ok(attributes) => reply.entry(&CACHE_DURATION, &attributes, Generation(0)),
             Err(error) => reply.error(error.into()),

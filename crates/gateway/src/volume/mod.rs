@@ -17,6 +17,7 @@ mod page;
 pub(crate) mod record;
 mod recovery;
 mod seal;
+mod snapshot_files;
 #[cfg(test)]
 mod tests;
 mod upload;
@@ -78,6 +79,7 @@ struct Shared {
     /// Held while a seal commits. Once false, seals no longer reach Raft.
     is_sealing: tokio::sync::Mutex<bool>,
     cache: PageCache,
+    snapshot_views: Mutex<snapshot_files::SnapshotViews>,
 }
 
 /// The file operations that the engine needs.
@@ -96,6 +98,9 @@ impl Volume {
 
     /// Keeps the file's contents after an unlink, until the matching [`Self::close_file`].
     pub fn open_file(&self, inode: Inode) -> Result<(), FileError> {
+        if inode.is_snapshot_file() {
+            return self.get_snapshot_file(inode).map(drop);
+        }
         self.0.state.lock().files.open(inode)
     }
 
@@ -112,7 +117,15 @@ impl Volume {
     }
 
     pub fn get_file_size(&self, inode: Inode) -> Result<u64, FileError> {
-        self.with_file(inode, |file| file.size_bytes())
+        Ok(self.get_kind_and_size(inode)?.1)
+    }
+
+    fn get_kind_and_size(&self, inode: Inode) -> Result<(FileId, u64), FileError> {
+        if inode.is_snapshot_file() {
+            let (_, file, size_bytes) = self.get_snapshot_file(inode)?;
+            return Ok((file, size_bytes));
+        }
+        self.with_file(inode, |file| (file.kind(), file.size_bytes()))
     }
 
     pub fn get_file_sizes(&self) -> FileSizes {
@@ -121,7 +134,7 @@ impl Volume {
 
     /// Returns `length` bytes at `offset`, or fewer at the end of the file.
     pub async fn read(&self, inode: Inode, offset: u64, length: usize) -> Result<Bytes, FileError> {
-        let (kind, size_bytes) = self.with_file(inode, |file| (file.kind(), file.size_bytes()))?;
+        let (kind, size_bytes) = self.get_kind_and_size(inode)?;
         let length = size_bytes.saturating_sub(offset).min(length as u64) as usize;
         let mut output = BytesMut::new();
         for span in self.0.geometry.split_range(kind, offset, length) {
@@ -242,6 +255,9 @@ impl Volume {
 
     /// Returns the current bytes of a page, which may be shorter than a full page.
     async fn load_page(&self, inode: Inode, page_number: u64) -> Result<Bytes, FileError> {
+        if inode.is_snapshot_file() {
+            return self.load_snapshot_page(inode, page_number).await;
+        }
         // Each attempt starts from the current state: a seal may have retired the previous one's.
         let attempt = || async {
             let location =

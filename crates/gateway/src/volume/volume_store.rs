@@ -84,6 +84,7 @@ impl VolumeStore {
             }),
             is_sealing: tokio::sync::Mutex::new(true),
             cache,
+            snapshot_views: Default::default(),
             write_locks: Default::default(),
             jobs,
             upload_permits: Arc::new(Semaphore::new(MAX_QUEUED_PAGE_COUNT)),

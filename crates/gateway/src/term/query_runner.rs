@@ -1,0 +1,94 @@
+//! Runs a long query in an engine process of its own, on a pinned snapshot.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use tokio::sync::Semaphore;
+
+use crate::engine::{
+    EngineError, EngineErrorKind, EngineFiles, EngineLauncher, EngineResult, QueryResult,
+    QueryRunner, RESULT_TABLE, quote_string,
+};
+use crate::volume::Volume;
+
+/// Each has the engine's memory limit. Further queries wait.
+const MAX_CONCURRENT_QUERIES: usize = 2;
+
+pub(super) struct SnapshotQueryRunner {
+    launcher: Arc<dyn EngineLauncher>,
+    volume: Volume,
+    database_name: String,
+    mount_directory: PathBuf,
+    /// The main engine's, because it may open no file elsewhere.
+    spill_directory: PathBuf,
+    permits: Semaphore,
+}
+
+impl SnapshotQueryRunner {
+    pub fn new(
+        launcher: Arc<dyn EngineLauncher>,
+        volume: Volume,
+        database_name: &str,
+        mount_directory: &Path,
+        spill_directory: &Path,
+    ) -> Self {
+        Self {
+            launcher,
+            volume,
+            database_name: database_name.to_owned(),
+            mount_directory: mount_directory.to_owned(),
+            spill_directory: spill_directory.to_owned(),
+            permits: Semaphore::new(MAX_CONCURRENT_QUERIES),
+        }
+    }
+}
+
+#[async_trait]
+impl QueryRunner for SnapshotQueryRunner {
+    async fn run_query(&self, name: &str, query: &str) -> EngineResult<QueryResult> {
+        let _permit = self.permits.acquire().await;
+        let directory = self.spill_directory.join(name);
+        let result = QueryResult {
+            path: directory.join("result.duckdb"),
+        };
+        let run = async {
+            let view = self
+                .volume
+                .pin_latest_snapshot()
+                .await
+                .map_err(EngineError::fatal)?;
+            let files = EngineFiles {
+                database_file: self
+                    .mount_directory
+                    .join(view.get_file_name(&self.database_name)),
+                spill_directory: directory,
+                is_read_only: true,
+            };
+            let engine = self.launcher.launch(files).await?;
+            let mut connection = engine.connect().await?;
+            // The guard decides on this snapshot's views and macros.
+            connection.analyze(query).await?;
+            let path = quote_string(&result.path.to_string_lossy());
+            for sql in [
+                format!("ATTACH {path} AS {name}"),
+                format!("CREATE TABLE {name}.{RESULT_TABLE} AS {query}"),
+                format!("CHECKPOINT {name}"),
+            ] {
+                connection.execute_trusted(&sql, None).await?;
+            }
+            engine.kill();
+            engine.wait_for_exit().await;
+            EngineResult::Ok(())
+        };
+        match run.await {
+            Ok(()) => Ok(result),
+            // Nothing was written, and the main engine is unaffected.
+            Err(error) if error.is_fatal() => Err(EngineError::new(
+                EngineErrorKind::ResourceExhausted,
+                format!("the engine of a long query failed: {}", error.message),
+            )),
+            Err(error) => Err(error),
+        }
+    }
+}

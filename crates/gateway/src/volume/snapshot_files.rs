@@ -1,0 +1,119 @@
+//! Shows pinned snapshots as read-only files beside the engine's own, for a second engine.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use pagelayer_client::{ClientError, Lease, SnapshotPin, SnapshotReader};
+use pagelayer_core::{FileId, PageKey, SnapshotSelector};
+use pagelayer_rpc::protocol::storage::ReadPriority;
+
+use super::{FileError, Inode, Volume};
+use crate::engine::CATALOG_NAME_SEPARATOR;
+use crate::term_signal::retry_operation;
+
+/// The inodes from here on are snapshot files: `FileId::ALL.len()` for each view.
+const FIRST_INODE: u64 = 1 << 62;
+const FILE_COUNT: u64 = FileId::ALL.len() as u64;
+
+#[derive(Default)]
+pub(super) struct SnapshotViews {
+    next_number: u64,
+    readers: BTreeMap<u64, SnapshotReader>,
+}
+
+/// Its files exist until it is dropped.
+pub struct SnapshotView {
+    volume: Volume,
+    number: u64,
+    _pin: SnapshotPin,
+}
+
+impl SnapshotView {
+    pub fn get_file_name(&self, database_name: &str) -> String {
+        let name = FileId::Database.file_name(database_name);
+        format!("{}{CATALOG_NAME_SEPARATOR}{name}", self.number)
+    }
+}
+
+impl Drop for SnapshotView {
+    fn drop(&mut self) {
+        let mut views = self.volume.0.snapshot_views.lock();
+        views.readers.remove(&self.number);
+    }
+}
+
+impl Inode {
+    pub(super) fn is_snapshot_file(self) -> bool {
+        self.0 >= FIRST_INODE
+    }
+}
+
+impl Volume {
+    pub async fn pin_latest_snapshot(&self) -> Result<SnapshotView, ClientError> {
+        let (cluster, database_id) = (&self.0.cluster, self.0.database_id);
+        let holder = format!("long query in gateway epoch {}", self.0.epoch);
+        let pin_snapshot =
+            || Lease::pin_snapshot(cluster, database_id, &holder, SnapshotSelector::Latest);
+        let (pin, view) = retry_operation("pin a snapshot", pin_snapshot).await?;
+        let mut views = self.0.snapshot_views.lock();
+        views.next_number += 1;
+        let number = views.next_number;
+        let reader = SnapshotReader::new(cluster, database_id, view);
+        views.readers.insert(number, reader);
+        Ok(SnapshotView {
+            volume: self.clone(),
+            number,
+            _pin: pin,
+        })
+    }
+
+    /// The inode that `name` would have as a file of a view. The file may not exist.
+    pub(super) fn parse_snapshot_file_name(database_name: &str, name: &str) -> Option<Inode> {
+        let (number, name) = name.split_once(CATALOG_NAME_SEPARATOR)?;
+        let file = FileId::from_file_name(database_name, name)?;
+        let number = u64::from(number.parse::<u32>().ok()?);
+        Some(Inode(FIRST_INODE + number * FILE_COUNT + file as u64))
+    }
+
+    /// Returns the file's snapshot, name and size.
+    pub(super) fn get_snapshot_file(
+        &self,
+        inode: Inode,
+    ) -> Result<(SnapshotReader, FileId, u64), FileError> {
+        self.0.signal.check_active()?;
+        let index = inode.0 - FIRST_INODE;
+        let file = FileId::ALL[(index % FILE_COUNT) as usize];
+        let views = self.0.snapshot_views.lock();
+        let reader = views
+            .readers
+            .get(&(index / FILE_COUNT))
+            .ok_or(FileError::NotFound)?;
+        let size_bytes = reader.record().file_sizes[file].ok_or(FileError::NotFound)?;
+        Ok((reader.clone(), file, size_bytes))
+    }
+
+    /// A failure ends only the query. Scans do not enter the cache, which checkpoints depend on.
+    pub(super) async fn load_snapshot_page(
+        &self,
+        inode: Inode,
+        page_number: u64,
+    ) -> Result<Bytes, FileError> {
+        let (reader, file, _) = self.get_snapshot_file(inode)?;
+        let read_page = || async {
+            let Some(page) = reader.lookup(PageKey { file, page_number }).await? else {
+                return Ok(Bytes::new());
+            };
+            match self.0.cache.peek(&page) {
+                Some(bytes) => Ok(bytes),
+                None => reader.fetch_page(page, ReadPriority::Demand).await,
+            }
+        };
+        let load = async {
+            Ok::<_, ClientError>(retry_operation("read a snapshot page", read_page).await)
+        };
+        self.0.signal.run(load).await?.map_err(|error| {
+            tracing::warn!(%error, page_number, "a long query cannot read its snapshot");
+            FileError::NotFound
+        })
+    }
+}

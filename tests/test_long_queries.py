@@ -1,0 +1,143 @@
+"""A seal moves a long CREATE TABLE AS or INSERT ... SELECT to a second engine."""
+
+import contextlib
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import psutil
+import pyarrow as pa
+import pytest
+from adbc_driver_manager import Error
+
+from harness import wait_until
+
+DELAY = "(SELECT count(sleep_ms(4000)) AS zero)"
+LOWEST_PRIORITY = 19
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    cluster = start_cluster(seal_interval="500ms", retention="1s", gateway_arg="--wal-limit=1KiB")
+    cluster.execute(
+        "CREATE TABLE events (id BIGINT); CREATE TABLE ticks (id BIGINT); "
+        "CREATE TABLE totals (id BIGINT PRIMARY KEY, total BIGINT); INSERT INTO totals VALUES (1, 0)"
+    )
+    append_row(cluster, "events", 1)
+    return cluster
+
+
+def append_row(cluster, table_name, value):
+    cluster.ingest(table_name, pa.table({"id": [value]}), "append")
+
+
+def find_second_engine(cluster, gateway):
+    for process in cluster.get_process_tree(gateway)[1:]:
+        with contextlib.suppress(psutil.NoSuchProcess):
+            if process.nice() == LOWEST_PRIORITY:
+                return process
+    return None
+
+
+@contextlib.contextmanager
+def pause_in_second_engine(cluster, statement):
+    """Yields the future of `statement`, and the process of its query, which is stopped."""
+    gateway = cluster.get_active_gateway()
+
+    def write_and_find_engine():
+        append_row(cluster, "ticks", 0)
+        assert not future.done(), future.result()
+        return find_second_engine(cluster, gateway)
+
+    with ThreadPoolExecutor() as executor:
+        future = executor.submit(cluster.execute, statement)
+        engine = wait_until(write_and_find_engine, "the query runs in a second engine")
+        engine.suspend()
+        try:
+            yield future, engine
+        finally:
+            with contextlib.suppress(psutil.NoSuchProcess):
+                engine.resume()
+    directory = Path(cluster.get_process(gateway)["data_dir"], "spill")
+    wait_until(lambda: not list(directory.glob("long_query*")), "the result is removed")
+
+
+def test_long_query_blocks_no_checkpoint_and_keeps_its_snapshot(cluster):
+    cluster.execute(
+        "CREATE TYPE mood AS ENUM ('calm', 'busy'); CREATE VIEW source AS FROM freight.main.events"
+    )
+    statement = (
+        "CREATE TABLE copy (id, mood, price, nested) AS "
+        f"SELECT id, 'busy'::mood, 1.5::DECIMAL(9, 3), {{'a': [2::HUGEINT]}} FROM source, {DELAY} WHERE zero = 0 -- end"
+    )
+    with pause_in_second_engine(cluster, statement) as (future, _):
+        for index in range(3):
+            append_row(cluster, "events", 2)
+            cluster.execute(f"UPDATE totals SET total = {index}", "DELETE FROM events WHERE id = 1")
+            path = cluster.endpoints.get_database_path(cluster.seal())
+            assert not path.with_name(f"{path.name}.wal").exists()
+    future.result()
+    snapshot_id = cluster.seal()
+    assert cluster.query(
+        "SELECT *, typeof(mood), typeof(price), typeof(nested) FROM copy", snapshot_id
+    ) == [
+        (1, "busy", 1.5, {"a": [2]}, "ENUM('calm', 'busy')", "DECIMAL(9,3)", "STRUCT(a HUGEINT[])")
+    ]
+    assert cluster.execute("SHOW DATABASES") == [("freight",)]
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        f"INSERT INTO totals (total, id) SELECT 5 + zero, id FROM events JOIN {DELAY} ON true "
+        "ON CONFLICT (id) DO UPDATE SET total = total + excluded.total RETURNING total",
+        f"WITH delay AS {DELAY} INSERT OR REPLACE INTO totals BY NAME "
+        "(SELECT 15 + zero AS total, id FROM events, delay) RETURNING total;",
+    ],
+)
+def test_long_upsert_meets_the_rows_of_its_commit(cluster, statement):
+    with pause_in_second_engine(cluster, statement) as (future, _):
+        cluster.execute("UPDATE totals SET total = 10")
+    assert future.result() == [(15,)]
+    assert cluster.query("FROM totals", cluster.seal()) == [(1, 15)]
+
+
+def test_long_rebuild_holds_the_appends_to_its_table(cluster):
+    statement = (
+        f"CREATE OR REPLACE TABLE events AS SELECT id * 10 + zero AS id FROM events, {DELAY}"
+    )
+    with (
+        ThreadPoolExecutor() as executor,
+        pause_in_second_engine(cluster, statement) as (future, _),
+    ):
+        append = executor.submit(append_row, cluster, "events", 2)
+        for _ in range(3):
+            append_row(cluster, "ticks", 0)
+            cluster.seal()
+        assert not append.done()
+    future.result()
+    append.result()
+    assert cluster.query("FROM events ORDER BY id", cluster.seal()) == [(2,), (10,)]
+
+
+def test_long_insert_conflicts_with_a_change_of_its_table(cluster):
+    cluster.execute("CREATE TABLE copy (id BIGINT)")
+    with pause_in_second_engine(
+        cluster, f"INSERT INTO copy SELECT id + zero FROM events, {DELAY}"
+    ) as (future, _):
+        cluster.execute("ALTER TABLE copy RENAME id TO weight")
+        cluster.seal()
+    with pytest.raises(Error, match="altered, replaced or dropped while the query ran"):
+        future.result()
+    assert cluster.execute("FROM copy") == []
+
+
+def test_killed_second_engine_fails_only_its_statement(cluster):
+    with pause_in_second_engine(cluster, f"CREATE TABLE copy AS FROM {DELAY}") as (future, engine):
+        engine.kill()
+    with pytest.raises(Error, match="the engine of a long query failed"):
+        future.result()
+    cluster.execute("CREATE TABLE copy AS FROM events")
+    assert (
+        cluster.sum_metric("pagelayer_gateway_terms_total", *cluster.get_process_names("gateway"))
+        == 1
+    )
