@@ -25,7 +25,8 @@ def count_rows(cluster, table_name, snapshot_id):
 
 def create_tables(cluster):
     cluster.execute(
-        "CREATE TABLE events (id BIGINT); CREATE TABLE totals (id BIGINT PRIMARY KEY, total BIGINT);"
+        "CREATE TABLE events (id BIGINT);"
+        "CREATE TABLE totals (id BIGINT PRIMARY KEY, total BIGINT);"
         "INSERT INTO totals VALUES (1, 0)"
     )
 
