@@ -3,16 +3,20 @@
 PYTHON ?= python3
 VENV := .venv/bin
 OLD_DUCKDB_VERSIONS := 1.4.5 1.5.6
+HTTPFS_VERSIONS := 1.5.5 2.0.0
 PYTHON_SOURCES := harness bench clients/python/src
 # The systems that `make bench` runs after pagelayer.
 PEERS ?= duckdb-server ducklake
 # Each test worker runs a cluster of ten processes.
 TEST_WORKERS ?= $(shell n=$$(nproc); echo $$((n < 3 ? 3 : n > 8 ? 8 : n)))
 
-.PHONY: build test test-rust test-python demo bench history simulate lint tools libduckdb check-prerequisites
+.PHONY: build dist test-browser test-deployment test test-rust test-python demo bench history simulate lint tools libduckdb check-prerequisites
 
 build: libduckdb
 	cargo build --release --locked
+
+dist: build .venv/installed
+	scripts/build-dist
 
 test: test-rust test-python
 
@@ -21,6 +25,14 @@ test-rust: libduckdb
 
 test-python: build tools
 	$(VENV)/pytest -n $(TEST_WORKERS) $(ARGS)
+
+# Needs Chromium and ChromeDriver.
+test-browser: build .venv/installed
+	$(VENV)/pytest tests/check_status_page.py $(ARGS)
+
+# Needs root, iproute2, HAProxy, Prometheus and systemd-analyze.
+test-deployment: dist tools
+	unshare --mount --net $(VENV)/pytest tests/check_deployment.py $(ARGS)
 
 demo: build .venv/installed
 	$(VENV)/python -m bench.demo $(ARGS)
@@ -41,7 +53,8 @@ lint: check-prerequisites .venv/installed
 	$(VENV)/ruff format --check .
 	$(VENV)/mypy $(PYTHON_SOURCES)
 
-tools: .venv/installed $(OLD_DUCKDB_VERSIONS:%=.tools/duckdb-%/installed)
+tools: .venv/installed $(OLD_DUCKDB_VERSIONS:%=.tools/duckdb-%/installed) \
+	$(HTTPFS_VERSIONS:%=.tools/duckdb-%-httpfs/installed)
 
 libduckdb: check-prerequisites
 	@scripts/fetch-libduckdb
@@ -59,7 +72,12 @@ check-prerequisites:
 	$(VENV)/pip install --quiet --disable-pip-version-check --upgrade --target $(@D) duckdb==$*
 	touch $@
 
-# Third-party repackagings of DuckDB's signed extensions, used only by the benchmark.
+# Third-party repackagings of DuckDB's signed extensions, used only by tests and the benchmark.
+.tools/duckdb-%-httpfs/installed: | .venv/installed
+	$(VENV)/pip install --quiet --disable-pip-version-check --upgrade --target $(@D) --no-deps \
+		duckdb==$* duckdb-extension-httpfs==$*
+	touch $@
+
 .tools/duckdb-2.0.0/ducklake-installed: | .venv/installed
 	$(VENV)/pip install --quiet --disable-pip-version-check --upgrade --target $(@D) --no-deps \
 		duckdb==2.0.0 duckdb-extension-ducklake==2.0.0 duckdb-extension-postgres-scanner==2.0.0

@@ -1,12 +1,14 @@
 """Paths of the built programs, and helpers that need no cluster."""
 
 import contextlib
+import http.client
 import os
 import socket
 import subprocess
 import sys
 import time
-from collections.abc import Callable
+import urllib.parse
+from collections.abc import Callable, Mapping
 from pathlib import Path
 from typing import TypeVar
 
@@ -46,6 +48,19 @@ def find_free_ports(count: int) -> list[int]:
         return [listener.getsockname()[1] for listener in sockets]
 
 
+def send_get_request(
+    url: str, token: str | None = None, headers: Mapping[str, str] | None = None
+) -> tuple[int, http.client.HTTPMessage, bytes]:
+    """Returns the status, the headers and the body. Uses no proxy."""
+    parts = urllib.parse.urlsplit(url)
+    authorization = {"authorization": f"Bearer {token}"} if token else {}
+    with contextlib.closing(http.client.HTTPConnection(parts.netloc, timeout=60)) as connection:
+        target = url.removeprefix(f"http://{parts.netloc}")
+        connection.request("GET", target, headers={**authorization, **(headers or {})})
+        response = connection.getresponse()
+        return response.status, response.headers, response.read()
+
+
 def get_python_environment(duckdb_version: str | None = None) -> dict[str, str]:
     """Returns environment variables under which Python imports the given DuckDB version."""
     import_paths = [REPOSITORY_ROOT]
@@ -62,7 +77,7 @@ def run_python(
 ) -> str:
     """Runs `source` in a new interpreter and returns its standard output.
 
-    `duckdb_version` is "1.4.5", "1.5.6", or None for the current version.
+    `duckdb_version` is a suffix of a .tools/duckdb-* directory, or None for the current version.
     """
     result = subprocess.run(
         [sys.executable, "-c", source, *map(str, arguments)],

@@ -6,6 +6,7 @@ mod frontend;
 pub mod http;
 mod process;
 pub mod sequencer;
+mod snapshot_files;
 mod snapshots;
 pub mod store;
 pub mod term;

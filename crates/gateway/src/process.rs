@@ -12,6 +12,7 @@ use pagelayer_rpc::protocol::metadata::GatewayInfo;
 use pagelayer_rpc::{ListenOptions, ProcessContext};
 
 use crate::engine::{EngineOptions, FileReaders, ProcessLauncher};
+use crate::snapshot_files::{self, SnapshotFileOptions};
 use crate::term::{Gateway, GatewayContext, LocalHost, TermOptions};
 
 #[derive(Clone, Debug, clap::Args)]
@@ -39,6 +40,8 @@ pub struct Options {
     pub engine: EngineOptions,
     #[command(flatten)]
     pub sequencer: crate::sequencer::Options,
+    #[command(flatten)]
+    pub snapshot_files: SnapshotFileOptions,
 }
 
 /// Runs a gateway until the context's shutdown.
@@ -95,8 +98,10 @@ pub async fn run(context: ProcessContext, options: Options) -> anyhow::Result<()
         "listening"
     );
 
+    let cluster = Cluster::connect(&context);
+    let file_router = snapshot_files::create_router(&cluster, &info.name, &options.snapshot_files);
     let gateway = Gateway::new(GatewayContext {
-        cluster: Cluster::connect(&context),
+        cluster,
         database_name,
         info,
         host: Arc::new(host),
@@ -110,6 +115,7 @@ pub async fn run(context: ProcessContext, options: Options) -> anyhow::Result<()
         flight_listener,
         http_listener,
         crate::http::create_router(file_readers),
+        file_router,
         gateway.watch_state(),
     );
     tokio::select! {

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use axum::body::Body;
 use axum::extract::{Request, State};
+use axum::handler::Handler;
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use pagelayer_core::Role;
@@ -58,15 +59,17 @@ struct Connection {
     upstream: Upstream,
 }
 
-/// Serves both ports until the future is dropped.
+/// Serves both ports until the future is dropped. The routes of `local_http_router` do their own
+/// authentication and are never forwarded.
 pub async fn serve(
     context: ProcessContext,
     flight_listener: Listener,
     http_listener: Listener,
     http_router: axum::Router,
+    local_http_router: axum::Router,
     gateway_state: watch::Receiver<GatewayState>,
 ) {
-    let serve_port = |listener: Listener, protocol, service: axum::Router| {
+    let serve_port = |listener: Listener, protocol, service: axum::Router, local: axum::Router| {
         let (context, gateway_state) = (context.clone(), gateway_state.clone());
         listener.serve(move |stream| {
             let connection = Connection {
@@ -79,9 +82,9 @@ pub async fn serve(
             };
             serve_http_connection(
                 stream,
-                axum::Router::new()
-                    .fallback(handle_request)
-                    .with_state(Arc::new(connection)),
+                local
+                    .clone()
+                    .fallback_service(handle_request.with_state(Arc::new(connection))),
             )
         })
     };
@@ -89,9 +92,15 @@ pub async fn serve(
         serve_port(
             flight_listener,
             Protocol::Flight,
-            crate::flight::create_router()
+            crate::flight::create_router(),
+            axum::Router::new()
         ),
-        serve_port(http_listener, Protocol::Http, http_router),
+        serve_port(
+            http_listener,
+            Protocol::Http,
+            http_router,
+            local_http_router
+        ),
     );
 }
 
