@@ -7,7 +7,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::GlobalOptions;
 use crate::context::load_config;
-use crate::monitoring;
+use crate::monitoring::{self, ProcessRole};
 
 #[derive(clap::Subcommand)]
 pub enum RoleCommand {
@@ -25,22 +25,43 @@ pub enum RoleCommand {
 pub struct RoleOptions<T: clap::Args> {
     #[command(flatten)]
     role: T,
-    /// Address for /metrics, /health and the status page. Any address but loopback uses TLS.
+    /// Address for /metrics, /health, /ready and the status page. Any address but loopback uses TLS.
     #[arg(long, value_name = "HOST:PORT")]
     metrics_listen: Option<String>,
 }
 
 pub async fn run(global: &GlobalOptions, command: RoleCommand) -> anyhow::Result<()> {
     match command {
-        RoleCommand::Metadata(options) => run_role(global, options, pagelayer_metadata::run).await,
-        RoleCommand::Storage(options) => run_role(global, options, pagelayer_storage::run).await,
-        RoleCommand::Mount(options) => run_role(global, options, pagelayer_mount::run).await,
-        RoleCommand::Gateway(options) => run_role(global, *options, pagelayer_gateway::run).await,
+        RoleCommand::Metadata(options) => {
+            let identity = (options.role.name.clone(), ProcessRole::Metadata);
+            run_role(global, identity, options, pagelayer_metadata::run).await
+        }
+        RoleCommand::Storage(options) => {
+            let identity = (options.role.name.clone(), ProcessRole::Storage);
+            run_role(global, identity, options, pagelayer_storage::run).await
+        }
+        RoleCommand::Mount(options) => {
+            let mount_point = options.role.mount_point.clone();
+            let identity = (
+                options.role.name.clone(),
+                ProcessRole::Mount { mount_point },
+            );
+            run_role(global, identity, options, pagelayer_mount::run).await
+        }
+        RoleCommand::Gateway(options) => {
+            let database_name = options.role.database.clone();
+            let identity = (
+                options.role.name.clone(),
+                ProcessRole::Gateway { database_name },
+            );
+            run_role(global, identity, *options, pagelayer_gateway::run).await
+        }
     }
 }
 
 async fn run_role<T: clap::Args>(
     global: &GlobalOptions,
+    (name, role): (String, ProcessRole),
     options: RoleOptions<T>,
     run: impl AsyncFnOnce(ProcessContext, T) -> anyhow::Result<()>,
 ) -> anyhow::Result<()> {
@@ -54,7 +75,8 @@ async fn run_role<T: clap::Args>(
     )?;
     let context = ProcessContext::from_config(load_config(global)?)?;
     cancel_on_signal(context.shutdown.clone())?;
-    let _monitoring = monitoring::start(&context, options.metrics_listen.as_deref()).await?;
+    let _monitoring =
+        monitoring::start(&context, name, role, options.metrics_listen.as_deref()).await?;
     run(context, options.role).await
 }
 

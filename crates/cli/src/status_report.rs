@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use pagelayer_client::Cluster;
 use pagelayer_core::{CommitSequence, SnapshotId};
-use pagelayer_rpc::protocol::metadata::{ClusterStatus, GetStatus, StorageNodeState};
+use pagelayer_rpc::protocol::metadata::{
+    ClusterStatus, GetActivity, GetStatus, MountActivity, StorageNodeState,
+};
 use serde::Serialize;
 
 use crate::pin_report::{PinReport, collect_pins};
@@ -28,6 +30,10 @@ pub struct StatusReport {
     pub metadata_leader: String,
     pub databases: Vec<String>,
     pub nodes: Vec<NodeReport>,
+    pub mounts: Vec<MountReport>,
+    /// Averaged over 10 s. `None` until the active gateway has reported.
+    pub ingested_rows_per_second: Option<f64>,
+    pub statement_commits_per_second: Option<f64>,
     #[serde(flatten)]
     pub pins: PinReport,
 }
@@ -40,6 +46,13 @@ pub struct NodeReport {
     pub state: &'static str,
     #[serde(flatten)]
     pub storage: Option<StorageUsage>,
+}
+
+#[derive(Serialize)]
+pub struct MountReport {
+    pub name: String,
+    #[serde(flatten)]
+    pub activity: MountActivity,
 }
 
 #[derive(Serialize)]
@@ -65,16 +78,15 @@ pub async fn collect_status(
         database.ok_or_else(|| anyhow::anyhow!("database {database_name} does not exist"))?;
     let latest = database.latest_snapshot.as_ref();
     let now = cluster.context().environment.wall_time();
-    let gateways = database.gateways.iter().map(|gateway| NodeReport {
-        name: gateway.name.clone(),
-        role: "gateway",
-        address: gateway.flight_uri.clone(),
-        state: if database.active_gateway.as_ref() == Some(&gateway.name) {
-            "active"
-        } else {
-            "standby"
-        },
-        storage: None,
+    let activity = cluster.call(GetActivity).await?;
+    let gateway_activity = activity.gateways.iter().find(|report| {
+        report.database_name == database_name
+            && database.active_gateway.as_ref() == Some(&report.name)
+    });
+    let gateway_activity = gateway_activity.map(|report| report.activity);
+    let mounts = activity.mounts.into_iter().map(|report| MountReport {
+        name: report.name,
+        activity: report.activity,
     });
     Ok(StatusReport {
         database: database.name.clone(),
@@ -89,12 +101,35 @@ pub async fn collect_status(
         under_replicated_page_count: count_missing_copies(&status),
         metadata_leader: status.leader_name.clone(),
         databases: status.view.databases.keys().cloned().collect(),
-        nodes: list_metadata_nodes(&status)
-            .chain(list_storage_nodes(&status))
-            .chain(gateways)
-            .collect(),
+        nodes: list_nodes(&status, database_name).collect(),
+        mounts: mounts.collect(),
+        ingested_rows_per_second: gateway_activity.map(|rates| rates.ingested_rows_per_second),
+        statement_commits_per_second: gateway_activity
+            .map(|rates| rates.statement_commits_per_second),
         pins,
     })
+}
+
+/// Lists the metadata nodes, the storage nodes and the gateways of one database.
+pub fn list_nodes(status: &ClusterStatus, database_name: &str) -> impl Iterator<Item = NodeReport> {
+    let databases =
+        (status.databases.iter()).filter(move |database| database.name == database_name);
+    let gateways = databases.flat_map(|database| {
+        database.gateways.iter().map(|gateway| NodeReport {
+            name: gateway.name.clone(),
+            role: "gateway",
+            address: gateway.flight_uri.clone(),
+            state: if database.active_gateway.as_ref() == Some(&gateway.name) {
+                "active"
+            } else {
+                "standby"
+            },
+            storage: None,
+        })
+    });
+    list_metadata_nodes(status)
+        .chain(list_storage_nodes(status))
+        .chain(gateways)
 }
 
 fn list_metadata_nodes(status: &ClusterStatus) -> impl Iterator<Item = NodeReport> {

@@ -26,6 +26,11 @@ fn format_status(report: &StatusReport) -> String {
             "retained snapshots".to_owned(),
             report.retained_snapshot_count.to_string(),
         ],
+        [
+            "ingested rows/s".to_owned(),
+            (report.ingested_rows_per_second).map_or("-".to_owned(), |rate| format!("{rate:.0}")),
+        ],
+        ["mounts".to_owned(), report.mounts.len().to_string()],
         ["layers".to_owned(), report.layer_count.to_string()],
         [
             "active gateway".to_owned(),

@@ -266,8 +266,12 @@ impl Sequencer {
         schema: SchemaRef,
         batches: BatchStream,
     ) -> Result<Outcome> {
-        self.run_confirmed("ingest", self.0.ingest(context, target, schema, batches))
-            .await
+        let ingest = self.0.ingest(context, target, schema, batches);
+        let outcome = self.run_confirmed("ingest", ingest).await?;
+        if let (Some(row_count), false) = (outcome.row_count, outcome.is_duplicate) {
+            metrics::counter!("pagelayer_gateway_ingested_rows_total").increment(row_count);
+        }
+        Ok(outcome)
     }
 
     /// Returns a published snapshot that holds every write acknowledged before the call.

@@ -110,6 +110,12 @@ impl Service {
                     .set(database.manifest.layers.len() as f64);
                 metrics::gauge!("pagelayer_metadata_retained_snapshots", &labels)
                     .set(database.history.list_records().len() as f64);
+                if let Some(latest) = database.get_latest() {
+                    metrics::gauge!("pagelayer_metadata_latest_snapshot_id", &labels)
+                        .set(latest.id.0 as f64);
+                    metrics::gauge!("pagelayer_metadata_latest_sealed_at_seconds", &labels)
+                        .set(latest.sealed_at.0 as f64 / 1e6);
+                }
             }
             Ok(())
         })

@@ -5,6 +5,7 @@
 //!   arrived (ReadIndex). Concurrent reads share one round.
 //! - A command that is based on the timers of a term is applied only in that term.
 
+mod activity;
 mod administration;
 mod gateways;
 mod leases;
@@ -23,12 +24,15 @@ use openraft::{ReadPolicy, ServerState};
 use pagelayer_core::config::Settings;
 use pagelayer_core::encoding;
 use pagelayer_rpc::ProcessContext;
-use pagelayer_rpc::protocol::metadata::{ClusterView, MetadataError, MetadataResult};
+use pagelayer_rpc::protocol::metadata::{
+    ClusterView, MetadataError, MetadataResult, ReportGateway, ReportMount,
+};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::timeout;
 
+use self::activity::ReportTable;
 pub use self::routes::add_routes;
 use self::timers::Timers;
 use crate::raft::gate::Gate;
@@ -49,6 +53,8 @@ pub struct Service {
     gate: Arc<Gate>,
     state_machine: StateMachine,
     timers: Mutex<Timers>,
+    gateway_reports: Mutex<ReportTable<ReportGateway>>,
+    mount_reports: Mutex<ReportTable<ReportMount>>,
     read_sender: mpsc::Sender<ReadWaiter>,
     /// Whether Raft considers this node the leader. A hint.
     is_leader: watch::Sender<bool>,
@@ -66,6 +72,8 @@ impl Service {
             gate,
             state_machine,
             timers: Mutex::new(Timers::new(0)),
+            gateway_reports: Mutex::new(ReportTable::new()),
+            mount_reports: Mutex::new(ReportTable::new()),
             read_sender,
             is_leader: watch::Sender::new(false),
         };

@@ -178,8 +178,9 @@ fn format_instructions(layout: &ClusterLayout, layout_path: &Path) -> String {
         );
     }
     text + &format!(
-        "\nFlight SQL: {}. The writer token and all addresses are in {}.",
+        "\nFlight SQL: {}\nStatus page: {}\nThe writer token and all addresses are in {}.",
         layout.gateways[0].flight_uri,
+        layout.processes[0].metrics_uri.trim_end_matches("metrics"),
         layout_path.display()
     )
 }

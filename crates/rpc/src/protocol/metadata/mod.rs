@@ -2,6 +2,7 @@
 //!
 //! A client retries a request whose reply was lost, so every request is idempotent.
 
+mod activity;
 mod administration;
 mod cluster;
 mod gateway;
@@ -9,6 +10,7 @@ mod layers;
 mod leases;
 mod snapshots;
 
+pub use activity::*;
 pub use administration::*;
 pub use cluster::*;
 pub use gateway::*;

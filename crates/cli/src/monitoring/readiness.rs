@@ -1,0 +1,57 @@
+//! `/ready`: whether this process has joined the cluster and does its job.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::extract::State;
+use axum::http::StatusCode;
+use pagelayer_core::mount_table::list_fuse_mounts;
+use pagelayer_rpc::protocol::metadata::GetStatus;
+use tokio::time::Instant;
+
+use super::{Monitor, ProcessRole};
+use crate::status_report::list_nodes;
+
+/// The endpoint needs no token, so this bounds the load that it can put on the metadata leader.
+const CACHE_DURATION: Duration = Duration::from_millis(250);
+const LEADER_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Holds the state of a ready process, or the reason why it is not ready.
+pub type ReadinessCache = tokio::sync::Mutex<Option<(Instant, Readiness)>>;
+type Readiness = Result<&'static str, &'static str>;
+
+pub async fn get_readiness(State(monitor): State<Arc<Monitor>>) -> (StatusCode, String) {
+    let mut cache = monitor.readiness.lock().await;
+    let readiness = match *cache {
+        Some((checked_at, readiness)) if checked_at.elapsed() < CACHE_DURATION => readiness,
+        _ => {
+            let readiness = check_readiness(&monitor).await;
+            *cache = Some((Instant::now(), readiness));
+            readiness
+        }
+    };
+    match readiness {
+        Ok(state) => (StatusCode::OK, format!("{state}\n")),
+        Err(reason) => (StatusCode::SERVICE_UNAVAILABLE, format!("{reason}\n")),
+    }
+}
+
+async fn check_readiness(monitor: &Monitor) -> Readiness {
+    let call = (monitor.get_cluster()).call_with_timeout(GetStatus, LEADER_TIMEOUT);
+    let status = call.await.map_err(|_| "no metadata leader answers")?;
+    if monitor.context.shutdown.is_cancelled() {
+        return Err("stopping");
+    }
+    if let ProcessRole::Mount { mount_point } = &monitor.role {
+        let path = tokio::fs::canonicalize(mount_point).await;
+        let is_mounted = path.and_then(|path| Ok(list_fuse_mounts(&path)?.contains(&path)));
+        return (is_mounted.unwrap_or(false).then_some("mounted")).ok_or("not mounted");
+    }
+    let nodes = list_nodes(&status, monitor.get_database_name());
+    let mut own_nodes = nodes.filter(|node| node.role == monitor.role.get_name());
+    let node = own_nodes.find(|node| node.name == monitor.name);
+    match node.ok_or("not a member")?.state {
+        state @ ("down" | "catching up") => Err(state),
+        state => Ok(state),
+    }
+}
