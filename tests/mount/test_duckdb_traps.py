@@ -32,6 +32,7 @@ def run_query(arguments):
     path, offset = arguments
     connection = duckdb.connect(path, read_only=True)
     connection.execute("SET memory_limit = '40MB'; SET threads = 1")
+    connection.execute("SET enable_progress_bar = false")
     rows = f"SELECT hash(i) h, i + {offset} v FROM range(5000000) t(i)"
     connection.execute(f"CREATE TEMP TABLE t AS {rows}")
     assert connection.execute("SELECT count(*) FROM duckdb_temporary_files()").fetchone()[0] > 0

@@ -86,6 +86,19 @@ def test_cached_pages_are_not_served_after_a_paused_mount_loses_its_lease(
     assert "has ended" in cluster.read_log("mount-0")
 
 
+def test_revoked_lease_fails_old_handles_but_not_new_ones_on_the_same_snapshot(start_cluster):
+    cluster = start_cluster(lease_duration="4s")
+    path = cluster.endpoints.get_database_path(publish_version(cluster, "t", 1))
+    with path.open("rb") as file:
+        expected_hash = hash_file(file)
+        (lease,) = cluster.run_cli_json("lease", "list")
+        cluster.run_cli("lease", "revoke", lease["lease_id"])
+        wait_until(lambda: is_stale(file), "the cached read fails")
+        assert hash_path(path) == expected_hash
+        assert is_stale(file)
+    assert f"lease {lease['lease_id']} has ended" in cluster.read_log("mount-0")
+
+
 def test_mount_without_metadata_gives_no_answer_and_then_recovers(start_cluster):
     cluster = start_cluster(lease_duration="2s")
     snapshot_id = publish_version(cluster, "t", 1)

@@ -1,5 +1,6 @@
 """Stopping, killing and restarting a mount."""
 
+import errno
 import os
 import threading
 from concurrent.futures import ThreadPoolExecutor
@@ -81,6 +82,21 @@ def test_restart_over_a_stale_mount_point_reads_from_the_disk_cache(cluster):
     assert hash_path(path) == expected_hash
     assert get_counter(cluster, "cache_disk_hits_total") >= 30
     assert get_counter(cluster, "cache_disk_errors_total") >= 1
+
+
+def test_sigterm_unmounts_and_releases_the_lease(cluster):
+    mount_point = cluster.endpoints.mounts[0]
+    duplicate = cluster.spawn_process("duplicate", cluster.get_process("mount-0")["command"])
+    assert duplicate.wait(60) != 0
+    with cluster.endpoints.get_database_path().open("rb") as file:
+        hash_file(file)
+        cluster.terminate_process("mount-0")
+        with pytest.raises(OSError) as error:
+            hash_file(file)
+        assert error.value.errno == errno.ENOTCONN
+    assert not is_mounted(mount_point)
+    assert find_supervisors(cluster) == []
+    assert cluster.run_cli_json("lease", "list") == []
 
 
 def test_up_leaves_nothing_of_a_killed_mount(cluster):

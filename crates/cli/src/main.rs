@@ -63,6 +63,9 @@ enum Command {
 
 fn main() -> ExitCode {
     let Arguments { global, command } = Arguments::parse();
+    if matches!(command, Command::Role(roles::RoleCommand::Mount { .. })) {
+        pagelayer_mount::configure_allocator();
+    }
     let runtime = tokio::runtime::Runtime::new().expect("the process can start threads");
     let result = runtime.block_on(run(global, command));
     // A blocking task, such as a read of standard input, must not delay the exit.

@@ -13,6 +13,7 @@ use crate::follower::follow_database;
 use crate::inode::FileInode;
 use crate::latest::LatestTracker;
 use crate::pool::{InodeDirectory, InodePool};
+use crate::read_ahead::DatabaseReadAhead;
 use crate::resume_table::{Record, RecordSlot};
 use crate::services::Services;
 
@@ -25,6 +26,7 @@ pub struct Database {
     pub services: Arc<Services>,
     pub latest: LatestTracker,
     pub aliases: Mutex<AliasTable>,
+    pub read_ahead: Arc<DatabaseReadAhead>,
     inodes: InodeDirectory,
     pool: Mutex<Option<Arc<InodePool>>>,
     acquisition_lock: tokio::sync::Mutex<()>,
@@ -44,6 +46,7 @@ impl Database {
             id,
             name,
             latest: LatestTracker::new(services.cluster.clone(), id),
+            read_ahead: DatabaseReadAhead::new(services.clone(), id),
             services,
             aliases: Mutex::default(),
             inodes,

@@ -9,6 +9,9 @@
 //!   kernel repeat the path walk.
 //! - An inode belongs to one lease, and its attributes are cached no longer than the lease lasts.
 //!   The kernel checks them before each cached read (I11).
+//! - Pages are stored in the kernel's cache only while no file is open on the inode. A store waits,
+//!   uninterruptibly, for any read of the same range, so a process that was killed during such a
+//!   wait could neither answer the read nor exit.
 //! - The modification time never changes, because the kernel would drop every cached page.
 
 use std::io;
@@ -19,7 +22,7 @@ use bytes::Bytes;
 use fuser::INodeNo;
 use pagelayer_client::{Lease, SnapshotReader};
 use pagelayer_core::{Checksum, DatabaseId, FileId, PageKey, PageRef, SnapshotRecord, Timestamp};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::process::UNKNOWN_THREAD_ID;
@@ -36,6 +39,8 @@ pub struct FileInode {
     pub lease: Lease,
     pub modified_at: Timestamp,
     state: Mutex<State>,
+    /// Each store holds a read lock.
+    open_count: RwLock<usize>,
 }
 
 struct State {
@@ -65,6 +70,7 @@ impl FileInode {
             file,
             lease,
             modified_at: reader.record().sealed_at,
+            open_count: RwLock::default(),
             state: Mutex::new(State {
                 reader: Some(reader),
                 use_count: 0,
@@ -112,8 +118,16 @@ impl FileInode {
         }
         let reader = state.reader.clone()?;
         state.use_count += 1;
-        let inode = self.clone();
-        Some(InodeUse { inode, reader })
+        drop(state);
+        let (inode, is_open) = (self.clone(), thread_id.is_some());
+        if is_open {
+            *self.open_count.write() += 1;
+        }
+        Some(InodeUse {
+            inode,
+            reader,
+            is_open,
+        })
     }
 
     /// The time since the last lookup, or `None` while the inode is in use.
@@ -200,27 +214,37 @@ impl FileInode {
 pub struct InodeUse {
     pub inode: Arc<FileInode>,
     pub reader: SnapshotReader,
+    is_open: bool,
 }
 
 impl InodeUse {
-    /// Must precede handing any bytes of the page to the kernel.
-    pub fn record_resident(&self, key: PageKey, page: Option<&PageRef>) {
+    /// Must precede handing any bytes of the page to the kernel. Returns whether it had some before.
+    pub fn record_resident(&self, key: PageKey, page: Option<&PageRef>) -> bool {
         let mut state = self.inode.state.lock();
-        if let Some(resident) = &mut state.resident {
-            resident.insert(key.page_number, page.map(|page| page.checksum));
-            if resident.len() > MAX_RESIDENT_PAGE_COUNT {
-                state.resident = None;
-            }
+        let Some(resident) = &mut state.resident else {
+            return false;
+        };
+        let previous = resident.insert(key.page_number, page.map(|page| page.checksum));
+        if resident.len() > MAX_RESIDENT_PAGE_COUNT {
+            state.resident = None;
         }
+        previous.is_some()
     }
 
-    /// Copies a page into the kernel's cache. Blocks while a read of the same range is in progress.
+    /// Whether the kernel was given the page. It may have evicted it since.
+    pub fn is_resident(&self, key: PageKey) -> bool {
+        let state = self.inode.state.lock();
+        (state.resident.as_ref()).is_some_and(|resident| resident.contains_key(&key.page_number))
+    }
+
+    /// Copies a page into the kernel's cache, unless a file is open on the inode.
     pub fn store_page(&self, services: &Services, key: PageKey, page: &PageRef, plain: &Bytes) {
         let record = self.reader.record();
         let offset = record.geometry.page_offset(key);
         // A store past the end would grow the file.
         let size = record.file_sizes[key.file].unwrap_or(0);
-        if key.file != self.inode.file || offset + plain.len() as u64 > size {
+        let open_count = self.inode.open_count.read();
+        if *open_count > 0 || key.file != self.inode.file || offset + plain.len() as u64 > size {
             return;
         }
         self.record_resident(key, Some(page));
@@ -236,6 +260,9 @@ impl InodeUse {
 
 impl Drop for InodeUse {
     fn drop(&mut self) {
+        if self.is_open {
+            *self.inode.open_count.write() -= 1;
+        }
         self.inode.state.lock().use_count -= 1;
     }
 }

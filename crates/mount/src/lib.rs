@@ -16,6 +16,7 @@ mod peers;
 mod pool;
 mod prefetch;
 mod process;
+mod read_ahead;
 mod resume;
 mod resume_table;
 mod server;
@@ -23,7 +24,9 @@ mod services;
 mod session;
 mod spill;
 mod supervisor;
+mod tuning;
 
 pub use options::Options;
 pub use server::{run, unmount};
 pub use supervisor::{SUPERVISOR_SUBCOMMAND, SupervisorOptions, run_supervisor};
+pub use tuning::configure_allocator;

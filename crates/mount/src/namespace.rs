@@ -316,9 +316,8 @@ impl Namespace {
             .pin(snapshot_id)
             .await
             .map_err(report_path_error)?;
-        let is_miskeyed = self
-            .get_database(database_id)?
-            .record_open(thread_id, snapshot_id);
+        let database = self.get_database(database_id)?;
+        let is_miskeyed = database.record_open(thread_id, snapshot_id);
         let mut instances = self.miskeyed_instances.lock();
         let is_tracked = inode.file == FileId::Database
             && (is_miskeyed
@@ -355,6 +354,7 @@ impl Namespace {
                 target,
                 pin,
                 process,
+                read_ahead: database.read_ahead.open_file(),
             },
         );
         Ok(())

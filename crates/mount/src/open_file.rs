@@ -12,6 +12,7 @@ use tokio::time::Instant;
 
 use crate::inode::InodeUse;
 use crate::process::ProcessId;
+use crate::read_ahead::FileReadAhead;
 use crate::resume_table::RecordSlot;
 use crate::services::Services;
 
@@ -29,6 +30,7 @@ pub struct OpenFile {
     pub pin: SnapshotPin,
     /// Known only if a process has two paths to this snapshot; see `Namespace::read_spill_link`.
     pub process: Option<ProcessId>,
+    pub read_ahead: FileReadAhead,
 }
 
 impl OpenFile {
@@ -88,11 +90,24 @@ impl OpenFile {
             Some(page) => page,
             None => self.target.reader.lookup(span.key).await?,
         };
-        self.target.record_resident(span.key, page.as_ref());
+        // The kernel may split the read of a page into several requests, and its own read-ahead may
+        // ask for a first part that no one reads. So only the last request counts as a read.
+        let end = span.offset_in_page + span.length;
+        let is_last_request = end == self.target.reader.record().geometry.page_bytes(span.key);
+        if self.target.record_resident(span.key, page.as_ref()) && span.offset_in_page == 0 {
+            self.read_ahead.record_kernel_eviction();
+        }
         let mut plain = Bytes::new();
         if let Some(page) = page {
             let cache = &services.pages.cache;
-            plain = match cache.peek(&page) {
+            let cached = cache.peek(&page);
+            if cached.is_none() {
+                self.read_ahead.record_miss(&self.target.reader, span.key);
+            }
+            if is_last_request {
+                self.read_ahead.record_read(&self.target, span.key);
+            }
+            plain = match cached {
                 Some(plain) => {
                     metrics::counter!("pagelayer_mount_read_hits_total").increment(1);
                     plain
@@ -109,12 +124,10 @@ impl OpenFile {
                         .await?
                 }
             };
-            // The kernel splits the read of one page into several requests, which count as one.
-            if span.offset_in_page == 0 {
+            if is_last_request {
                 cache.record_read(&page, &plain);
             }
         }
-        let end = span.offset_in_page + span.length;
         if plain.len() < end {
             let mut padded = plain.to_vec();
             padded.resize(end, 0);

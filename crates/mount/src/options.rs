@@ -39,6 +39,9 @@ pub struct Options {
     /// Most new data to fetch for each snapshot before readers ask for it. 0 disables prefetch.
     #[arg(long, value_name = "SIZE", default_value = "1GiB")]
     pub prefetch_size: ByteSize,
+    /// Most data to fetch ahead of each scan. 0 disables read-ahead.
+    #[arg(long, value_name = "SIZE", default_value = "32MiB")]
+    pub read_ahead_size: ByteSize,
     /// How the kernel caches file contents.
     #[arg(long, value_enum, default_value_t = KernelCacheMode::Recycled)]
     pub kernel_cache: KernelCacheMode,

@@ -18,15 +18,16 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
-use crate::peers::PeerSet;
+use crate::peers::{Parent, PeerSet};
 
 /// After this long, a read that waits for a new page also asks storage.
 const DEMAND_HEDGE_DELAY: Duration = Duration::from_millis(100);
-/// After this long without a reply, a peer counts as failed.
-const PEER_TIMEOUT: Duration = Duration::from_secs(2);
-/// A peer answers well before its caller's timeout, so a failed ancestor is blamed by its child only.
-const RELAY_HEDGE_DELAY: Duration = Duration::from_secs(1);
-const MEMBERSHIP_INTERVAL: Duration = Duration::from_secs(3);
+/// For each mount between the caller and storage. The child of a failed peer therefore times out
+/// first, and serves its own descendants before they would bypass it.
+const PEER_TIMEOUT_PER_HOP: Duration = Duration::from_secs(1);
+const MIN_MEMBERSHIP_INTERVAL: Duration = Duration::from_secs(3);
+/// Limits the metadata leader to 50 listings a second, however many mounts there are.
+const MEMBERSHIP_INTERVAL_PER_PEER: Duration = Duration::from_millis(20);
 /// The pages of this many of the newest snapshots come from peers. Older ones have no herd.
 const NEW_SNAPSHOT_COUNT: usize = 2;
 
@@ -64,12 +65,8 @@ impl PageSource {
 
     pub fn add_routes(self: &Arc<Self>, router: &mut Router) {
         router.add_route(self, |source: Arc<Self>, request: GetPeerPage| async move {
-            let load = source.load_new_page(
-                request.database_id,
-                request.page,
-                ReadPriority::Prefetch,
-                Some(RELAY_HEDGE_DELAY),
-            );
+            let load =
+                source.load_new_page(request.database_id, request.page, ReadPriority::Prefetch);
             let plain = load.await.ok()?;
             metrics::counter!("pagelayer_mount_peer_served_pages_total").increment(1);
             Some(EncodedPage(plain))
@@ -82,6 +79,7 @@ impl PageSource {
 
     /// Keeps the list of the other mounts of a database current.
     pub async fn watch_peers(&self, database_id: DatabaseId, mount_name: &str) {
+        let mut peer_count = 0;
         loop {
             if let Ok(leases) = self.cluster.call(ListLeases { database_id }).await {
                 let addresses = leases
@@ -92,9 +90,10 @@ impl PageSource {
                 let mut distributions = self.distributions.lock();
                 let peers = &mut distributions.entry(database_id).or_default().peers;
                 peers.set_members(own_address, addresses, self.get_boot_time());
-                metrics::gauge!("pagelayer_mount_peers").set(peers.get_peer_count() as f64);
+                peer_count = peers.get_peer_count() as u32;
+                metrics::gauge!("pagelayer_mount_peers").set(peer_count);
             }
-            sleep(MEMBERSHIP_INTERVAL).await;
+            sleep(MIN_MEMBERSHIP_INTERVAL.max(MEMBERSHIP_INTERVAL_PER_PEER * peer_count)).await;
         }
     }
 
@@ -126,11 +125,8 @@ impl PageSource {
                     .iter()
                     .any(|range| range.contains(&page.id))
             });
-        if is_new {
-            let hedge_delay = (priority == ReadPriority::Demand).then_some(DEMAND_HEDGE_DELAY);
-            return self
-                .load_new_page(database_id, page, priority, hedge_delay)
-                .await;
+        if is_new && !self.cache.contains(&page) {
+            return self.load_new_page(database_id, page, priority).await;
         }
         self.cache
             .prefetch(&page, self.fetch_from_storage(page, priority))
@@ -142,7 +138,6 @@ impl PageSource {
         database_id: DatabaseId,
         page: PageRef,
         priority: ReadPriority,
-        hedge_delay: Option<Duration>,
     ) -> Result<Bytes> {
         let fetch = async {
             match self.fetch_from_peer(database_id, page).await {
@@ -152,7 +147,7 @@ impl PageSource {
         };
         // The shared fetch may be another caller's, with a lower priority and no hedge.
         let hedge = async {
-            sleep(hedge_delay.unwrap_or(Duration::MAX)).await;
+            sleep(DEMAND_HEDGE_DELAY).await;
             metrics::counter!("pagelayer_mount_peer_hedges_total").increment(1);
             let plain = self.fetch_from_storage(page, priority).await?;
             self.cache.insert(&page, plain.clone());
@@ -161,13 +156,13 @@ impl PageSource {
         tokio::select! {
             biased;
             result = self.cache.prefetch(&page, fetch) => result,
-            result = hedge => result,
+            result = hedge, if priority == ReadPriority::Demand => result,
         }
     }
 
     async fn fetch_from_peer(&self, database_id: DatabaseId, page: PageRef) -> Option<Bytes> {
         let now = self.get_boot_time();
-        let address = self
+        let Parent { address, hop_count } = self
             .distributions
             .lock()
             .get(&database_id)?
@@ -178,7 +173,7 @@ impl PageSource {
             .cluster
             .context()
             .rpc
-            .call(&address, &request, PEER_TIMEOUT)
+            .call(&address, &request, PEER_TIMEOUT_PER_HOP * hop_count)
             .await
         {
             Ok(encoded) => match encoded?.decode(&page) {

@@ -1,10 +1,13 @@
 //! Chooses the mount from which to fetch a new page. No I/O.
 //!
-//! For each page, rendezvous hashing ranks the mounts, and the ranks form a tree: the first
-//! [`ROOT_COUNT`] read from storage, and every other mount reads from one of a lower rank. Storage
-//! load therefore does not grow with the number of mounts, and each mount sends about as much as it
-//! receives. A request always goes to a higher score, so requests cannot form a cycle even while
-//! the mounts disagree about who is present.
+//! Pages are divided into [`STRIPE_COUNT`] stripes, and each stripe has one tree of mounts: the
+//! first [`ROOT_COUNT`] read from storage, and every other mount reads from one of a lower rank.
+//! Storage load and each mount's connection count therefore do not grow with the number of mounts.
+//!
+//! A mount's score is the hash of its address, rotated by the stripe. Each mount is thus an inner
+//! node in `1 / FAN_OUT` of the trees, and sends about as much as it receives. A request always goes
+//! to a higher score, so requests cannot form a cycle even while the mounts disagree about who is
+//! present. See journal/peer-distribution.md.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,46 +15,80 @@ use std::time::Duration;
 use pagelayer_core::{Checksum, PageId};
 use rustc_hash::FxHashMap;
 
+const STRIPE_COUNT: u64 = 16;
 const ROOT_COUNT: usize = 3;
-const FAN_OUT: usize = 8;
+const FAN_OUT: usize = 4;
+/// The parent, and the next ranks, which replace it while it is excluded.
+const CANDIDATE_COUNT: usize = 4;
 /// A peer that failed or was slow is left out for this long.
 const EXCLUSION_DURATION: Duration = Duration::from_secs(15);
 
 #[derive(Default)]
 pub struct PeerSet {
-    own_seed: u64,
-    /// The other mounts' addresses, each with its hash.
-    peers: Vec<(Arc<str>, u64)>,
+    peer_count: usize,
+    /// By stripe.
+    positions: Vec<TreePosition>,
     /// Boot time.
     excluded_until: FxHashMap<Arc<str>, Duration>,
 }
 
-fn compute_seed(address: &str) -> u64 {
+struct TreePosition {
+    depth: u32,
+    candidates: Vec<Arc<str>>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Parent {
+    pub address: Arc<str>,
+    /// The number of mounts between this one and storage.
+    pub hop_count: u32,
+}
+
+/// Every release must compute the same hash.
+fn hash_address(address: &str) -> u64 {
     u128::from_le_bytes(Checksum::compute(address.as_bytes()).0) as u64
 }
 
-/// The finalizer of SplitMix64. Every release must compute the same scores.
-fn mix(mut value: u64) -> u64 {
-    value = (value ^ (value >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
-    value = (value ^ (value >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
-    value ^ (value >> 31)
+fn get_parent_rank(rank: usize) -> Option<usize> {
+    Some(rank.checked_sub(ROOT_COUNT)? / FAN_OUT)
 }
 
 impl PeerSet {
     /// `own_address` may be any unique text for a mount that serves no peers.
-    pub fn set_members(&mut self, own_address: &str, mut addresses: Vec<String>, now: Duration) {
-        addresses.sort_unstable();
-        addresses.dedup();
-        self.own_seed = compute_seed(own_address);
-        let others = addresses.iter().filter(|address| *address != own_address);
-        self.peers = others
-            .map(|address| (address.as_str().into(), compute_seed(address)))
+    pub fn set_members(&mut self, own_address: &str, addresses: Vec<String>, now: Duration) {
+        let others = addresses
+            .into_iter()
+            .filter(|address| address != own_address);
+        let mut peers: Vec<(u64, Arc<str>)> = others
+            .map(|address| (hash_address(&address), address.into()))
             .collect();
+        peers.sort_unstable();
+        peers.dedup();
+        let own_hash = hash_address(own_address);
+        let find_position = |stripe: u64| {
+            let get_score = |hash: u64| hash.wrapping_add(u64::MAX / STRIPE_COUNT * stripe);
+            let mut higher: Vec<_> = peers
+                .iter()
+                .filter(|(hash, _)| get_score(*hash) > get_score(own_hash))
+                .collect();
+            higher.sort_by_key(|(hash, _)| std::cmp::Reverse(get_score(*hash)));
+            let parent_rank = get_parent_rank(higher.len());
+            let candidates = higher[parent_rank.unwrap_or(higher.len())..]
+                .iter()
+                .take(CANDIDATE_COUNT);
+            TreePosition {
+                depth: std::iter::successors(parent_rank, |rank| get_parent_rank(*rank)).count()
+                    as u32,
+                candidates: candidates.map(|(_, address)| address.clone()).collect(),
+            }
+        };
+        self.positions = (0..STRIPE_COUNT).map(find_position).collect();
+        self.peer_count = peers.len();
         self.excluded_until.retain(|_, time| now < *time);
     }
 
     pub fn get_peer_count(&self) -> usize {
-        self.peers.len()
+        self.peer_count
     }
 
     pub fn exclude(&mut self, address: Arc<str>, now: Duration) {
@@ -60,25 +97,19 @@ impl PeerSet {
     }
 
     /// Returns the peer to ask for `page_id`, or `None` to ask storage.
-    pub fn choose_parent(&self, page_id: PageId, now: Duration) -> Option<Arc<str>> {
-        let page_seed = mix(mix(page_id.epoch.0) ^ page_id.sequence);
-        let own_score = mix(self.own_seed ^ page_seed);
-        let scored = self
-            .peers
-            .iter()
-            .map(|(address, seed)| (mix(seed ^ page_seed), address));
-        let mut higher: Vec<_> = scored.filter(|(score, _)| *score > own_score).collect();
-        higher.sort_unstable_by_key(|(score, _)| std::cmp::Reverse(*score));
-        let parent_rank = higher.len().checked_sub(ROOT_COUNT)? / FAN_OUT;
-        // The next rank stands in for an excluded parent.
-        let mut candidates = higher[parent_rank..].iter().map(|(_, address)| *address);
-        candidates
-            .find(|address| {
-                self.excluded_until
-                    .get(*address)
-                    .is_none_or(|time| *time <= now)
-            })
-            .cloned()
+    pub fn choose_parent(&self, page_id: PageId, now: Duration) -> Option<Parent> {
+        let position = self
+            .positions
+            .get((page_id.sequence % STRIPE_COUNT) as usize)?;
+        let is_usable = |address: &&Arc<str>| {
+            self.excluded_until
+                .get(*address)
+                .is_none_or(|time| *time <= now)
+        };
+        Some(Parent {
+            address: position.candidates.iter().find(is_usable)?.clone(),
+            hop_count: position.depth,
+        })
     }
 }
 
@@ -103,28 +134,35 @@ mod tests {
     }
 
     #[test]
-    fn every_page_has_three_roots_a_bounded_fan_out_and_no_cycle() {
+    fn every_stripe_has_three_roots_and_every_mount_sends_about_what_it_receives() {
         let sets = create_sets(300);
-        for sequence in 0..10 {
+        let mut sent_counts = BTreeMap::<_, u64>::new();
+        for sequence in 0..STRIPE_COUNT {
             let page_id = PageId {
                 epoch: Epoch(1),
                 sequence,
             };
-            let parents: BTreeMap<&str, _> = (sets.iter())
-                .map(|(address, set)| {
-                    (address.as_str(), set.choose_parent(page_id, Duration::ZERO))
-                })
-                .collect();
-            let mut child_counts = BTreeMap::<_, usize>::new();
-            for parent in parents.values() {
-                *child_counts.entry(parent).or_default() += 1;
-                let ancestors =
-                    std::iter::successors(parent.clone(), |address| parents[&**address].clone());
-                assert!(ancestors.take(10).count() <= 3);
+            let choose_parent =
+                |address: &str| sets[address].choose_parent(page_id, Duration::ZERO);
+            let mut root_count = 0;
+            for address in sets.keys() {
+                let Some(parent) = choose_parent(address) else {
+                    root_count += 1;
+                    continue;
+                };
+                let parent_hop_count =
+                    choose_parent(&parent.address).map_or(0, |next| next.hop_count);
+                assert_eq!(parent.hop_count, parent_hop_count + 1);
+                assert!(parent.hop_count <= 4);
+                *sent_counts.entry(parent.address).or_default() += 1;
             }
-            assert_eq!(child_counts[&None], ROOT_COUNT);
-            assert!(child_counts.values().all(|count| *count <= FAN_OUT));
+            assert_eq!(root_count, ROOT_COUNT);
         }
+        assert!(
+            sent_counts
+                .values()
+                .all(|count| *count <= STRIPE_COUNT * 3 / 2)
+        );
     }
 
     #[test]
@@ -135,7 +173,7 @@ mod tests {
             .find(|set| set.choose_parent(page_id, Duration::ZERO).is_some())
             .unwrap();
         let parent = set.choose_parent(page_id, Duration::ZERO).unwrap();
-        set.exclude(parent.clone(), Duration::ZERO);
+        set.exclude(parent.address.clone(), Duration::ZERO);
         assert_ne!(set.choose_parent(page_id, Duration::ZERO).unwrap(), parent);
         assert_eq!(set.choose_parent(page_id, EXCLUSION_DURATION), Some(parent));
     }

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use pagelayer_client::{Result, SnapshotReader};
-use pagelayer_core::{DatabaseId, FileId, LayerRef, PageKey, PageRef};
+use pagelayer_core::{DatabaseId, FileId, Geometry, LayerRef, PageKey, PageRef};
 use pagelayer_rpc::protocol::storage::ReadPriority;
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
@@ -33,7 +33,7 @@ pub async fn prepare_snapshot(
         .changes
         .load(&services.cluster, snapshot_id, layer)
         .await?;
-    let new_pages: Vec<_> = entries
+    let mut new_pages: Vec<_> = entries
         .iter()
         .filter_map(|entry| Some((entry.key, entry.page?)))
         .collect();
@@ -70,7 +70,17 @@ pub async fn prepare_snapshot(
         reader,
         target: inode.and_then(|inode| inode.start_use(None)).map(Arc::new),
     };
+    let read_ahead = database.read_ahead.clone();
     Ok(AbortOnDropHandle::new(tokio::spawn(async move {
+        // Every reader needs the metadata, so it must arrive before the publication.
+        if prefetch.services.options.prefetch_size.as_u64() > 0 {
+            let metadata_keys = read_ahead.list_metadata_pages(&prefetch.reader).await;
+            new_pages.sort_by_key(|(key, _)| {
+                key.file == FileId::Database
+                    && key.page_number >= Geometry::HEADER_PAGE_COUNT
+                    && !metadata_keys.contains(key)
+            });
+        }
         let (missing_count, ()) = tokio::join!(
             prefetch.fetch_new_pages(&new_pages),
             prefetch.copy_cached_pages(earlier_keys),

@@ -8,9 +8,11 @@ use fuser::{Errno, INodeNo, Notifier};
 use pagelayer_client::{ClientError, Cluster};
 use pagelayer_core::Environment;
 use pagelayer_rpc::protocol::metadata::MetadataError;
+use tokio::sync::Semaphore;
 
 use crate::Options;
 use crate::pages::PageSource;
+use crate::read_ahead::MAX_CONCURRENT_FETCH_COUNT;
 use crate::resume_table::ResumeTable;
 
 pub struct Services {
@@ -18,6 +20,7 @@ pub struct Services {
     pub cluster: Cluster,
     pub pages: Arc<PageSource>,
     pub resume_table: ResumeTable,
+    pub read_ahead_permits: Semaphore,
     /// Set before the first request is served.
     pub notifier: OnceLock<Notifier>,
     next_inode_number: AtomicU64,
@@ -37,6 +40,7 @@ impl Services {
             cluster,
             pages,
             resume_table,
+            read_ahead_permits: Semaphore::new(MAX_CONCURRENT_FETCH_COUNT),
             notifier: OnceLock::new(),
             next_inode_number: AtomicU64::new(first_inode_number),
         }

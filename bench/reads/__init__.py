@@ -1,0 +1,1 @@
+"""Benchmarks of the read path. docs/performance.md describes each."""
