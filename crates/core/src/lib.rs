@@ -11,6 +11,7 @@ pub mod memory_disk;
 pub mod mount_table;
 mod page;
 mod snapshot;
+mod table_summary;
 mod timestamp;
 mod token;
 
@@ -21,5 +22,6 @@ pub use geometry::{FileId, FileSizes, Geometry, PageKey, PageSpan};
 pub use identifiers::*;
 pub use page::{CorruptPage, EncodedPage, MAX_PAGE_BYTES, PageRef};
 pub use snapshot::{LayerRef, Manifest, RecoveryPoint, SnapshotRecord, SnapshotSelector};
+pub use table_summary::TableSummary;
 pub use timestamp::Timestamp;
 pub use token::{Role, Token, TokenRecord};

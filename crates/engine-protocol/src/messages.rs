@@ -61,6 +61,12 @@ pub enum Request {
     CastBatch(TableDefinition),
     Checkpoint,
     RollPartitions,
+    MergePartitions {
+        table: TableName,
+        max_partition_count: u64,
+        row_count: u64,
+    },
+    ListTables,
     /// Only for a process without a database. `FetchBatch` then returns the rows.
     ReadFile(Box<ReadFile>),
 }
@@ -89,6 +95,7 @@ pub enum Reply {
     /// The schema, if the table exists.
     Table(Option<TableDefinition>),
     Name(TableName),
+    Tables(Vec<pagelayer_core::TableSummary>),
     Checkpoint(CheckpointOutcome),
     /// The schema of the rows.
     FileOpened {

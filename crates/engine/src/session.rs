@@ -159,8 +159,23 @@ impl Session {
                 Reply::Done
             }
             Request::RollPartitions => {
-                Reply::RowCount(self.run_atomically(|| partition::roll_partitions(connection))?)
+                // One table's failure must not keep the others from rolling.
+                let results =
+                    Vec::from_iter(partition::list_full_tables(connection)?.into_iter().map(
+                        |table| self.run_atomically(|| partition::roll_table(connection, table)),
+                    ));
+                Reply::RowCount(results.into_iter().collect::<EngineResult<Vec<_>>>()?.len() as u64)
             }
+            Request::MergePartitions {
+                table,
+                max_partition_count,
+                row_count,
+            } => self
+                .run_atomically(|| {
+                    partition::merge_partitions(connection, &table, max_partition_count, row_count)
+                })?
+                .map_or(Reply::Done, Reply::RowCount),
+            Request::ListTables => Reply::Tables(partition::summarize_tables(connection)?),
             Request::Checkpoint => Reply::Checkpoint(
                 match self
                     .database

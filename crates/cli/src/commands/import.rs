@@ -15,6 +15,7 @@ use rustix::fs::{FlockOperation, fcntl_lock};
 use rustix::io::Errno;
 
 use super::seal::print_snapshot;
+use super::table::{create_hints, format_hints, list_tables};
 use crate::context::CommandContext;
 use crate::transfer::duckdb_file::check_database_file;
 use crate::transfer::importer::{ImportSource, ResumeOptions, SourcePages, import_database};
@@ -41,7 +42,11 @@ pub async fn run(context: &CommandContext, options: Options) -> anyhow::Result<(
     };
     let stream_pages = |after_key| files.stream_pages(after_key);
     let record = import_database(context, &options.resume, &source, stream_pages).await;
-    print_snapshot(context, &record.with_context(describe_failure)?)
+    print_snapshot(context, &record.with_context(describe_failure)?)?;
+    // The import has succeeded, also if the gateway does not answer.
+    let tables = list_tables(context).await.unwrap_or_default();
+    eprint!("{}", format_hints(&create_hints(context, tables)));
+    Ok(())
 }
 
 /// The path of `file` for the database file at `database_path`.

@@ -12,6 +12,7 @@ mod seal;
 mod snapshot;
 mod sql;
 mod status;
+mod table;
 mod token;
 pub mod up;
 mod verify;
@@ -30,6 +31,9 @@ pub enum ClientCommand {
     Sql(sql::Options),
     /// Load Parquet, Arrow, CSV or JSON files into a table, each in one commit.
     Load(load::Options),
+    /// List tables, and convert them to and from rolling partitions.
+    #[command(subcommand)]
+    Table(table::Command),
     /// Show the nodes and the latest snapshot.
     Status,
     /// Copy a DuckDB file into an empty database. An interrupted import resumes when repeated.
@@ -69,6 +73,7 @@ pub async fn run(context: &CommandContext, command: ClientCommand) -> anyhow::Re
         ClientCommand::Verify => verify::run(context).await,
         ClientCommand::Node(command) => node::run(context, command).await,
         ClientCommand::Token(command) => token::run(context, command).await,
+        ClientCommand::Table(command) => table::run(context, command).await,
         ClientCommand::Seal => seal::run(context).await,
         ClientCommand::Sql(options) => sql::run(context, options).await,
         ClientCommand::Status => status::run(context).await,

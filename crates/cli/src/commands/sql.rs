@@ -30,10 +30,10 @@ pub struct Options {
     idempotency_key: Option<String>,
 }
 
-struct StatementResult {
+pub struct StatementResult {
     batches: Vec<RecordBatch>,
     row_count: Option<i64>,
-    commit_sequence: Option<u64>,
+    pub commit_sequence: Option<u64>,
 }
 
 pub async fn run(context: &CommandContext, options: Options) -> anyhow::Result<()> {
@@ -42,23 +42,31 @@ pub async fn run(context: &CommandContext, options: Options) -> anyhow::Result<(
     } else {
         options.statement
     };
-    let attempt = async |connection| {
-        execute_statement(connection, &sql)
-            .await
-            .map_err(classify_error)
-    };
-    let result = run_with_retries(
-        context,
-        |gateway| &gateway.flight_uri,
-        options.idempotency_key.as_deref(),
-        attempt,
-    )
-    .await?;
+    let result = execute_with_retries(context, &sql, options.idempotency_key.as_deref()).await?;
     print_line(&if context.is_json {
         format_json(&result)?
     } else {
         format_text(&result)?
     })
+}
+
+pub async fn execute_with_retries(
+    context: &CommandContext,
+    sql: &str,
+    idempotency_key: Option<&str>,
+) -> anyhow::Result<StatementResult> {
+    let attempt = async |connection| {
+        execute_statement(connection, sql)
+            .await
+            .map_err(classify_error)
+    };
+    run_with_retries(
+        context,
+        |gateway| &gateway.flight_uri,
+        idempotency_key,
+        attempt,
+    )
+    .await
 }
 
 async fn execute_statement(

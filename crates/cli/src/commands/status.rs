@@ -2,14 +2,31 @@
 
 use bytesize::ByteSize;
 
+use super::table::{PartitioningHint, create_hints, format_hints, try_list_tables};
 use crate::context::CommandContext;
 use crate::output::format_table;
 use crate::pin_report::format_pins;
 use crate::status_report::{NodeReport, StatusReport, collect_status};
 
+#[derive(serde::Serialize)]
+struct Report {
+    #[serde(flatten)]
+    status: StatusReport,
+    partitioning_hints: Vec<PartitioningHint>,
+}
+
 pub async fn run(context: &CommandContext) -> anyhow::Result<()> {
-    let report = collect_status(&context.cluster, &context.database_name).await?;
-    context.print_report(&report, || format_status(&report))
+    let (status, tables) = tokio::join!(
+        collect_status(&context.cluster, &context.database_name),
+        try_list_tables(context)
+    );
+    let report = Report {
+        status: status?,
+        partitioning_hints: create_hints(context, tables.unwrap_or_default()),
+    };
+    context.print_report(&report, || {
+        format_status(&report.status) + "\n" + &format_hints(&report.partitioning_hints)
+    })
 }
 
 fn format_status(report: &StatusReport) -> String {

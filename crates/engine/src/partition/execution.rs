@@ -2,10 +2,13 @@
 
 use std::collections::BTreeSet;
 
+use arrow::array::AsArray;
+use arrow::datatypes::Int64Type;
 use pagelayer_engine_protocol::types::*;
 
 use super::layout::*;
 use super::registry::PartitionedTable;
+use super::sizes::TableSizes;
 use super::statement::{Action, Modification, PartitionStatement, Rewrite};
 use crate::duckdb::{Connection, Parameters};
 use crate::output::Output;
@@ -68,6 +71,14 @@ pub fn execute(
         Action::Replace => {
             drop_table(connection, table).and_then(|()| run_on(&table.get_view_sql()))
         }
+        Action::Modify(modification)
+            if let [parameters] = parameter_rows
+                && modification.only_deletes
+                && !modification.has_join()
+                && !(rewrite.reads_table || rewrite.is_volatile) =>
+        {
+            delete_rows(connection, rewrite, modification, parameters, output)
+        }
         Action::Modify(modification) => {
             let mut changed_numbers = BTreeSet::new();
             for parameters in parameter_rows {
@@ -103,8 +114,55 @@ fn configure_table(
         return revert_table(connection, &table);
     };
     table.max_row_count = max_row_count;
-    roll_if_full(connection, &mut table)?;
+    if TableSizes::read(connection)?.is_newest_full(&table) {
+        return roll_table(connection, table);
+    }
     store_layout(connection, &table)
+}
+
+/// Runs a DELETE without marking the rows of the old partitions that it empties: it drops those.
+fn delete_rows(
+    connection: &Connection,
+    rewrite: &Rewrite,
+    modification: &Modification,
+    parameters: &Parameters,
+    output: &mut Output,
+) -> EngineResult<()> {
+    let Modification {
+        with_clause,
+        alias,
+        row_filter,
+        ..
+    } = modification;
+    let (table, mut emptied_numbers) = (&rewrite.table, BTreeSet::new());
+    for &number in &table.numbers {
+        let partition = table.get_partition_sql(number);
+        if number != table.get_newest_number() {
+            let sql =
+                format!("{with_clause} SELECT count(*) FROM {partition} AS {alias} {row_filter}");
+            let rows = connection
+                .start(&connection.parse_one(&sql)?, parameters)?
+                .collect_rows()?;
+            let match_count = rows.batches[0]
+                .column(0)
+                .as_primitive::<Int64Type>()
+                .value(0) as u64;
+            if match_count == 0 {
+                continue;
+            }
+            let sql = format!("SELECT 1 FROM {partition} LIMIT 1 OFFSET {match_count}");
+            if connection.query_text(&sql, &[])?.is_empty() {
+                output.row_count += match_count;
+                emptied_numbers.insert(number);
+                continue;
+            }
+        }
+        output.run(
+            &connection.parse_one(&rewrite.get_sql(&partition))?,
+            parameters,
+        )?;
+    }
+    drop_partitions(connection, table, &emptied_numbers)
 }
 
 /// Returns the partitions that changed.

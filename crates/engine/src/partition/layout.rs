@@ -1,14 +1,14 @@
 //! Converts tables, and adds and drops partitions.
 
+use std::collections::BTreeSet;
+
 use pagelayer_engine_protocol::types::*;
 
 use super::registry::{PartitionedTable, list_tables};
+use super::sizes::TableSizes;
 use crate::duckdb::Connection;
 use crate::tables::read_definition;
 
-/// The row limit doubles each time a table gains this many partitions, so that their count grows
-/// logarithmically without copying a row. See journal/rolling-partitions.md.
-const PARTITIONS_PER_DOUBLING: usize = 64;
 const CATALOG_FILTER: &str = "WHERE database_name = $1 AND schema_name = $2 AND table_name = $3";
 
 /// Makes a plain table the first partition. `path` is its catalog, schema and name.
@@ -24,6 +24,13 @@ pub fn convert_table(
         (
             definition.has_keys,
             "has a key, which DuckDB cannot enforce across tables",
+        ),
+        (
+            definition
+                .columns
+                .iter()
+                .any(|column| column.name.eq_ignore_ascii_case("rowid")),
+            "has a column named rowid",
         ),
         (definition.has_indexes, "has an index"),
         (definition.has_triggers, "has a trigger"),
@@ -182,27 +189,18 @@ pub fn store_layout(connection: &Connection, table: &PartitionedTable) -> Engine
     table.insert_row(connection)
 }
 
-/// Adds a partition if the newest is full, and returns whether it did. The caller stores the layout.
-pub fn roll_if_full(connection: &Connection, table: &mut PartitionedTable) -> EngineResult<bool> {
-    let doubling_count = (table.numbers.len() / PARTITIONS_PER_DOUBLING) as u32;
-    let row_limit = table
-        .max_row_count
-        .saturating_mul(2u64.saturating_pow(doubling_count));
-    let newest = table.get_newest_reference().to_sql();
-    if connection
-        .query_text(
-            &format!("SELECT 1 FROM {newest} HAVING count(*) >= {row_limit}"),
-            &[],
-        )?
-        .is_empty()
-    {
-        return Ok(false);
-    }
+/// Adds an empty partition, and stores the layout.
+pub fn roll_table(connection: &Connection, mut table: PartitionedTable) -> EngineResult<()> {
     let number = table.get_newest_number() + 1;
-    create_empty_copy(connection, table, &table.get_partition_sql(number))?;
-    copy_comments(connection, table, "TABLE", &table.get_partition_sql(number))?;
+    create_empty_copy(connection, &table, &table.get_partition_sql(number))?;
+    copy_comments(
+        connection,
+        &table,
+        "TABLE",
+        &table.get_partition_sql(number),
+    )?;
     table.numbers.push(number);
-    Ok(true)
+    store_layout(connection, &table)
 }
 
 /// Drops those of `numbers` that are empty, except the newest partition.
@@ -211,35 +209,41 @@ pub fn drop_empty_partitions(
     table: &PartitionedTable,
     numbers: impl IntoIterator<Item = u64>,
 ) -> EngineResult<()> {
-    let mut remainder = table.clone();
+    let mut empty_numbers = BTreeSet::new();
     for number in numbers
         .into_iter()
         .filter(|number| *number != table.get_newest_number())
     {
-        let partition = table.get_partition_sql(number);
-        if connection
-            .query_text(&format!("SELECT 1 FROM {partition} LIMIT 1"), &[])?
-            .is_empty()
-        {
-            connection.run(&format!("DROP TABLE {partition}"))?;
-            remainder.numbers.retain(|other| *other != number);
+        let sql = format!("SELECT 1 FROM {} LIMIT 1", table.get_partition_sql(number));
+        if connection.query_text(&sql, &[])?.is_empty() {
+            empty_numbers.insert(number);
         }
     }
-    if remainder.numbers.len() == table.numbers.len() {
+    drop_partitions(connection, table, &empty_numbers)
+}
+
+pub fn drop_partitions(
+    connection: &Connection,
+    table: &PartitionedTable,
+    numbers: &BTreeSet<u64>,
+) -> EngineResult<()> {
+    if numbers.is_empty() {
         return Ok(());
     }
+    for number in numbers {
+        connection.run(&format!("DROP TABLE {}", table.get_partition_sql(number)))?;
+    }
+    let mut remainder = table.clone();
+    remainder.numbers.retain(|number| !numbers.contains(number));
     store_layout(connection, &remainder)
 }
 
-/// Starts a new partition for each table whose newest is full, in the caller's transaction, and
-/// returns their count. No writer's transaction may be open.
-pub fn roll_partitions(connection: &Connection) -> EngineResult<u64> {
-    let mut roll_count = 0;
-    for mut table in list_tables(connection, "true")? {
-        if roll_if_full(connection, &mut table)? {
-            store_layout(connection, &table)?;
-            roll_count += 1;
-        }
+/// The tables whose newest partition is full.
+pub fn list_full_tables(connection: &Connection) -> EngineResult<Vec<PartitionedTable>> {
+    let mut tables = list_tables(connection, "true")?;
+    if !tables.is_empty() {
+        let sizes = TableSizes::read(connection)?;
+        tables.retain(|table| sizes.is_newest_full(table));
     }
-    Ok(roll_count)
+    Ok(tables)
 }

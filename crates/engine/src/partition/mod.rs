@@ -3,17 +3,21 @@
 //!
 //! - The registry row, the view and the partitions change in one transaction.
 //! - All partitions have the same definition, without keys, indexes or triggers.
-//! - Only the newest partition gains rows. It changes only while no writer's transaction is open
-//!   ([`roll_partitions`]), or in a statement that redefines the table. So dropping an older one
+//! - Writers insert only into the newest partition. It changes only while no writer's transaction is open
+//!   ([`roll_table`]), or in a statement that redefines the table. So dropping an older one
 //!   never loses a concurrent insert.
 //! - A statement that cannot give the result that it has on a plain table is refused.
 
 mod execution;
 mod layout;
+mod merge;
 mod registry;
+mod sizes;
 mod statement;
 
 pub use execution::execute;
-pub use layout::{drop_table, roll_partitions};
+pub use layout::{drop_table, list_full_tables, roll_table};
+pub use merge::merge_partitions;
 pub use registry::{PartitionedTable, find_table, replace_partition_names};
+pub use sizes::summarize_tables;
 pub use statement::{PartitionStatement, find_statement};

@@ -53,6 +53,13 @@ pub struct Modification {
     pub row_filter: String,
 }
 
+impl Modification {
+    /// Whether `row_filter` may select a row several times.
+    pub fn has_join(&self) -> bool {
+        self.is_merge || self.row_filter.starts_with(',')
+    }
+}
+
 impl Rewrite {
     pub fn get_sql(&self, target_sql: &str) -> String {
         format!("{} {target_sql} {}", self.prefix, self.suffix)
@@ -408,7 +415,7 @@ pub fn find_statement(
             Action::Rename(unquote(&tokens[name_end + 2]))
         }
         "drop" => Action::Drop,
-        "insert" | "update" | "delete" | "merge"
+        "insert" | "update" | "delete" | "merge" | "alter"
             if tokens.iter().any(|token| {
                 unquote(token).eq_ignore_ascii_case("rowid") && !token.text.starts_with('\'')
             }) =>

@@ -2,52 +2,10 @@ use arrow::array::{ArrayRef, Int64Array};
 
 use super::*;
 
-const SETUP: &str = "CREATE SCHEMA s; CREATE SEQUENCE s.serial; CREATE TYPE mood AS ENUM ('sad', 'ok');
-    CREATE TABLE t (id INTEGER NOT NULL, amount INTEGER DEFAULT 7 CHECK (amount < 900), label VARCHAR COLLATE nocase,
-        tags INTEGER[], mood mood DEFAULT 'ok', twice INTEGER AS (id * 2));
-    COMMENT ON TABLE t IS 'it''s a table'; COMMENT ON COLUMN t.amount IS 'a column';
-    CREATE VIEW dependent AS SELECT id, amount FROM t WHERE label = 'A';
-    CREATE TABLE source AS SELECT range::INTEGER * 3 AS id, range::INTEGER AS amount FROM range(20)";
+const SETUP: &str = include_str!("../../../../tests/data/partition_setup.sql");
 
-/// In each, `#` stands for a random number and `?` for a parameter.
-const STATEMENTS: &[&str] = &[
-    "INSERT INTO t (id, label) SELECT range + #, chr(65 + 32 * (range % 2)::INTEGER) FROM range(6)",
-    "INSERT INTO t (id, amount, tags) VALUES (#, #, [1]), (#, #, NULL), (#, DEFAULT, []) RETURNING id, twice, mood",
-    "INSERT INTO main.\"T\" BY NAME SELECT id + 1 AS id FROM t WHERE id % 9 = # % 9",
-    "WITH t AS (SELECT ? AS id) INSERT INTO t (id) FROM t",
-    "INSERT INTO t (id, amount) VALUES (#, 1000)",
-    "INSERT INTO t (id) VALUES (NULL)",
-    "UPDATE t SET amount = amount + 1, tags = list_append(tags, #) WHERE id % 3 = # % 3",
-    "UPDATE t SET amount = amount * 20 WHERE id < #",
-    "UPDATE t x SET amount = DEFAULT, label = 'a' WHERE x.amount IS DISTINCT FROM # AND id > # RETURNING *",
-    "UPDATE t SET amount = source.amount FROM source WHERE t.id = source.id AND t.id > #",
-    "UPDATE t SET amount = (SELECT sum(amount) FROM t) % 97 WHERE amount IS DISTINCT FROM ? -- comment",
-    "UPDATE t SET amount = (SELECT count(*) FROM dependent d WHERE d.amount < t.amount), tags = [#] RETURNING id, amount",
-    "WITH top AS (SELECT max(id) - ? AS id FROM t) UPDATE t SET id = t.id - ? FROM top WHERE t.id > top.id",
-    "DELETE FROM t WHERE id < # / 2",
-    "DELETE FROM freight.main.t WHERE label = 'a' AND id = ? RETURNING t.id, label",
-    "DELETE FROM t WHERE amount > (SELECT avg(amount) FROM t)",
-    "DELETE FROM t AS a USING t AS b WHERE a.id = b.id + 1 AND a.id > # RETURNING a.id",
-    "DELETE FROM t USING source WHERE t.id = source.id AND source.amount > # / 3;",
-    "MERGE INTO t USING source s ON t.id = s.id WHEN MATCHED AND t.amount > # THEN DELETE
-        WHEN MATCHED THEN UPDATE SET amount = s.amount WHEN NOT MATCHED AND s.id < # THEN INSERT (id) VALUES (s.id) RETURNING merge_action, id",
-    "MERGE INTO t AS x USING (SELECT DISTINCT id + ? AS id FROM t WHERE id < 30) USING (id) WHEN NOT MATCHED THEN INSERT BY NAME",
-    "MERGE INTO t USING source a JOIN source b ON a.id = b.amount ON t.id = CASE WHEN a.id > 3 THEN b.id END WHEN MATCHED THEN UPDATE SET amount = #",
-    "MERGE INTO t USING source ON t.id = source.id WHEN NOT MATCHED BY SOURCE AND t.id > # + 20 THEN DELETE",
-    "ALTER TABLE t ADD COLUMN extra INTEGER DEFAULT #",
-    "ALTER TABLE t ADD COLUMN extra VARCHAR NOT NULL DEFAULT 'x'",
-    "ALTER TABLE t DROP COLUMN IF EXISTS extra",
-    "ALTER TABLE t ALTER extra TYPE BIGINT USING id + #",
-    "ALTER TABLE t ALTER amount SET DEFAULT #",
-    "ALTER TABLE t ALTER label SET NOT NULL; ALTER TABLE t ALTER label DROP NOT NULL",
-    "ALTER TABLE t RENAME tags TO renamed; UPDATE t SET renamed = [#] WHERE id = #; ALTER TABLE t RENAME renamed TO tags",
-    "ALTER TABLE t RENAME TO u; DELETE FROM u WHERE id = #; ALTER TABLE u RENAME TO t",
-    "COMMENT ON TABLE t IS '#'; COMMENT ON COLUMN main.t.label IS '#'",
-    "INSERT INTO t (id) VALUES (#), (#); DELETE FROM t WHERE id = (SELECT min(id) FROM t); UPDATE t SET amount = (SELECT count(*) FROM t) % 50 WHERE id > #",
-    "CREATE TABLE t (id INTEGER)",
-    "CREATE TABLE IF NOT EXISTS t (id INTEGER)",
-    "ANALYZE t",
-];
+/// One script on each line. `#` stands for a random number and `?` for a parameter.
+const STATEMENTS: &str = include_str!("../../../../tests/data/partition_statements.txt");
 
 const OBSERVATIONS: [&str; 3] = [
     "SELECT typeof(t), t::VARCHAR FROM t",
@@ -97,6 +55,14 @@ impl Fixture {
         result
     }
 
+    async fn merge_partitions(&mut self, max_partition_count: u64, row_count: u64) -> Option<u64> {
+        let name = TableName::new("freight", "main", "t");
+        self.connection
+            .merge_partitions(&name, max_partition_count, row_count)
+            .await
+            .unwrap()
+    }
+
     async fn list_partitions(&mut self) -> String {
         self.run("SELECT table_name FROM duckdb_tables() WHERE contains(table_name, '_partition_') ORDER BY 1").await.unwrap().replace(PARTITION_INFIX, ".")
     }
@@ -105,6 +71,7 @@ impl Fixture {
 async fn compare_with_plain_table(seed: u64) -> usize {
     let mut random = Random(seed);
     let (mut plain, mut partitioned) = (Fixture::start(SETUP).await, Fixture::start(SETUP).await);
+    let statements = Vec::from_iter(STATEMENTS.lines());
     let mut max_partition_count = 0;
     for step in 0..150 {
         match random.draw(40) {
@@ -122,12 +89,13 @@ async fn compare_with_plain_table(seed: u64) -> usize {
                     .await
                     .unwrap(),
             ),
+            6..12 => drop(partitioned.merge_partitions(3, 3).await),
             _ => drop(partitioned.connection.roll_partitions().await.unwrap()),
         }
         let template = match random.draw(100) {
             0 => "TRUNCATE t",
-            1..25 => STATEMENTS[0],
-            _ => STATEMENTS[random.draw(STATEMENTS.len())],
+            1..25 => statements[0],
+            _ => statements[random.draw(statements.len())],
         };
         let script: String = template
             .chars()
@@ -244,6 +212,31 @@ async fn the_gateway_sees_one_table() {
         .await
         .unwrap();
     assert_eq!(fixture.list_partitions().await, "");
+}
+
+#[tokio::test]
+async fn merges_keep_the_order_and_move_few_rows() {
+    let mut fixture = Fixture::start("CREATE TABLE t (id BIGINT)").await;
+    fixture
+        .run("ALTER TABLE t SET (partition_max_rows = 10)")
+        .await
+        .unwrap();
+    let mut moved_count = 0;
+    for start in (0..1000).step_by(10) {
+        fixture
+            .run(&format!("INSERT INTO t FROM range({start}, {start} + 10)"))
+            .await
+            .unwrap();
+        assert_eq!(fixture.connection.roll_partitions().await, Ok(1));
+        while let Some(row_count) = fixture.merge_partitions(16, 6).await {
+            moved_count += row_count;
+        }
+    }
+    let tables = fixture.connection.list_tables().await.unwrap();
+    assert_eq!((tables.len(), tables[0].partition_count), (1, 16));
+    assert!(moved_count <= 1000, "{moved_count}");
+    let expected = Vec::from_iter((0..1000).map(|id| id.to_string())).join(";");
+    assert_eq!(fixture.run("FROM t").await.unwrap(), expected);
 }
 
 #[tokio::test]

@@ -281,6 +281,31 @@ impl EngineConnection for ProcessConnection {
         self.call_for_count(Request::RollPartitions, &[]).await
     }
 
+    async fn merge_partitions(
+        &mut self,
+        table: &TableName,
+        max_partition_count: u64,
+        row_count: u64,
+    ) -> EngineResult<Option<u64>> {
+        let request = Request::MergePartitions {
+            table: table.clone(),
+            max_partition_count,
+            row_count,
+        };
+        match self.call(request, &[]).await?.0 {
+            Reply::RowCount(moved_count) => Ok(Some(moved_count)),
+            Reply::Done => Ok(None),
+            reply => Err(create_reply_error(reply)),
+        }
+    }
+
+    async fn list_tables(&mut self) -> EngineResult<Vec<pagelayer_core::TableSummary>> {
+        match self.call(Request::ListTables, &[]).await?.0 {
+            Reply::Tables(tables) => Ok(tables),
+            reply => Err(create_reply_error(reply)),
+        }
+    }
+
     fn get_interrupter(&self) -> Interrupter {
         let calls = self.calls.clone();
         Arc::new(move || calls.interrupt())

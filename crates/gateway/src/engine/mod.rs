@@ -192,6 +192,22 @@ pub trait EngineConnection: Send + 'static {
         Ok(0)
     }
 
+    /// If `table` has more than `max_partition_count` partitions, moves up to `row_count` rows
+    /// between two of them in one transaction, and returns the number moved.
+    async fn merge_partitions(
+        &mut self,
+        _table: &TableName,
+        _max_partition_count: u64,
+        _row_count: u64,
+    ) -> EngineResult<Option<u64>> {
+        Ok(None)
+    }
+
+    /// The users' stored tables.
+    async fn list_tables(&mut self) -> EngineResult<Vec<pagelayer_core::TableSummary>> {
+        Ok(Vec::new())
+    }
+
     fn get_interrupter(&self) -> Interrupter;
 }
 

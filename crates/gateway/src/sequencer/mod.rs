@@ -27,6 +27,7 @@ mod locks;
 mod long_query;
 mod operation;
 mod options;
+mod partitions;
 mod protected;
 mod record;
 mod recovery;
@@ -122,11 +123,13 @@ impl Sequencer {
             merge_queues: Default::default(),
             transactions: Default::default(),
             sessions: Default::default(),
+            partitions: Default::default(),
             seals: Default::default(),
             lifecycle: Default::default(),
         }));
         sequencer.start_service("seal", Sealer::run(sequencer.0.clone(), seal_interval));
         sequencer.start_service("apply", sequencer.0.clone().run_applier());
+        sequencer.start_service("merge", sequencer.0.clone().run_merger(seal_interval));
         sequencer.start_service("expiry", run_expiry(sequencer.0.clone()));
         Ok(sequencer)
     }

@@ -226,7 +226,7 @@ impl Sealer {
         let all_tables = TableSet::all();
         let apply = state.apply_under_gate(&all_tables, cut);
         futures::try_join!(apply, self.maintain_protected_tables())?;
-        Ok(())
+        state.roll_partitions(&mut *self.connection).await
     }
 
     async fn maintain_protected_tables(&mut self) -> Result<()> {

@@ -20,6 +20,7 @@ use super::connections::ConnectionPool;
 use super::explicit::ExplicitTransactions;
 use super::keys::{ClaimResult, KeyClaim, Keys};
 use super::locks::TableLocks;
+use super::partitions::Partitions;
 use super::protected::ProtectedTables;
 use super::row_groups::RowGroupWriter;
 use super::seal::SealSignals;
@@ -57,6 +58,7 @@ pub struct State {
     pub merge_queues: MergeQueues,
     pub transactions: ExplicitTransactions,
     pub sessions: SessionRegistry,
+    pub partitions: Partitions,
     pub seals: SealSignals,
     pub lifecycle: Lifecycle,
 }

@@ -18,7 +18,9 @@ use pagelayer_client::{ClientError, Cluster, PageCache};
 use pagelayer_core::disk::Disk;
 use pagelayer_core::{DatabaseId, SnapshotRecord};
 use pagelayer_rpc::Router;
-use pagelayer_rpc::protocol::gateway::{CheckImport, GatewayError, ReplaceDatabase, Seal};
+use pagelayer_rpc::protocol::gateway::{
+    CheckImport, GatewayError, ListTables, ReplaceDatabase, Seal,
+};
 use pagelayer_rpc::protocol::metadata::{
     AcquireGateway, Acquisition, CreateDatabase, GatewayGrant, GatewayInfo,
 };
@@ -96,6 +98,9 @@ impl Gateway {
                 self,
                 |gateway, _: Seal| async move { gateway.seal_now().await },
             )
+            .add_route(self, |gateway, _: ListTables| async move {
+                Ok(gateway.get_active_term()?.sequencer.list_tables().await?)
+            })
             .add_route(self, |gateway, _: CheckImport| async move {
                 gateway.get_active_term()?.check_empty().await
             })

@@ -1,6 +1,8 @@
 //! Administrative requests to a gateway. Writes use Flight SQL and HTTP.
 
-use pagelayer_core::{Epoch, FileSizes, Geometry, LayerRef, SnapshotId, SnapshotRecord};
+use pagelayer_core::{
+    Epoch, FileSizes, Geometry, LayerRef, SnapshotId, SnapshotRecord, TableSummary,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::define_request;
@@ -19,6 +21,10 @@ pub enum GatewayError {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Seal;
 define_request!(Seal => Result<SnapshotRecord, GatewayError>, "gateway.seal", Writer, Control);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListTables;
+define_request!(ListTables => Result<Vec<TableSummary>, GatewayError>, "gateway.list_tables", Writer, Control);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ReplacementSource {

@@ -1,0 +1,154 @@
+//! `pagelayer table`, and the partitioning hints of other commands.
+
+use std::time::Duration;
+
+use pagelayer_core::TableSummary;
+use pagelayer_gateway::engine::{PARTITION_OPTION, TableReference};
+use pagelayer_rpc::protocol::gateway::ListTables;
+use pagelayer_rpc::protocol::metadata::GetActiveGateway;
+use serde::Serialize;
+
+use super::sql::execute_with_retries;
+use crate::context::CommandContext;
+use crate::output::format_table;
+
+/// About 800 row groups. See docs/partitions.md.
+const DEFAULT_MAX_ROWS: u64 = 100_000_000;
+const DEFAULT_SCHEMA: &str = "main";
+const LIST_TIMEOUT: Duration = Duration::from_secs(60);
+const SINGLE_ATTEMPT_TIMEOUT: Duration = Duration::from_millis(500);
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Show each table's size and partitions.
+    List,
+    /// Convert a table to rolling partitions without copying rows, or change their size.
+    Partition {
+        #[command(flatten)]
+        table: TableOptions,
+        /// The row count at which a seal starts a new partition.
+        #[arg(long, value_name = "COUNT", default_value_t = DEFAULT_MAX_ROWS, value_parser = clap::value_parser!(u64).range(1..))]
+        max_rows: u64,
+    },
+    /// Make a partitioned table plain again. Copies all partitions but the oldest, and writes to
+    /// the table wait meanwhile.
+    Unpartition(TableOptions),
+}
+
+#[derive(clap::Args)]
+pub struct TableOptions {
+    /// The table's name, without quotes.
+    table: String,
+    /// The table's schema.
+    #[arg(long, value_name = "NAME", default_value = DEFAULT_SCHEMA)]
+    schema: String,
+}
+
+pub async fn run(context: &CommandContext, command: Command) -> anyhow::Result<()> {
+    let (TableOptions { table, schema }, action) = match command {
+        Command::List => {
+            let tables = list_tables(context).await?;
+            return context.print_report(&tables, || format_tables(&tables));
+        }
+        Command::Partition { table, max_rows } => {
+            (table, format!("SET ({PARTITION_OPTION} = {max_rows})"))
+        }
+        Command::Unpartition(table) => (table, format!("RESET ({PARTITION_OPTION})")),
+    };
+    let reference = TableReference {
+        catalog: None,
+        schema: Some(schema),
+        name: table,
+    };
+    let sql = format!("ALTER TABLE {} {action}", reference.to_sql());
+    let commit_sequence = execute_with_retries(context, &sql, None)
+        .await?
+        .commit_sequence;
+    let report = serde_json::json!({ "statement": sql, "commit_sequence": commit_sequence });
+    context.print_report(&report, || format!("committed: {sql}"))
+}
+
+pub async fn list_tables(context: &CommandContext) -> anyhow::Result<Vec<TableSummary>> {
+    let database_id = context.find_database().await?;
+    Ok(context
+        .cluster
+        .call_gateway(database_id, ListTables, LIST_TIMEOUT)
+        .await?)
+}
+
+/// Asks once and waits briefly, because `status` must answer while the gateway is down.
+pub async fn try_list_tables(context: &CommandContext) -> Option<Vec<TableSummary>> {
+    let database_id = context.find_database().await.ok()?;
+    let gateway = context
+        .cluster
+        .call(GetActiveGateway { database_id })
+        .await
+        .ok()??;
+    let rpc = &context.cluster.context().rpc;
+    rpc.call(&gateway.rpc_address, &ListTables, SINGLE_ATTEMPT_TIMEOUT)
+        .await
+        .ok()?
+        .ok()
+}
+
+fn format_tables(tables: &[TableSummary]) -> String {
+    let format_row = |table: &TableSummary| {
+        let partitions = table
+            .partition_max_rows
+            .map(|max_rows| format!("{}, a new one every {max_rows} rows", table.partition_count));
+        [
+            table.schema.clone(),
+            table.name.clone(),
+            table.estimated_row_count.to_string(),
+            partitions.unwrap_or_default(),
+        ]
+    };
+    format_table(
+        ["SCHEMA", "TABLE", "ESTIMATED ROWS", "PARTITIONS"],
+        tables.iter().map(format_row),
+    )
+}
+
+#[derive(Serialize)]
+pub struct PartitioningHint {
+    schema: String,
+    table: String,
+    estimated_row_count: u64,
+    command: String,
+}
+
+/// The tables that would gain from partitions.
+pub fn create_hints(context: &CommandContext, tables: Vec<TableSummary>) -> Vec<PartitioningHint> {
+    let create_hint = |table: TableSummary| {
+        let mut arguments = vec!["pagelayer", "table", "partition"];
+        if context.database_name != context.cluster.context().config.database {
+            arguments.extend(["--database", &context.database_name]);
+        }
+        if table.schema != DEFAULT_SCHEMA {
+            arguments.extend(["--schema", &table.schema]);
+        }
+        arguments.extend(table.name.starts_with('-').then_some("--"));
+        arguments.push(&table.name);
+        Some(PartitioningHint {
+            command: shlex::try_join(arguments).ok()?,
+            schema: table.schema,
+            table: table.name,
+            estimated_row_count: table.estimated_row_count,
+        })
+    };
+    tables
+        .into_iter()
+        .filter(TableSummary::gains_from_partitioning)
+        .filter_map(create_hint)
+        .collect()
+}
+
+pub fn format_hints(hints: &[PartitioningHint]) -> String {
+    let format_hint = |hint: &PartitioningHint| {
+        format!(
+            "hint: table {:?} has about {} rows, whose metadata each reader loads for each snapshot. To avoid that, run: {}\n",
+            hint.table, hint.estimated_row_count, hint.command
+        )
+    };
+    hints.iter().map(format_hint).collect()
+}

@@ -1,0 +1,27 @@
+//! The size and partitioning of a user's table.
+
+use serde::{Deserialize, Serialize};
+
+/// Above about 4,000 row groups, loading a table's metadata dominates a reader's first query.
+const PARTITIONING_THRESHOLD_ROWS: u64 = 500_000_000;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TableSummary {
+    pub schema: String,
+    pub name: String,
+    /// Includes deleted rows that are not yet vacuumed, and excludes appends not yet applied.
+    pub estimated_row_count: u64,
+    /// 0 for a plain table.
+    pub partition_count: u64,
+    pub partition_max_rows: Option<u64>,
+    /// It has a key, an index or a trigger, so it cannot be partitioned.
+    pub has_partitioning_obstacle: bool,
+}
+
+impl TableSummary {
+    pub fn gains_from_partitioning(&self) -> bool {
+        self.partition_count == 0
+            && !self.has_partitioning_obstacle
+            && self.estimated_row_count >= PARTITIONING_THRESHOLD_ROWS
+    }
+}

@@ -1,0 +1,184 @@
+//! Rolls and merges the partitions of partitioned tables (docs/partitions.md).
+//!
+//! Neither changes a table's rows, so neither has a log record: recovery may keep or lose it.
+//!
+//! - A roll runs inside a seal, while no client has an engine transaction open.
+//! - A merge step holds the table's insert lock, so appends continue and barriers wait. It counts as
+//!   a write, so a transaction with an older snapshot cannot update the rows that it moved.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use pagelayer_core::TableSummary;
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+use tokio::time::Instant;
+
+use super::footprint::{Footprint, TableSet};
+use super::locks::LockMode;
+use super::row_groups::ROW_GROUP_ROWS;
+use super::state::State;
+use super::{Result, Sequencer, SequencerError};
+use crate::engine::{EngineConnection, TableName, TableReference};
+
+/// Merge steps start only in this share of the seal interval, right after a checkpoint.
+const MERGE_TIME_SHARE: f64 = 0.2;
+const MAX_MERGE_DURATION: Duration = Duration::from_secs(10);
+/// A barrier or a requested seal waits for the step in progress.
+const TARGET_STEP_DURATION: Duration = Duration::from_millis(250);
+const MAX_STEP_ROWS: u64 = 32 * ROW_GROUP_ROWS;
+
+#[derive(Default)]
+pub struct Partitions {
+    merge_allowed: Notify,
+    /// For requests that arrive during a seal.
+    last_summaries: Mutex<Option<Vec<TableSummary>>>,
+}
+
+impl Sequencer {
+    /// The sizes may lag by one seal.
+    pub async fn list_tables(&self) -> Result<Vec<TableSummary>> {
+        let list_tables = self
+            .0
+            .run_request(async |state, _| state.list_tables().await);
+        self.run_call(list_tables).await
+    }
+}
+
+impl State {
+    async fn list_tables(&self) -> Result<Vec<TableSummary>> {
+        let last_summaries = self.partitions.last_summaries.lock().clone();
+        // The query's transaction could make DuckDB refuse a checkpoint.
+        let _gate = match (self.commit_gate.try_read(), last_summaries) {
+            (Ok(gate), _) => gate,
+            (Err(_), Some(summaries)) => return Ok(summaries),
+            (Err(_), None) => self.commit_gate.read().await,
+        };
+        let mut connection = self.connections.acquire().await?;
+        let summaries = connection.list_tables().await?;
+        self.connections.release(connection);
+        *self.partitions.last_summaries.lock() = Some(summaries.clone());
+        Ok(summaries)
+    }
+
+    /// The caller is a seal: it holds the commit gate exclusively and has paused admission.
+    pub async fn roll_partitions(&self, connection: &mut dyn EngineConnection) -> Result<()> {
+        self.partitions.merge_allowed.notify_one();
+        if !self.admission.is_idle() {
+            return Ok(());
+        }
+        let _step = self.start_engine_step();
+        let result = connection.roll_partitions().await;
+        if result != Ok(0) {
+            self.record_layout_change(TableSet::default());
+        }
+        let roll_count = ignore_recoverable_error(result.map_err(Into::into), "roll")?;
+        metrics::counter!("pagelayer_gateway_partition_rolls_total").increment(roll_count);
+        Ok(())
+    }
+
+    fn record_layout_change(&self, written_tables: TableSet) {
+        let footprint = Footprint {
+            inserted: written_tables,
+            changes_catalog: true,
+            ..Footprint::default()
+        };
+        self.catalog.start_commit(&footprint);
+        self.catalog.finish_commit(&footprint);
+    }
+
+    /// Merges after each seal that holds new writes.
+    pub async fn run_merger(self: Arc<Self>, seal_interval: Duration) -> Result<()> {
+        let time_budget = seal_interval
+            .mul_f64(MERGE_TIME_SHARE)
+            .min(MAX_MERGE_DURATION);
+        loop {
+            self.partitions.merge_allowed.notified().await;
+            drop(self.commit_gate.read().await);
+            let deadline = Instant::now() + time_budget;
+            let mut tables = ignore_recoverable_error(self.list_tables().await, "list")?;
+            tables.retain(|table| table.partition_count > self.options.max_partitions);
+            tables.sort_by_key(|table| std::cmp::Reverse(table.partition_count));
+            for table in tables {
+                ignore_recoverable_error(self.merge_table(table, deadline).await, "merge")?;
+                if Instant::now() >= deadline {
+                    break;
+                }
+            }
+        }
+    }
+
+    /// Runs at least one step.
+    async fn merge_table(&self, table: TableSummary, deadline: Instant) -> Result<()> {
+        let mut connection = self.connections.acquire().await?;
+        let reference = TableReference {
+            catalog: None,
+            schema: Some(table.schema),
+            name: table.name,
+        };
+        let name = connection.resolve_table(&reference).await?;
+        let mut row_count = ROW_GROUP_ROWS;
+        // A table whose barrier is held for long is skipped until the next seal.
+        while let Some(duration) = self
+            .run_merge_step(&mut *connection, &name, row_count)
+            .await?
+            && Instant::now() < deadline
+        {
+            let factor = TARGET_STEP_DURATION.div_duration_f64(duration).min(2.0);
+            let row_group_count = (row_count as f64 * factor) as u64 / ROW_GROUP_ROWS;
+            let is_fast = factor > 1.0;
+            row_count = ((row_group_count + u64::from(is_fast)) * ROW_GROUP_ROWS)
+                .clamp(ROW_GROUP_ROWS, MAX_STEP_ROWS);
+        }
+        self.connections.release(connection);
+        Ok(())
+    }
+
+    /// Returns the step's duration, or `None` if there was none.
+    async fn run_merge_step(
+        &self,
+        connection: &mut dyn EngineConnection,
+        table: &TableName,
+        row_count: u64,
+    ) -> Result<Option<Duration>> {
+        let tables = TableSet::from_name(table);
+        let lock = self
+            .locks
+            .acquire(self.locks.create_owner(), LockMode::Insert, tables.clone());
+        let Ok(_lock) = tokio::time::timeout(TARGET_STEP_DURATION, lock).await else {
+            return Ok(None);
+        };
+        // It fails once a seal waits for the gate.
+        let Ok(_gate) = self.commit_gate.try_read() else {
+            return Ok(None);
+        };
+        if self.check_writable().is_err() {
+            return Ok(None);
+        }
+        let (_step, started_at) = (self.start_engine_step(), Instant::now());
+        let max_partition_count = self.options.max_partitions;
+        let Some(moved_count) = connection
+            .merge_partitions(table, max_partition_count, row_count)
+            .await?
+        else {
+            return Ok(None);
+        };
+        self.record_layout_change(tables);
+        self.environment
+            .crash_point("partition.after_merge_step")
+            .await;
+        metrics::counter!("pagelayer_gateway_merged_partition_rows_total").increment(moved_count);
+        Ok(Some(started_at.elapsed()))
+    }
+}
+
+/// A failed roll or merge has changed nothing, and is tried again after the next write.
+fn ignore_recoverable_error<T: Default>(result: Result<T>, action: &str) -> Result<T> {
+    match result {
+        Err(error) if !matches!(error, SequencerError::OutcomeUnknown(_)) => {
+            tracing::warn!(%error, "cannot {action} partitions");
+            Ok(T::default())
+        }
+        result => result,
+    }
+}
