@@ -20,7 +20,8 @@ def cluster(start_cluster):
     cluster = start_cluster(seal_interval="500ms", retention="1s", gateway_arg="--wal-limit=1KiB")
     cluster.execute(
         "CREATE TABLE events (id BIGINT); CREATE TABLE ticks (id BIGINT); "
-        "CREATE TABLE totals (id BIGINT PRIMARY KEY, total BIGINT); INSERT INTO totals VALUES (1, 0)"
+        "CREATE TABLE totals (id BIGINT PRIMARY KEY, total BIGINT); "
+        "INSERT INTO totals VALUES (1, 0)"
     )
     append_row(cluster, "events", 1)
     return cluster
@@ -67,7 +68,8 @@ def test_long_query_blocks_no_checkpoint_and_keeps_its_snapshot(cluster):
     )
     statement = (
         "CREATE TABLE copy (id, mood, price, nested) AS "
-        f"SELECT id, 'busy'::mood, 1.5::DECIMAL(9, 3), {{'a': [2::HUGEINT]}} FROM source, {DELAY} WHERE zero = 0 -- end"
+        f"SELECT id, 'busy'::mood, 1.5::DECIMAL(9, 3), {{'a': [2::HUGEINT]}} "
+        f"FROM source, {DELAY} WHERE zero = 0 -- end"
     )
     with pause_in_second_engine(cluster, statement) as (future, _):
         for index in range(3):
