@@ -64,6 +64,7 @@ impl<'a> Statement<'a> {
             uses_sequences: false,
             uses_connection_state: false,
             returns_rows: kind == StatementKind::Query,
+            source_query: None,
         }
     }
 }
