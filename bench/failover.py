@@ -24,15 +24,24 @@ from bench.freight.workload import Workload
 from bench.measure import sleep_until
 from harness import Cluster
 
-FAULTS = ["kill-gateway", "terminate-gateway", "kill-storage", "kill-metadata", "busy-cores"]
+FAULTS = [
+    *(
+        f"{action}-{role}"
+        for action in ["kill", "pause"]
+        for role in ["gateway", "storage", "metadata"]
+    ),
+    "terminate-gateway",
+    "busy-cores",
+]
 CLIENT_START_SECONDS = 10
 
 
 def choose_target(cluster: Cluster, fault: str, fault_index: int) -> str:
     if fault.endswith("gateway"):
         return cluster.get_active_gateway()
-    # Three faults in a row reach every node, and so also the Raft leader.
-    names = cluster.get_process_names(fault.removeprefix("kill-"))
+    if fault.endswith("metadata"):
+        return str(cluster.get_status()["metadata_leader"])
+    names = cluster.get_process_names("storage")
     return names[fault_index % len(names)]
 
 
@@ -46,6 +55,9 @@ def inject_faults(cluster: Cluster, arguments: argparse.Namespace, start: float)
         fault_times.append(time.time())
         if arguments.fault == "terminate-gateway":
             cluster.terminate_process(name)
+        elif arguments.fault.startswith("pause"):
+            # Like a host that has lost power, a paused process does not close its connections.
+            cluster.pause_process(name)
         else:
             cluster.kill_process(name)
         sleep_until(start + (index + 0.85) * arguments.interval)

@@ -35,8 +35,9 @@ class OutcomeUnknownError(Exception):
 
 
 def parse_grpc_code(error: flight_sql.Error) -> str | None:
-    """ADBC omits `vendor_code` if a reply has headers, but always appends "(CODE; CALL)"."""
-    codes = re.findall(r" \(([A-Za-z]+); ", str(error))
+    """ADBC omits `vendor_code` if a reply has headers, but its messages name the code."""
+    message = str(error)
+    codes = re.findall(r" \(([A-Za-z]+); ", message) or re.findall(r"code = (\w+) desc", message)
     return codes[-1] if codes else None
 
 
