@@ -6,7 +6,6 @@ Run it as `python -m bench.loading`. It prints one JSON line for each case.
 import argparse
 import http.client
 import json
-import time
 import urllib.parse
 from collections.abc import Callable
 from functools import partial
@@ -14,7 +13,7 @@ from pathlib import Path
 
 import duckdb
 
-from bench.measure import summarize_latencies
+from bench.measure import summarize_latencies, time_call
 from harness import Cluster
 
 ROWS_SQL = """
@@ -27,12 +26,6 @@ SELECT range AS event_id, hash(range) % 1000000 AS shipment_id,
 FROM range({row_count})"""
 FORMATS = ["parquet", "csv", "json"]
 SMALL_ROW_COUNT = 1000
-
-
-def time_call(function: Callable[[], object]) -> float:
-    start = time.perf_counter()
-    function()
-    return time.perf_counter() - start
 
 
 def write_file(directory: Path, file_format: str, row_count: int) -> Path:

@@ -2,7 +2,7 @@
 
 import math
 import time
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 
 # A p99 of fewer samples is mostly noise, so it is reported as None.
 MINIMUM_P99_SAMPLE_COUNT = 1000
@@ -12,6 +12,12 @@ Summary = dict[str, float | None]
 
 def sleep_until(wall_time: float) -> None:
     time.sleep(max(0.0, wall_time - time.time()))
+
+
+def time_call(function: Callable[[], object]) -> float:
+    start = time.perf_counter()
+    function()
+    return time.perf_counter() - start
 
 
 def summarize_latencies(latencies_seconds: Iterable[float]) -> Summary:

@@ -24,11 +24,17 @@ def select_groups(source: str) -> str:
     return f"SELECT {scanned_at} AS scanned_at, -age AS id, {', '.join(values)} FROM {source}"
 
 
+def open_file(path: Path) -> duckdb.DuckDBPyConnection:
+    """With the default row group size, a checkpoint would merge the small row groups."""
+    connection = duckdb.connect().execute("SET enable_progress_bar = false")
+    return connection.execute(
+        f"ATTACH '{path}' AS {DATABASE_NAME} (ROW_GROUP_SIZE {ROW_GROUP_ROWS})"
+    )
+
+
 def append_groups(path: Path, table_name: str, ages: range) -> None:
     """Appends one row group for each of the descending `ages`. Creates the table if missing."""
-    with duckdb.connect() as connection:
-        connection.execute("SET enable_progress_bar = false")
-        connection.execute(f"ATTACH '{path}' AS {DATABASE_NAME} (ROW_GROUP_SIZE {ROW_GROUP_ROWS})")
+    with open_file(path) as connection:
         # Unlike range(), a table is scanned on several threads.
         seed_rows = f"range({SEED_GROUP_COUNT * ROW_GROUP_ROWS})"
         connection.execute(

@@ -48,7 +48,7 @@ impl Vacuum {
         let core_count = std::thread::available_parallelism().map_or(1, usize::from);
         Self {
             share,
-            task_count: thread_count.unwrap_or(core_count),
+            task_count: thread_count.unwrap_or(core_count) * usize::from(share > 0.0),
             schedule: Mutex::new(Schedule {
                 phase: 0.0,
                 last_started_at: Instant::now(),

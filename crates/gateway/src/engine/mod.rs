@@ -37,7 +37,7 @@ pub struct EngineOptions {
     #[arg(long, value_name = "VERSION")]
     pub storage_version: Option<String>,
     /// The percentage of the time that checkpoints may spend merging small or partly deleted row
-    /// groups. It delays snapshots by that share of the seal interval [default: 2].
+    /// groups. It delays snapshots by that share of the seal interval; 0 turns it off [default: 2].
     #[arg(long, value_name = "PERCENT", value_parser = clap::value_parser!(u8).range(0..=100))]
     pub vacuum_percent: Option<u8>,
 }

@@ -1,0 +1,268 @@
+"""A table of 300,000 row groups, plain and partitioned. docs/partitions.md describes the method.
+
+Run `python -m bench.partitions DIRECTORY prepare` once, and then the other steps. Each prints one
+JSON line.
+"""
+
+import argparse
+import datetime
+import itertools
+import json
+import shutil
+import time
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from pathlib import Path
+from typing import Any, NamedTuple
+
+import duckdb
+
+from bench import row_groups
+from bench.freight.observers import watch_publications
+from bench.freight.records import Publication
+from bench.freight.systems import FileSource
+from bench.measure import sleep_until, summarize_latencies, time_call
+from bench.workers import Failure, Period, Task, run_tasks
+from harness import Cluster
+from harness.endpoints import Endpoints
+
+LAYOUTS = ["plain", "partitioned"]
+# The default limits of a partition's size and of their count.
+PARTITION_GROUP_COUNT = 814
+PARTITION_COUNT = 64
+HOUR_GROUP_COUNT = datetime.timedelta(hours=1) // row_groups.ROW_GROUP_INTERVAL
+LAST_HOUR_SQL = f"""SELECT v0 % 8, count(*), sum(v1), count_if(id < 0) FROM snapshot.events
+    WHERE scanned_at >= TIMESTAMP '{row_groups.END_TIME}' - INTERVAL 1 HOUR GROUP BY ALL"""
+SCAN_SQL = "SELECT v0, count(*), sum(v1), max(v2) FROM snapshot.events GROUP BY ALL ORDER BY ALL"
+ROWS_PER_SECOND = {"events": 30_000, "other_events": 120_000}
+BATCHES_PER_SECOND = 10
+READER_COUNT = 4
+READER_THREAD_COUNT = 4
+REFRESH_INTERVAL_SECONDS = 0.5
+# DuckDB's vacuum would merge the emulated row groups, which at full size are full.
+NO_VACUUM = "--gateway-arg=--vacuum-percent=0"
+
+Emit = Callable[[Any], None]
+
+
+class Sample(NamedTuple):
+    name: str
+    value: float
+
+
+def get_path(directory: Path, layout: str) -> Path:
+    return directory / f"{layout}.duckdb"
+
+
+def prepare_files(directory: Path, group_count: int) -> dict[str, Any]:
+    """The last hour spans two full partitions, and the partition count is at its limit."""
+    history, plain, partitioned = (get_path(directory, name) for name in ["history", *LAYOUTS])
+    recent_ages = range(2 * PARTITION_GROUP_COUNT, 0, -1)
+    if not history.exists():
+        row_groups.append_groups(history, "events", range(group_count, recent_ages.start, -1))
+    old_row = row_groups.select_groups(f"(SELECT {recent_ages.start + 1} AS age)")
+    with start_cluster(history, NO_VACUUM, publication_delay="10ms") as cluster:
+        seconds = time_call(lambda: cluster.run_cli("table", "partition", "events"))
+        for _ in range(PARTITION_COUNT - 2):
+            cluster.execute(f"INSERT INTO events {old_row}")
+            cluster.run_cli("table", "partition", "events", "--max-rows", 1)
+            cluster.run_cli("table", "partition", "events")
+        partitioned.unlink(missing_ok=True)
+        cluster.run_cli("export", cluster.seal(), partitioned)
+    for index in range(2):
+        ages = recent_ages[index * PARTITION_GROUP_COUNT :][:PARTITION_GROUP_COUNT]
+        table_name = f"events__pagelayer_partition_{PARTITION_COUNT - 1 + index}"
+        row_groups.append_groups(partitioned, table_name, ages)
+    shutil.copyfile(history, plain)
+    with row_groups.open_file(plain) as connection:
+        copies = f"SELECT old.* FROM ({old_row}) old, range({PARTITION_COUNT - 2})"
+        connection.execute(f"INSERT INTO {row_groups.DATABASE_NAME}.events {copies}")
+    row_groups.append_groups(plain, "events", recent_ages)
+    return {"conversion_seconds": round(seconds, 3), "file_bytes": plain.stat().st_size}
+
+
+@contextmanager
+def start_cluster(path: Path, *arguments: str, **options: object) -> Iterator[Cluster]:
+    with Cluster(*arguments, environment=None, retention="1m", **options) as cluster:
+        cluster.run_cli("import", path, timeout_seconds=600)
+        yield cluster
+
+
+def connect_reader(thread_count: int | None = READER_THREAD_COUNT) -> duckdb.DuckDBPyConnection:
+    connection = duckdb.connect(config={"threads": thread_count} if thread_count else {})
+    return connection.execute("SET enable_progress_bar = false")
+
+
+def query_file(connection: duckdb.DuckDBPyConnection, path: Path, sql: str) -> list[Any]:
+    connection.execute(f"ATTACH '{path}' AS snapshot (READ_ONLY)")
+    rows = connection.execute(sql).fetchall()
+    connection.execute("DETACH snapshot")
+    return rows
+
+
+def refresh_last_hour(connection: duckdb.DuckDBPyConnection, path: Path) -> None:
+    rows = query_file(connection, path, LAST_HOUR_SQL)
+    assert sum(row[3] for row in rows) == HOUR_GROUP_COUNT * row_groups.ROW_GROUP_ROWS, rows
+
+
+def get_peak_megabytes() -> float:
+    """Unlike `ru_maxrss`, this excludes the memory of the parent process."""
+    status = Path("/proc/self/status").read_text()
+    return round(int(status.partition("VmHWM:")[2].split()[0]) * 1024 / 1e6)
+
+
+def iterate_schedule(period: Period, interval_seconds: float, phase: float = 0) -> Iterator[float]:
+    for index in itertools.count():
+        due_time = period.start_time + (index + phase) * interval_seconds
+        if max(due_time, time.time()) >= period.end_time:
+            return
+        sleep_until(due_time)
+        yield due_time
+
+
+def run_reader(
+    emit: Emit, period: Period, path: Path, interval_seconds: float, phase: float
+) -> None:
+    connection = connect_reader()
+    emit(Sample("reader_idle_megabytes", get_peak_megabytes()))
+    for due_time in iterate_schedule(period, interval_seconds, phase):
+        refresh_last_hour(connection, path)
+        emit(Sample("refresh", time.time() - due_time))
+    emit(Sample("reader_peak_megabytes", get_peak_megabytes()))
+
+
+def run_writer(
+    emit: Emit, period: Period, endpoints: Endpoints, gateway_index: int, table: str
+) -> None:
+    row_count = ROWS_PER_SECOND[table] // BATCHES_PER_SECOND
+    with endpoints.connect_writer(gateway_index) as connection, connection.cursor() as cursor:
+        for index, due_time in enumerate(iterate_schedule(period, 1 / BATCHES_PER_SECOND)):
+            cursor.adbc_ingest(table, row_groups.create_batch(index, row_count), "create_append")
+            emit(Sample("acknowledgment", time.time() - due_time))
+            emit(Sample(table, row_count))
+
+
+def get_values(records: list[Any], name: str) -> list[float]:
+    return [
+        record.value for record in records if isinstance(record, Sample) and record.name == name
+    ]
+
+
+def summarize_readers(records: list[Any]) -> dict[str, Any]:
+    failures = [record.message for record in records if isinstance(record, Failure)]
+    assert not failures, failures
+    memory_names = ["reader_idle_megabytes", "reader_peak_megabytes"]
+    memory = {name: max(get_values(records, name)) for name in memory_names}
+    return {"refresh": summarize_latencies(get_values(records, "refresh")), **memory}
+
+
+def measure_local_file(path: Path, duration_seconds: float) -> dict[str, Any]:
+    tasks = [Task(run_reader, (path, 5, 0))]
+    return summarize_readers(run_tasks(tasks, duration_seconds, None, lambda *_: None)[1])
+
+
+def measure_scans(directory: Path) -> dict[str, Any]:
+    seconds: dict[str, list[float]] = {layout: [] for layout in LAYOUTS}
+    results = []
+    with (
+        start_cluster(get_path(directory, "plain"), NO_VACUUM) as plain,
+        start_cluster(get_path(directory, "partitioned"), NO_VACUUM) as partitioned,
+    ):
+        for layout, cluster in [("plain", plain), ("partitioned", partitioned)] * 4:
+            started_at = time.perf_counter()
+            with connect_reader(None) as connection:
+                results.append(
+                    query_file(connection, cluster.endpoints.get_database_path(), SCAN_SQL)
+                )
+            seconds[layout].append(round(time.perf_counter() - started_at, 2))
+    assert all(result == results[0] for result in results)
+    return {"scan_seconds": seconds}
+
+
+def measure_failover(cluster: Cluster) -> dict[str, float]:
+    cluster.kill_process(cluster.get_active_gateway())
+    started_at = time.perf_counter()
+    cluster.run_cli("sql", "INSERT INTO events (id) VALUES (0)")
+    write_seconds = time.perf_counter() - started_at
+    cluster.seal()
+    return {
+        "write_seconds": round(write_seconds, 2),
+        "snapshot_seconds": round(time.perf_counter() - started_at, 2),
+    }
+
+
+def measure_ingest(cluster: Cluster, layout: str, duration_seconds: float) -> dict[str, Any]:
+    endpoints, gateway = cluster.endpoints, cluster.get_active_gateway()
+    source = FileSource(endpoints.mounts[0] / endpoints.database, endpoints.database, 1)
+    tasks = [Task(watch_publications, (source, "mount"))]
+    tasks += [
+        Task(run_writer, (endpoints, cluster.get_active_gateway_index(), table))
+        for table in ROWS_PER_SECOND
+    ]
+    # A reader of the plain table cannot keep a short interval.
+    reader_count, interval_seconds = (
+        (1, 5.0) if layout == "plain" else (READER_COUNT, REFRESH_INTERVAL_SECONDS)
+    )
+    path = endpoints.get_database_path()
+    tasks += [
+        Task(run_reader, (path, interval_seconds, index / reader_count))
+        for index in range(reader_count)
+    ]
+    seal_times: dict[int, float] = {}
+    engine_megabytes: list[int] = []
+
+    def observe_cluster(*_: object) -> None:
+        for entry in cluster.list_snapshots():
+            seal_times[entry["snapshot_id"]] = datetime.datetime.fromisoformat(
+                entry["sealed_at"]
+            ).timestamp()
+        engine_megabytes.append(cluster.get_process_tree(gateway)[1].memory_info().rss // 10**6)
+
+    _, records = run_tasks(tasks, duration_seconds, None, observe_cluster)
+    observe_cluster()
+    publications = [record for record in records if isinstance(record, Publication)]
+    times = [(seal_times[snapshot_id], seen_at) for _, snapshot_id, seen_at in publications]
+    uploaded_bytes = cluster.sum_metric("pagelayer_gateway_uploaded_bytes_total", gateway)
+    result = {
+        **summarize_readers(records),
+        "acknowledgment": summarize_latencies(get_values(records, "acknowledgment")),
+        "seal_intervals": summarize_latencies(b[0] - a[0] for a, b in itertools.pairwise(times)),
+        "seal_to_visible_seconds": [round(seen_at - sealed_at, 2) for sealed_at, seen_at in times],
+        "uploaded_megabytes_per_seal": round(uploaded_bytes / len(times) / 1e6, 1),
+        "engine_megabytes_each_30_seconds": engine_megabytes[::30],
+        "failover": measure_failover(cluster),
+    }
+    for table in ROWS_PER_SECOND:
+        expected_count = sum(get_values(records, table))
+        sql = f"SELECT count(*) FROM {table} WHERE scanned_at >= TIMESTAMP '{row_groups.END_TIME}'"
+        assert cluster.query(sql) == [(expected_count,)]
+    return result
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("directory", type=Path, help="holds the prepared files, 2.1 GB")
+    parser.add_argument("step", choices=["prepare", "local", "scan", "ingest"])
+    parser.add_argument("--layout", choices=LAYOUTS, default="partitioned")
+    parser.add_argument("--row-groups", type=int, default=300_000)
+    parser.add_argument("--duration", type=float, default=300, help="seconds")
+    parser.add_argument("--vacuum-percent", default="0")
+    arguments = parser.parse_args()
+    path = get_path(arguments.directory, arguments.layout)
+    if arguments.step == "prepare":
+        arguments.directory.mkdir(parents=True, exist_ok=True)
+        result = prepare_files(arguments.directory, arguments.row_groups)
+    elif arguments.step == "local":
+        result = measure_local_file(path, arguments.duration)
+    elif arguments.step == "scan":
+        result = measure_scans(arguments.directory)
+    else:
+        with start_cluster(
+            path, f"--gateway-arg=--vacuum-percent={arguments.vacuum_percent}"
+        ) as cluster:
+            result = measure_ingest(cluster, arguments.layout, arguments.duration)
+    print(json.dumps(result))
+
+
+if __name__ == "__main__":
+    main()
