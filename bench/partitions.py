@@ -9,6 +9,8 @@ import datetime
 import itertools
 import json
 import shutil
+import subprocess
+import sys
 import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
@@ -36,6 +38,7 @@ LAST_HOUR_SQL = f"""SELECT v0 % 8, count(*), sum(v1), count_if(id < 0) FROM snap
 SCAN_SQL = "SELECT v0, count(*), sum(v1), max(v2) FROM snapshot.events GROUP BY ALL ORDER BY ALL"
 ROWS_PER_SECOND = {"events": 30_000, "other_events": 120_000}
 BATCHES_PER_SECOND = 10
+SEAL_STEPS = ["apply", "checkpoint", "commit"]
 READER_COUNT = 4
 READER_THREAD_COUNT = 4
 REFRESH_INTERVAL_SECONDS = 0.5
@@ -105,10 +108,14 @@ def refresh_last_hour(connection: duckdb.DuckDBPyConnection, path: Path) -> None
     assert sum(row[3] for row in rows) == HOUR_GROUP_COUNT * row_groups.ROW_GROUP_ROWS, rows
 
 
-def get_peak_megabytes() -> float:
-    """Unlike `ru_maxrss`, this excludes the memory of the parent process."""
-    status = Path("/proc/self/status").read_text()
-    return round(int(status.partition("VmHWM:")[2].split()[0]) * 1024 / 1e6)
+def measure_reader_megabytes(path: Path) -> int:
+    """The peak resident memory of a Python process that imports only DuckDB and refreshes."""
+    refresh = f"ATTACH '{path}' AS snapshot (READ_ONLY); {LAST_HOUR_SQL}; DETACH snapshot;"
+    script = f"""import duckdb
+connection = duckdb.connect(config={{"threads": {READER_THREAD_COUNT}}})
+connection.execute({"SET enable_progress_bar = false;" + refresh * 5!r})
+print(open("/proc/self/status").read().partition("VmHWM:")[2].split()[0])"""
+    return int(subprocess.check_output([sys.executable, "-c", script])) * 1024 // 10**6
 
 
 def iterate_schedule(period: Period, interval_seconds: float, phase: float = 0) -> Iterator[float]:
@@ -124,11 +131,9 @@ def run_reader(
     emit: Emit, period: Period, path: Path, interval_seconds: float, phase: float
 ) -> None:
     connection = connect_reader()
-    emit(Sample("reader_idle_megabytes", get_peak_megabytes()))
     for due_time in iterate_schedule(period, interval_seconds, phase):
         refresh_last_hour(connection, path)
         emit(Sample("refresh", time.time() - due_time))
-    emit(Sample("reader_peak_megabytes", get_peak_megabytes()))
 
 
 def run_writer(
@@ -148,17 +153,16 @@ def get_values(records: list[Any], name: str) -> list[float]:
     ]
 
 
-def summarize_readers(records: list[Any]) -> dict[str, Any]:
+def summarize_readers(records: list[Any], path: Path) -> dict[str, Any]:
     failures = [record.message for record in records if isinstance(record, Failure)]
     assert not failures, failures
-    memory_names = ["reader_idle_megabytes", "reader_peak_megabytes"]
-    memory = {name: max(get_values(records, name)) for name in memory_names}
-    return {"refresh": summarize_latencies(get_values(records, "refresh")), **memory}
+    refresh = summarize_latencies(get_values(records, "refresh"))
+    return {"refresh": refresh, "reader_megabytes": measure_reader_megabytes(path)}
 
 
 def measure_local_file(path: Path, duration_seconds: float) -> dict[str, Any]:
     tasks = [Task(run_reader, (path, 5, 0))]
-    return summarize_readers(run_tasks(tasks, duration_seconds, None, lambda *_: None)[1])
+    return summarize_readers(run_tasks(tasks, duration_seconds, None, lambda *_: None)[1], path)
 
 
 def measure_scans(directory: Path) -> dict[str, Any]:
@@ -182,13 +186,24 @@ def measure_scans(directory: Path) -> dict[str, Any]:
 def measure_failover(cluster: Cluster) -> dict[str, float]:
     cluster.kill_process(cluster.get_active_gateway())
     started_at = time.perf_counter()
-    cluster.run_cli("sql", "INSERT INTO events (id) VALUES (0)")
-    write_seconds = time.perf_counter() - started_at
-    cluster.seal()
-    return {
-        "write_seconds": round(write_seconds, 2),
-        "snapshot_seconds": round(time.perf_counter() - started_at, 2),
+    steps: dict[str, Callable[[], object]] = {
+        "append_seconds": lambda: cluster.run_cli("load", "events", "-", standard_input="id\n0"),
+        "statement_seconds": lambda: cluster.run_cli("sql", "INSERT INTO events (id) VALUES (0)"),
+        "snapshot_seconds": cluster.seal,
     }
+    elapsed_seconds = {}
+    for name, step in steps.items():
+        step()
+        elapsed_seconds[name] = round(time.perf_counter() - started_at, 2)
+    return elapsed_seconds
+
+
+def get_mean_step_seconds(metrics: dict[str, float], step: str) -> float:
+    total, count = (
+        metrics[f'pagelayer_gateway_seal_step_seconds_{part}{{step="{step}"}}']
+        for part in ["sum", "count"]
+    )
+    return round(total / count, 2)
 
 
 def measure_ingest(cluster: Cluster, layout: str, duration_seconds: float) -> dict[str, Any]:
@@ -224,10 +239,13 @@ def measure_ingest(cluster: Cluster, layout: str, duration_seconds: float) -> di
     times = [(seal_times[snapshot_id], seen_at) for _, snapshot_id, seen_at in publications]
     uploaded_bytes = cluster.sum_metric("pagelayer_gateway_uploaded_bytes_total", gateway)
     result = {
-        **summarize_readers(records),
+        **summarize_readers(records, path),
         "acknowledgment": summarize_latencies(get_values(records, "acknowledgment")),
         "seal_intervals": summarize_latencies(b[0] - a[0] for a, b in itertools.pairwise(times)),
         "seal_to_visible_seconds": [round(seen_at - sealed_at, 2) for sealed_at, seen_at in times],
+        "mean_step_seconds": {
+            step: get_mean_step_seconds(cluster.get_metrics(gateway), step) for step in SEAL_STEPS
+        },
         "uploaded_megabytes_per_seal": round(uploaded_bytes / len(times) / 1e6, 1),
         "engine_megabytes_each_30_seconds": engine_megabytes[::30],
         "failover": measure_failover(cluster),

@@ -162,6 +162,7 @@ impl Guard {
             approved.partition_statement = partition::find_statement(connection, sql, &tokens)?;
         }
         let source_query = source_query::find_source_query(sql, &tokens);
+        partition::check_nested_writes(connection, sql, &tokens)?;
         // A statement on a partitioned table is analyzed as if it named the newest partition.
         let mut target = None;
         let partition_sql = match &approved.partition_statement {

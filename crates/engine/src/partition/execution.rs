@@ -138,20 +138,25 @@ fn delete_rows(
     for &number in &table.numbers {
         let partition = table.get_partition_sql(number);
         if number != table.get_newest_number() {
-            let sql =
-                format!("{with_clause} SELECT count(*) FROM {partition} AS {alias} {row_filter}");
-            let rows = connection
-                .start(&connection.parse_one(&sql)?, parameters)?
-                .collect_rows()?;
-            let match_count = rows.batches[0]
-                .column(0)
-                .as_primitive::<Int64Type>()
-                .value(0) as u64;
+            let count_rows = |row_filter: &str| {
+                let sql = format!(
+                    "{with_clause} SELECT count(*) FROM {partition} AS {alias} {row_filter}"
+                );
+                let rows = connection
+                    .start(&connection.parse_one(&sql)?, parameters)?
+                    .collect_rows()?;
+                EngineResult::Ok(
+                    rows.batches[0]
+                        .column(0)
+                        .as_primitive::<Int64Type>()
+                        .value(0) as u64,
+                )
+            };
+            let match_count = count_rows(row_filter)?;
             if match_count == 0 {
                 continue;
             }
-            let sql = format!("SELECT 1 FROM {partition} LIMIT 1 OFFSET {match_count}");
-            if connection.query_text(&sql, &[])?.is_empty() {
+            if match_count == count_rows("")? {
                 output.row_count += match_count;
                 emptied_numbers.insert(number);
                 continue;

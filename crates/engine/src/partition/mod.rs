@@ -8,6 +8,7 @@
 //!   never loses a concurrent insert.
 //! - A statement that cannot give the result that it has on a plain table is refused.
 
+mod clauses;
 mod execution;
 mod layout;
 mod merge;
@@ -20,4 +21,4 @@ pub use layout::{drop_table, list_full_tables, roll_table};
 pub use merge::merge_partitions;
 pub use registry::{PartitionedTable, find_table, replace_partition_names};
 pub use sizes::summarize_tables;
-pub use statement::{PartitionStatement, find_statement};
+pub use statement::{PartitionStatement, check_nested_writes, find_statement};

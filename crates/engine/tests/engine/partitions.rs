@@ -312,7 +312,7 @@ async fn what_cannot_be_equivalent_is_refused() {
         ),
         (
             "WITH gone AS (DELETE FROM t RETURNING id) FROM gone",
-            "base table",
+            "a WITH clause cannot write to it",
         ),
         ("DELETE FROM t__pagelayer_partition_1", "protected"),
         ("DELETE FROM 't__pagelayer_partition_1'", "protected"),
