@@ -30,6 +30,7 @@ def create_archive(path: Path, gigabytes: float) -> list[tuple[int, ...]]:
     columns = ", ".join(f"hash(i, {index}) AS c{index}" for index in range(ARCHIVE_COLUMN_COUNT))
     row_count = int(gigabytes * 1e9 / 8 / ARCHIVE_COLUMN_COUNT)
     with duckdb.connect(path, config={"force_compression": "uncompressed"}) as connection:
+        connection.execute("SET enable_progress_bar = false")
         connection.execute("CREATE TEMP TABLE ids AS FROM range(?) t(i)", [row_count])
         connection.execute(f"CREATE TABLE archive AS SELECT {columns} FROM ids")
         return connection.execute(ARCHIVE_QUERY).fetchall()
@@ -47,6 +48,7 @@ def scan_repeatedly(
                 os.posix_fadvise(file.fileno(), 0, cold_bytes, os.POSIX_FADV_DONTNEED)
             settings = {"threads": str(SCAN_THREAD_COUNT), "memory_limit": "2GB"}
             with duckdb.connect(resolved_path, True, dict(settings)) as connection:
+                connection.execute("SET enable_progress_bar = false")
                 if connection.execute(ARCHIVE_QUERY).fetchall() != expected:
                     emit(Failure(f"wrong answer from {resolved_path}"))
         emit(RangeScan(cold_bytes, started_at, time.time()))

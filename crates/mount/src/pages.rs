@@ -19,6 +19,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
 use crate::peers::{Parent, PeerSet};
+use crate::tuning::advise_heap_growth;
 
 /// After this long, a read that waits for a new page also asks storage.
 const DEMAND_HEDGE_DELAY: Duration = Duration::from_millis(100);
@@ -115,6 +116,7 @@ impl PageSource {
         page: PageRef,
         priority: ReadPriority,
     ) -> Result<Bytes> {
+        advise_heap_growth();
         let is_new = self
             .distributions
             .lock()

@@ -121,8 +121,14 @@ impl DiskTier {
     }
 
     pub fn record_read(self: &Arc<Self>, page: &PageRef, plain: &Bytes) {
-        let entry = self.index.lock().get(&page.checksum);
-        if entry.unwrap_or_default().0 != FileState::Missing {
+        let mut index = self.index.lock();
+        // A scan that is larger than the disk cache would otherwise write every page in vain.
+        let needs_write = match index.get(&page.checksum) {
+            Some((state, _)) => state == FileState::Missing,
+            None => index.admit_page(page.checksum, page.length),
+        };
+        drop(index);
+        if !needs_write {
             return;
         }
         match self.queue.clone().try_acquire_many_owned(page.length) {

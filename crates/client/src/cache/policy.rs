@@ -96,6 +96,25 @@ impl<V: Clone + Default> Tier<V> {
         evicted
     }
 
+    /// Whether a page that was just read is worth storing: it fits, or it was also read recently.
+    pub fn admit_page(&mut self, key: Checksum, length: u32) -> bool {
+        let fits = self.used_bytes + u64::from(length) + ENTRY_OVERHEAD_BYTES <= self.budget_bytes;
+        fits || !self.add_ghost(key)
+    }
+
+    /// Returns `false` if the key was a ghost already.
+    fn add_ghost(&mut self, key: Checksum) -> bool {
+        let is_new = self.ghost_keys.insert(key);
+        if is_new {
+            self.ghost_queue.push_back(key);
+            let excess_count = self.ghost_queue.len().saturating_sub(self.entries.len());
+            for ghost_key in self.ghost_queue.drain(..excess_count) {
+                self.ghost_keys.remove(&ghost_key);
+            }
+        }
+        is_new
+    }
+
     pub fn evict_one(&mut self) -> Option<(Checksum, V)> {
         while !self.entries.is_empty() {
             if let Some(evicted) = self.advance_queue() {
@@ -124,12 +143,8 @@ impl<V: Clone + Default> Tier<V> {
             self.main_queue.push_back(key);
             return None;
         }
-        if is_probation && entry.read_count == 1 && self.ghost_keys.insert(key) {
-            self.ghost_queue.push_back(key);
-            let excess_count = self.ghost_queue.len().saturating_sub(self.entries.len());
-            for ghost_key in self.ghost_queue.drain(..excess_count) {
-                self.ghost_keys.remove(&ghost_key);
-            }
+        if is_probation && entry.read_count == 1 {
+            self.add_ghost(key);
         }
         self.used_bytes -= weight;
         self.entries.remove(&key).map(|entry| (key, entry.value))
@@ -181,6 +196,15 @@ mod tests {
             read_pages(&mut tier, start..start + 70);
         }
         assert_eq!(read_pages(&mut tier, 500..570), 0);
+    }
+
+    #[test]
+    fn full_tier_admits_a_page_on_its_second_read() {
+        let mut tier = create_tier(10);
+        assert!(tier.admit_page(get_key(0), PAGE_BYTES as u32));
+        read_pages(&mut tier, 0..10);
+        assert!(!tier.admit_page(get_key(10), PAGE_BYTES as u32));
+        assert!(tier.admit_page(get_key(10), PAGE_BYTES as u32));
     }
 
     #[test]
