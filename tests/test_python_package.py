@@ -142,6 +142,17 @@ def test_writer_retries_an_error_that_a_standby_sends(cluster):
     assert cluster.execute("FROM totals") == [(1,)]
 
 
+def test_ingest_leaves_a_gateway_that_does_not_answer(cluster):
+    cluster.execute("CREATE TABLE items (id BIGINT)")
+    active_index = cluster.get_active_gateway_index()
+    uris = [cluster.endpoints.flight_uris[index] for index in [active_index, 1 - active_index]]
+    cluster.arm_crash_point(cluster.get_active_gateway(), "commit.before_acknowledgment", "stop")
+    with Writer(uris, cluster.endpoints.token) as writer:
+        writer.ingest("items", pa.table({"id": [1]}))
+        assert writer.attempt_count > 1
+        assert writer.query("FROM items").to_pylist() == [{"id": 1}]
+
+
 def test_writer_applies_each_write_once_across_a_failover(cluster):
     cluster.execute("CREATE TABLE items (id BIGINT)", "CREATE TABLE totals AS SELECT 0 AS total")
     written_ids, attempt_counts = [], []

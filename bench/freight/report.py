@@ -118,6 +118,14 @@ def compute_visibility_times(result: Result) -> list[tuple[Snapshot, float]]:
     return times
 
 
+def group_publication_times(result: Result) -> list[list[float]]:
+    """Returns, for each snapshot published in the period, when each mount first showed it."""
+    times = defaultdict(list)
+    for publication in result.select(Publication):
+        times[publication.snapshot_id].append(publication.observed_at)
+    return [group for group in times.values() if min(group) >= result.period.start_time]
+
+
 def summarize_freshness(result: Result) -> dict[str, Any]:
     times = compute_visibility_times(result)
     delays = []
@@ -131,6 +139,9 @@ def summarize_freshness(result: Result) -> dict[str, Any]:
         "seal_interval": summarize_latencies(
             second.sealed_at - first.sealed_at
             for (first, _), (second, _) in itertools.pairwise(times)
+        ),
+        "publication_spread": summarize_latencies(
+            max(times) - min(times) for times in group_publication_times(result)
         ),
         "seal_to_visible": summarize_latencies(at - snapshot.sealed_at for snapshot, at in times),
         "acknowledgment_to_visible": summarize_latencies(delays),
@@ -270,6 +281,7 @@ def format_report(report: dict[str, Any]) -> str:
             "acknowledgment",
             "seal_interval",
             "seal_to_visible",
+            "publication_spread",
             "acknowledgment_to_visible",
             "range_scan",
         ]

@@ -1,6 +1,7 @@
 """Turns a user's data into Arrow batches that fit a message and can be sent again."""
 
 import contextlib
+import os
 import sys
 import tempfile
 from collections.abc import Callable, Iterable, Iterator, Sized
@@ -42,19 +43,22 @@ def convert_to_table(data: Any) -> pa.Table:
 
 
 @contextlib.contextmanager
-def open_replayable(data: Any) -> Iterator[Callable[[], pa.RecordBatchReader]]:
-    """Yields a function that returns all of `data` as a new stream on each call.
+def open_replayable(data: Any) -> Iterator[tuple[Callable[[], pa.RecordBatchReader], int]]:
+    """Yields a function that returns all of `data` as a new stream on each call, and its bytes.
 
     Data without a length is a stream that can be read once, so it is spooled to a temporary file.
     """
     if not hasattr(data, "__arrow_c_stream__") or isinstance(data, Sized):
         table = convert_to_table(data)
         batches = list(create_messages(table.to_reader()))
-        yield lambda: pa.RecordBatchReader.from_batches(table.schema, batches)
+        yield (lambda: pa.RecordBatchReader.from_batches(table.schema, batches)), table.nbytes
         return
     with tempfile.NamedTemporaryFile(prefix="pagelayer-") as spool_file:
         stream = pa.RecordBatchReader.from_stream(data)
         with pa.ipc.new_stream(spool_file.name, stream.schema) as spool:
             for batch in create_messages(stream):
                 spool.write_batch(batch)
-        yield lambda: pa.ipc.open_stream(pa.OSFile(spool_file.name))
+        yield (
+            (lambda: pa.ipc.open_stream(pa.OSFile(spool_file.name))),
+            os.path.getsize(spool_file.name),
+        )

@@ -15,7 +15,13 @@ import pyarrow as pa
 from pagelayer.batches import open_replayable
 
 IDEMPOTENCY_KEY_OPTION = "adbc.flight.sql.rpc.call_header.idempotency-key"
+TIMEOUT_OPTION_PREFIX = "adbc.flight.sql.rpc.timeout_seconds."
 MAXIMUM_MESSAGE_BYTES = 256 << 20
+# ADBC sends no keepalive, so only a timeout ends a call whose gateway has lost power or hangs.
+# An ingest's timeout grows with its size, and doubles each time that it expires.
+INGEST_TIMEOUT_SECONDS = 3
+SLOW_INGEST_BYTES_PER_SECOND = 2 << 20
+DEADLINE_EXCEEDED_CODE = 4
 # Gateways remember a key for an hour, so a later retry could repeat its write.
 MAXIMUM_RETRY_TIMEOUT_SECONDS = 1800
 # The gRPC codes after which the write may have committed.
@@ -79,12 +85,14 @@ class Writer:
                 f"expected 0 to {MAXIMUM_RETRY_TIMEOUT_SECONDS}"
             )
         self._retry_timeout_seconds = retry_timeout_seconds
+        self._call_timeout_seconds = call_timeout_seconds
+        self._timeout_count = 0
         self._options = {
             "adbc.flight.sql.authorization_header": f"Bearer {token}",
             "adbc.flight.sql.client_option.with_max_msg_size": str(MAXIMUM_MESSAGE_BYTES),
         }
         for name in ["query", "fetch", "update"]:
-            self._options[f"adbc.flight.sql.rpc.timeout_seconds.{name}"] = str(call_timeout_seconds)
+            self._options[TIMEOUT_OPTION_PREFIX + name] = str(call_timeout_seconds)
         if ca_file is not None:
             self._options["adbc.flight.sql.client_option.tls_root_certs"] = Path(
                 ca_file
@@ -109,13 +117,15 @@ class Writer:
         idempotency_key: str | None = None,
     ) -> None:
         """Writes pandas, Polars or Arrow data of any size in one transaction."""
-        with open_replayable(data) as open_stream:
-            self._write(
-                lambda cursor: cursor.adbc_ingest(
-                    table_name, open_stream(), mode, db_schema_name=schema_name
-                ),
-                idempotency_key,
-            )
+
+        def send_stream(cursor: flight_sql.Cursor) -> None:
+            first_timeout = INGEST_TIMEOUT_SECONDS + size_bytes / SLOW_INGEST_BYTES_PER_SECOND
+            timeout = min(first_timeout * 2**self._timeout_count, self._call_timeout_seconds)
+            cursor.adbc_statement.set_options(**{f"{TIMEOUT_OPTION_PREFIX}update": str(timeout)})
+            cursor.adbc_ingest(table_name, open_stream(), mode, db_schema_name=schema_name)
+
+        with open_replayable(data) as (open_stream, size_bytes):
+            self._write(send_stream, idempotency_key)
 
     def execute(
         self,
@@ -139,6 +149,7 @@ class Writer:
     def call_with_retries(self, call: Callable[[flight_sql.Cursor], Value]) -> Value:
         """Repeats `call` with a new cursor until a gateway answers. `call` must be idempotent."""
         deadline, is_outcome_unknown, self.attempt_count = None, False, 0
+        self._timeout_count = 0
         while True:
             self.attempt_count += 1
             try:
@@ -156,6 +167,7 @@ class Writer:
                 if code not in OUTCOME_UNKNOWN_CODES | REFUSAL_CODES:
                     raise
                 is_outcome_unknown |= code in OUTCOME_UNKNOWN_CODES
+                self._timeout_count += code == DEADLINE_EXCEEDED_CODE
                 deadline = deadline or time.monotonic() + self._retry_timeout_seconds
                 self.close()
                 if time.monotonic() >= deadline:
