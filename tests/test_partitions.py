@@ -163,6 +163,21 @@ def test_a_delete_drops_the_partitions_that_it_empties(cluster):
     assert cluster.query("SELECT min(id), count(*) FROM t", cluster.seal()) == [(2500, 1500)]
 
 
+def test_a_driver_sees_one_table(cluster):
+    fill_partitions(cluster, 1, 10)
+    cluster.execute("CREATE VIEW v AS FROM t")
+    with cluster.connect_writer() as connection:
+        (catalog,) = connection.adbc_get_objects(depth="tables").read_all().to_pylist()
+        assert connection.adbc_get_table_schema("t").names == ["id", "version"]
+    tables = [
+        table for schema in catalog["catalog_db_schemas"] for table in schema["db_schema_tables"]
+    ]
+    assert {table["table_name"]: table["table_type"] for table in tables} == {
+        "t": "TABLE",
+        "v": "VIEW",
+    }
+
+
 def test_import_and_status_name_the_command(cluster, tmp_path):
     with duckdb.connect(tmp_path / "source.duckdb") as connection:
         connection.execute("""CREATE SCHEMA s; CREATE TABLE small AS SELECT 1;
