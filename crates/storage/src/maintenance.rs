@@ -93,6 +93,7 @@ async fn scrub_log(service: &Service, limiter: &RateLimiter) {
                 segment_id,
                 position,
                 max_bytes: SCRUB_LOG_BATCH_BYTES,
+                max_count: u64::MAX,
             };
             let records = service.log.read(request).await;
             if records.is_empty() {

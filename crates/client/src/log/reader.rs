@@ -1,7 +1,9 @@
 //! Reads the records of fenced and closed segments. A segment has one writer, so any node's copy of
 //! a record below the segment's end is the right one.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -10,12 +12,18 @@ use futures::{StreamExt, TryStreamExt};
 use pagelayer_core::{CommitSequence, NodeId, SegmentId};
 use pagelayer_rpc::protocol::metadata::LogSegment;
 use pagelayer_rpc::protocol::storage::ReadLog;
+use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
 use crate::cluster::race_nodes;
 use crate::{ClientError, Cluster, Result};
 
 const BATCH_BYTES: u32 = 4 * 1024 * 1024;
+/// A stream splits its range into parts of about this size, and reads them from all replicas.
+const PART_BYTES: u64 = 2 * 1024 * 1024;
+const CONCURRENT_PART_COUNT: usize = 6;
+/// The length of a part until the size of the records is known.
+const INITIAL_PART_RECORD_COUNT: u64 = 16;
 const HEDGE_DELAY: Duration = Duration::from_millis(200);
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(5);
 const READ_TIMEOUT: Duration = Duration::from_secs(10);
@@ -24,8 +32,17 @@ const RETRY_DELAY: Duration = Duration::from_millis(100);
 #[derive(Clone)]
 pub(super) struct SegmentReader {
     cluster: Cluster,
-    /// The node that answered last comes first.
     preferred_nodes: Vec<NodeId>,
+    state: Arc<Mutex<ReadState>>,
+}
+
+/// Affects only which node is asked first, and for how many records.
+#[derive(Default)]
+struct ReadState {
+    request_count: usize,
+    /// The nodes whose last request another node answered.
+    slow_nodes: BTreeSet<NodeId>,
+    part_record_count: Option<u64>,
 }
 
 impl SegmentReader {
@@ -33,12 +50,13 @@ impl SegmentReader {
         Self {
             cluster: cluster.clone(),
             preferred_nodes,
+            state: Arc::default(),
         }
     }
 
     /// Asks each node once for records from the start of `range`, and returns at least one.
     pub async fn read_batch(
-        &mut self,
+        &self,
         segment: &LogSegment,
         range: Range<CommitSequence>,
     ) -> Result<Vec<Bytes>> {
@@ -47,6 +65,8 @@ impl SegmentReader {
             segment_id,
             position: range.start,
             max_bytes: BATCH_BYTES,
+            // A replica can hold records above the segment's end.
+            max_count: range.end.0 - range.start.0,
         };
         let (cluster, request) = (&self.cluster, &request);
         let attempt = |node_id| async move {
@@ -57,25 +77,36 @@ impl SegmentReader {
                 Err(error) => Err(error.to_string()),
             }
         };
-        let (node_id, mut records) = race_nodes(self.list_nodes(segment), HEDGE_DELAY, attempt)
+        let nodes = self.list_nodes(segment);
+        let (node_id, records) = race_nodes(nodes.clone(), HEDGE_DELAY, attempt)
             .await
             .map_err(|failures| describe_failures(segment_id, range.start, &failures))?;
-        self.preferred_nodes.retain(|other_id| *other_id != node_id);
-        self.preferred_nodes.insert(0, node_id);
-        // A replica can hold records above the segment's end.
-        records.truncate((range.end.0 - range.start.0) as usize);
+        let size_bytes: u64 = records.iter().map(|record| record.len() as u64).sum();
+        let mut state = self.state.lock();
+        state.part_record_count =
+            Some((PART_BYTES * records.len() as u64).div_ceil(size_bytes + 1));
+        state
+            .slow_nodes
+            .extend(nodes.iter().take_while(|id| **id != node_id));
+        state.slow_nodes.remove(&node_id);
         Ok(records)
     }
 
-    /// The replicas, and then the other nodes, to which recovery or repair may have copied the segment.
+    /// The replicas in rotation, and then the other nodes, to which recovery or repair may have
+    /// copied the segment.
     fn list_nodes(&self, segment: &LogSegment) -> Vec<NodeId> {
         let view = self.cluster.view();
+        let mut state = self.state.lock();
+        state.request_count += 1;
         let mut nodes: Vec<NodeId> = view.storage_nodes.keys().copied().collect();
         nodes.sort_by_key(|node_id| {
-            let is_replica = segment.replicas.iter().any(|(id, _)| id == node_id);
-            let rank = self.preferred_nodes.iter().position(|id| id == node_id);
-            let is_up = view.storage_nodes[node_id].is_up;
-            (!is_replica, rank.unwrap_or(usize::MAX), !is_up)
+            let index = segment.replicas.iter().position(|(id, _)| id == node_id);
+            (
+                !self.preferred_nodes.contains(node_id),
+                index.is_none(),
+                state.slow_nodes.contains(node_id) || !view.storage_nodes[node_id].is_up,
+                index.map(|index| (index + state.request_count) % segment.replicas.len()),
+            )
         });
         nodes
     }
@@ -86,23 +117,51 @@ impl SegmentReader {
         segments: Vec<LogSegment>,
         range: Range<CommitSequence>,
     ) -> BoxStream<'static, Result<(CommitSequence, Bytes)>> {
-        let read_next = async |(mut reader, segments, mut range): (Self, Vec<_>, Range<_>)| {
+        let segments: Arc<[LogSegment]> = segments.into();
+        let (state, mut position) = (self.state.clone(), range.start);
+        let parts = std::iter::from_fn(move || {
+            let record_count = state.lock().part_record_count;
+            let end = position.0 + record_count.unwrap_or(INITIAL_PART_RECORD_COUNT);
+            let part = position..CommitSequence(end).min(range.end);
+            position = part.end;
+            (!part.is_empty()).then_some(part)
+        });
+        // Only the first batch of a part is read ahead, so memory is bounded for any record sizes.
+        stream::iter(parts)
+            .map(move |part| {
+                self.clone()
+                    .stream_batches(segments.clone(), part)
+                    .into_future()
+            })
+            .buffered(CONCURRENT_PART_COUNT)
+            .flat_map(|(first_batch, later_batches)| stream::iter(first_batch).chain(later_batches))
+            .map_ok(|batch| stream::iter(batch).map(Ok))
+            .try_flatten()
+            .boxed()
+    }
+
+    fn stream_batches(
+        self,
+        segments: Arc<[LogSegment]>,
+        range: Range<CommitSequence>,
+    ) -> BoxStream<'static, Result<Vec<(CommitSequence, Bytes)>>> {
+        let read_next = async |(reader, segments, mut range): (Self, Arc<[_]>, Range<_>)| {
             if range.is_empty() {
                 return Ok::<_, ClientError>(None);
             }
             let records = reader.read_with_retries(&segments, range.clone()).await?;
             let positions = (range.start.0..).map(CommitSequence);
             range.start.0 += records.len() as u64;
-            let batch = stream::iter(positions.zip(records).map(Ok));
-            Ok(Some((batch, (reader, segments, range))))
+            Ok(Some((
+                positions.zip(records).collect(),
+                (reader, segments, range),
+            )))
         };
-        stream::try_unfold((self, segments, range), read_next)
-            .try_flatten()
-            .boxed()
+        stream::try_unfold((self, segments, range), read_next).boxed()
     }
 
     async fn read_with_retries(
-        &mut self,
+        &self,
         segments: &[LogSegment],
         mut range: Range<CommitSequence>,
     ) -> Result<Vec<Bytes>> {

@@ -65,10 +65,10 @@ pub async fn recover_log(
     cluster.refresh_view().await?;
     let last_segment = grant.segments.last();
     let file_position = grant.recovery_point.file_position;
-    let (end_position, holders) = match last_segment {
-        None => (file_position, Vec::new()),
+    let end_position = match last_segment {
+        None => file_position,
         Some(segment) => match segment.end_position {
-            Some(end_position) => (end_position, Vec::new()),
+            Some(end_position) => end_position,
             None => recover_segment(cluster, segment, grant.epoch).await?,
         },
     };
@@ -87,27 +87,27 @@ pub async fn recover_log(
     );
     Ok(RecoveredLog {
         writer: LogWriter::start(cluster, grant.epoch, machine).await?,
-        reader: SegmentReader::new(cluster, holders),
+        reader: SegmentReader::new(cluster, Vec::new()),
         segments: grant.segments.clone(),
         end_position,
     })
 }
 
-/// Returns the segment's end and two or more nodes that hold all of it.
+/// Returns the segment's end once two or more nodes hold all of it.
 async fn recover_segment(
     cluster: &Cluster,
     segment: &LogSegment,
     epoch: Epoch,
-) -> Result<(CommitSequence, Vec<NodeId>)> {
+) -> Result<CommitSequence> {
     let environment = &cluster.context().environment;
     loop {
         environment.crash_point("log.before_fence").await;
         let (end_position, replies) = fence_segment(cluster, segment, epoch).await?;
         environment.crash_point("log.after_fence").await;
         match replicate_tail(cluster, segment, end_position, &replies).await {
-            Ok(holders) => {
+            Ok(()) => {
                 environment.crash_point("log.after_tail_copy").await;
-                return Ok((end_position, holders));
+                return Ok(end_position);
             }
             // The only holder of the tail may have failed, and the others may prove another end.
             Err(error) => tracing::warn!(%error, "cannot replicate the tail of the log"),
@@ -164,20 +164,20 @@ async fn fence_segment(
     }
 }
 
-/// Returns two or more nodes that hold the segment up to `end_position`, copying it if only one does.
+/// Copies the segment up to `end_position` to a second node if only one holds it.
 async fn replicate_tail(
     cluster: &Cluster,
     segment: &LogSegment,
     end_position: CommitSequence,
     replies: &BTreeMap<NodeId, ReplicaState>,
-) -> Result<Vec<NodeId>> {
+) -> Result<()> {
     let first_position = segment.header.first_position;
     let get_end = |node_id: &NodeId| replies.get(node_id).map(|state| state.end_position);
     let view = cluster.view();
-    let (mut holders, mut targets): (Vec<_>, Vec<_>) =
+    let (holders, mut targets): (Vec<_>, Vec<_>) =
         (view.storage_nodes.keys()).partition(|node_id| get_end(node_id) == Some(end_position));
     if holders.len() >= 2 || end_position == first_position {
-        return Ok(holders);
+        return Ok(());
     }
     // The replica that lacks the least comes first. A node outside the segment needs all of it.
     targets.sort_by_key(|node_id| {
@@ -191,16 +191,15 @@ async fn replicate_tail(
         copy_records(cluster, reader, segment, node_id, position..end_position)
     };
     targets.truncate(3);
-    let (node_id, ()) = race_nodes(targets, COPY_HEDGE_DELAY, copy_to)
+    race_nodes(targets, COPY_HEDGE_DELAY, copy_to)
         .await
         .map_err(|failures| ClientError::Unavailable(format!("{failures:?}")))?;
-    holders.push(node_id);
-    Ok(holders)
+    Ok(())
 }
 
 async fn copy_records(
     cluster: &Cluster,
-    mut reader: SegmentReader,
+    reader: SegmentReader,
     segment: &LogSegment,
     node_id: NodeId,
     mut range: std::ops::Range<CommitSequence>,

@@ -123,12 +123,13 @@ pub struct ReplicaState {
 }
 
 /// Returns consecutive verified records from `position`: at least one if the replica has it, and
-/// then up to `max_bytes`.
+/// then up to `max_bytes` and `max_count`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReadLog {
     pub segment_id: SegmentId,
     pub position: CommitSequence,
     pub max_bytes: u32,
+    pub max_count: u64,
 }
 define_request!(ReadLog => Result<Vec<Bytes>, StorageError>, "storage.read_log", Administrator, Log);
 

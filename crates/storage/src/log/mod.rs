@@ -112,7 +112,7 @@ impl LogStore {
             return Vec::new();
         };
         let max_bytes = request.max_bytes.min(MAX_READ_BYTES) as usize;
-        let read = move || replica.read_records(request.position, max_bytes);
+        let read = move || replica.read_records(request.position, max_bytes, request.max_count);
         self.directory.environment.run_blocking(read).await
     }
 

@@ -263,7 +263,12 @@ impl Replica {
     }
 
     /// Returns verified records from `position`: one, and then up to `max_bytes`. Blocks.
-    pub fn read_records(&self, mut position: CommitSequence, max_bytes: usize) -> Vec<Bytes> {
+    pub fn read_records(
+        &self,
+        mut position: CommitSequence,
+        max_bytes: usize,
+        max_count: u64,
+    ) -> Vec<Bytes> {
         let (mut records, mut total_bytes) = (Vec::new(), 0);
         let Some(LogFile { name, salt, file }) = self.file.lock().clone() else {
             return records;
@@ -291,6 +296,9 @@ impl Replica {
                     return records;
                 }
                 records.push(record);
+                if records.len() as u64 >= max_count {
+                    return records;
+                }
             }
             position = frame.end_position();
         }

@@ -87,6 +87,7 @@ async fn repair_segment(
                 segment_id,
                 position,
                 max_bytes: REPAIR_BATCH_BYTES,
+                max_count: u64::MAX,
             };
             let Some(Ok(mut records)) = peers.call(source_id, &request).await else {
                 break;

@@ -65,6 +65,7 @@ impl TestNode {
             segment_id: SEGMENT.segment_id,
             position: CommitSequence(position),
             max_bytes,
+            max_count: u64::MAX,
         };
         self.call(request).await.unwrap()
     }

@@ -66,6 +66,7 @@ impl Fixture {
             segment_id: segment.header.segment_id,
             position: segment.header.first_position,
             max_bytes: u32::MAX,
+            max_count: u64::MAX,
         };
         self.client
             .context()
