@@ -121,16 +121,35 @@ PLANTED_BUGS = [
 ]
 
 
-@pytest.mark.timeout(480)
-def test_promises_hold_under_faults_and_checkers_detect_planted_bugs(tmp_path):
-    arguments = ["--faults=1", "--duration=45", "--jobs=8", "--rows-per-second=5000"]
+def run_light_round(output_directory, *arguments):
+    """Returns the history of one round, in which the checkers must find no violation."""
+    arguments += ("--faults=1", "--duration=45", "--jobs=8", "--rows-per-second=5000")
     result = subprocess.run(
-        [sys.executable, "-m", "tests.history", *arguments, f"--output-directory={tmp_path}"],
+        [
+            sys.executable,
+            "-m",
+            "tests.history",
+            *arguments,
+            f"--output-directory={output_directory}",
+        ],
         cwd=REPOSITORY_ROOT,
     )
-    assert result.returncode == 0, f"the logs and the faults are in {tmp_path}"
+    assert result.returncode == 0, f"the logs and the faults are in {output_directory}"
+    return pickle.loads((output_directory / "seed-1/history.pickle").read_bytes())
 
-    history = pickle.loads((tmp_path / "seed-1/history.pickle").read_bytes())
+
+@pytest.mark.timeout(480)
+def test_maintenance_under_load_causes_no_violation_and_no_read_error(tmp_path):
+    history = run_light_round(tmp_path, "--maintenance")
+    kinds = {fault.kind for fault in history.select(Fault)}
+    assert kinds == {"add_node", "drain_node", "replace_node", "restart"}
+    assert history.select(FailedOpen) == []
+    assert [read for read in history.select(PinnedRead) if read.error] == []
+
+
+@pytest.mark.timeout(480)
+def test_promises_hold_under_faults_and_checkers_detect_planted_bugs(tmp_path):
+    history = run_light_round(tmp_path)
     assert history.select(Fault)
     for promise, plant_bug in PLANTED_BUGS:
         changed_history = dataclasses.replace(history, records=list(history.records))

@@ -26,20 +26,23 @@ from tests.history.records import Fault
 
 # Most outages outlast a gateway's lease and a Raft election, and none of them a reader's lease.
 MAXIMUM_OUTAGE_SECONDS = 3.5
+# Longer than a gateway's stall timeout and the timeout of every request.
+LONG_OUTAGE_SECONDS = 13
 DISK_RECOVERY_SECONDS = 10
 DISK_DAMAGE = {"wipe", "roll_back", "flip_bytes"}
 PROCESS_FAULTS = {"kill": 3, "terminate": 1, "pause": 3, "isolate": 2, "partition_one_way": 3}
-DISK_FAULTS = {"wipe": 3, "roll_back": 3, "flip_bytes": 3, "fill_disk": 2}
+SERVER_FAULTS = {"wipe": 3, "roll_back": 3, "flip_bytes": 3, "fill_disk": 2, "isolate_long": 1}
 FAULT_WEIGHTS = {
     "gateway": {
         **PROCESS_FAULTS,
         "crash_point": 6,
         "kill_children": 2,
         "pause_children": 1,
+        "isolate_long": 1,
         "wipe": 1,
     },
-    "storage": {**PROCESS_FAULTS, **DISK_FAULTS, "crash_point": 2, "kill_two": 1},
-    "metadata": {**PROCESS_FAULTS, **DISK_FAULTS, "crash_point": 1, "kill_two": 1},
+    "storage": {**PROCESS_FAULTS, **SERVER_FAULTS, "crash_point": 2, "kill_two": 1},
+    "metadata": {**PROCESS_FAULTS, **SERVER_FAULTS, "crash_point": 1, "kill_two": 1},
     "mount": {
         **PROCESS_FAULTS,
         "kill": 1,
@@ -253,6 +256,13 @@ class FaultInjector:
         with self.network.drop_packets(create_links(name, peers)):
             wait_for_outage(generator)
         return {"detail": f"from {role or 'all'}"}
+
+    def inject_isolate_long(self, name, _generator):
+        """A gateway keeps its route to the metadata nodes, so it must give up its lease itself."""
+        role = "storage" if self.get_role(name) == "gateway" else None
+        peers = [peer for peer in self.cluster.get_process_names(role) if peer != name]
+        with self.network.drop_packets(create_links(name, peers)):
+            time.sleep(LONG_OUTAGE_SECONDS)
 
     def inject_partition_one_way(self, name, generator):
         peers = self.get_peers(name)

@@ -7,6 +7,7 @@ import pyarrow as pa
 # More than a row group, so DuckDB writes blocks instead of WAL records.
 BULK_ROW_COUNT = 130_000
 KEY_COUNT = 5000
+DELAY = "(SELECT count(sleep_ms(1000)))"
 TABLE_SUFFIXES = ["log", "keyed", "bulk"]
 
 
@@ -86,6 +87,15 @@ def draw_operation(generator, prefix):
         (6, Operation("delete", [f"DELETE FROM {log} WHERE id % 3 = {value % 3}"])),
         (3, Operation("delete keys", [f"DELETE FROM {keyed} WHERE id % 7 = {value % 7}"])),
         (5, Operation("summarize", [summarize])),
+        # A seal moves these two to a second engine.
+        (1, Operation("long summarize", [f"{summarize}, {DELAY}"])),
+        (
+            1,
+            Operation(
+                "long rebuild",
+                [f"CREATE OR REPLACE TABLE {bulk} AS {incremented} WHERE {DELAY} = 0"],
+            ),
+        ),
         (2, Operation("add column", [f"ALTER TABLE {log} ADD COLUMN extra INT DEFAULT {value}"])),
         (2, Operation("drop column", [f"ALTER TABLE {log} DROP COLUMN extra"])),
         (

@@ -26,11 +26,13 @@ MOUNT_COUNT = 2
 LEASE_SECONDS = 20
 RETENTION_SECONDS = 8
 JOBS_PER_PROCESS = 30
+PARTITION_ROW_COUNT = 2000
 UP_ARGUMENTS = [
     "--seal-interval=3s",
     f"--retention={RETENTION_SECONDS}s",
     f"--lease-duration={LEASE_SECONDS}s",
     f"--mounts={MOUNT_COUNT}",
+    "--gateway-arg=--max-partitions=3",
     # Small caches, so that pinned readers fetch old page versions from the storage nodes.
     "--mount-arg=--memory-cache-size=64MiB",
     "--mount-arg=--disk-cache-size=128MiB",
@@ -74,6 +76,9 @@ def create_tables(cluster, workload):
     for index in writers.get_model_job_indexes(workload):
         cluster.execute(*operations.format_setup(f"model_{index}"))
     cluster.execute(*writers.QUEUE_SETUP)
+    model_tables = [f"model_{index}_log" for index in writers.get_model_job_indexes(workload)]
+    for table_name in [workload.jobs[1].table_name, "archive", *model_tables[:2]]:
+        cluster.run_cli("table", "partition", table_name, "--max-rows", PARTITION_ROW_COUNT)
     cluster.seal()
 
 

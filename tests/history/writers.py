@@ -84,6 +84,10 @@ def send_operation(cursor, operation, idempotency_key):
         connection.rollback()
 
 
+def send_with_retries(sink, operation, idempotency_key):
+    sink.call_with_retries(lambda cursor: send_operation(cursor, operation, idempotency_key))
+
+
 def draw_applicable_operation(generator, model, prefix, known_digests):
     """Applies a new operation to `model`. Each committed operation leads to a new digest."""
     while True:
@@ -112,7 +116,7 @@ def run_model_job(emit, period, endpoints, seed, job_index):
     model.execute("; ".join(operations.format_setup(prefix)))
     known_digests = {model.execute(digest_query).fetchone()}
     emit(ExpectedState(job_index, 0, *known_digests, "setup"))
-    position = 0
+    position, committed_operations = 0, []
 
     def read_through_gateway(cursor):
         cursor.execute(digest_query)
@@ -128,9 +132,7 @@ def run_model_job(emit, period, endpoints, seed, job_index):
         key = f"{job_index}-{operation_index}"
         sent_at = time.time()
         try:
-            sink.call_with_retries(
-                lambda cursor, operation=operation, key=key: send_operation(cursor, operation, key)
-            )
+            send_with_retries(sink, operation, key)
         except Error as error:
             if operation.outcome != "error" or "INVALID_ARGUMENT" not in str(error):
                 raise RuntimeError(f"job {job_index}: {operation.name} failed") from error
@@ -140,8 +142,13 @@ def run_model_job(emit, period, endpoints, seed, job_index):
             elif operation.outcome == "commit":
                 position += 1
                 emit(Write(job_index, position, sent_at, sent_at, time.time(), sink.attempt_count))
+                if not operation.is_transaction and operation.ingest_table != f"{prefix}_bulk":
+                    committed_operations.append((operation, key))
         if operation.is_transaction:
             sink.close()
+        if committed_operations and generator.random() < 0.1:
+            # A late retry, many seals and failovers after the write, must have no effect.
+            send_with_retries(sink, *generator.choice(committed_operations))
         if generator.random() < 0.3:
             sink.call_with_retries(read_through_gateway)
     sink.close()
