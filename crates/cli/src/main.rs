@@ -58,12 +58,18 @@ enum Command {
     #[command(name = pagelayer_mount::SUPERVISOR_SUBCOMMAND, hide = true)]
     MountSupervisor(pagelayer_mount::SupervisorOptions),
     /// Print a shell completion script.
-    Completions { shell: clap_complete::Shell },
+    Completions {
+        /// The shell to print it for.
+        shell: clap_complete::Shell,
+    },
 }
 
 fn main() -> ExitCode {
     let Arguments { global, command } = Arguments::parse();
-    if matches!(command, Command::Role(roles::RoleCommand::Mount { .. })) {
+    if matches!(
+        command,
+        Command::Role(roles::RoleCommand::Mount { .. }) | Command::Client(_)
+    ) {
         pagelayer_mount::configure_allocator();
     }
     let runtime = tokio::runtime::Runtime::new().expect("the process can start threads");
@@ -101,6 +107,33 @@ async fn run(global: GlobalOptions, command: Command) -> anyhow::Result<()> {
             let mut script = Vec::new();
             clap_complete::generate(shell, &mut Arguments::command(), "pagelayer", &mut script);
             output::print_line(&String::from_utf8(script)?)
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_command_and_argument_has_a_help_text() {
+        let mut commands = vec![Arguments::command()];
+        while let Some(command) = commands.pop() {
+            let name = command.get_name();
+            assert!(command.get_about().is_some(), "{name}");
+            for argument in command.get_arguments() {
+                assert!(
+                    argument.get_help().is_some(),
+                    "{name} {}",
+                    argument.get_id()
+                );
+            }
+            let subcommands = command.get_subcommands();
+            commands.extend(
+                subcommands
+                    .filter(|command| !command.is_hide_set())
+                    .cloned(),
+            );
         }
     }
 }

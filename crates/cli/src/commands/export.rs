@@ -6,13 +6,12 @@ use std::collections::BTreeMap;
 use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 
 use anyhow::{Context, ensure};
 use bytesize::ByteSize;
-use futures::{StreamExt, TryStreamExt};
+use futures::TryStreamExt;
 use pagelayer_client::SnapshotReader;
-use pagelayer_core::{FileId, PageKey, PageRef, SnapshotSelector, TableDigest};
+use pagelayer_core::{FileId, SnapshotSelector, TableDigest};
 use pagelayer_rpc::protocol::storage::ReadPriority;
 
 use super::import::get_file_path;
@@ -64,17 +63,28 @@ async fn export_snapshot(reader: &SnapshotReader, path: &Path) -> anyhow::Result
             temporary_paths.push((file_id, temporary_path));
         }
     }
-    let files = Arc::new(files);
     let progress = Progress::start("exporting", record.file_sizes.total_bytes());
-    let mut copies = (reader.stream_pages())
-        .map(|item| async {
-            let (key, page) = item?;
-            run_in_task(copy_page(reader.clone(), files.clone(), key, page)).await?;
-            anyhow::Ok((key, page))
+    let mut pages = (reader.stream_pages().err_into())
+        .map_ok(|(key, page)| {
+            let reader = reader.clone();
+            run_in_task(async move {
+                Ok((
+                    key,
+                    page,
+                    reader.fetch_page(page, ReadPriority::Prefetch).await?,
+                ))
+            })
         })
-        .buffer_unordered(CONCURRENT_PAGE_COUNT);
+        .try_buffered(CONCURRENT_PAGE_COUNT);
     let mut digest = TableDigest::default();
-    while let Some((key, page)) = copies.try_next().await? {
+    while let Some((key, page, mut bytes)) = pages.try_next().await? {
+        let offset = record.geometry.page_offset(key);
+        let file_bytes = record.file_sizes[key.file].unwrap_or(0);
+        bytes.truncate(file_bytes.saturating_sub(offset) as usize);
+        if !bytes.is_empty() {
+            // Concurrent writes would only spin on the inode's lock. The fetches run in tasks.
+            files[&key.file].write_all_at(&bytes, offset)?;
+        }
         digest.add(key, page.checksum);
         progress.add_bytes(page.length.into());
     }
@@ -88,24 +98,6 @@ async fn export_snapshot(reader: &SnapshotReader, path: &Path) -> anyhow::Result
     for (file_id, temporary_path) in temporary_paths.into_iter().rev() {
         temporary_path.persist_noclobber(get_file_path(&path, file_id))?;
         File::open(directory)?.sync_all()?;
-    }
-    Ok(())
-}
-
-async fn copy_page(
-    reader: SnapshotReader,
-    files: Arc<BTreeMap<FileId, File>>,
-    key: PageKey,
-    page: PageRef,
-) -> anyhow::Result<()> {
-    let mut bytes = reader.fetch_page(page, ReadPriority::Prefetch).await?;
-    let record = reader.record();
-    let offset = record.geometry.page_offset(key);
-    let file_bytes = record.file_sizes[key.file].unwrap_or(0);
-    bytes.truncate(file_bytes.saturating_sub(offset) as usize);
-    if !bytes.is_empty() {
-        let write = move || files[&key.file].write_all_at(&bytes, offset);
-        tokio::task::spawn_blocking(write).await??;
     }
     Ok(())
 }

@@ -43,6 +43,20 @@ pub async fn run(context: &CommandContext, options: Options) -> anyhow::Result<(
     let stream_pages = |after_key| files.stream_pages(after_key);
     let record = import_database(context, &options.resume, &source, stream_pages).await;
     print_snapshot(context, &record.with_context(describe_failure)?)?;
+    let file_name = options
+        .file
+        .file_name()
+        .unwrap_or_default()
+        .to_string_lossy();
+    let (old_name, new_name) = (
+        file_name.split('.').next().unwrap_or_default(),
+        &context.database_name,
+    );
+    if !old_name.eq_ignore_ascii_case(new_name) {
+        eprintln!(
+            "note: the catalog's name is now {new_name}; views and queries that name {old_name} will fail"
+        );
+    }
     // The import has succeeded, also if the gateway does not answer.
     let tables = list_tables(context).await.unwrap_or_default();
     eprint!("{}", format_hints(&create_hints(context, tables)));

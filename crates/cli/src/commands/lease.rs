@@ -17,7 +17,10 @@ pub enum Command {
     /// Show who pins which snapshots, since when, and how many bytes that holds.
     List,
     /// Refuse a lease's renewals. Its readers fail, and its pins end, when it expires.
-    Revoke { lease_id: LeaseId },
+    Revoke {
+        /// An id from `lease list`.
+        lease_id: LeaseId,
+    },
 }
 
 pub async fn run(context: &CommandContext, command: Command) -> anyhow::Result<()> {

@@ -41,7 +41,7 @@ pub struct Options {
     /// What the first file does to the table. The other files append.
     #[arg(long, value_enum, default_value_t)]
     mode: LoadMode,
-    /// [default: from the file's contents].
+    /// File format [default: from the file's contents].
     #[arg(long)]
     format: Option<FileFormat>,
     /// Return only once a published snapshot holds the rows.

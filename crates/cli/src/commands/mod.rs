@@ -34,7 +34,7 @@ pub enum ClientCommand {
     /// List tables, and convert them to and from rolling partitions.
     #[command(subcommand)]
     Table(table::Command),
-    /// Show the nodes and the latest snapshot.
+    /// Show the nodes, the latest snapshot, the ingest rate and the pins.
     Status,
     /// Copy a DuckDB file into an empty database. An interrupted import resumes when repeated.
     Import(import::Options),

@@ -19,15 +19,22 @@ const REGISTRATION_TIMEOUT: Duration = Duration::from_secs(10);
 pub enum Command {
     /// Add a running node, and wait until it holds its share. Also cancels a drain.
     Add {
+        /// The node's `--name`.
         name: String,
         /// The address of a metadata node. Without it, NAME is a storage node.
         #[arg(long, value_name = "HOST:PORT")]
         metadata_address: Option<String>,
     },
     /// Move a storage node's pages to the other nodes, and wait until it holds none.
-    Drain { name: String },
+    Drain {
+        /// The node's name in `status`.
+        name: String,
+    },
     /// Remove a metadata node, or drain and remove a storage node. The node may be down.
-    Remove { name: String },
+    Remove {
+        /// The node's name in `status`.
+        name: String,
+    },
 }
 
 pub async fn run(context: &CommandContext, command: Command) -> anyhow::Result<()> {

@@ -18,14 +18,19 @@ pub enum Command {
     Tag {
         /// An id, a tag, an RFC 3339 time or `latest`.
         snapshot: SnapshotSelector,
+        /// The tag. A mount shows the snapshot as tags/NAME.
         name: String,
     },
     /// Remove a tag.
-    Untag { name: String },
+    Untag {
+        /// The tag.
+        name: String,
+    },
     /// Count the pages in which two snapshots differ.
     Diff {
         /// An id, a tag, an RFC 3339 time or `latest`.
         old: SnapshotSelector,
+        /// The snapshot to compare it with.
         #[arg(default_value = "latest")]
         new: SnapshotSelector,
     },

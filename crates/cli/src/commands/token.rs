@@ -16,6 +16,7 @@ use crate::output::format_table;
 pub enum Command {
     /// Create a token and print it. The cluster keeps only its hash.
     Create {
+        /// A new name, such as that of the job or host that gets the token.
         name: String,
         /// reader, writer or administrator.
         #[arg(long)]
@@ -27,7 +28,10 @@ pub enum Command {
     /// List the names and roles of all tokens.
     List,
     /// Refuse a token from now on, also on open connections.
-    Revoke { name: String },
+    Revoke {
+        /// A name from `token list`.
+        name: String,
+    },
 }
 
 pub async fn run(context: &CommandContext, command: Command) -> anyhow::Result<()> {
