@@ -10,7 +10,7 @@ PEERS ?= duckdb-server ducklake
 # Each test worker runs a cluster of ten processes.
 TEST_WORKERS ?= $(shell n=$$(nproc); echo $$((n < 3 ? 3 : n > 8 ? 8 : n)))
 
-.PHONY: build dist test-browser test-deployment test test-rust test-python demo bench history simulate lint tools libduckdb check-prerequisites
+.PHONY: build dist fixtures test-browser test-deployment test test-rust test-python demo bench history simulate lint tools libduckdb check-prerequisites
 
 build: libduckdb
 	cargo build --release --locked
@@ -33,6 +33,10 @@ test-browser: build .venv/installed
 # Needs root, iproute2, HAProxy, Prometheus and systemd-analyze.
 test-deployment: dist tools
 	unshare --mount --net $(VENV)/pytest tests/check_deployment.py $(ARGS)
+
+# Run it once for each release. Later releases must open the result.
+fixtures: build .venv/installed
+	$(VENV)/python -m tests.format_fixture
 
 demo: build .venv/installed
 	$(VENV)/python -m bench.demo $(ARGS)

@@ -82,6 +82,20 @@ def test_restore_publishes_a_higher_snapshot_and_writes_continue(cluster):
     assert "snapshot 999" in cluster.run_cli("restore", 999, check=False).stderr
 
 
+def test_restore_forgets_only_the_idempotency_keys_of_undone_writes(cluster):
+    def insert_once(value):
+        cluster.run_cli("sql", f"INSERT INTO events VALUES ({value})", "--idempotency-key", value)
+
+    cluster.execute("CREATE TABLE events (id INTEGER)")
+    insert_once(1)
+    snapshot_id = cluster.seal()
+    insert_once(2)
+    cluster.run_cli("restore", snapshot_id)
+    insert_once(1)
+    insert_once(2)
+    assert cluster.execute("FROM events ORDER BY id") == [(1,), (2,)]
+
+
 @pytest.mark.parametrize("crash_point", ["before_commit", "after_commit"])
 def test_restore_completes_when_the_gateway_is_killed(cluster, crash_point):
     cluster.execute("CREATE TABLE events AS SELECT 1 AS id")
