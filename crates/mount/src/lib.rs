@@ -26,6 +26,7 @@ mod spill;
 mod supervisor;
 mod tuning;
 
+pub use latest::LatestTracker;
 pub use options::Options;
 pub use server::{run, unmount};
 pub use supervisor::{SUPERVISOR_SUBCOMMAND, SupervisorOptions, run_supervisor};

@@ -11,7 +11,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use pagelayer_client::{Cluster, PageCache, Result};
 use pagelayer_core::{DatabaseId, EncodedPage, PageId, PageRef};
-use pagelayer_rpc::protocol::metadata::ListLeases;
+use pagelayer_rpc::protocol::metadata::ListPeers;
 use pagelayer_rpc::protocol::storage::ReadPriority;
 use pagelayer_rpc::{Router, define_request};
 use parking_lot::Mutex;
@@ -81,12 +81,15 @@ impl PageSource {
     /// Keeps the list of the other mounts of a database current.
     pub async fn watch_peers(&self, database_id: DatabaseId, mount_name: &str) {
         let mut peer_count = 0;
+        let mut known_version = None;
         loop {
-            if let Ok(leases) = self.cluster.call(ListLeases { database_id }).await {
-                let addresses = leases
-                    .into_iter()
-                    .filter_map(|lease| lease.peer_address)
-                    .collect();
+            let request = ListPeers {
+                database_id,
+                known_version,
+            };
+            if let Ok(Some(list)) = self.cluster.call(request).await {
+                known_version = Some(list.version);
+                let addresses = list.addresses;
                 let own_address = self.peer_address.as_deref().unwrap_or(mount_name);
                 let mut distributions = self.distributions.lock();
                 let peers = &mut distributions.entry(database_id).or_default().peers;

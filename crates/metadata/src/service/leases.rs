@@ -54,6 +54,23 @@ impl Service {
         .await
     }
 
+    pub(super) async fn list_peers(&self, request: ListPeers) -> MetadataResult<Option<PeerList>> {
+        self.get_leader_raft()?;
+        Ok(self.state_machine.read(|applied| {
+            let peers = (applied.state.leases.iter())
+                .filter(|(_, lease)| lease.database_id == request.database_id)
+                .filter_map(|(id, lease)| Some((*id, lease.peer_address.as_ref()?)));
+            let version = (peers.clone())
+                .fold(PeerListVersion::default(), |(_, count), (id, _)| {
+                    (id, count + 1)
+                });
+            (Some(version) != request.known_version).then(|| PeerList {
+                version,
+                addresses: peers.map(|(_, address)| address.clone()).collect(),
+            })
+        }))
+    }
+
     pub(super) async fn renew_upload(&self, request: RenewUpload) -> MetadataResult<()> {
         self.read_with_timers(|state, timers| {
             state.check_upload(request.epoch)?;

@@ -2,7 +2,8 @@
 //!
 //! Invariants:
 //! - A read starts after a quorum has confirmed leadership in a round that began after the request
-//!   arrived (ReadIndex). Concurrent reads share one round.
+//!   arrived (ReadIndex). Concurrent reads share one round. `get_latest` and `list_peers` state
+//!   why they need none.
 //! - A command that is based on the timers of a term is applied only in that term.
 
 mod activity;
@@ -126,6 +127,7 @@ impl Service {
     async fn confirm_reads(&self, raft: &Raft, mut receiver: mpsc::Receiver<ReadWaiter>) {
         let mut waiters = Vec::new();
         while receiver.recv_many(&mut waiters, usize::MAX).await > 0 {
+            let started_at = self.context.environment.boot_time();
             let confirmation = raft.ensure_linearizable(ReadPolicy::ReadIndex);
             let result = match timeout(ELECTION_TIMEOUT, confirmation).await {
                 Ok(Ok(read_log_id)) => {
@@ -134,6 +136,7 @@ impl Service {
                     if timers.term != term {
                         *timers = Timers::new(term);
                     }
+                    timers.confirmed_at = Some(started_at);
                     timers.detect_stall();
                     Ok(term)
                 }

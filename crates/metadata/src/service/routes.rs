@@ -65,6 +65,7 @@ pub fn add_routes(router: &mut Router, service: &Arc<Service>) {
         CreateLease => create_lease,
         RenewLease => renew_lease,
         ListLeases => list_leases,
+        ListPeers => list_peers,
         RenewUpload => renew_upload,
     );
     router

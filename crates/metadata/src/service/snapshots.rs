@@ -6,12 +6,16 @@
 
 use std::time::Duration;
 
+use pagelayer_core::DatabaseId;
 use pagelayer_rpc::protocol::metadata::*;
 
 use super::Service;
-use crate::state::Command;
+use super::timers::Timers;
+use crate::state::{Command, State};
 
 const MAX_DELETIONS_PER_ENTRY: usize = 10_000;
+/// An older confirmation would shorten the promise, and so raise the rate of renewals.
+const MAX_CONFIRMATION_AGE: Duration = Duration::from_millis(25);
 
 impl Service {
     pub(super) async fn get_snapshot(&self, request: GetSnapshot) -> MetadataResult<SnapshotView> {
@@ -34,20 +38,46 @@ impl Service {
             .await
     }
 
+    /// A recent confirmation of leadership is as good as a new one: a successor was elected after it
+    /// started, and so publishes nothing new until `publication_delay` after that.
     pub(super) async fn get_latest(&self, request: GetLatest) -> MetadataResult<LatestSnapshot> {
-        self.read_with_timers(|state, timers| {
-            let database = state.get_database(request.database_id)?;
-            let delay = (self.get_settings().publication_delay).min(state.max_promised_delay);
-            let valid_for = database.staged.first().map_or(delay, |(record, _)| {
-                (timers.snapshots).get_remaining((request.database_id, record.id), delay)
-            });
-            Ok(LatestSnapshot {
-                snapshot_id: database.latest_id,
-                // The margin covers a caller's clock that runs up to 1.5% slower.
-                valid_for: valid_for - valid_for / 64,
-            })
+        self.get_leader_raft()?;
+        let unconfirmed = self.state_machine.read(|applied| {
+            let mut timers = self.timers.lock();
+            let age = (self.context.environment.boot_time()).checked_sub(timers.confirmed_at?)?;
+            let latest = self.find_latest(&applied.state, &mut timers, request.database_id, age);
+            // Without time left, the publication of a newer snapshot may have been committed.
+            (latest.ok()).filter(|latest| age < MAX_CONFIRMATION_AGE && !latest.valid_for.is_zero())
+        });
+        match unconfirmed {
+            Some(latest) => Ok(latest),
+            None => {
+                self.read_with_timers(|state, timers| {
+                    self.find_latest(state, timers, request.database_id, Duration::ZERO)
+                })
+                .await
+            }
+        }
+    }
+
+    fn find_latest(
+        &self,
+        state: &State,
+        timers: &mut Timers,
+        database_id: DatabaseId,
+        confirmation_age: Duration,
+    ) -> MetadataResult<LatestSnapshot> {
+        let database = state.get_database(database_id)?;
+        let delay = (self.get_settings().publication_delay).min(state.max_promised_delay);
+        let remaining = database.staged.first().map_or(delay, |(record, _)| {
+            (timers.snapshots).get_remaining((database_id, record.id), delay)
+        });
+        let valid_for = remaining.min(delay.saturating_sub(confirmation_age));
+        Ok(LatestSnapshot {
+            snapshot_id: database.latest_id,
+            // The margin covers a caller's clock that runs up to 1.5% slower.
+            valid_for: valid_for - valid_for / 64,
         })
-        .await
     }
 
     pub(super) async fn watch_database(

@@ -80,6 +80,8 @@ pub struct Timers {
     pub heartbeats: BTreeMap<NodeId, Heartbeat>,
     /// The last contact with each gateway, active or standby.
     pub gateways: BTreeMap<(DatabaseId, String), (GatewayInfo, Instant)>,
+    /// The boot time at which the last successful confirmation of leadership started.
+    pub confirmed_at: Option<Duration>,
     last_used_at: Instant,
 }
 
@@ -96,6 +98,7 @@ impl Timers {
             storage_outages: TimerSet::default(),
             heartbeats: BTreeMap::new(),
             gateways: BTreeMap::new(),
+            confirmed_at: None,
             last_used_at: Instant::now(),
         }
     }

@@ -87,3 +87,21 @@ pub struct ListLeases {
     pub database_id: DatabaseId,
 }
 define_metadata_request!(ListLeases => Vec<LeaseInfo>, "list_leases", Reader);
+
+/// Identifies a set of leases, because ids only increase: its highest id, and its size.
+pub type PeerListVersion = (LeaseId, u64);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PeerList {
+    pub version: PeerListVersion,
+    pub addresses: Vec<String>,
+}
+
+/// Lists the leases' peer addresses, or returns `None` if they are still those of `known_version`.
+/// The answer may be stale.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListPeers {
+    pub database_id: DatabaseId,
+    pub known_version: Option<PeerListVersion>,
+}
+define_metadata_request!(ListPeers => Option<PeerList>, "list_peers", Reader);
