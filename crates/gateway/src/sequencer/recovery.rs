@@ -14,7 +14,7 @@ use super::protected::ProtectedTables;
 use super::record::RecordHeader;
 use super::{Result, SequencerError};
 use crate::engine::EngineConnection;
-use crate::store::Store;
+use crate::store::{SequencerRecord, Store};
 
 /// The commit sequence in a key's row until the number is known.
 pub const UNKNOWN_SEQUENCE: CommitSequence = CommitSequence(0);
@@ -97,13 +97,24 @@ pub async fn recover(
         }
     }
 
-    // A statement without a commit record was never acknowledged. It commits at the end of the log.
-    let last_position = CommitSequence(store.get_next_position().0 - 1);
+    // A statement without a commit record was never acknowledged. It gets one now, ahead of every
+    // write that can see it, so that each later recovery finds the same commit sequence.
+    let unlogged_keys: Vec<_> = (unsequenced_hashes.iter().map(|hash| keys[hash]))
+        .filter(|key| key.commit_sequence == UNKNOWN_SEQUENCE)
+        .map(|key| key.record)
+        .collect();
+    let mut position = UNKNOWN_SEQUENCE;
+    if !unlogged_keys.is_empty() {
+        let header = RecordHeader::Commit {
+            keys: unlogged_keys,
+        };
+        position = store.append_record(SequencerRecord::encode(&header.encode()))?;
+    }
     let mut unsequenced_keys = Vec::new();
     for hash in unsequenced_hashes {
         let key = keys.get_mut(&hash).expect("no key is removed");
         if key.commit_sequence == UNKNOWN_SEQUENCE {
-            key.commit_sequence = last_position;
+            key.commit_sequence = position;
         }
         last_commit_sequence = last_commit_sequence.max(key.commit_sequence);
         unsequenced_keys.push(*key);
