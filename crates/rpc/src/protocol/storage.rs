@@ -116,9 +116,8 @@ pub struct ReplicaState {
     pub boot_id: BootId,
     /// The end (exclusive) of the contiguous, durable records.
     pub end_position: CommitSequence,
-    /// The replica has lost records from `end_position` on, or an `fsync` failed. Its records are
-    /// valid, but it is no evidence that a record is absent: it counts as the one rolled-back disk
-    /// that I8 allows.
+    /// The replica has lost records from `end_position` on. Its records are valid, but it is no
+    /// evidence that a record is absent: it counts as the one rolled-back disk that I8 allows.
     pub is_damaged: bool,
 }
 

@@ -132,9 +132,11 @@ impl Replica {
         match (origin, state.fencing_epoch) {
             (AppendOrigin::Writer, Some(epoch)) => Err(StorageError::Fenced { segment_id, epoch }),
             _ if state.is_trimmed => Err(StorageError::Trimmed(segment_id)),
-            (AppendOrigin::Writer, None) if state.is_damaged() => Err(StorageError::Failed(
-                format!("the replica of log segment {segment_id} is damaged"),
-            )),
+            (AppendOrigin::Writer, None) if state.has_failed || state.is_damaged() => {
+                Err(StorageError::Failed(format!(
+                    "the replica of log segment {segment_id} is damaged"
+                )))
+            }
             _ => Ok(()),
         }
     }

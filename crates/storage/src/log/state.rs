@@ -60,8 +60,9 @@ impl SegmentState {
         last_key.map_or(self.first_position, |(end_position, _)| *end_position)
     }
 
+    /// Whether records that it may have acknowledged are unreadable. A failed write loses none.
     pub fn is_damaged(&self) -> bool {
-        self.has_failed || self.written_end() > self.durable_end
+        self.written_end() > self.durable_end
     }
 
     /// Queues the records that are new. Returns `false` if `position` is beyond the accepted end.

@@ -216,7 +216,7 @@ async fn a_corrupt_frame_marks_the_replica_as_damaged_until_it_is_repaired() {
 }
 
 #[tokio::test]
-async fn a_failed_fsync_marks_the_replica_as_damaged() {
+async fn a_failed_fsync_stops_appends_and_keeps_the_replica_as_evidence() {
     let node = TestNode::open(MemoryDisk::default()).await;
     node.append(10..12).await.unwrap();
     node.disk.fail_syncs(1);
@@ -226,7 +226,7 @@ async fn a_failed_fsync_marks_the_replica_as_damaged() {
             Err(StorageError::Failed(_))
         ));
     }
-    node.assert_log_ends_at(12, true).await;
+    node.assert_log_ends_at(12, false).await;
 }
 
 #[tokio::test]
