@@ -124,7 +124,20 @@ impl SnapshotReader {
         if let Err(ClientError::PageNotFound(_)) = result {
             self.refresh_manifest(&self.manifest()).await?;
         }
-        result
+        result.map_err(|error| self.classify_error(error))
+    }
+
+    /// A page of a retained snapshot is not lost while a node that may have its last copy is down.
+    /// The placement does not tell: it names other nodes after `rereplication_delay`.
+    fn classify_error(&self, error: ClientError) -> ClientError {
+        let view = self.cluster().view();
+        match (&error, view.storage_nodes.values().find(|node| !node.is_up)) {
+            (ClientError::PageNotFound(page_id), Some(node)) => ClientError::Unavailable(format!(
+                "no storage node that is up holds page {page_id}, and {:?} is down",
+                node.name
+            )),
+            _ => error,
+        }
     }
 
     pub fn stream_pages(&self) -> PageTableStream {
@@ -147,7 +160,7 @@ impl SnapshotReader {
         if self.refresh_manifest(used_manifest).await? {
             Ok(())
         } else {
-            Err(error)
+            Err(self.classify_error(error))
         }
     }
 
