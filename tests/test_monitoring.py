@@ -54,6 +54,18 @@ def test_readiness_follows_the_quorum_while_health_does_not(cluster):
         wait_for_readiness(cluster, name, 200)
 
 
+def test_status_shows_a_gateway_that_waits_for_storage_nodes(cluster):
+    cluster.execute("CREATE TABLE events (id BIGINT)")
+    for name in ["storage-1", "storage-2", "gateway-0", "gateway-1"]:
+        cluster.kill_process(name)
+    cluster.restart_process("gateway-0")
+    wait_until(lambda: "gateway-0, recovering" in cluster.run_cli("status").stdout, "it is shown")
+    for name in ["storage-1", "storage-2"]:
+        cluster.restart_process(name)
+    cluster.seal()
+    wait_until(lambda: not cluster.get_status()["is_gateway_recovering"], "it has recovered")
+
+
 def test_status_shows_ingest_rate_and_cache_hits(cluster):
     cluster.execute("CREATE TABLE keyed (id BIGINT PRIMARY KEY)")
     for table_name in ["keyed", "plain", "plain"]:

@@ -25,6 +25,8 @@ pub struct StatusReport {
     pub retained_snapshot_count: u64,
     pub layer_count: u64,
     pub active_gateway: Option<String>,
+    /// Whether the active gateway took no writes at its last report, up to 2 s ago.
+    pub is_gateway_recovering: bool,
     /// The page copies that are missing, or on nodes that are down.
     pub under_replicated_page_count: u64,
     pub metadata_leader: String,
@@ -98,6 +100,7 @@ pub async fn collect_status(
         retained_snapshot_count: database.retained_snapshot_count,
         layer_count: database.layer_count,
         active_gateway: database.active_gateway.clone(),
+        is_gateway_recovering: gateway_activity.is_some_and(|activity| !activity.is_serving),
         under_replicated_page_count: count_missing_copies(&status),
         metadata_leader: status.leader_name.clone(),
         databases: status.view.databases.keys().cloned().collect(),

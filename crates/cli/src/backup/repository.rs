@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, anyhow, bail, ensure};
 use bytes::Bytes;
 use futures::TryStreamExt;
 use object_store::aws::AmazonS3Builder;
@@ -83,7 +83,7 @@ impl Repository {
             let name = object.location.filename().unwrap_or_default();
             (name.to_owned(), object.size)
         });
-        Ok(sizes.try_collect().await?)
+        sizes.try_collect().await.map_err(convert_error)
     }
 
     /// Returns the names of the complete backups, oldest first.
@@ -121,12 +121,14 @@ impl Repository {
     pub async fn read_pack(&self, id: PackId, ranges: &[Range<u64>]) -> anyhow::Result<Vec<Bytes>> {
         let path = self.get_path(PACK_DIRECTORY, &id.get_object_name());
         let result = self.store.get_ranges(&path, ranges).await;
-        result.with_context(|| format!("cannot read {path}"))
+        result
+            .map_err(convert_error)
+            .with_context(|| format!("cannot read {path}"))
     }
 
     pub async fn write_pack(&self, id: PackId, pages: PutPayload) -> anyhow::Result<()> {
         let path = self.get_path(PACK_DIRECTORY, &id.get_object_name());
-        self.store.put(&path, pages).await?;
+        self.store.put(&path, pages).await.map_err(convert_error)?;
         Ok(())
     }
 
@@ -135,7 +137,8 @@ impl Repository {
         format: StoredFormat,
         path: ObjectPath,
     ) -> anyhow::Result<T> {
-        let bytes = self.store.get(&path).await?.bytes().await?;
+        let read = async { self.store.get(&path).await?.bytes().await };
+        let bytes = read.await.map_err(convert_error)?;
         decode_checked(format, &bytes).with_context(|| format!("cannot read {path}"))
     }
 
@@ -146,7 +149,23 @@ impl Repository {
         value: &impl Serialize,
     ) -> anyhow::Result<()> {
         let payload = encode_checked(format, value).into();
-        self.store.put(&path, payload).await?;
+        self.store
+            .put(&path, payload)
+            .await
+            .map_err(convert_error)?;
         Ok(())
+    }
+}
+
+/// The library's messages include most of their causes, so printing the whole chain repeats them.
+fn convert_error(error: object_store::Error) -> anyhow::Error {
+    let error = anyhow::Error::new(error);
+    let (message, cause) = (error.to_string(), error.root_cause().to_string());
+    if cause == "URL scheme is not allowed" {
+        anyhow!("the endpoint has no TLS: use https://, or set AWS_ALLOW_HTTP=true")
+    } else if message.contains(&cause) {
+        anyhow!(message)
+    } else {
+        anyhow!("{message}: {cause}")
     }
 }

@@ -51,11 +51,12 @@ fn format_status(report: &StatusReport) -> String {
         ["layers".to_owned(), report.layer_count.to_string()],
         [
             "active gateway".to_owned(),
-            report
-                .active_gateway
-                .as_deref()
-                .unwrap_or("none")
-                .to_owned(),
+            match &report.active_gateway {
+                Some(name) if report.is_gateway_recovering => {
+                    format!("{name}, recovering; its log names the nodes that it waits for")
+                }
+                name => name.as_deref().unwrap_or("none").to_owned(),
+            },
         ],
         [
             "under-replicated pages".to_owned(),

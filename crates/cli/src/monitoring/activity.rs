@@ -68,6 +68,7 @@ pub async fn report_activity(monitor: Arc<Monitor>) -> Infallible {
                 database_name: monitor.get_database_name().to_owned(),
                 name,
                 activity: GatewayActivity {
+                    is_serving: newest.get_value("gateway_active") > 0.0,
                     ingested_rows_per_second: get_rate("gateway_ingested_rows_total"),
                     statement_commits_per_second: get_rate("gateway_statement_commits_total"),
                 },

@@ -57,6 +57,7 @@ function listProblems(status) {
   return [
     !status.active_gateway && "No gateway is active.",
     status.active_gateway && !status.nodes.some((node) => node.state === "standby") && "No gateway stands by.",
+    status.is_gateway_recovering && `${status.active_gateway} is recovering, so writes wait.`,
     status.under_replicated_page_count > 0 && "Some pages have fewer than three copies.",
     ...unhealthyNodes.map((node) => `${node.name} is ${node.state}.`),
   ].filter(Boolean);

@@ -11,6 +11,8 @@ pub const ACTIVITY_REPORT_INTERVAL: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct GatewayActivity {
+    /// False on a standby, and while the holder of the lease recovers.
+    pub is_serving: bool,
     pub ingested_rows_per_second: f64,
     pub statement_commits_per_second: f64,
 }
