@@ -31,7 +31,7 @@ from harness.endpoints import Endpoints
 LAYOUTS = ["plain", "partitioned"]
 # The default limits of a partition's size and of their count.
 PARTITION_GROUP_COUNT = 814
-PARTITION_COUNT = 64
+PARTITION_COUNT = 32
 HOUR_GROUP_COUNT = datetime.timedelta(hours=1) // row_groups.ROW_GROUP_INTERVAL
 LAST_HOUR_SQL = f"""SELECT v0 % 8, count(*), sum(v1), count_if(id < 0) FROM snapshot.events
     WHERE scanned_at >= TIMESTAMP '{row_groups.END_TIME}' - INTERVAL 1 HOUR GROUP BY ALL"""
@@ -42,6 +42,7 @@ SEAL_STEPS = ["apply", "checkpoint", "commit"]
 READER_COUNT = 4
 READER_THREAD_COUNT = 4
 REFRESH_INTERVAL_SECONDS = 0.5
+PLAIN_INTERVAL_SECONDS = 20.0
 # DuckDB's vacuum would merge the emulated row groups, which at full size are full.
 NO_VACUUM = "--gateway-arg=--vacuum-percent=0"
 
@@ -113,7 +114,7 @@ def measure_reader_megabytes(path: Path) -> int:
     refresh = f"ATTACH '{path}' AS snapshot (READ_ONLY); {LAST_HOUR_SQL}; DETACH snapshot;"
     script = f"""import duckdb
 connection = duckdb.connect(config={{"threads": {READER_THREAD_COUNT}}})
-connection.execute({"SET enable_progress_bar = false;" + refresh * 5!r})
+connection.execute({"SET enable_progress_bar = false;" + refresh * 2!r})
 print(open("/proc/self/status").read().partition("VmHWM:")[2].split()[0])"""
     return int(subprocess.check_output([sys.executable, "-c", script])) * 1024 // 10**6
 
@@ -161,7 +162,7 @@ def summarize_readers(records: list[Any], path: Path) -> dict[str, Any]:
 
 
 def measure_local_file(path: Path, duration_seconds: float) -> dict[str, Any]:
-    tasks = [Task(run_reader, (path, 5, 0))]
+    tasks = [Task(run_reader, (path, PLAIN_INTERVAL_SECONDS, 0))]
     return summarize_readers(run_tasks(tasks, duration_seconds, None, lambda *_: None)[1], path)
 
 
@@ -216,7 +217,9 @@ def measure_ingest(cluster: Cluster, layout: str, duration_seconds: float) -> di
     ]
     # A reader of the plain table cannot keep a short interval.
     reader_count, interval_seconds = (
-        (1, 5.0) if layout == "plain" else (READER_COUNT, REFRESH_INTERVAL_SECONDS)
+        (1, PLAIN_INTERVAL_SECONDS)
+        if layout == "plain"
+        else (READER_COUNT, REFRESH_INTERVAL_SECONDS)
     )
     path = endpoints.get_database_path()
     tasks += [

@@ -11,7 +11,8 @@ use pagelayer_engine_protocol::types::{
     CATALOG_NAME_SEPARATOR, EngineError, EngineResult, quote_string,
 };
 
-use crate::duckdb::Instance;
+use crate::checkpoint_threads::{CheckpointThreads, THREADS_SETTING};
+use crate::duckdb::{Connection, Instance};
 use crate::guard::{Guard, SESSION_SETTINGS};
 use crate::vacuum::{VACUUM_SETTING, Vacuum};
 
@@ -24,6 +25,7 @@ pub struct Database {
     pub cast_instance: Instance,
     pub guard: Guard,
     pub vacuum: Vacuum,
+    pub checkpoint_threads: CheckpointThreads,
 }
 
 impl Database {
@@ -49,12 +51,19 @@ impl Database {
                 .join()
                 .expect("opening an instance does not panic")?;
             Ok(Self {
+                checkpoint_threads: CheckpointThreads::new(&instance.connect()?)?,
                 instance,
                 cast_instance,
                 guard,
                 vacuum: Vacuum::new(vacuum_share, settings.thread_count),
             })
         })
+    }
+
+    pub fn run_checkpoint(&self, connection: &Connection) -> EngineResult<()> {
+        let checkpoint = || self.vacuum.run_checkpoint(&self.instance, connection);
+        self.checkpoint_threads
+            .run_checkpoint(connection, checkpoint)
     }
 }
 
@@ -126,7 +135,7 @@ fn lock_instance(instance: &Instance, allowed_settings: &[&str]) -> EngineResult
     let allowed_settings =
         Vec::from_iter(allowed_settings.iter().copied().map(quote_string)).join(", ");
     instance.connect()?.run(&format!(
-        "SET allowed_configs = [{allowed_settings}, '{VACUUM_SETTING}']; SET enable_external_access = false; SET lock_configuration = true"
+        "SET allowed_configs = [{allowed_settings}, '{VACUUM_SETTING}', '{THREADS_SETTING}']; SET enable_external_access = false; SET lock_configuration = true"
     ))?;
     Ok(())
 }

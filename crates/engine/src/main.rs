@@ -3,6 +3,7 @@
 //! It ends only by `_exit` or a signal, so DuckDB never runs its shutdown code against the volume.
 
 mod cast;
+mod checkpoint_threads;
 mod database;
 mod duckdb;
 mod files;

@@ -63,6 +63,8 @@ impl Session {
     ) -> EngineResult<(Reply, Vec<Rows>)> {
         let is_begin = matches!(request, Request::Begin);
         self.is_in_transaction &= !matches!(request, Request::Commit | Request::Rollback);
+        let _call = (!matches!(request, Request::Checkpoint | Request::CastBatch(_)))
+            .then(|| self.database.checkpoint_threads.start_call());
         let result = self.dispatch(request, rows);
         self.is_in_transaction |= is_begin && result.is_ok();
         self.has_failed = result.is_err() || (self.has_failed && !is_begin);
@@ -176,12 +178,8 @@ impl Session {
                 })?
                 .map_or(Reply::Done, Reply::RowCount),
             Request::ListTables => Reply::Tables(partition::summarize_tables(connection)?),
-            Request::Checkpoint => Reply::Checkpoint(
-                match self
-                    .database
-                    .vacuum
-                    .run_checkpoint(&self.database.instance, connection)
-                {
+            Request::Checkpoint => {
+                Reply::Checkpoint(match self.database.run_checkpoint(connection) {
                     Ok(()) => CheckpointOutcome::Done,
                     Err(error) if error.kind == EngineErrorKind::Conflict => {
                         CheckpointOutcome::Refused {
@@ -189,8 +187,8 @@ impl Session {
                         }
                     }
                     Err(error) => return Err(error),
-                },
-            ),
+                })
+            }
         };
         Ok((reply, streams))
     }

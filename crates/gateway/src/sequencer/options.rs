@@ -26,7 +26,7 @@ pub struct Options {
     #[arg(long)]
     pub suspend_seals_at_wal_limit: bool,
     /// The partition count of one table above which old partitions are merged.
-    #[arg(long, value_name = "COUNT", default_value_t = 64, value_parser = clap::value_parser!(u64).range(2..))]
+    #[arg(long, value_name = "COUNT", default_value_t = 32, value_parser = clap::value_parser!(u64).range(2..))]
     pub max_partitions: u64,
     /// How long a transaction that has run SQL may wait for its next request.
     #[arg(long, value_name = "DURATION", default_value = "30s", value_parser = humantime::parse_duration)]

@@ -9,6 +9,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::{StreamExt, TryStreamExt};
 use pagelayer_core::TableSummary;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -27,6 +28,8 @@ const MAX_MERGE_DURATION: Duration = Duration::from_secs(10);
 /// A barrier or a requested seal waits for the step in progress.
 const TARGET_STEP_DURATION: Duration = Duration::from_millis(250);
 const MAX_STEP_ROWS: u64 = 32 * ROW_GROUP_ROWS;
+const MIN_PRELOADED_ROWS: u64 = 1000 * ROW_GROUP_ROWS;
+const CONCURRENT_PRELOAD_COUNT: usize = 4;
 
 #[derive(Default)]
 pub struct Partitions {
@@ -61,6 +64,24 @@ impl State {
         Ok(summaries)
     }
 
+    /// Has the engine load the row group lists that its next checkpoint needs. Inside the checkpoint
+    /// that would delay every statement.
+    pub async fn preload_large_tables(&self) -> Result<()> {
+        let preload = async |table: TableSummary| -> Result<()> {
+            let mut connection = self.connections.acquire().await?;
+            let sql = format!("SELECT count(*) FROM {}", create_reference(table).to_sql());
+            connection.execute_trusted(&sql, None).await?;
+            self.connections.release(connection);
+            Ok(())
+        };
+        let mut tables = ignore_recoverable_error(self.list_tables().await, "list tables")?;
+        tables.retain(|table| table.estimated_row_count >= MIN_PRELOADED_ROWS);
+        let preloads = futures::stream::iter(tables)
+            .map(Ok)
+            .try_for_each_concurrent(CONCURRENT_PRELOAD_COUNT, preload);
+        ignore_recoverable_error(preloads.await, "preload a table")
+    }
+
     /// The caller is a seal: it holds the commit gate exclusively and has paused admission.
     pub async fn roll_partitions(&self, connection: &mut dyn EngineConnection) -> Result<()> {
         self.partitions.merge_allowed.notify_one();
@@ -72,7 +93,7 @@ impl State {
         if result != Ok(0) {
             self.record_layout_change(TableSet::default());
         }
-        let roll_count = ignore_recoverable_error(result.map_err(Into::into), "roll")?;
+        let roll_count = ignore_recoverable_error(result.map_err(Into::into), "roll partitions")?;
         metrics::counter!("pagelayer_gateway_partition_rolls_total").increment(roll_count);
         Ok(())
     }
@@ -96,11 +117,14 @@ impl State {
             self.partitions.merge_allowed.notified().await;
             drop(self.commit_gate.read().await);
             let deadline = Instant::now() + time_budget;
-            let mut tables = ignore_recoverable_error(self.list_tables().await, "list")?;
+            let mut tables = ignore_recoverable_error(self.list_tables().await, "list tables")?;
             tables.retain(|table| table.partition_count > self.options.max_partitions);
             tables.sort_by_key(|table| std::cmp::Reverse(table.partition_count));
             for table in tables {
-                ignore_recoverable_error(self.merge_table(table, deadline).await, "merge")?;
+                ignore_recoverable_error(
+                    self.merge_table(table, deadline).await,
+                    "merge partitions",
+                )?;
                 if Instant::now() >= deadline {
                     break;
                 }
@@ -111,12 +135,7 @@ impl State {
     /// Runs at least one step.
     async fn merge_table(&self, table: TableSummary, deadline: Instant) -> Result<()> {
         let mut connection = self.connections.acquire().await?;
-        let reference = TableReference {
-            catalog: None,
-            schema: Some(table.schema),
-            name: table.name,
-        };
-        let name = connection.resolve_table(&reference).await?;
+        let name = connection.resolve_table(&create_reference(table)).await?;
         let mut row_count = ROW_GROUP_ROWS;
         // A table whose barrier is held for long is skipped until the next seal.
         while let Some(duration) = self
@@ -172,11 +191,19 @@ impl State {
     }
 }
 
-/// A failed roll or merge has changed nothing, and is tried again after the next write.
+fn create_reference(table: TableSummary) -> TableReference {
+    TableReference {
+        catalog: None,
+        schema: Some(table.schema),
+        name: table.name,
+    }
+}
+
+/// A failed action has changed nothing. A roll or merge is tried again after the next write.
 fn ignore_recoverable_error<T: Default>(result: Result<T>, action: &str) -> Result<T> {
     match result {
         Err(error) if !matches!(error, SequencerError::OutcomeUnknown(_)) => {
-            tracing::warn!(%error, "cannot {action} partitions");
+            tracing::warn!(%error, "cannot {action}");
             Ok(T::default())
         }
         result => result,

@@ -118,6 +118,7 @@ pub struct Sealer {
 
 impl Sealer {
     pub async fn run(state: Arc<State>, seal_interval: Duration) -> Result<()> {
+        state.preload_large_tables().await?;
         let mut requests = state.seals.request_number.subscribe();
         let mut next_seal_at = Instant::now() + get_first_seal_delay(&state, seal_interval);
         let mut sealer = Self {
