@@ -34,7 +34,8 @@ def measure_peer(name: str, options: HostOptions) -> dict[str, Any]:
         stdout=subprocess.PIPE,
         check=True,
     )
-    return dict(json.loads(process.stdout))
+    # DuckDB prints its progress bar to standard output.
+    return dict(json.loads(process.stdout.splitlines()[-1]))
 
 
 def run_workload(group: ProcessGroup, is_ducklake: bool, options: HostOptions) -> Result:
@@ -70,4 +71,5 @@ if __name__ == "__main__":
         except Exception:
             print(process_group.format_logs(), file=sys.stderr)
             raise
+    print()
     print(json.dumps(create_report(result) | {"load_average": round(os.getloadavg()[0], 1)}))
