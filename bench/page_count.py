@@ -8,33 +8,25 @@ import json
 import os
 import random
 import statistics
-import struct
 import time
-from pathlib import Path
-
-import duckdb
 
 from bench import failover
 from bench.freight.workload import Workload
 from bench.synthetic import (
     BLOCK_BYTES,
-    DATABASE_NAME,
+    HEADER_BYTES,
     LONG_TIMEOUT_SECONDS,
+    SEAL_PAGE_COUNT,
     SLOW_SCRUB_ARGUMENT,
+    SMALL_PAGE_BYTES,
     Report,
     SyntheticDatabase,
     get_cpu_seconds,
     get_memory_mb,
     restart_node,
-    wait_until_idle,
 )
 from harness import Cluster, wait_until
 
-PAGE_BYTES = 16
-HEADER_PAGE_BYTES = 4096
-HEADER_BYTES = 3 * HEADER_PAGE_BYTES
-APPEND_PAGE_COUNT = 1_000_000
-SEAL_PAGE_COUNT = 400
 SEAL_COUNT = 40
 MOUNT_START_COUNT = 5
 RANDOM_READ_COUNT = 30_000
@@ -60,31 +52,6 @@ def measure_seals(cluster: Cluster, database: SyntheticDatabase) -> Report:
     }
 
 
-def create_duckdb_file(path: Path, block_count: int) -> None:
-    """Writes a small database whose headers claim that `block_count` blocks are in use."""
-    with duckdb.connect(path) as connection:
-        connection.execute("CREATE TABLE marker AS SELECT 42 AS value")
-    data = bytearray(path.read_bytes())
-    for offset in [HEADER_PAGE_BYTES, 2 * HEADER_PAGE_BYTES]:
-        struct.pack_into("<Q", data, offset + 32, block_count)
-        checksum = 5381
-        for (word,) in struct.iter_unpack("<Q", data[offset + 8 : offset + HEADER_PAGE_BYTES]):
-            checksum ^= word * 0xBF58476D1CE4E5B9 % 2**64
-        struct.pack_into("<Q", data, offset, checksum)
-    path.write_bytes(data)
-
-
-def switch_database(cluster: Cluster) -> None:
-    """Makes the gateways, the harness and the commands use the generated database."""
-    old_line = f'database = "{cluster.description["database"]}"'
-    for path in Path(cluster.description["config"]).parent.glob("*.toml"):
-        path.write_text(path.read_text().replace(old_line, f'database = "{DATABASE_NAME}"'))
-    cluster.description["database"] = DATABASE_NAME
-    for name in cluster.get_process_names("gateway"):
-        cluster.restart_process(name)
-    cluster.get_active_gateway()
-
-
 def time_first_read(cluster: Cluster, offset: int) -> float:
     """Times a new mount with empty caches, from the start of its process to its first bytes."""
     cluster.terminate_process("mount-0")
@@ -94,7 +61,7 @@ def time_first_read(cluster: Cluster, offset: int) -> float:
     cluster.restart_process("mount-0")
     wait_until(path.exists, "the mount serves", interval_seconds=0.002)
     with path.open("rb", buffering=0) as file:
-        assert any(os.pread(file.fileno(), PAGE_BYTES, offset))
+        assert any(os.pread(file.fileno(), SMALL_PAGE_BYTES, offset))
     return time.monotonic() - started_at
 
 
@@ -110,7 +77,7 @@ def measure_mount(cluster: Cluster, page_count: int) -> Report:
     with cluster.endpoints.get_database_path().open("rb", buffering=0) as file:
         os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_RANDOM)
         for _ in range(RANDOM_READ_COUNT):
-            os.pread(file.fileno(), PAGE_BYTES, select_offset())
+            os.pread(file.fileno(), SMALL_PAGE_BYTES, select_offset())
     return {
         "first_read_ms": [round(seconds * 1000) for seconds in durations],
         "random_read_mean_ms": round((time.monotonic() - started_at) / RANDOM_READ_COUNT * 1000, 2),
@@ -162,23 +129,15 @@ def run_benchmark(cluster: Cluster, page_count: int, failover_count: int) -> Non
     def print_result(name: str, result: object) -> None:
         print(json.dumps({name: result, "load_average": round(os.getloadavg()[0])}), flush=True)
 
-    database = SyntheticDatabase(cluster, PAGE_BYTES)
+    database = SyntheticDatabase(cluster, SMALL_PAGE_BYTES)
     names = cluster.get_process_names("storage")
-    current_count = 0
-    while current_count < page_count:
-        added_count = min(max(APPEND_PAGE_COUNT, current_count // 2), page_count - current_count)
-        database.run_command("append", added_count)
-        current_count += added_count
-    wait_until_idle(cluster)
+    database.fill(page_count)
     print_result("random_overwrite_seals", measure_seals(cluster, database))
     print_result("storage_memory_mb", [get_memory_mb(cluster, name) for name in names])
     print_result("storage_restarts", [restart_node(cluster, name, False) for name in names])
     database.run_command("verify", 10_000)
 
-    path = cluster.directory / "prefix.duckdb"
-    create_duckdb_file(path, page_count)
-    database.run_command("install", path)
-    switch_database(cluster)
+    database.hand_over_to_gateways()
     print_result("mount", measure_mount(cluster, page_count))
     print_result("gateway", measure_gateway_seals(cluster))
     if failover_count:

@@ -2,15 +2,25 @@
 
 import json
 import os
+import struct
 import subprocess
 import time
+from pathlib import Path
 from typing import Any
+
+import duckdb
 
 from harness import Cluster, wait_until
 from harness.storage import wait_for_replication
 from harness.tools import get_binary_path
 
 BLOCK_BYTES = 256 * 1024
+SMALL_PAGE_BYTES = 16
+HEADER_PAGE_BYTES = 4096
+HEADER_BYTES = 3 * HEADER_PAGE_BYTES
+APPEND_PAGE_COUNT = 1_000_000
+SEAL_PAGE_COUNT = 400
+WARM_UP_SEAL_COUNT = 4
 DATABASE_NAME = "synthetic"
 LONG_TIMEOUT_SECONDS = 1800
 # The scrubber's CPU time depends on its rate alone, and would hide the figures.
@@ -23,6 +33,7 @@ class SyntheticDatabase:
     """Drives `pagelayer-synthetic`, which ends with the cluster's directory or its input."""
 
     def __init__(self, cluster: Cluster, page_bytes: int) -> None:
+        self.cluster, self.page_count = cluster, 0
         command = [
             str(get_binary_path().with_name("pagelayer-synthetic")),
             f"--config={cluster.description['config']}",
@@ -37,6 +48,49 @@ class SyntheticDatabase:
         assert self.process.stdin and self.process.stdout
         print(*words, file=self.process.stdin, flush=True)
         return dict(json.loads(self.process.stdout.readline()))
+
+    def fill(self, page_count: int) -> None:
+        while self.page_count < page_count:
+            added_count = max(APPEND_PAGE_COUNT, self.page_count // 2)
+            added_count = min(added_count, page_count - self.page_count)
+            self.run_command("append", added_count)
+            self.page_count += added_count
+        # The first small seals start the merge of the large layers, which is a cost of loading.
+        for _ in range(WARM_UP_SEAL_COUNT):
+            self.run_command("overwrite", SEAL_PAGE_COUNT)
+        wait_until_idle(self.cluster)
+
+    def hand_over_to_gateways(self) -> None:
+        """Turns the pages into the tail of a real DuckDB file, to which the gateways then write."""
+        path = self.cluster.directory / "prefix.duckdb"
+        create_duckdb_file(path, self.page_count)
+        self.run_command("install", path)
+        switch_database(self.cluster)
+
+
+def create_duckdb_file(path: Path, block_count: int) -> None:
+    """Writes a small database whose headers claim that `block_count` blocks are in use."""
+    with duckdb.connect(path) as connection:
+        connection.execute("CREATE TABLE marker AS SELECT 42 AS value")
+    data = bytearray(path.read_bytes())
+    for offset in [HEADER_PAGE_BYTES, 2 * HEADER_PAGE_BYTES]:
+        struct.pack_into("<Q", data, offset + 32, block_count)
+        checksum = 5381
+        for (word,) in struct.iter_unpack("<Q", data[offset + 8 : offset + HEADER_PAGE_BYTES]):
+            checksum ^= word * 0xBF58476D1CE4E5B9 % 2**64
+        struct.pack_into("<Q", data, offset, checksum)
+    path.write_bytes(data)
+
+
+def switch_database(cluster: Cluster) -> None:
+    """Makes the gateways, the harness and the commands use the generated database."""
+    old_line = f'database = "{cluster.description["database"]}"'
+    for path in Path(cluster.description["config"]).parent.glob("*.toml"):
+        path.write_text(path.read_text().replace(old_line, f'database = "{DATABASE_NAME}"'))
+    cluster.description["database"] = DATABASE_NAME
+    for name in cluster.get_process_names("gateway"):
+        cluster.restart_process(name)
+    cluster.get_active_gateway()
 
 
 def get_cpu_seconds(cluster: Cluster, *names: str) -> float:

@@ -75,6 +75,21 @@ async fn compact_chain(cluster: &Cluster, roots: &DatabaseRoots) -> Result<bool>
         None if has_excess_garbage(cluster, roots).await? => layers.len(),
         None => return Ok(false),
     };
+    replace_layers(cluster, roots, layer_count).await?;
+    Ok(true)
+}
+
+/// Merges the whole chain, also if no merge is due. Fails if another compactor replaces a layer.
+pub async fn merge_all_layers(cluster: &Cluster, database_id: DatabaseId) -> Result<()> {
+    let roots = get_database_roots(cluster, database_id).await?;
+    replace_layers(cluster, &roots, roots.manifest.layers.len()).await
+}
+
+async fn replace_layers(
+    cluster: &Cluster,
+    roots: &DatabaseRoots,
+    layer_count: usize,
+) -> Result<()> {
     let description = format!("compaction of database {}", roots.database_id);
     let upload = Upload::begin(cluster, description).await?;
     upload.writer().allow_reserved_space();
@@ -82,7 +97,7 @@ async fn compact_chain(cluster: &Cluster, roots: &DatabaseRoots) -> Result<bool>
     if result.is_err() {
         upload.end().await;
     }
-    result.map(|()| true)
+    result
 }
 
 async fn merge_and_commit(

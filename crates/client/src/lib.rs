@@ -12,7 +12,7 @@ mod verification;
 
 pub use cache::PageCache;
 pub use cluster::Cluster;
-pub use compaction::compact_database;
+pub use compaction::{compact_database, merge_all_layers};
 pub use error::{ClientError, Result};
 pub use layers::{
     LayerItem, LayerWriter, PageChange, PageTableStream, SnapshotReader, SupersededPages,

@@ -10,6 +10,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use rustix::fs::FallocateFlags;
+use rustix::io::ReadWriteFlags;
 
 pub trait Disk: Send + Sync + 'static {
     /// Opens `name` for reading and writing, and creates it if it is missing.
@@ -24,6 +25,10 @@ pub trait Disk: Send + Sync + 'static {
 
 pub trait DiskFile: Send + Sync + 'static {
     fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()>;
+    /// Returns the bytes if they can be read without waiting for the device. Never blocks.
+    fn try_read_cached(&self, _offset: u64, _length: usize) -> Option<Vec<u8>> {
+        None
+    }
     fn write_all_at(&self, bytes: &[u8], offset: u64) -> io::Result<()>;
     fn size(&self) -> io::Result<u64>;
     fn set_size(&self, size_bytes: u64) -> io::Result<()>;
@@ -129,6 +134,17 @@ struct LocalFile(File);
 impl DiskFile for LocalFile {
     fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
         self.0.read_exact_at(buffer, offset)
+    }
+
+    fn try_read_cached(&self, offset: u64, length: usize) -> Option<Vec<u8>> {
+        let read = |buffer: &mut [u8], offset| {
+            let buffers = &mut [io::IoSliceMut::new(buffer)];
+            rustix::io::preadv2(&self.0, buffers, offset, ReadWriteFlags::NOWAIT).ok()
+        };
+        // The probe avoids allocating for a miss, or on a file system without `RWF_NOWAIT`.
+        read(&mut [0], offset)?;
+        let mut buffer = vec![0; length];
+        (read(&mut buffer, offset)? == length).then_some(buffer)
     }
 
     fn write_all_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {

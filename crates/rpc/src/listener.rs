@@ -20,6 +20,9 @@ pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// A connection whose peer acknowledges nothing for this long is closed.
 const DEAD_PEER_TIMEOUT: Duration = Duration::from_secs(15);
 
+/// A page leaves in one system call, not five; see journal/serving-cost.md.
+const TLS_SEND_BUFFER_BYTES: usize = 320 * 1024;
+
 pub trait Stream: AsyncRead + AsyncWrite + Send + Sync + Unpin + 'static {}
 impl<T: AsyncRead + AsyncWrite + Send + Sync + Unpin + 'static> Stream for T {}
 
@@ -114,7 +117,9 @@ async fn negotiate(
             return Ok(Box::new(socket));
         }
     }
-    Ok(Box::new(acceptor.accept(socket).await?))
+    let mut stream = acceptor.accept(socket).await?;
+    (stream.get_mut().1).set_buffer_limit(Some(TLS_SEND_BUFFER_BYTES));
+    Ok(Box::new(stream))
 }
 
 pub(crate) fn configure_socket(socket: &TcpStream) -> io::Result<()> {

@@ -135,6 +135,13 @@ impl Service {
     ) -> Result<Vec<Option<EncodedPage>>, StorageError> {
         let GetPages { page_ids, priority } = request;
         check_page_count(page_ids.len())?;
+        // Two thread switches cost as much as reading a cached page; see journal/serving-cost.md.
+        if let [id] = page_ids[..]
+            && let Some((_, encoded)) = self.pages.try_read_page(id)
+        {
+            record_read(priority, 1, encoded.0.len());
+            return Ok(vec![Some(encoded)]);
+        }
         let read = move |pages: &PageStore| {
             let stored_bytes = pages.get_stored_bytes(&page_ids);
             if stored_bytes > MAX_READ_BYTES {
@@ -142,15 +149,7 @@ impl Service {
                     "the pages have {stored_bytes} bytes, but the limit for one request is {MAX_READ_BYTES}"
                 )));
             }
-            let label = match priority {
-                ReadPriority::Background => "background",
-                ReadPriority::Prefetch => "prefetch",
-                ReadPriority::Demand => "demand",
-            };
-            metrics::counter!("pagelayer_storage_read_pages_total", "priority" => label)
-                .increment(page_ids.len() as u64);
-            metrics::counter!("pagelayer_storage_read_bytes_total", "priority" => label)
-                .increment(stored_bytes as u64);
+            record_read(priority, page_ids.len(), stored_bytes);
             Ok(page_ids
                 .into_iter()
                 .map(|id| Some(pages.read_page(id)?.1))
@@ -232,4 +231,16 @@ fn check_page_count(page_count: usize) -> Result<(), StorageError> {
         )));
     }
     Ok(())
+}
+
+fn record_read(priority: ReadPriority, page_count: usize, stored_bytes: usize) {
+    let label = match priority {
+        ReadPriority::Background => "background",
+        ReadPriority::Prefetch => "prefetch",
+        ReadPriority::Demand => "demand",
+    };
+    metrics::counter!("pagelayer_storage_read_pages_total", "priority" => label)
+        .increment(page_count as u64);
+    metrics::counter!("pagelayer_storage_read_bytes_total", "priority" => label)
+        .increment(stored_bytes as u64);
 }

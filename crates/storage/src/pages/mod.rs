@@ -114,6 +114,19 @@ impl PageStore {
         }
     }
 
+    /// Like [`Self::read_page`], but never blocks. Returns `None` unless the page is valid and in the
+    /// kernel's page cache.
+    pub fn try_read_page(&self, id: PageId) -> Option<StoredPage> {
+        let catalog = self.catalog.try_read()?;
+        let location =
+            (catalog.locations.get(id)).filter(|_| !catalog.damaged_pages.contains(id))?;
+        let salt = catalog.segments[&location.segment].salt;
+        drop(catalog);
+        let file = self.open_files.try_lock()?.get(&location.segment)?.clone();
+        let record = file.try_read_cached(u64::from(location.offset), location.length as usize)?;
+        parse_stored_page(record, id, salt).ok()
+    }
+
     /// Returns `None` if the page is absent or damaged.
     pub fn read_page(&self, id: PageId) -> Option<StoredPage> {
         loop {
@@ -170,14 +183,7 @@ impl PageStore {
         let mut record = vec![0; location.length as usize];
         self.open_segment(location.segment, salt)?
             .read_exact_at(&mut record, u64::from(location.offset))?;
-        let page = envelope::parse_record(&record, salt)?
-            .and_then(record::parse_page)
-            .filter(|page| page.id == id)
-            .ok_or_else(|| io::Error::other("the record does not match its checksum"))?;
-        Ok((
-            page,
-            EncodedPage(Bytes::from(record).slice(record::PAYLOAD_OFFSET..)),
-        ))
+        parse_stored_page(record, id, salt)
     }
 
     fn open_segment(&self, number: SegmentNumber, salt: Salt) -> io::Result<Arc<dyn DiskFile>> {
@@ -201,4 +207,15 @@ impl PageStore {
         open_files.insert(number, file.clone());
         Ok(file)
     }
+}
+
+fn parse_stored_page(record: Vec<u8>, id: PageId, salt: Salt) -> io::Result<StoredPage> {
+    let page = envelope::parse_record(&record, salt)?
+        .and_then(record::parse_page)
+        .filter(|page| page.id == id)
+        .ok_or_else(|| io::Error::other("the record does not match its checksum"))?;
+    Ok((
+        page,
+        EncodedPage(Bytes::from(record).slice(record::PAYLOAD_OFFSET..)),
+    ))
 }

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use clap::Parser;
 use futures::TryStreamExt;
-use pagelayer_client::Cluster;
+use pagelayer_client::{Cluster, merge_all_layers};
 use pagelayer_core::{Config, PageRef};
 use pagelayer_rpc::ProcessContext;
 use pagelayer_rpc::protocol::storage::ReadPriority;
@@ -42,6 +42,8 @@ enum Command {
     Overwrite { page_count: usize },
     /// Puts a DuckDB file in front of the generated pages, and seals.
     Install { path: PathBuf },
+    /// Merges the whole chain of layers.
+    Merge,
     /// Compares random pages of the latest snapshot with what was written.
     Verify { page_count: usize },
     /// Reads and verifies random pages, without a cache, in a closed loop.
@@ -80,6 +82,10 @@ async fn main() -> anyhow::Result<()> {
             }
             Command::Install { path } => {
                 database.seal_file(std::fs::read(path)?.into()).await?;
+            }
+            Command::Merge => {
+                let result = merge_all_layers(&client, database.latest.database_id).await;
+                reply["error"] = result.err().map(|error| error.to_string()).into();
             }
             Command::Verify { page_count } => {
                 let reader = database
