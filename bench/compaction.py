@@ -8,6 +8,7 @@ import argparse
 import dataclasses
 import json
 import os
+import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -69,7 +70,6 @@ def run_benchmark(cluster: Cluster, arguments: argparse.Namespace) -> Report:
     with ThreadPoolExecutor(1) as executor:
         merges = executor.submit(alternate_merges, database, start, start + arguments.seconds)
         result = local.run_on_cluster(cluster, sink, options, has_auxiliary_mounts=False)
-    assert create_report(result)["violation_count"] == 0
 
     latencies: dict[bool, list[float]] = {False: [], True: []}
     for refresh in result.select(Refresh):
@@ -82,11 +82,12 @@ def run_benchmark(cluster: Cluster, arguments: argparse.Namespace) -> Report:
         "merging": merging,
         "p99_ratio": compute_ratio(merging["p99_ms"], idle["p99_ms"]),
         "merge_seconds": [round(end - begin, 1) for begin, end in merges.result()],
+        "violations": create_report(result)["first_violations"],
         "load_average": round(os.getloadavg()[0], 1),
     }
 
 
-def main() -> None:
+def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--pages", type=int, default=8_400_000)
     parser.add_argument("--seconds", type=float, default=240)
@@ -94,8 +95,10 @@ def main() -> None:
     parser.add_argument("--readers", type=int, default=8, help="each refreshes twice a second")
     arguments = parser.parse_args()
     with Cluster(retention="30s") as cluster:
-        print(json.dumps(run_benchmark(cluster, arguments)))
+        report = run_benchmark(cluster, arguments)
+    print(json.dumps(report))
+    return 1 if report["violations"] else 0
 
 
 if __name__ == "__main__":
-    main()
+    sys.exit(main())

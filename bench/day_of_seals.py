@@ -26,7 +26,7 @@ TABLE_ROW_COUNT = 30_000
 HEADER_BYTES = 12_288
 BLOCK_BYTES = 262_144
 PIN_MOUNT, COLD_MOUNT = 0, 1
-TIMING_ROUND_COUNT = 100
+TIMING_ROUND_COUNT = 200
 SNAPSHOTS_PER_COLD_START = 4
 REPLICA_COUNT = 3
 FIXED_BYTES_PER_NODE = 50e6
@@ -146,7 +146,9 @@ def replay_day(writer: Writer, seal_count: int, pin_count: int) -> tuple[list[Pi
                 if index in pinned_indexes:
                     pins.append(pin_snapshot(writer, snapshot_id))
                 if index % 500 == 0:
-                    print(f"seal {index} after {time.monotonic() - started_at:.0f} s", flush=True)
+                    seconds = time.monotonic() - started_at
+                    raft_mb = get_allocated_bytes(cluster, "metadata") / REPLICA_COUNT / 1e6
+                    print(f"seal {index}: {seconds:.0f} s, Raft {raft_mb:.1f} MB", flush=True)
                 if reader.done():
                     break
         finally:
@@ -160,14 +162,15 @@ def replay_day(writer: Writer, seal_count: int, pin_count: int) -> tuple[list[Pi
     }
 
 
-def time_cold_read(cluster: Cluster, snapshot_id: int, block_id: int) -> float:
-    """Times the first read of a data block on a new mount, index lookups included."""
+def time_cold_read(cluster: Cluster, snapshot_id: int, block_id: int) -> tuple[float, float]:
+    """Times the first read of a data block on a new mount: alone, and together with its open."""
     restart_cold_mount(cluster)
+    opened_at = time.monotonic()
     with get_path(cluster, snapshot_id, COLD_MOUNT).open("rb", buffering=0) as file:
         started_at = time.monotonic()
         block = os.pread(file.fileno(), BLOCK_BYTES, HEADER_BYTES + block_id * BLOCK_BYTES)
         assert len(block) == BLOCK_BYTES
-        return time.monotonic() - started_at
+        return time.monotonic() - started_at, time.monotonic() - opened_at
 
 
 def get_medians_ms(samples: list[dict[str, float]]) -> dict[str, float]:
@@ -192,15 +195,18 @@ def compare_with_control(writer: Writer, control: Writer) -> Report:
         for _ in range(TIMING_ROUND_COUNT)
     ]
     return {
-        "cold_read_p50_ms": get_medians_ms(read_samples),
+        **{
+            figure: get_medians_ms([{name: s[name][index] for name in cases} for s in read_samples])
+            for index, figure in enumerate(["cold_read_p50_ms", "cold_open_and_read_p50_ms"])
+        },
         "seal_p50_ms": get_medians_ms(seal_samples),
         "load_average": round(os.getloadavg()[0], 1),
     }
 
 
-def get_allocated_bytes(cluster: Cluster) -> int:
+def get_allocated_bytes(cluster: Cluster, role: str = "storage") -> int:
     allocated_bytes = 0
-    for name in cluster.get_process_names("storage"):
+    for name in cluster.get_process_names(role):
         for entry in os.scandir(cluster.get_process(name)["data_dir"]):
             try:
                 allocated_bytes += entry.stat().st_blocks * 512
@@ -259,6 +265,7 @@ def main() -> None:
         writer = Writer(cluster)
         pins, report = replay_day(writer, arguments.seals, arguments.pins)
         reread_pins(cluster, pins)
+        cluster.run_cli("verify")
         print(report, flush=True)
         with create_cluster() as control_cluster:
             report |= compare_with_control(writer, Writer(control_cluster))

@@ -115,8 +115,8 @@ def measure_failovers(cluster: Cluster, failover_count: int) -> Report:
         seed=1,
     )
     report = failover.run_benchmark(cluster, arguments)
-    assert report["freight"]["violation_count"] == 0
-    return {"write_gaps_seconds": report["write_gaps_seconds"]}
+    violations = report["freight"]["first_violations"]
+    return {"write_gaps_seconds": report["write_gaps_seconds"], "violations": violations}
 
 
 def time_verification(cluster: Cluster) -> float:

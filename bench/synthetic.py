@@ -88,9 +88,10 @@ def switch_database(cluster: Cluster) -> None:
     for path in Path(cluster.description["config"]).parent.glob("*.toml"):
         path.write_text(path.read_text().replace(old_line, f'database = "{DATABASE_NAME}"'))
     cluster.description["database"] = DATABASE_NAME
-    for name in cluster.get_process_names("gateway"):
+    names = cluster.get_process_names("gateway")
+    for name in names:
         cluster.restart_process(name)
-    cluster.get_active_gateway()
+    wait_until(lambda: cluster.get_status()["active_gateway"] in names, "a gateway takes over")
 
 
 def get_cpu_seconds(cluster: Cluster, *names: str) -> float:
@@ -110,7 +111,8 @@ def wait_until_idle(cluster: Cluster) -> None:
 
     def is_idle() -> bool:
         cpu_seconds = get_cpu_seconds(cluster, *names)
-        time.sleep(3)
+        # Longer than the delay before garbage is freed.
+        time.sleep(8)
         return get_cpu_seconds(cluster, *names) - cpu_seconds < 0.5
 
     wait_until(is_idle, "the storage nodes are idle", LONG_TIMEOUT_SECONDS)

@@ -2,6 +2,7 @@
 
 import errno
 import os
+import time
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
 
@@ -77,12 +78,14 @@ def test_a_tag_retains_its_snapshot_and_a_deleted_one_never_resolves_to_a_neighb
     assert os.listdir(directory / "tags") == []
 
 
-def test_a_snapshot_is_deleted_when_it_leaves_the_retention_period(start_cluster):
-    cluster = start_cluster(retention="6s", mounts=0)
-    first, second = write_version(cluster, 0), write_version(cluster, 1)
+def test_a_snapshot_is_retained_for_the_period_after_it_was_last_the_latest(start_cluster):
+    cluster = start_cluster(retention="3s", mounts=0)
+    first = write_version(cluster, 0)
+    time.sleep(3)
+    second = write_version(cluster, 1)
     wait_for_deletion(cluster, first["snapshot_id"])
-    sealed_at = datetime.fromisoformat(first["sealed_at"])
-    assert datetime.now(UTC) - sealed_at >= timedelta(seconds=6)
+    sealed_at = datetime.fromisoformat(second["sealed_at"])
+    assert datetime.now(UTC) - sealed_at >= timedelta(seconds=3)
     assert list_snapshot_ids(cluster) == [second["snapshot_id"]]
 
 

@@ -1,6 +1,8 @@
 """Storage nodes that crash, lose their disk or hold corrupt bytes."""
 
 import json
+import os
+import shutil
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -145,3 +147,46 @@ def test_verify_names_a_damaged_copy_and_a_node_that_is_down(cluster):
     assert list(report["invalid_copies"]) == ["storage-2"]
     assert report["invalid_copies"]["storage-2"]["unchecked_count"] == report["page_count"]
     assert "storage-2" in cluster.run_cli("verify", check=False).stdout
+
+
+def move_to_small_disk(cluster, name):
+    """Restarts a node on an empty tmpfs in its own mount namespace, and returns a path to that."""
+    process = cluster.get_process(name)
+    script = 'mount -t tmpfs -o size=256m,mode=0700 disk "$0" && exec "$@"'
+    wrapper = ["unshare", "--map-root-user", "--mount", "sh", "-c", script, process["data_dir"]]
+    process["command"] = wrapper + process["command"]
+    restart_storage_node(cluster, name)
+    wait_for_replication(cluster)
+    return Path(f"/proc/{process['pid']}/root{process['data_dir']}")
+
+
+def test_full_disks_refuse_writes_keep_serving_reads_and_recover(cluster):
+    directories = [
+        move_to_small_disk(cluster, name) for name in cluster.get_process_names("storage")
+    ]
+    append_rows(cluster, 0)
+    cluster.seal()
+    expected = cluster.execute(SUMMARY_QUERY)
+    for directory in directories:
+        with (directory / "ballast").open("wb") as file:
+            os.posix_fallocate(file.fileno(), 0, shutil.disk_usage(directory).free)
+
+    # The first write is admitted and then waits; the second is refused at once.
+    for message in ["outcome unknown.*disks are full", "disks are full"]:
+        with pytest.raises(Exception, match=message):
+            cluster.execute("INSERT INTO events VALUES (7)")
+    assert cluster.query(SUMMARY_QUERY) == expected
+
+    for directory in directories:
+        (directory / "ballast").unlink()
+
+    def try_write():
+        return cluster.run_cli("sql", "CREATE TABLE IF NOT EXISTS later (id INT)", check=False)
+
+    wait_until(lambda: try_write().returncode == 0, "writes resume")
+    append_rows(cluster, 1)
+    cluster.seal()
+    # The refused write has an unknown outcome.
+    assert cluster.query("SELECT count(*) FROM events WHERE value <> 7") == [(2 * ROW_COUNT,)]
+    wait_for_replication(cluster)
+    cluster.run_cli("verify")

@@ -21,7 +21,7 @@ pub struct SettingsOptions {
     /// Time for which a reader's lease lasts without a renewal [default: 60s].
     #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
     lease_duration: Option<Duration>,
-    /// Keep every snapshot younger than this [default: 1h].
+    /// Keep each snapshot for this long after a newer one is sealed [default: 1h].
     #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
     retention: Option<Duration>,
     /// Keep the last snapshot of each hour for this long [default: 0s].

@@ -63,7 +63,7 @@ pub struct Settings {
     /// How long a reader's lease lasts without a renewal.
     #[serde(with = "humantime_serde")]
     pub lease_duration: Duration,
-    /// Every snapshot younger than this is retained.
+    /// How long a snapshot is retained after a newer one is sealed.
     #[serde(with = "humantime_serde")]
     pub retention: Duration,
     /// The last snapshot of each hour is retained for this long.

@@ -292,7 +292,11 @@ impl Sequencer {
     }
 
     async fn run_call<T>(&self, call: impl Future<Output = Result<T>>) -> Result<T> {
-        self.0.lifecycle.failure.run(call).await?
+        tokio::select! {
+            biased;
+            result = self.0.lifecycle.failure.run(call) => result?,
+            error = self.0.wait_for_full_disks() => Err(error),
+        }
     }
 
     async fn run_confirmed(

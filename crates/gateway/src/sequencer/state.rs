@@ -30,6 +30,10 @@ use super::{Options, Outcome, Result, SequencerError};
 use crate::engine::{Engine, QueryRunner};
 use crate::store::Store;
 
+const DISK_FULL_MESSAGE: &str =
+    "the storage nodes' disks are full: free space or add a node, then retry";
+const DISK_FULL_CHECK_INTERVAL: Duration = Duration::from_secs(3);
+
 pub struct State {
     pub environment: Environment,
     pub options: Options,
@@ -103,11 +107,21 @@ impl State {
         self.lifecycle.refusal.check()?;
         if self.store.get_load().is_disk_full {
             return Err(SequencerError::ResourceExhausted(
-                "the storage nodes' disks are full: free space or add a node, then retry"
-                    .to_owned(),
+                DISK_FULL_MESSAGE.to_owned(),
             ));
         }
         Ok(())
+    }
+
+    /// Returns the error for a call that was admitted before the disks were known to be full. Its
+    /// write stays queued, and commits when space returns.
+    pub async fn wait_for_full_disks(&self) -> SequencerError {
+        loop {
+            tokio::time::sleep(DISK_FULL_CHECK_INTERVAL).await;
+            if self.store.get_load().is_disk_full {
+                return SequencerError::OutcomeUnknown(DISK_FULL_MESSAGE.to_owned());
+            }
+        }
     }
 
     /// Starts `future` in a task that only a failure cancels, and returns a future of its result.

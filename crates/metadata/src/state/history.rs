@@ -118,7 +118,8 @@ impl History {
             let is_last_of =
                 |period| sealed_at.0.div_euclid(period) != superseded_at.0.div_euclid(period);
             let age = now.duration_since(sealed_at);
-            let is_kept = age < settings.retention
+            // A lookup of any time inside the period succeeds, also after the database was idle.
+            let is_kept = now.duration_since(superseded_at.max(sealed_at)) < settings.retention
                 || (age < settings.hourly_retention && is_last_of(HOUR_MICROSECONDS))
                 || (age < settings.daily_retention && is_last_of(DAY_MICROSECONDS));
             (!is_kept).then_some(snapshot.record.id)

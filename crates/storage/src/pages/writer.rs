@@ -18,7 +18,6 @@ pub const MAX_QUEUED_WRITE_COUNT: usize = 256;
 /// A request is split into writes of about this size.
 const WRITE_BYTES: usize = 256 * 1024;
 /// The size of a group commit while the log is active: a log `fsync` may have to wait for one.
-/// journal/log-latency-beside-page-writes.md has the measurements.
 const SHARED_BATCH_BYTES: usize = 1024 * 1024;
 const EXCLUSIVE_BATCH_BYTES: usize = 16 * 1024 * 1024;
 /// It bounds the size of an index file when pages are small.
