@@ -7,8 +7,9 @@ import socket
 import subprocess
 from collections.abc import Iterator
 
+from harness.membership import reserve_address
 from harness.processes import ProcessGroup
-from harness.tools import find_free_ports, wait_until
+from harness.tools import wait_until
 
 BUCKET_NAME = "backups"
 
@@ -24,7 +25,7 @@ def run_s3_server(weed_binary: str) -> Iterator[dict[str, str]]:
         config_path.write_text(json.dumps({"identities": [identity]}))
         services = ["master", "volume", "filer", "s3"]
         flags = [f"{service}.port{suffix}" for service in services for suffix in ("", ".grpc")]
-        ports = dict(zip(flags, find_free_ports(len(flags)), strict=True))
+        ports = {flag: int(reserve_address().split(":")[1]) for flag in flags}
         command = [weed_binary, "server", "-ip=127.0.0.1", f"-dir={group.directory}", "-s3"]
         command += [f"-s3.config={config_path}", "-s3.port.iceberg=0", "-master.telemetry=false"]
         command += ["-master.volumeSizeLimitMB=1024", "-volume.max=100"]

@@ -3,7 +3,6 @@
 import contextlib
 import http.client
 import os
-import socket
 import subprocess
 import sys
 import time
@@ -38,14 +37,6 @@ def wait_until(
             raise TimeoutError(f"timed out after {timeout_seconds} s waiting until {description}")
         time.sleep(interval_seconds)
     return value
-
-
-def find_free_ports(count: int) -> list[int]:
-    with contextlib.ExitStack() as stack:
-        sockets = [
-            stack.enter_context(socket.create_server(("127.0.0.1", 0))) for _ in range(count)
-        ]
-        return [listener.getsockname()[1] for listener in sockets]
 
 
 def send_get_request(

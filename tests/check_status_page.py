@@ -11,8 +11,9 @@ import pyarrow as pa
 import pytest
 
 from harness import REPOSITORY_ROOT, wait_until
+from harness.membership import reserve_address
 from harness.processes import ProcessGroup
-from harness.tools import find_free_ports, send_get_request
+from harness.tools import send_get_request
 
 CHROMIUM_FLAGS = [
     "--headless",
@@ -59,7 +60,7 @@ class Browser:
 
 @pytest.fixture
 def browser():
-    [port] = find_free_ports(1)
+    port = reserve_address().split(":")[1]
     with contextlib.closing(ProcessGroup()) as group:
         group.spawn_process("chromedriver", ["chromedriver", f"--port={port}"])
         wait_until(lambda: "started" in group.read_log("chromedriver"), "ChromeDriver listens")

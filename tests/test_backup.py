@@ -44,7 +44,7 @@ def assert_restore_fails(cluster, url, expected_message):
 
 
 def test_backup_taken_during_ingest_restores_after_the_cluster_is_destroyed(url, start_cluster):
-    source = start_cluster(seal_interval="200ms")
+    source = start_cluster(seal_interval="1s")
     source.execute(CREATE_BLOBS, "CREATE TABLE events (id BIGINT)")
     stop = threading.Event()
 

@@ -9,7 +9,7 @@ import pytest
 
 from harness import wait_until
 from harness.endpoints import parse_snapshot_id
-from harness.tools import find_free_ports
+from harness.membership import reserve_address
 
 CREATE_ITEMS = (
     "CREATE OR REPLACE TABLE items AS SELECT hash(range + {}) AS value FROM range(1000000)"
@@ -24,16 +24,16 @@ def count_stored_pages(cluster):
 
 def start_clone_gateway(cluster, name):
     """Returns the endpoints of the database `name`."""
-    [port] = find_free_ports(1)
+    address = reserve_address()
     executable, _, config_path = cluster.get_process("gateway-0")["command"][:3]
     command = [executable, "--config", config_path, "gateway", "--database", name]
     command += ["--name", f"{name}-0", "--data-dir", cluster.data_directory / f"{name}-0"]
-    cluster.spawn_process(f"{name}-0", [*command, "--flight-listen", f"127.0.0.1:{port}"])
+    cluster.spawn_process(f"{name}-0", [*command, "--flight-listen", address])
     wait_until(
         lambda: cluster.run_cli_json("--database", name, "status")["active_gateway"],
         "the clone's gateway is active",
     )
-    uris = (f"grpc://127.0.0.1:{port}",)
+    uris = (f"grpc://{address}",)
     return dataclasses.replace(cluster.endpoints, database=name, flight_uris=uris)
 
 

@@ -53,7 +53,7 @@ fn format_status(report: &StatusReport) -> String {
             "active gateway".to_owned(),
             match &report.active_gateway {
                 Some(name) if report.is_gateway_recovering => {
-                    format!("{name}, recovering; its log names the nodes that it waits for")
+                    format!("{name}, recovering")
                 }
                 name => name.as_deref().unwrap_or("none").to_owned(),
             },
