@@ -11,8 +11,7 @@ from pathlib import Path
 
 import duckdb
 
-from bench.page_count import SMALL_PAGE_BYTES
-from bench.synthetic import DATABASE_NAME, SyntheticDatabase
+from bench.synthetic import DATABASE_NAME, SMALL_PAGE_BYTES, SyntheticDatabase
 from harness import Cluster
 from harness.tools import get_binary_path
 
