@@ -137,3 +137,12 @@ def test_ingest_after_a_failover_fails_with_its_transaction(cluster):
         cursor.adbc_ingest("events", pa.table({"id": [3]}), mode="append")
         connection.commit()
     assert list_ids(cluster, "events") == [3]
+
+
+def test_reused_cursor_writes_under_its_newest_idempotency_key(shared_cluster, table_name):
+    option = "adbc.flight.sql.rpc.call_header.idempotency-key"
+    with shared_cluster.endpoints.connect_writer() as connection, connection.cursor() as cursor:
+        for key in ["first", "second", "second"]:
+            cursor.adbc_statement.set_options(**{option: f"{table_name}-{key}"})
+            cursor.adbc_ingest(table_name, pa.table({"id": [1]}), "create_append")
+    assert shared_cluster.execute(f"SELECT count(*) FROM {table_name}") == [(2,)]

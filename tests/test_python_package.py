@@ -142,6 +142,18 @@ def test_writer_retries_an_error_that_a_standby_sends(cluster):
     assert cluster.execute("FROM totals") == [(1,)]
 
 
+def test_ingest_inherits_no_option_from_the_previous_one(cluster):
+    cluster.execute("CREATE SCHEMA staging")
+    with create_writer(cluster) as writer:
+        writer.ingest("items", pa.table({"id": [1]}), "create", schema_name="staging")
+        writer.ingest("items", pa.table({"id": [2]}), "create")
+        with pytest.raises(Exception, match="colour"):
+            writer.ingest("items", pa.table({"colour": ["red"]}))
+        writer.ingest("items", pa.table({"id": [3]}))
+    assert cluster.execute("FROM staging.items") == [(1,)]
+    assert cluster.execute("FROM main.items ORDER BY id") == [(2,), (3,)]
+
+
 def test_ingest_leaves_a_gateway_that_does_not_answer(cluster):
     cluster.execute("CREATE TABLE items (id BIGINT)")
     active_index = cluster.get_active_gateway_index()

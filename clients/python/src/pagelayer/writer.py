@@ -98,6 +98,7 @@ class Writer:
                 ca_file
             ).read_text()
         self._connection: flight_sql.Connection | None = None
+        self._shared_cursor: flight_sql.Cursor | None = None
         # The number of attempts that the last call made.
         self.attempt_count = 0
 
@@ -125,7 +126,8 @@ class Writer:
             cursor.adbc_ingest(table_name, open_stream(), mode, db_schema_name=schema_name)
 
         with open_replayable(data) as (open_stream, size_bytes):
-            self._write(send_stream, idempotency_key)
+            # A cursor would keep `schema_name` for later ingests.
+            self._write(send_stream, idempotency_key, is_cursor_shared=schema_name is None)
 
     def execute(
         self,
@@ -146,8 +148,10 @@ class Writer:
 
         return self._write(fetch_rows, None)
 
-    def call_with_retries(self, call: Callable[[flight_sql.Cursor], Value]) -> Value:
-        """Repeats `call` with a new cursor until a gateway answers. `call` must be idempotent."""
+    def call_with_retries(
+        self, call: Callable[[flight_sql.Cursor], Value], is_cursor_shared: bool = False
+    ) -> Value:
+        """Repeats `call` with a cursor until a gateway answers. `call` must be idempotent."""
         deadline, is_outcome_unknown, self.attempt_count = None, False, 0
         self._timeout_count = 0
         while True:
@@ -157,11 +161,7 @@ class Writer:
                     self._connection = flight_sql.connect(
                         self._uris[0], db_kwargs=self._options, autocommit=True
                     )
-                cursor = self._connection.cursor()
-                try:
-                    return call(cursor)
-                finally:
-                    close_cursor(cursor)
+                return self._call_with_cursor(self._connection, call, is_cursor_shared)
             except flight_sql.Error as error:
                 code = parse_grpc_code(error)
                 if code not in OUTCOME_UNKNOWN_CODES | REFUSAL_CODES:
@@ -183,21 +183,45 @@ class Writer:
     def close(self) -> None:
         """A later call connects again."""
         connection, self._connection = self._connection, None
+        cursor, self._shared_cursor = self._shared_cursor, None
+        if cursor is not None:
+            close_cursor(cursor)
         if connection is not None:
             with contextlib.suppress(flight_sql.Error):
                 connection.close()
 
+    def _call_with_cursor(
+        self,
+        connection: flight_sql.Connection,
+        call: Callable[[flight_sql.Cursor], Value],
+        is_cursor_shared: bool,
+    ) -> Value:
+        """Ingests share a cursor, because the driver collects all its garbage when one closes."""
+        if is_cursor_shared:
+            self._shared_cursor = self._shared_cursor or connection.cursor()
+            return call(self._shared_cursor)
+        cursor = connection.cursor()
+        try:
+            return call(cursor)
+        finally:
+            close_cursor(cursor)
+
     def _write(
-        self, call: Callable[[flight_sql.Cursor], Value], idempotency_key: str | None
+        self,
+        call: Callable[[flight_sql.Cursor], Value],
+        idempotency_key: str | None,
+        is_cursor_shared: bool = False,
     ) -> Value:
         key = idempotency_key or str(uuid.uuid4())
 
         def call_with_key(cursor: flight_sql.Cursor) -> Value:
-            cursor.adbc_statement.set_options(**{IDEMPOTENCY_KEY_OPTION: key})
+            # The driver adds a value to a header's earlier ones, unless it is empty.
+            for value in ["", key]:
+                cursor.adbc_statement.set_options(**{IDEMPOTENCY_KEY_OPTION: value})
             return call(cursor)
 
         try:
-            return self.call_with_retries(call_with_key)
+            return self.call_with_retries(call_with_key, is_cursor_shared)
         except OutcomeUnknownError as error:
             error.idempotency_key = key
             raise

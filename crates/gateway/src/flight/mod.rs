@@ -55,8 +55,11 @@ struct Call {
 impl Call {
     fn split_request<T>(request: Request<T>) -> Result<(Self, T), Status> {
         let (metadata, mut extensions, message) = request.into_parts();
+        // ADBC appends to a cursor's earlier values each time that the option is set.
         let idempotency_key = metadata
-            .get(IDEMPOTENCY_KEY_HEADER)
+            .get_all(IDEMPOTENCY_KEY_HEADER)
+            .iter()
+            .next_back()
             .map(|key| key.to_str().map(str::to_owned))
             .transpose();
         let idempotency_key = idempotency_key.map_err(|_| {
