@@ -21,7 +21,6 @@ MAXIMUM_MESSAGE_BYTES = 256 << 20
 # An ingest's timeout grows with its size, and doubles each time that it expires.
 INGEST_TIMEOUT_SECONDS = 3
 SLOW_INGEST_BYTES_PER_SECOND = 2 << 20
-DEADLINE_EXCEEDED_CODE = 4
 # Gateways remember a key for an hour, so a later retry could repeat its write.
 MAXIMUM_RETRY_TIMEOUT_SECONDS = 1800
 # The gRPC codes after which the write may have committed.
@@ -167,7 +166,7 @@ class Writer:
                 if code not in OUTCOME_UNKNOWN_CODES | REFUSAL_CODES:
                     raise
                 is_outcome_unknown |= code in OUTCOME_UNKNOWN_CODES
-                self._timeout_count += code == DEADLINE_EXCEEDED_CODE
+                self._timeout_count += code == "DeadlineExceeded"
                 deadline = deadline or time.monotonic() + self._retry_timeout_seconds
                 self.close()
                 if time.monotonic() >= deadline:
