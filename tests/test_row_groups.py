@@ -98,3 +98,20 @@ def test_checkpoints_vacuum_deleted_rows(cluster):
 def test_writer_cannot_change_the_vacuum_setting(shared_cluster):
     with pytest.raises(Exception, match="max_vacuum_tasks"):
         shared_cluster.execute("SET GLOBAL max_vacuum_tasks = 1000")
+
+
+def test_reopened_database_keeps_its_sessions(start_cluster):
+    cluster = start_cluster(gateway_arg="--engine-reopen-rows=1")
+    cluster.execute("CREATE SCHEMA sales; CREATE TABLE sales.events (id BIGINT PRIMARY KEY)")
+    with cluster.connect_writer() as connection, connection.cursor() as cursor:
+        cursor.execute("USE sales; CREATE TEMPORARY TABLE staging AS FROM range(3)")
+        for offset in range(3):
+            cursor.execute(f"INSERT OR IGNORE INTO events SELECT range + {offset} FROM staging")
+            assert cluster.query("SELECT count(*) FROM sales.events", cluster.seal()) == [
+                (3 + offset,)
+            ]
+    gateway = cluster.get_active_gateway()
+    assert cluster.sum_metric("pagelayer_gateway_engine_reopens_total", gateway) == 3
+    cluster.execute("INSERT INTO sales.events VALUES (9)")
+    cluster.kill_process(gateway)
+    assert cluster.execute("SELECT count(*) FROM sales.events") == [(6,)]

@@ -12,6 +12,7 @@ from typing import Any
 from bench.freight import clients, local
 from bench.freight.host import HostOptions, create_pagelayer_tasks, run_host
 from bench.freight.peers.run import measure_peer
+from bench.freight.records import Write
 from bench.freight.report import create_report, format_report
 from bench.freight.systems import GatewaySink
 from bench.freight.workload import Workload
@@ -120,7 +121,9 @@ def run_appends(
     report = create_report(result)
     print(format_report(report), file=sys.stderr)
     side_loads = summarize_loads(result.records)
-    row_count = report["rows_per_second"] * arguments.duration
+    row_count = sum(
+        options.workload.jobs[write.job_index].batch_row_count for write in result.select(Write)
+    )
     row_count += sum(load["row_count"] for load in side_loads.values())
     growth_bytes = report["database_bytes"] - size_before
     return {

@@ -37,6 +37,7 @@ pub enum Request {
         is_read_only: bool,
         storage_version: Option<String>,
         vacuum_share: f64,
+        reopen_row_count: u64,
         settings: InstanceSettings,
     },
     Ping,
@@ -96,7 +97,8 @@ pub enum Reply {
     Table(Option<TableDefinition>),
     Name(TableName),
     Tables(Vec<pagelayer_core::TableSummary>),
-    Checkpoint(CheckpointOutcome),
+    /// With whether the engine then reopened the database.
+    Checkpoint(CheckpointOutcome, bool),
     /// The schema of the rows.
     FileOpened {
         header_line: Option<u64>,

@@ -14,6 +14,7 @@ use pagelayer_engine_protocol::types::{
 use crate::checkpoint_threads::{CheckpointThreads, THREADS_SETTING};
 use crate::duckdb::{Connection, Instance};
 use crate::guard::{Guard, SESSION_SETTINGS};
+use crate::reopen::Reopener;
 use crate::vacuum::{VACUUM_SETTING, Vacuum};
 
 /// How far the threads of a query may run ahead of the caller that fetches its rows.
@@ -26,6 +27,7 @@ pub struct Database {
     pub guard: Guard,
     pub vacuum: Vacuum,
     pub checkpoint_threads: CheckpointThreads,
+    pub reopener: Reopener,
 }
 
 impl Database {
@@ -34,6 +36,7 @@ impl Database {
         is_read_only: bool,
         storage_version: Option<&str>,
         vacuum_share: f64,
+        reopen_row_count: u64,
         settings: &InstanceSettings,
     ) -> EngineResult<Self> {
         let open_cast_instance = || {
@@ -55,6 +58,7 @@ impl Database {
                 instance,
                 cast_instance,
                 guard,
+                reopener: Reopener::new(convert_path(database_file)?, reopen_row_count),
                 vacuum: Vacuum::new(vacuum_share, settings.thread_count),
             })
         })

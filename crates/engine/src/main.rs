@@ -12,6 +12,7 @@ mod interrupt;
 mod normalize;
 mod output;
 mod partition;
+mod reopen;
 mod server;
 mod session;
 mod tables;

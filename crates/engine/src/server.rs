@@ -157,6 +157,7 @@ fn handle_request(
             is_read_only,
             storage_version,
             vacuum_share,
+            reopen_row_count,
             settings,
         } => {
             let database = Database::open(
@@ -164,6 +165,7 @@ fn handle_request(
                 is_read_only,
                 storage_version.as_deref(),
                 vacuum_share,
+                reopen_row_count,
                 &settings,
             )?;
             DATABASE

@@ -15,6 +15,7 @@ use crate::duckdb::{Connection, Parameters, QueryResult, Statement, TypedName};
 use crate::guard::ApprovedStatement;
 use crate::interrupt::CallState;
 use crate::output::Output;
+use crate::reopen::DatabaseUse;
 use crate::{partition, tables};
 
 enum OpenResult {
@@ -35,10 +36,13 @@ pub struct Session {
     is_in_transaction: bool,
     has_changed_settings: bool,
     has_temporary_definitions: bool,
+    /// The last field, so that it outlives the connection's transaction.
+    database_use: Option<DatabaseUse<'static>>,
 }
 
 impl Session {
     pub fn new(database: &'static Database, calls: Arc<CallState>) -> EngineResult<Self> {
+        let _database_use = database.reopener.start_use();
         let connection = database.instance.connect()?;
         connection.deny_file_references()?;
         calls.set_interrupt_handle(connection.get_interrupt_handle());
@@ -53,6 +57,7 @@ impl Session {
             is_in_transaction: false,
             has_changed_settings: false,
             has_temporary_definitions: false,
+            database_use: None,
         })
     }
 
@@ -61,6 +66,12 @@ impl Session {
         request: Request,
         rows: Option<Rows>,
     ) -> EngineResult<(Reply, Vec<Rows>)> {
+        let reopener = &self.database.reopener;
+        if self.database_use.is_none()
+            && !matches!(request, Request::CastBatch(_) | Request::Checkpoint)
+        {
+            self.database_use = Some(reopener.start_use());
+        }
         let is_begin = matches!(request, Request::Begin);
         self.is_in_transaction &= !matches!(request, Request::Commit | Request::Rollback);
         let _call = (!matches!(request, Request::Checkpoint | Request::CastBatch(_)))
@@ -68,6 +79,12 @@ impl Session {
         let result = self.dispatch(request, rows);
         self.is_in_transaction |= is_begin && result.is_ok();
         self.has_failed = result.is_err() || (self.has_failed && !is_begin);
+        if let Ok((Reply::RowCount(row_count), _)) = result {
+            reopener.record_written_rows(row_count);
+        }
+        if !self.is_in_transaction && !matches!(self.result, Some(OpenResult::Streaming(_))) {
+            self.database_use = None;
+        }
         result
     }
 
@@ -178,19 +195,31 @@ impl Session {
                 })?
                 .map_or(Reply::Done, Reply::RowCount),
             Request::ListTables => Reply::Tables(partition::summarize_tables(connection)?),
-            Request::Checkpoint => {
-                Reply::Checkpoint(match self.database.run_checkpoint(connection) {
-                    Ok(()) => CheckpointOutcome::Done,
-                    Err(error) if error.kind == EngineErrorKind::Conflict => {
-                        CheckpointOutcome::Refused {
-                            reason: error.message,
-                        }
-                    }
-                    Err(error) => return Err(error),
-                })
-            }
+            Request::Checkpoint => self.checkpoint()?,
         };
         Ok((reply, streams))
+    }
+
+    fn checkpoint(&self) -> EngineResult<Reply> {
+        let Database {
+            instance,
+            reopener,
+            ..
+        } = self.database;
+        match self.database.run_checkpoint(&self.connection) {
+            Ok(()) => Ok(Reply::Checkpoint(
+                CheckpointOutcome::Done,
+                reopener.reopen_if_due(instance)?,
+            )),
+            Err(EngineError {
+                kind: EngineErrorKind::Conflict,
+                message: reason,
+            }) => Ok(Reply::Checkpoint(
+                CheckpointOutcome::Refused { reason },
+                false,
+            )),
+            Err(error) => Err(error),
+        }
     }
 
     fn approve(&self, sql: &str) -> EngineResult<ApprovedStatement> {

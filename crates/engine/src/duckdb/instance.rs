@@ -43,6 +43,22 @@ impl Instance {
     /// Attaches `path` as the default database of later connections.
     pub fn attach(&mut self, name: &str, path: &str, options: &[(&str, &str)]) -> EngineResult<()> {
         name.clone_into(&mut self.catalog);
+        self.attach_default(path, options)
+    }
+
+    /// No connection may have a transaction.
+    pub fn reattach(&self, path: &str) -> EngineResult<()> {
+        // SAFETY: the instance and the name outlive the call.
+        unsafe {
+            call!(duckdb_v2_instance_detach(
+                self.handle,
+                &(&self.catalog).into()
+            ))?
+        };
+        self.attach_default(path, &[])
+    }
+
+    fn attach_default(&self, path: &str, options: &[(&str, &str)]) -> EngineResult<()> {
         // SAFETY: the handles and the strings outlive the calls.
         unsafe {
             let attach_options = Owned::new(
@@ -58,7 +74,7 @@ impl Instance {
             }
             call!(duckdb_v2_instance_attach(
                 self.handle,
-                &name.into(),
+                &(&self.catalog).into(),
                 &path.into(),
                 attach_options.handle,
                 true

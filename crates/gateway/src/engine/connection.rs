@@ -272,7 +272,11 @@ impl EngineConnection for ProcessConnection {
 
     async fn checkpoint(&mut self) -> EngineResult<CheckpointOutcome> {
         match self.call(Request::Checkpoint, &[]).await?.0 {
-            Reply::Checkpoint(outcome) => Ok(outcome),
+            Reply::Checkpoint(outcome, has_reopened) => {
+                metrics::counter!("pagelayer_gateway_engine_reopens_total")
+                    .increment(has_reopened.into());
+                Ok(outcome)
+            }
             reply => Err(create_reply_error(reply)),
         }
     }

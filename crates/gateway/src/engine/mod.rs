@@ -40,6 +40,10 @@ pub struct EngineOptions {
     /// groups. It delays snapshots by that share of the seal interval; 0 turns it off [default: 2].
     #[arg(long, value_name = "PERCENT", value_parser = clap::value_parser!(u8).range(0..=100))]
     pub vacuum_percent: Option<u8>,
+    /// The engine reopens the database after writing this many rows, which frees about 0.4 bytes
+    /// for each outside its memory limit [default: 2000000000].
+    #[arg(long, value_name = "COUNT")]
+    pub engine_reopen_rows: Option<u64>,
 }
 
 /// The files of one engine.

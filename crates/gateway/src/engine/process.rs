@@ -34,6 +34,7 @@ use super::*;
 const BINARY_NAME: &str = "pagelayer-engine";
 const DEFAULT_VACUUM_PERCENT: u8 = 2;
 const LOWEST_PRIORITY: i32 = 19;
+const DEFAULT_REOPEN_ROWS: u64 = 2_000_000_000;
 const MAX_CONCURRENT_CASTS: usize = 16;
 
 #[derive(Clone, Debug)]
@@ -141,6 +142,10 @@ impl EngineLauncher for ProcessLauncher {
                     .vacuum_percent
                     .unwrap_or(DEFAULT_VACUUM_PERCENT),
             ) / 100.0,
+            reopen_row_count: self
+                .options
+                .engine_reopen_rows
+                .unwrap_or(DEFAULT_REOPEN_ROWS),
             settings: self.prepare_instance(files.spill_directory).await?,
         };
         let process = self.spawn()?;

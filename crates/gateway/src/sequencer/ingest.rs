@@ -227,10 +227,13 @@ impl State {
             }
             .encode();
             let (body_offset, schema) = (header.len(), description.schema.clone());
+            let compress = match self.options.zstd_log {
+                true => SequencerRecord::encode_with_zstd,
+                false => SequencerRecord::encode,
+            };
             let encode_record = move || -> Result<_> {
                 let payload = Bytes::from(encode_batches(header, &schema, &batches)?);
-                Ok((payload.len() <= MAX_RECORD_BYTES)
-                    .then(|| (SequencerRecord::encode(&payload), payload)))
+                Ok((payload.len() <= MAX_RECORD_BYTES).then(|| (compress(&payload), payload)))
             };
             let encoded = if size_bytes <= MAX_INLINE_ENCODING_BYTES {
                 encode_record()

@@ -13,6 +13,11 @@ pub struct Options {
     /// Commit every ingest in the engine before acknowledging it. Slower; for comparisons.
     #[arg(long)]
     pub force_statement_path: bool,
+    // Off by default: it sends 29% fewer log bytes, but each append takes twice as long to
+    // compress. Turn it on when the gateway's network link is the limit (journal/append-path.md).
+    /// Compress appends in the log with zstd instead of LZ4: fewer bytes sent, more CPU.
+    #[arg(long)]
+    pub zstd_log: bool,
     /// Acknowledged appends that may wait in memory for the engine. Writers wait beyond that.
     #[arg(long, value_name = "SIZE", default_value = "1GiB")]
     pub max_backlog_size: ByteSize,

@@ -18,6 +18,8 @@ const HEADER_BYTES: usize = 7;
 const MAX_FRAGMENT_BYTES: usize = 2 * 1024 * 1024;
 
 const SEQUENCER_KIND: u8 = 0;
+const ZSTD_SEQUENCER_KIND: u8 = 8;
+const ZSTD_LEVEL: i32 = 1;
 const FILES_KIND: u8 = 4;
 const FIRST_FRAGMENT_FLAG: u8 = 1;
 const LAST_FRAGMENT_FLAG: u8 = 2;
@@ -29,6 +31,11 @@ pub struct SequencerRecord(pub(super) Bytes);
 impl SequencerRecord {
     pub fn encode(payload: &[u8]) -> Self {
         Self(encode_record(SEQUENCER_KIND, payload))
+    }
+
+    /// Smaller and slower than [`Self::encode`].
+    pub fn encode_with_zstd(payload: &[u8]) -> Self {
+        Self(encode_record(ZSTD_SEQUENCER_KIND, payload))
     }
 
     pub fn decode(&self) -> Result<Bytes, DecodeError> {
@@ -92,7 +99,7 @@ impl LogRecord {
         };
         FORMAT.check_version(u16::from_le_bytes([header[0], header[1]]))?;
         match header[2] {
-            SEQUENCER_KIND => Ok(Self::Sequencer(SequencerRecord(record))),
+            SEQUENCER_KIND | ZSTD_SEQUENCER_KIND => Ok(Self::Sequencer(SequencerRecord(record))),
             kind if kind & !(FIRST_FRAGMENT_FLAG | LAST_FRAGMENT_FLAG) == FILES_KIND => {
                 Ok(Self::FileFragment(FileFragment(record)))
             }
@@ -120,14 +127,19 @@ impl FragmentAssembler {
     }
 }
 
-/// Stores `body` as an LZ4 block if that is shorter, and otherwise as it is.
+/// Stores `body` compressed if that is shorter, and otherwise as it is.
 fn encode_record(kind: u8, body: &[u8]) -> Bytes {
     let mut record = vec![0; HEADER_BYTES + lz4_flex::block::get_maximum_output_size(body.len())];
     record[..2].copy_from_slice(&FORMAT.version.to_le_bytes());
     record[2] = kind;
     record[3..HEADER_BYTES].copy_from_slice(&(body.len() as u32).to_le_bytes());
-    match lz4_flex::block::compress_into(body, &mut record[HEADER_BYTES..]) {
-        Ok(length) if length < body.len() => record.truncate(HEADER_BYTES + length),
+    let output = &mut record[HEADER_BYTES..];
+    let length = match kind {
+        ZSTD_SEQUENCER_KIND => zstd::bulk::compress_to_buffer(body, output, ZSTD_LEVEL).ok(),
+        _ => lz4_flex::block::compress_into(body, output).ok(),
+    };
+    match length {
+        Some(length) if length < body.len() => record.truncate(HEADER_BYTES + length),
         _ => {
             record.truncate(HEADER_BYTES);
             record.extend_from_slice(body);
@@ -142,7 +154,11 @@ fn decode_body(record: &Bytes) -> Result<Bytes, DecodeError> {
     if body.len() == length {
         return Ok(body);
     }
-    lz4_flex::block::decompress(&body, length)
+    let plain = match record[2] {
+        ZSTD_SEQUENCER_KIND => zstd::bulk::decompress(&body, length),
+        _ => lz4_flex::block::decompress(&body, length).map_err(std::io::Error::other),
+    };
+    plain
         .map(Bytes::from)
         .map_err(|error| DecodeError::Malformed(format!("log record body: {error}")))
 }
@@ -176,6 +192,20 @@ mod tests {
             })
             .collect();
         assert_eq!(records, [expected]);
+    }
+
+    #[test]
+    fn both_codecs_restore_the_payload() {
+        for payload in [b"short".to_vec(), b"repeated".repeat(1000)] {
+            for encode in [SequencerRecord::encode, SequencerRecord::encode_with_zstd] {
+                let LogRecord::Sequencer(record) = LogRecord::parse(encode(&payload).0).unwrap()
+                else {
+                    panic!("expected a sequencer record");
+                };
+                assert!(record.encoded_bytes() < 100);
+                assert_eq!(record.decode().unwrap(), payload);
+            }
+        }
     }
 
     #[test]

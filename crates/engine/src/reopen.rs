@@ -1,0 +1,61 @@
+//! Bounds the memory outside DuckDB's limit. DuckDB keeps about 50 KB for each row group that it
+//! has written until the database is detached, so the engine reopens it now and then.
+
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use pagelayer_engine_protocol::types::{EngineError, EngineResult};
+use parking_lot::{RwLock, RwLockReadGuard};
+
+use crate::duckdb::Instance;
+
+/// How long a reopen waits for the other connections' requests. The next checkpoint tries again.
+const LOCK_TIMEOUT: Duration = Duration::from_millis(20);
+
+pub struct Reopener {
+    path: String,
+    max_row_count: u64,
+    /// Since the database was opened.
+    written_row_count: AtomicU64,
+    /// Shared by each connection that has a request, a transaction or a result in progress.
+    use_lock: RwLock<()>,
+}
+
+pub type DatabaseUse<'a> = RwLockReadGuard<'a, ()>;
+
+impl Reopener {
+    pub fn new(path: &str, max_row_count: u64) -> Self {
+        Self {
+            path: path.to_owned(),
+            max_row_count,
+            written_row_count: AtomicU64::new(0),
+            use_lock: RwLock::new(()),
+        }
+    }
+
+    pub fn start_use(&self) -> DatabaseUse<'_> {
+        self.use_lock.read()
+    }
+
+    pub fn record_written_rows(&self, row_count: u64) {
+        self.written_row_count
+            .fetch_add(row_count, Ordering::Relaxed);
+    }
+
+    /// Call it right after a checkpoint, when there is no WAL to replay. Returns whether it reopened.
+    pub fn reopen_if_due(&self, instance: &Instance) -> EngineResult<bool> {
+        if self.written_row_count.load(Ordering::Relaxed) < self.max_row_count {
+            return Ok(false);
+        }
+        let Some(_lock) = self.use_lock.try_write_for(LOCK_TIMEOUT) else {
+            return Ok(false);
+        };
+        self.written_row_count.store(0, Ordering::Relaxed);
+        match instance.reattach(&self.path) {
+            Ok(()) => Ok(true),
+            Err(error) => Err(EngineError::fatal(format!(
+                "cannot reopen the database: {error}"
+            ))),
+        }
+    }
+}
