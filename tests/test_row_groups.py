@@ -33,7 +33,7 @@ def test_appends_across_seals_fill_row_groups(start_cluster, storage_version):
     cluster = start_cluster(gateway_arg=f"--storage-version={storage_version}")
     cluster.execute("CREATE TABLE events (id BIGINT)")
     row_count = 0
-    for batch_rows in [100_000, 7, 30_000, 100_000, 500_000, 3_000, 5_000]:
+    for batch_rows in [115_000, 7, 30_000, 100_000, 500_000, 3_000, 5_000]:
         cluster.ingest("events", create_rows(row_count, row_count + batch_rows))
         row_count += batch_rows
         sizes = get_row_group_sizes(cluster, "events")

@@ -9,10 +9,12 @@ use std::collections::BTreeMap;
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
+use arrow::datatypes::{DataType, Field, Schema};
+use pagelayer_engine_protocol::frame::Rows;
 use pagelayer_engine_protocol::types::{EngineError, EngineResult, TableName};
 use parking_lot::Mutex;
 
-use crate::duckdb::{Connection, Instance};
+use crate::duckdb::{Connection, Input, Instance};
 use crate::tables::find_insert_target;
 
 /// DuckDB reads this setting when a checkpoint reaches each table.
@@ -125,7 +127,14 @@ impl Vacuum {
         drop(hints);
         let first_row_id = (last_row_id + 1).saturating_sub(row_count);
         let rows = format!("FROM {table} WHERE rowid BETWEEN {first_row_id} AND {last_row_id}");
-        let inserted_count = connection.run(&format!("INSERT INTO {table} {rows}"))?;
+        // A table scan alone would be inserted in parallel, which closes a row group that is 90%
+        // full. A serial source without rows prevents that.
+        let empty_schema = Schema::new(vec![Field::new("unused", DataType::Int32, true)]);
+        let serial_input = Input::register(Rows::empty(empty_schema.into()))?;
+        let inserted_count = connection.run(&format!(
+            "INSERT INTO {table} {rows} UNION ALL SELECT target.* FROM {} LEFT JOIN {table} AS target ON false",
+            serial_input.to_sql()
+        ))?;
         let deleted_count = connection.run(&format!("DELETE {rows}"))?;
         if inserted_count != deleted_count {
             return Err(EngineError::fatal(format!(
