@@ -67,6 +67,8 @@ def run_tasks(
     """Calls `on_progress` about once a second. Without `start_time`, starts when all are ready."""
     # NumPy's BLAS would start one idle thread for each core in every worker.
     os.environ["OPENBLAS_NUM_THREADS"] = "1"
+    # By default the ADBC driver's Go runtime collects garbage after every 4 MB of batches.
+    os.environ.setdefault("GOGC", "1000")
     context = multiprocessing.get_context("spawn")
     workers = {}
     records: list[Any] = []

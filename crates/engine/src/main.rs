@@ -2,6 +2,7 @@
 //!
 //! It ends only by `_exit` or a signal, so DuckDB never runs its shutdown code against the volume.
 
+mod bulk_insert;
 mod cast;
 mod checkpoint_threads;
 mod database;

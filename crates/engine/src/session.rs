@@ -9,6 +9,7 @@ use pagelayer_engine_protocol::frame::Rows;
 use pagelayer_engine_protocol::messages::{Reply, Request};
 use pagelayer_engine_protocol::types::*;
 
+use crate::bulk_insert::BulkInsert;
 use crate::cast::Caster;
 use crate::database::Database;
 use crate::duckdb::{Connection, Parameters, QueryResult, Statement, TypedName};
@@ -167,9 +168,8 @@ impl Session {
             }
             Request::CreateTable(table, mode) => {
                 let schema = require_rows(rows)?.schema;
-                let table =
-                    self.run_atomically(|| tables::create_table(connection, &table, schema, mode))?;
-                self.describe_table(&table, &mut streams)?
+                self.run_atomically(|| tables::create_table(connection, &table, schema, mode))?;
+                Reply::Done
             }
             Request::CastBatch(table) => {
                 for batch in require_rows(rows)?.batches {
@@ -313,6 +313,14 @@ impl Session {
         }
         self.has_changed_settings |= analysis.kind == StatementKind::Session;
         self.has_temporary_definitions |= approved.defines_temporary_object;
+        if let Some(batch) = &parameters
+            && let Some(insert) = BulkInsert::prepare(&self.connection, approved, batch)?
+        {
+            return Ok((
+                self.run_atomically(|| insert.run(&self.connection, batch))?,
+                None,
+            ));
+        }
         let parameter_rows = self
             .connection
             .convert_parameters(&approved.statement, parameters)?;

@@ -186,13 +186,12 @@ pub fn append_rows(connection: &Connection, name: &TableName, rows: Rows) -> Eng
     ))
 }
 
-/// Creates the table, and returns a reference that names exactly it.
 pub fn create_table(
     connection: &Connection,
     table: &TableReference,
     schema: SchemaRef,
     mode: CreateMode,
-) -> EngineResult<TableReference> {
+) -> EngineResult<()> {
     let name = resolve_new_table(connection, table)?;
     check_table_is_writable(&name)?;
     let columns: Vec<_> = get_column_names(&schema)?
@@ -227,5 +226,11 @@ pub fn create_table(
         columns.join(", "),
         input.to_sql()
     ))?;
-    Ok(reference)
+    if find_table(connection, &reference)?.is_none() {
+        return Err(EngineError::new(
+            EngineErrorKind::AlreadyExists,
+            format!("{} exists and is not a table", table.to_sql()),
+        ));
+    }
+    Ok(())
 }

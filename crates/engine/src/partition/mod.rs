@@ -16,6 +16,7 @@ mod registry;
 mod sizes;
 mod statement;
 
+pub use clauses::unquote;
 pub use execution::execute;
 pub use layout::{drop_table, list_full_tables, roll_table};
 pub use merge::merge_partitions;

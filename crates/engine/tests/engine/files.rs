@@ -43,11 +43,11 @@ impl Loader {
             .readers
             .read_upload(upload, None, options, table.map(|table| table.definition))
             .await?;
-        let table = self
-            .fixture
-            .connection
+        let connection = &mut self.fixture.connection;
+        connection
             .create_table(&reference, rows.schema, CreateMode::CreateIfMissing)
             .await?;
+        let table = connection.describe_table(&reference).await?.unwrap();
         self.fixture.run(&format!("TRUNCATE {table_name}")).await?;
         self.fixture
             .connection

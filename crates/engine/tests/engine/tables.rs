@@ -255,10 +255,16 @@ async fn tables_are_created_from_arrow_schemas() {
             name: "My.\"Table\"".to_owned(),
         };
         let name = fixture.connection.resolve_table(&reference).await.unwrap();
-        let table = fixture
+        fixture
             .connection
             .create_table(&reference, batch.schema(), CreateMode::Create)
             .await
+            .unwrap();
+        let table = fixture
+            .connection
+            .describe_table(&reference)
+            .await
+            .unwrap()
             .unwrap();
         assert_eq!(
             (&table.definition.name, name.is_temporary()),

@@ -244,19 +244,9 @@ impl EngineConnection for ProcessConnection {
         table: &TableReference,
         schema: SchemaRef,
         mode: CreateMode,
-    ) -> EngineResult<TableDescription> {
-        let description = self
-            .call_for_table(
-                Request::CreateTable(table.clone(), mode),
-                &[Rows::empty(schema)],
-            )
-            .await?;
-        description.ok_or_else(|| {
-            EngineError::new(
-                EngineErrorKind::AlreadyExists,
-                format!("{} exists and is not a table", table.to_sql()),
-            )
-        })
+    ) -> EngineResult<()> {
+        let request = Request::CreateTable(table.clone(), mode);
+        self.call(request, &[Rows::empty(schema)]).await.map(drop)
     }
 
     async fn resolve_table(&mut self, table: &TableReference) -> EngineResult<TableName> {

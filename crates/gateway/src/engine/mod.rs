@@ -182,7 +182,7 @@ pub trait EngineConnection: Send + 'static {
         table: &TableReference,
         schema: SchemaRef,
         mode: CreateMode,
-    ) -> EngineResult<TableDescription>;
+    ) -> EngineResult<()>;
 
     /// The name that `table` has if it exists, or would have once created.
     async fn resolve_table(&mut self, table: &TableReference) -> EngineResult<TableName>;

@@ -278,14 +278,14 @@ impl EngineConnection for ModelConnection {
         table: &TableReference,
         _: SchemaRef,
         mode: CreateMode,
-    ) -> EngineResult<TableDescription> {
+    ) -> EngineResult<()> {
         self.database.begin_call().await?;
         if mode == CreateMode::Replace {
             self.replace_table(&table.name).await?;
         } else {
             (self.make_change(Change::CreateTable(table.name.clone()))).await?;
         }
-        Ok(describe_table(&table.name))
+        Ok(())
     }
 
     async fn resolve_table(&mut self, table: &TableReference) -> EngineResult<TableName> {

@@ -1,0 +1,228 @@
+//! Runs `INSERT ... VALUES (?, ...)` for many parameter rows as one `INSERT ... SELECT`, with the
+//! result that running it row by row would have. Any other statement runs row by row.
+//!
+//! With a conflict clause, rows with equal keys go into successive statements, in their order.
+
+use std::sync::Arc;
+
+use arrow::array::{AsArray, RecordBatch, UInt64Array};
+use arrow::compute::take_record_batch;
+use arrow::datatypes::{DataType, Field, Int64Type, Schema};
+use pagelayer_engine_protocol::types::*;
+
+use crate::duckdb::{Connection, Input, Token};
+use crate::guard::ApprovedStatement;
+use crate::partition::unquote;
+use crate::tables::read_definition;
+
+/// For fewer rows, reading the table's definition takes longer than inserting them one by one.
+const MIN_ROW_COUNT: usize = 16;
+
+pub struct BulkInsert {
+    /// The statement before and after its VALUES clause.
+    prefix: String,
+    suffix: String,
+    select_list: String,
+    /// The key as expressions of the parameters, if the statement has a conflict clause.
+    key_expressions: Option<String>,
+}
+
+impl BulkInsert {
+    pub fn prepare(
+        connection: &Connection,
+        approved: &ApprovedStatement,
+        parameters: &RecordBatch,
+    ) -> EngineResult<Option<Self>> {
+        let analysis = &approved.analysis;
+        let [table] = &analysis.written_tables[..] else {
+            return Ok(None);
+        };
+        if parameters.num_rows() < MIN_ROW_COUNT
+            || analysis.returns_rows
+            || analysis.writes_unknown_tables
+            || approved.partition_statement.is_some()
+        {
+            return Ok(None);
+        }
+        let sql = approved.statement.get_text()?;
+        let tokens = connection.tokenize(&sql)?;
+        let Some((head, tail)) = split_at_values(&tokens, parameters.num_columns()) else {
+            return Ok(None);
+        };
+        let Some(path) = connection.find_table(&table.to_reference())? else {
+            return Ok(None);
+        };
+        let definition = read_definition(connection, &path)?;
+        let Some(keys) = read_keys(connection, &path)?.filter(|_| !definition.has_triggers) else {
+            return Ok(None);
+        };
+        let insert = Self {
+            prefix: sql[..tokens[head.len()].range.start].to_owned(),
+            suffix: tail
+                .first()
+                .map_or("", |token| &sql[token.range.start..])
+                .to_owned(),
+            select_list: "*".to_owned(),
+            key_expressions: None,
+        };
+        if analysis.kind == StatementKind::Insert {
+            return Ok(Some(insert));
+        }
+        let is_first_key = |(number, _): &(String, String)| *number == keys[0].0;
+        if keys.is_empty()
+            || !keys.iter().all(is_first_key)
+            || definition.has_indexes
+            || analysis.uses_sequences
+        {
+            return Ok(None);
+        }
+        let column_names: Vec<String> = match head.iter().position(|token| token.is("(")) {
+            Some(index) => head[index + 1..].iter().step_by(2).map(unquote).collect(),
+            None => Vec::from_iter(definition.columns.iter().map(|column| column.name.clone())),
+        };
+        // In a SELECT, `excluded` would otherwise have the parameters' types.
+        let create_cast = |name: &String| {
+            let is_equal = |other: &String| other.eq_ignore_ascii_case(name);
+            let index = column_names.iter().position(is_equal)?;
+            let column = definition
+                .columns
+                .iter()
+                .find(|column| is_equal(&column.name))?;
+            Some(format!("CAST(c{index} AS {})", column.duckdb_type))
+        };
+        let casts: Option<Vec<_>> = column_names.iter().map(create_cast).collect();
+        let key_casts: Option<Vec<_>> = (keys.iter())
+            .map(|(_, name)| create_cast(name).filter(|_| !may_assign(tail, name)))
+            .collect();
+        Ok(casts.zip(key_casts).map(|(casts, key_casts)| Self {
+            select_list: casts.join(", "),
+            key_expressions: Some(key_casts.join(", ")),
+            ..insert
+        }))
+    }
+
+    /// Returns the changed row count. Call it in a transaction.
+    pub fn run(&self, connection: &Connection, parameters: &RecordBatch) -> EngineResult<u64> {
+        let mut changed_row_count = 0;
+        for batch in self.separate_equal_keys(connection, parameters)? {
+            let input = Input::register(batch.into())?;
+            let (prefix, source, suffix) = (&self.prefix, input.to_sql(), &self.suffix);
+            changed_row_count += connection.run(&format!(
+                "{prefix} SELECT {} FROM {source} {suffix}",
+                self.select_list
+            ))?;
+        }
+        Ok(changed_row_count)
+    }
+
+    /// Batch `n` holds the `n`th row of each key.
+    fn separate_equal_keys(
+        &self,
+        connection: &Connection,
+        parameters: &RecordBatch,
+    ) -> EngineResult<Vec<RecordBatch>> {
+        let Some(key) = &self.key_expressions else {
+            return Ok(vec![parameters.clone()]);
+        };
+        let mut fields = parameters.schema_ref().fields().to_vec();
+        fields.push(Field::new("row_index", DataType::UInt64, false).into());
+        let mut columns = parameters.columns().to_vec();
+        columns.push(Arc::new(UInt64Array::from_iter_values(
+            0..parameters.num_rows() as u64,
+        )));
+        let input =
+            Input::register(RecordBatch::try_new(Arc::new(Schema::new(fields)), columns)?.into())?;
+        let order = format!("ORDER BY c{}", parameters.num_columns());
+        let ranks = connection.query(&format!(
+            "SELECT row_number() OVER (PARTITION BY {key} {order}) FROM {} {order}",
+            input.to_sql()
+        ))?;
+        let ranks = (ranks.batches.iter())
+            .flat_map(|batch| batch.column(0).as_primitive::<Int64Type>().values());
+        let mut row_indexes: Vec<Vec<u64>> = Vec::new();
+        for (row_index, &rank) in (0..).zip(ranks) {
+            row_indexes.resize_with(row_indexes.len().max(rank as usize), Vec::new);
+            row_indexes[rank as usize - 1].push(row_index);
+        }
+        let take_rows = |indexes| Ok(take_record_batch(parameters, &UInt64Array::from(indexes))?);
+        row_indexes.into_iter().map(take_rows).collect()
+    }
+}
+
+/// The tokens around `VALUES (?, ...)`, if that lists each parameter in order and nothing else in
+/// the statement uses a parameter or reads a table.
+fn split_at_values<'a>(
+    tokens: &'a [Token<'a>],
+    parameter_count: usize,
+) -> Option<(&'a [Token<'a>], &'a [Token<'a>])> {
+    let start = tokens.iter().position(|token| token.is("values"))?;
+    let end = start + tokens[start..].iter().position(|token| token.is(")"))?;
+    let (head, tail) = (&tokens[..start], &tokens[end + 1..]);
+    let row: String = tokens[start + 1..=end]
+        .iter()
+        .map(|token| token.text)
+        .collect();
+    let numbered = Vec::from_iter((1..=parameter_count).map(|number| format!("${number}")));
+    let is_parameter_list = [vec!["?"; parameter_count].join(","), numbered.join(",")]
+        .iter()
+        .any(|list| row == format!("({list})"));
+    let is_simple = |token: &Token| {
+        !token.text.starts_with(['?', '$']) && !token.is_any(&["select", "from", "by"])
+    };
+    (is_parameter_list
+        && head.first()?.is("insert")
+        && tail
+            .first()
+            .is_none_or(|token| token.is_any(&["on", ";"]) || token.text.is_empty())
+        && head.iter().chain(tail).all(is_simple))
+    .then_some((head, tail))
+}
+
+/// Whether the conflict clause may give `column` another value than the inserted row's.
+fn may_assign(clause: &[Token], column: &str) -> bool {
+    let is_column = |token: &Token| unquote(token).eq_ignore_ascii_case(column);
+    let mut assignments = clause
+        .iter()
+        .enumerate()
+        .skip_while(|(_, token)| !token.is("set"));
+    assignments.any(|(index, token)| {
+        token.is_any(&["set", ","])
+            && match &clause[index + 1..] {
+                [name, equals, row, _, source, rest @ ..]
+                    if equals.is("=")
+                        && row.is("excluded")
+                        && is_column(name)
+                        && is_column(source) =>
+                {
+                    rest.first()
+                        .is_some_and(|next| !next.is_any(&[",", "where", ";", ""]))
+                }
+                [first, ..] => first.is("(") || is_column(first),
+                [] => false,
+            }
+    })
+}
+
+/// The constraint number and the name of each key column. `None` if rows can depend on each other
+/// in another way: through a foreign key, or a collation.
+fn read_keys(
+    connection: &Connection,
+    path: &[String],
+) -> EngineResult<Option<Vec<(String, String)>>> {
+    let filter = "WHERE database_name = $1 AND schema_name = $2 AND table_name = $3";
+    let sql = format!(
+        "SELECT constraint_type, constraint_index, unnest(constraint_column_names) FROM system.main.duckdb_constraints() {filter}
+         UNION ALL SELECT 'COLLATE', 0, NULL FROM system.main.duckdb_tables() {filter} AND sql ILIKE '%collate%'"
+    );
+    let mut keys = Vec::new();
+    for row in connection.query_text(&sql, &Vec::from_iter(path.iter().map(String::as_str)))? {
+        let [kind, number, name] =
+            std::array::from_fn(|index| row[index].clone().unwrap_or_default());
+        match kind.as_str() {
+            "NOT NULL" | "CHECK" => {}
+            "PRIMARY KEY" | "UNIQUE" => keys.push((number, name)),
+            _ => return Ok(None),
+        }
+    }
+    Ok(Some(keys))
+}
