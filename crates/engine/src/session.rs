@@ -202,9 +202,7 @@ impl Session {
 
     fn checkpoint(&self) -> EngineResult<Reply> {
         let Database {
-            instance,
-            reopener,
-            ..
+            instance, reopener, ..
         } = self.database;
         match self.database.run_checkpoint(&self.connection) {
             Ok(()) => Ok(Reply::Checkpoint(
