@@ -10,7 +10,7 @@ PEERS ?= duckdb-server ducklake
 # Each test worker runs a cluster of ten processes.
 TEST_WORKERS ?= $(shell n=$$(nproc); echo $$((n < 3 ? 3 : n > 8 ? 8 : n)))
 
-.PHONY: build dist fixtures test-browser test-deployment test test-rust test-python demo bench history simulate lint tools libduckdb check-prerequisites
+.PHONY: build dist fixtures test-browser test-deployment test test-rust test-python demo bench history simulate fuzz lint tools libduckdb check-prerequisites
 
 build: libduckdb
 	cargo build --release --locked
@@ -49,6 +49,14 @@ history: build .venv/installed
 
 simulate:
 	cargo run --release --locked -p pagelayer-simulation -- sweep $(ARGS)
+
+FUZZ_SECONDS ?= 600
+fuzz: build .venv/installed
+	RUSTC_WORKSPACE_WRAPPER=$(CURDIR)/crates/fuzz/instrument-rustc \
+		cargo build --release --locked --bin pagelayer-fuzz --features pagelayer-fuzz/libfuzzer
+	mkdir -p target/fuzz/corpus
+	target/release/pagelayer-fuzz target/fuzz/corpus -artifact_prefix=target/fuzz/ -max_total_time=$(FUZZ_SECONDS)
+	PAGELAYER_FUZZ_CASES=20000 $(VENV)/pytest --timeout=0 tests/test_fuzz.py
 
 lint: check-prerequisites .venv/installed
 	cargo fmt --check

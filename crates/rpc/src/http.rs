@@ -1,6 +1,7 @@
 //! Serves HTTP/1.1, HTTP/2 and gRPC on a [`Listener`], with the limits that every port shares.
 
 use std::io;
+use std::sync::Arc;
 use std::time::Duration;
 
 use axum::body::Body;
@@ -8,12 +9,16 @@ use axum::extract::{Request, State};
 use axum::http::{StatusCode, header};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
+use hyper::body::Incoming;
 use hyper::client::conn::http2::SendRequest;
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use hyper_util::server::conn::auto::Builder;
 use hyper_util::service::TowerToHyperService;
 use pagelayer_core::Role;
 use tokio::io::{AsyncBufReadExt, BufReader};
+use tokio::sync::Notify;
+use tokio::time::timeout;
+use tower::ServiceExt;
 
 use crate::listener::{HANDSHAKE_TIMEOUT, Listener, Stream};
 use crate::tls::Tls;
@@ -29,6 +34,9 @@ const MAX_FRAME_BYTES: u32 = 1024 * 1024;
 const MAX_STREAM_COUNT: u32 = 1024;
 /// An idle HTTP/1.1 connection is closed after this long, and an idle HTTP/2 one is pinged.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
+/// An HTTP/2 connection that answers pings is closed after this long without a request. It holds
+/// its client's Flight SQL session, so this is well above the session's own idle timeout.
+const MAX_TIME_BETWEEN_REQUESTS: Duration = Duration::from_secs(24 * 3600);
 
 /// Serves `router` until the future is dropped.
 pub async fn serve_http(listener: Listener, router: axum::Router) -> std::convert::Infallible {
@@ -41,9 +49,8 @@ pub async fn serve_http_connection(
     stream: Box<dyn Stream>,
     router: axum::Router,
 ) -> io::Result<()> {
-    // The protocol detection below has no timeout of its own.
     let mut stream = BufReader::with_capacity(64, stream);
-    tokio::time::timeout(HANDSHAKE_TIMEOUT, stream.fill_buf()).await??;
+    timeout(HANDSHAKE_TIMEOUT, stream.fill_buf()).await??;
     let mut builder = Builder::new(TokioExecutor::new());
     builder
         .http1()
@@ -58,15 +65,33 @@ pub async fn serve_http_connection(
         .max_concurrent_streams(MAX_STREAM_COUNT)
         .keep_alive_interval(IDLE_TIMEOUT)
         .keep_alive_timeout(IDLE_TIMEOUT * 10);
-    builder
-        .serve_connection(TokioIo::new(stream), TowerToHyperService::new(router))
-        .await
-        .map_err(io::Error::other)
+    let has_request = Arc::new(Notify::new());
+    let service = router.map_request({
+        let has_request = has_request.clone();
+        move |request: Request<Incoming>| {
+            has_request.notify_one();
+            request
+        }
+    });
+    let connection =
+        builder.serve_connection(TokioIo::new(stream), TowerToHyperService::new(service));
+    // hyper has no timeout for the protocol detection or for the HTTP/2 handshake.
+    let wait_until_idle = async {
+        let mut max_wait = IDLE_TIMEOUT;
+        while (timeout(max_wait, has_request.notified()).await).is_ok() {
+            max_wait = MAX_TIME_BETWEEN_REQUESTS;
+        }
+    };
+    tokio::select! {
+        biased;
+        result = connection => result.map_err(io::Error::other),
+        () = wait_until_idle => Err(io::ErrorKind::TimedOut.into()),
+    }
 }
 
 /// Opens an HTTP/2 connection to `address` (`host:port`). It closes when the last sender is dropped.
 pub async fn connect_http2(tls: &Tls, address: &str) -> io::Result<SendRequest<Body>> {
-    let stream = tokio::time::timeout(HANDSHAKE_TIMEOUT, tls.connect(address, &["h2"])).await??;
+    let stream = timeout(HANDSHAKE_TIMEOUT, tls.connect(address, &["h2"])).await??;
     let mut builder = hyper::client::conn::http2::Builder::new(TokioExecutor::new());
     builder
         .initial_stream_window_size(STREAM_WINDOW_BYTES)

@@ -1,0 +1,48 @@
+//! Fuzz targets. None may panic or hang, whatever its input.
+//!
+//! A parser that is private to its crate is compiled here from the same source file.
+
+#![allow(
+    dead_code,
+    reason = "a target calls only the parsers of an included module"
+)]
+
+#[path = "../../engine/src/files/dates.rs"]
+mod dates;
+#[path = "../../mount/src/read_ahead/metadata.rs"]
+mod duckdb_metadata;
+#[path = "../../storage/src/envelope.rs"]
+mod envelope;
+#[path = "../../gateway/src/snapshot_files/request.rs"]
+mod file_request;
+#[path = "../../storage/src/log/frame.rs"]
+mod log_frame;
+#[path = "../../gateway/src/volume/record.rs"]
+mod log_record;
+#[path = "../../engine/src/files/numbers.rs"]
+mod numbers;
+#[path = "../../storage/src/pages/record.rs"]
+mod page_record;
+
+mod binary;
+mod text;
+
+pub struct Target {
+    pub name: &'static str,
+    /// Valid inputs, from which mutation starts.
+    pub create_seeds: fn() -> Vec<Vec<u8>>,
+    /// Returns whether the input was accepted.
+    pub parse: fn(&[u8]) -> bool,
+}
+
+pub const TARGETS: [Target; 9] = [
+    binary::PAGE,
+    binary::LAYER_CHUNK,
+    binary::STORAGE_FILE,
+    binary::LOG_RECORD,
+    binary::RPC_REQUEST,
+    binary::DUCKDB_METADATA,
+    text::SNAPSHOT_NAME,
+    text::RANGE_HEADER,
+    text::SPREADSHEET_CELL,
+];
