@@ -72,7 +72,11 @@ fn main() -> ExitCode {
     ) {
         pagelayer_mount::configure_allocator();
     }
-    let runtime = tokio::runtime::Runtime::new().expect("the process can start threads");
+    let mut builder = tokio::runtime::Builder::new_multi_thread();
+    if matches!(command, Command::Role(roles::RoleCommand::Metadata(_))) {
+        builder.worker_threads(pagelayer_metadata::WORKER_THREAD_COUNT);
+    }
+    let runtime = (builder.enable_all().build()).expect("the process can start threads");
     let result = runtime.block_on(run(global, command));
     // A blocking task, such as a read of standard input, must not delay the exit.
     runtime.shutdown_background();

@@ -11,3 +11,6 @@ mod state;
 pub mod testing;
 
 pub use server::{MetadataServer, Options, run, start};
+
+/// A request takes microseconds, so more threads mostly wake each other (journal/metadata-leader-load.md).
+pub const WORKER_THREAD_COUNT: usize = 2;

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use pagelayer_core::config::{CONFIG_FORMAT_VERSION, MetadataNode, Settings};
 pub use pagelayer_core::memory_disk::MemoryDisk;
-use pagelayer_core::{Config, Environment, Role, Token, TokenRecord};
+use pagelayer_core::{Config, Environment, Platform, Role, Timestamp, Token, TokenRecord};
 use pagelayer_rpc::memory::MemoryNetwork;
 use pagelayer_rpc::protocol::metadata::{GetStatus, MetadataError, MetadataResult};
 use pagelayer_rpc::{ProcessContext, Request};
@@ -43,6 +43,8 @@ pub fn create_config(member_count: usize, settings: Settings) -> Config {
 pub struct TestCluster {
     pub config: Config,
     pub network: MemoryNetwork,
+    /// For the nodes and contexts that are created from now on.
+    pub environment: Environment,
     /// What each node starts from. Replace an element while its node is stopped.
     pub disks: Vec<MemoryDisk>,
     pub servers: Vec<Option<MetadataServer>>,
@@ -54,6 +56,7 @@ impl TestCluster {
         let mut cluster = Self {
             config: create_config(member_count, settings),
             network: network.clone(),
+            environment: Environment::system(),
             disks: Vec::new(),
             servers: Vec::new(),
         };
@@ -67,7 +70,7 @@ impl TestCluster {
     /// A context whose requests come from `source_address`.
     pub fn create_context(&self, source_address: &str) -> ProcessContext {
         let rpc = (self.network).create_client(source_address, &self.config.token);
-        ProcessContext::new(self.config.clone(), Environment::system(), rpc)
+        ProcessContext::new(self.config.clone(), self.environment.clone(), rpc)
     }
 
     pub async fn start_node(&mut self, index: usize) {
@@ -125,4 +128,33 @@ impl TestCluster {
         }
         Err(MetadataError::Unavailable(last_reason))
     }
+}
+
+/// The system's platform, except that boot time follows tokio's paused clock.
+struct PausedPlatform(Instant);
+
+impl Platform for PausedPlatform {
+    fn wall_time(&self) -> Timestamp {
+        Environment::system().wall_time()
+    }
+
+    fn boot_time(&self) -> Duration {
+        self.0.elapsed()
+    }
+
+    fn random_u64(&self) -> u64 {
+        Environment::system().random_u64()
+    }
+
+    fn is_single_threaded(&self) -> bool {
+        true
+    }
+
+    fn enter_crash_point(&self, _name: &'static str) -> Option<Duration> {
+        None
+    }
+}
+
+pub fn create_paused_environment() -> Environment {
+    Environment::new(Arc::new(PausedPlatform(Instant::now())))
 }

@@ -1,41 +1,16 @@
 //! Leases against the real metadata service, under a paused clock.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use pagelayer_client::{ClientError, Cluster, Lease, LeaseOptions};
 use pagelayer_core::config::Settings;
-use pagelayer_core::{DatabaseId, Environment, Platform, SnapshotId, SnapshotSelector, Timestamp};
+use pagelayer_core::{DatabaseId, Environment, SnapshotId, SnapshotSelector};
+use pagelayer_metadata::testing::create_paused_environment;
 use pagelayer_rpc::protocol::metadata::{ListLeases, ListSnapshots, MetadataError, RevokeLease};
 use pagelayer_testing::{SyntheticDatabase, TestCluster, wait_until};
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
 const LEASE_DURATION: Duration = Duration::from_secs(10);
-
-/// The system's platform, except that boot time follows tokio's paused clock.
-struct PausedPlatform(Instant);
-
-impl Platform for PausedPlatform {
-    fn wall_time(&self) -> Timestamp {
-        Environment::system().wall_time()
-    }
-
-    fn boot_time(&self) -> Duration {
-        self.0.elapsed()
-    }
-
-    fn random_u64(&self) -> u64 {
-        Environment::system().random_u64()
-    }
-
-    fn is_single_threaded(&self) -> bool {
-        true
-    }
-
-    fn enter_crash_point(&self, _name: &'static str) -> Option<Duration> {
-        None
-    }
-}
 
 struct Fixture {
     /// Shared by every process of the reader's host.
@@ -63,7 +38,7 @@ impl Fixture {
             ..Settings::default()
         };
         let cluster = TestCluster::start_with(1, 3, settings).await;
-        let environment = Environment::new(Arc::new(PausedPlatform(Instant::now())));
+        let environment = create_paused_environment();
         let writer = cluster.connect("writer").await;
         let reader = connect_reader(&cluster, &environment, "reader");
         let database = SyntheticDatabase::create(&writer, "freight", 4096)

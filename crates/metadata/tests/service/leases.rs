@@ -134,3 +134,66 @@ async fn a_revoked_lease_keeps_its_pins_until_it_expires() {
     sleep_seconds(2.0).await;
     assert_eq!(list_snapshot_ids(&cluster).await, [3]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn peers_are_listed_only_when_they_have_changed() {
+    let (cluster, _) = start_with_snapshots(create_settings(), 1).await;
+    let add_peer = async |name: &str| {
+        let request = CreateLease {
+            database_id: DATABASE_ID,
+            holder: name.to_owned(),
+            peer_address: Some(name.to_owned()),
+            with_floor: true,
+            secret: SECRET,
+        };
+        cluster.call(request).await.unwrap().lease_id
+    };
+    let list_peers = async |known_version| {
+        let request = ListPeers {
+            database_id: DATABASE_ID,
+            known_version,
+        };
+        cluster.call(request).await.unwrap()
+    };
+    let lease_id = add_peer("first").await;
+    let version = list_peers(None).await.map(|list| list.version);
+    create_lease(&cluster).await;
+    assert_eq!(list_peers(version).await, None);
+    add_peer("second").await;
+    cluster
+        .call(ReleaseLease {
+            lease_id,
+            secret: SECRET,
+        })
+        .await
+        .unwrap();
+    assert_eq!(list_peers(version).await.unwrap().addresses, ["second"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn lease_updates_do_not_grow_the_raft_files_without_bound() {
+    let (cluster, _) = start_with_snapshots(Settings::default(), 1).await;
+    let lease_id = create_lease(&cluster).await;
+    let mut sizes = Vec::new();
+    for first_version in (0..24_000).step_by(500) {
+        let updates = (first_version..first_version + 500)
+            .map(|version| cluster.call(create_update(lease_id, version, 1, &[])));
+        futures::future::join_all(updates).await;
+        sleep_seconds(0.2).await;
+        sizes.push(
+            cluster
+                .disks
+                .iter()
+                .map(|disk| disk.used_bytes())
+                .max()
+                .unwrap(),
+        );
+    }
+    // Without purging, the second half would reach twice the size of the first.
+    let (first_half, second_half) = sizes.split_at(sizes.len() / 2);
+    let get_peak = |sizes: &[u64]| *sizes.iter().max().unwrap();
+    assert!(
+        get_peak(second_half) < get_peak(first_half) * 3 / 2,
+        "{sizes:?}"
+    );
+}

@@ -12,7 +12,7 @@ fn set_link_blocked(cluster: &TestCluster, first: usize, second: usize, is_block
     cluster.network.set_blocked(&second, &first, is_blocked);
 }
 
-fn set_isolated(cluster: &TestCluster, index: usize, is_isolated: bool) {
+pub fn set_isolated(cluster: &TestCluster, index: usize, is_isolated: bool) {
     for other_index in 0..cluster.servers.len() {
         set_link_blocked(cluster, index, other_index, is_isolated);
     }

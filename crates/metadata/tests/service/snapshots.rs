@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use pagelayer_core::config::Settings;
 use pagelayer_core::*;
+use pagelayer_metadata::testing::{create_node, create_paused_environment};
 use pagelayer_rpc::protocol::metadata::*;
 use tokio::time::Instant;
 
@@ -118,4 +119,33 @@ async fn a_clone_inherits_only_the_layers_of_its_snapshot() {
     });
     assert_eq!(roots.databases[1].manifest.layers, expected);
     assert_eq!(roots.databases[1].retained_snapshot_ids, [SnapshotId(2)]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_isolated_leader_promises_nothing_beyond_its_last_confirmation() {
+    let (mut cluster, _) = start_with_snapshots(Settings::default(), 1).await;
+    cluster.environment = create_paused_environment();
+    for index in 0..3 {
+        cluster.stop_node(index).await;
+        cluster.start_node(index).await;
+    }
+    sleep_seconds(5.0).await;
+    let request = GetLatest {
+        database_id: DATABASE_ID,
+    };
+    let leader = cluster.find_leader().await;
+    let (rpc, address) = (
+        cluster.create_context("client").rpc,
+        create_node(leader).address,
+    );
+    cluster.call(GetLiveRoots).await.unwrap();
+    crate::raft::set_isolated(&cluster, leader, true);
+    let promise_limit = Instant::now() + Settings::default().publication_delay;
+    let mut answer_count = 0;
+    while let Ok(Ok(latest)) = rpc.call(&address, &request, Duration::from_secs(5)).await {
+        assert!(Instant::now() + latest.valid_for <= promise_limit);
+        answer_count += 1;
+        sleep_seconds(0.01).await;
+    }
+    assert!(answer_count > 1);
 }

@@ -13,15 +13,17 @@ use pagelayer_client::{Cluster, Lease, LeaseOptions};
 use pagelayer_core::{Config, DatabaseId};
 use pagelayer_mount::LatestTracker;
 use pagelayer_rpc::ProcessContext;
-use pagelayer_rpc::protocol::metadata::{ListPeers, WatchDatabase};
+use pagelayer_rpc::protocol::metadata::{
+    ACTIVITY_REPORT_INTERVAL, ListPeers, ReportMount, WatchDatabase,
+};
 use tokio::io::AsyncReadExt;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
-// The intervals of a mount.
+// The intervals of a mount among 1,000.
 const WATCH_TIMEOUT: Duration = Duration::from_secs(10);
-const MEMBERSHIP_INTERVAL: Duration = Duration::from_secs(3);
+const MEMBERSHIP_INTERVAL: Duration = Duration::from_secs(20);
 const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(250);
 const FLOOR_DELAY: Duration = Duration::from_secs(2);
 /// A reader holds its snapshot for this long, which is past the floor.
@@ -96,6 +98,19 @@ impl Client {
         }
     }
 
+    /// A mount's monitoring has a cluster client of its own.
+    async fn report_activity(&self) -> anyhow::Result<()> {
+        let cluster = Cluster::connect(self.cluster.context());
+        let report = ReportMount {
+            name: format!("mount-{}", self.lease.id()),
+            activity: Default::default(),
+        };
+        loop {
+            cluster.call(report.clone()).await?;
+            sleep(ACTIVITY_REPORT_INTERVAL).await;
+        }
+    }
+
     async fn open_snapshots(&self) -> anyhow::Result<()> {
         let (mut observations, mut pins) = (VecDeque::new(), VecDeque::new());
         loop {
@@ -128,6 +143,7 @@ async fn main() -> anyhow::Result<()> {
             tokio::select! {
                 result = client.watch_database(delay_sender) => result,
                 result = client.watch_peers() => result,
+                result = client.report_activity() => result,
                 result = client.open_snapshots() => result,
                 () = client.latest.renew_while_used() => Ok(()),
             }
