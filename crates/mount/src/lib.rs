@@ -1,6 +1,7 @@
 //! Read-only file system, prefetch and peer distribution.
 
 mod aliases;
+mod allocator;
 mod changes;
 mod database;
 mod filesystem;
@@ -24,10 +25,9 @@ mod services;
 mod session;
 mod spill;
 mod supervisor;
-mod tuning;
 
+pub use allocator::configure_allocator;
 pub use latest::LatestTracker;
 pub use options::Options;
 pub use server::{run, unmount};
 pub use supervisor::{SUPERVISOR_SUBCOMMAND, SupervisorOptions, run_supervisor};
-pub use tuning::configure_allocator;

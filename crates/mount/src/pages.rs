@@ -18,8 +18,8 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
+use crate::allocator::advise_heap_growth;
 use crate::peers::{Parent, PeerSet};
-use crate::tuning::advise_heap_growth;
 
 /// After this long, a read that waits for a new page also asks storage.
 const DEMAND_HEDGE_DELAY: Duration = Duration::from_millis(100);

@@ -29,7 +29,6 @@ use crate::session::{
 };
 use crate::spill::SpillDirectories;
 use crate::supervisor::{Attachment, Supervisor, get_mount_key};
-use crate::tuning::disable_kernel_read_ahead;
 
 const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(2);
 /// The supervisor waits for the lease duration, after which no open file can resume, or for this.
@@ -75,9 +74,6 @@ pub async fn run(context: ProcessContext, options: Options) -> anyhow::Result<()
         None => mount_session(filesystem.clone(), &mount_point, group_id),
     };
     let session = session.context(description)?;
-    if let Err(error) = disable_kernel_read_ahead(&mount_point) {
-        tracing::debug!(%error, "cannot tune the kernel's read-ahead");
-    }
     services.notifier.get_or_init(|| session.notifier());
     let (kernel_minor_version, kernel_capabilities) =
         *filesystem.0.kernel_offer.get().context("no FUSE_INIT")?;

@@ -37,6 +37,13 @@ impl SpillDirectories {
     /// `root` is used by this mount alone.
     pub fn open(root: &Path, group_id: Option<u32>, secret: u64) -> anyhow::Result<Self> {
         let prepare_root = || {
+            if let (Some(parent), Some(_)) = (root.parent(), group_id) {
+                // Members of the group must pass through any directory that is created here.
+                fs::DirBuilder::new()
+                    .recursive(true)
+                    .mode(0o711)
+                    .create(parent)?;
+            }
             create_private_directory(root)?;
             let metadata = fs::symlink_metadata(root)?;
             ensure!(

@@ -73,7 +73,7 @@ impl Predictor {
                 let max_distance =
                     window_block_count.div_ceil(scan.chunk_block_count + other_block_count);
                 // The distance grows with the scan, so a short one wastes little.
-                let distance = max_distance.min(2 * scan_length);
+                let distance = max_distance.min((scan_length / 3).max(1));
                 for row_group in chunk.row_group..=chunk.row_group + distance {
                     if scan.predicted_row_groups.insert(row_group) {
                         block_ids.extend(map.get_blocks(Chunk { row_group, ..chunk }));
@@ -164,6 +164,12 @@ mod tests {
             miss_count <= 8 && unused_count <= 8,
             "{miss_count} misses, {unused_count} unused"
         );
+    }
+
+    #[test]
+    fn short_scan_is_exceeded_by_at_most_a_third() {
+        let block_ids = (100..109).map(|row_group| row_group * 10);
+        assert_eq!(count_errors(&create_map(), block_ids), (2, 3));
     }
 
     #[test]

@@ -1,0 +1,32 @@
+# The mount's memory
+
+## Problem
+
+With `--memory-cache-size 1GiB` (1,074 MB, so a limit of 1,235 MB with 15%), mounts reached 1,234 to 1,491 MB in 90 s on one
+machine, and 1,940 MB in 10 minutes on separate 8-core hosts. The cache's own accounting was right. Pages are allocated by
+whichever thread receives them, glibc gives each thread an arena, and space that an eviction frees in one arena is of no use to
+the others.
+
+## Options
+
+| Option | Outcome |
+| --- | --- |
+| One malloc arena | Kept. 1,077 to 1,101 MB with a full cache under the freight load, and 1,039 to 1,043 MB after a 915 MB scan |
+| A slab of page buffers | Not built: exact, but block sizes vary, and it adds a copy |
+| Another allocator | Not tried: it would change every role |
+
+## Huge pages
+
+Page faults were 15% of the mount's CPU time in a cold scan, while the cache grows.
+
+- Growing the heap by 1 GiB at start-up and advising all of it failed: FUSE's 16 MiB thread buffers then came from the heap,
+  where they are zeroed, and a mount with 64 MiB cached held 344 MB.
+- Growing it in steps of 12 MiB, and advising each step, gives 80 MB for the same case, 49 MB of it in huge pages. Kept.
+
+Its gain in CPU time was within the noise of a busy machine: 850 ms before, 640 to 1,120 ms after, for a 152 MB scan.
+
+## Disk cache admission
+
+Writing every fetched page to the disk cache was 17% of the mount's CPU time. On separate machines a cold scan ran at 327 to
+365 MB/s with the disk cache and 371 to 383 MB/s without. A scan larger than the cache only replaces its own pages, so a full
+disk cache now admits a page on its second read. An empty one still takes everything. This change was not timed by itself.
