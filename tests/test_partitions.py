@@ -49,6 +49,15 @@ def run_on_cluster(cluster, script):
     return sorted(map(str, rows)) if "RETURNING" in script else []
 
 
+def ingest_rows(cluster, identifiers):
+    """It fails while a column's default does not fit the column's altered type."""
+    try:
+        cluster.ingest("t", pa.table({"id": identifiers}), mode="append")
+    except flight_sql.ProgrammingError:
+        return "error"
+    return []
+
+
 def crash_gateway(cluster, crash_point):
     name = cluster.get_active_gateway()
     if crash_point:
@@ -79,9 +88,9 @@ def test_random_statements_give_the_results_of_a_plain_table(start_cluster, seed
         context = f"seed {seed}, step {step}: {script}"
         assert run_on_cluster(cluster, script) == run_on_plain_table(plain, script), context
         if generator.random() < 0.6:
-            batch = pa.table({"id": generator.sample(range(60), 3)})
-            cluster.ingest("t", batch, mode="append")
-            plain.from_arrow(batch).query("batch", "INSERT INTO t BY NAME FROM batch")
+            identifiers = generator.sample(range(60), 3)
+            insert = f"INSERT INTO t (id) SELECT unnest({identifiers})"
+            assert ingest_rows(cluster, identifiers) == run_on_plain_table(plain, insert), context
         expected = [plain.execute(sql).fetchall() for sql in OBSERVATIONS]
         if step % 40 == 39:
             crash_gateway(cluster, CRASH_POINTS[step // 40])
