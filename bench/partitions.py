@@ -250,6 +250,7 @@ def measure_ingest(cluster: Cluster, layout: str, duration_seconds: float) -> di
             step: get_mean_step_seconds(cluster.get_metrics(gateway), step) for step in SEAL_STEPS
         },
         "uploaded_megabytes_per_seal": round(uploaded_bytes / len(times) / 1e6, 1),
+        "merged_rows": cluster.sum_metric("pagelayer_gateway_merged_partition_rows_total", gateway),
         "engine_megabytes_each_30_seconds": engine_megabytes[::30],
         "failover": measure_failover(cluster),
     }
@@ -268,6 +269,7 @@ def main() -> None:
     parser.add_argument("--row-groups", type=int, default=300_000)
     parser.add_argument("--duration", type=float, default=300, help="seconds")
     parser.add_argument("--vacuum-percent", default="0")
+    parser.add_argument("--merge", action="store_true", help="roll and merge at each seal")
     arguments = parser.parse_args()
     path = get_path(arguments.directory, arguments.layout)
     if arguments.step == "prepare":
@@ -278,9 +280,12 @@ def main() -> None:
     elif arguments.step == "scan":
         result = measure_scans(arguments.directory)
     else:
-        with start_cluster(
-            path, f"--gateway-arg=--vacuum-percent={arguments.vacuum_percent}"
-        ) as cluster:
+        gateway_arguments = [f"--gateway-arg=--vacuum-percent={arguments.vacuum_percent}"]
+        gateway_arguments += ["--gateway-arg=--max-partitions=4"] * arguments.merge
+        with start_cluster(path, *gateway_arguments) as cluster:
+            if arguments.merge:
+                cluster.execute("CREATE TABLE other_events AS FROM events LIMIT 0")
+                cluster.run_cli("table", "partition", "other_events", "--max-rows", 1_000_000)
             result = measure_ingest(cluster, arguments.layout, arguments.duration)
     print(json.dumps(result))
 

@@ -9,6 +9,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use arrow::array::{AsArray, RecordBatch};
 use futures::{StreamExt, TryStreamExt};
 use pagelayer_core::TableSummary;
 use parking_lot::Mutex;
@@ -20,7 +21,7 @@ use super::locks::LockMode;
 use super::row_groups::ROW_GROUP_ROWS;
 use super::state::State;
 use super::{Result, Sequencer, SequencerError};
-use crate::engine::{EngineConnection, TableName, TableReference};
+use crate::engine::{EngineConnection, TableName, TableReference, quote_identifier};
 
 /// Merge steps start only in this share of the seal interval, right after a checkpoint.
 const MERGE_TIME_SHARE: f64 = 0.2;
@@ -28,7 +29,8 @@ const MAX_MERGE_DURATION: Duration = Duration::from_secs(10);
 /// A barrier or a requested seal waits for the step in progress.
 const TARGET_STEP_DURATION: Duration = Duration::from_millis(250);
 const MAX_STEP_ROWS: u64 = 32 * ROW_GROUP_ROWS;
-const MIN_PRELOADED_ROWS: u64 = 1000 * ROW_GROUP_ROWS;
+const MIN_PRELOADED_DATABASE_ROWS: u64 = 1000 * ROW_GROUP_ROWS;
+const MIN_PRELOADED_TABLE_ROWS: u64 = 100 * ROW_GROUP_ROWS;
 const CONCURRENT_PRELOAD_COUNT: usize = 4;
 
 #[derive(Default)]
@@ -67,19 +69,40 @@ impl State {
     /// Has the engine load the row group lists that its next checkpoint needs. Inside the checkpoint
     /// that would delay every statement.
     pub async fn preload_large_tables(&self) -> Result<()> {
-        let preload = async |table: TableSummary| -> Result<()> {
-            let mut connection = self.connections.acquire().await?;
-            let sql = format!("SELECT count(*) FROM {}", create_reference(table).to_sql());
-            connection.execute_trusted(&sql, None).await?;
-            self.connections.release(connection);
-            Ok(())
+        let tables = ignore_recoverable_error(self.list_tables().await, "list tables")?;
+        let row_count: u64 = tables.iter().map(|table| table.estimated_row_count).sum();
+        if row_count < MIN_PRELOADED_DATABASE_ROWS {
+            return Ok(());
+        }
+        let preload = async {
+            // On a view, count(*) would also load every column's metadata.
+            let sql = format!(
+                "SELECT schema_name, table_name FROM system.main.duckdb_tables()
+                 WHERE NOT temporary AND estimated_size >= {MIN_PRELOADED_TABLE_ROWS}"
+            );
+            let mut queries = Vec::new();
+            for batch in self.run_trusted_query(sql).await? {
+                let [schemas, names] = [0, 1].map(|index| batch.column(index).as_string::<i32>());
+                queries.extend((0..batch.num_rows()).map(|row| {
+                    let [schema, name] =
+                        [schemas, names].map(|texts| quote_identifier(texts.value(row)));
+                    format!("SELECT count(*) FROM {schema}.{name}")
+                }));
+            }
+            futures::stream::iter(queries)
+                .map(|sql| self.run_trusted_query(sql))
+                .buffer_unordered(CONCURRENT_PRELOAD_COUNT)
+                .try_concat()
+                .await
         };
-        let mut tables = ignore_recoverable_error(self.list_tables().await, "list tables")?;
-        tables.retain(|table| table.estimated_row_count >= MIN_PRELOADED_ROWS);
-        let preloads = futures::stream::iter(tables)
-            .map(Ok)
-            .try_for_each_concurrent(CONCURRENT_PRELOAD_COUNT, preload);
-        ignore_recoverable_error(preloads.await, "preload a table")
+        ignore_recoverable_error(preload.await, "preload a table").map(drop)
+    }
+
+    async fn run_trusted_query(&self, sql: String) -> Result<Vec<RecordBatch>> {
+        let mut connection = self.connections.acquire().await?;
+        let batches = connection.execute_trusted(&sql, None).await?;
+        self.connections.release(connection);
+        Ok(batches)
     }
 
     /// The caller is a seal: it holds the commit gate exclusively and has paused admission.
