@@ -21,6 +21,8 @@ MAXIMUM_MESSAGE_BYTES = 256 << 20
 # An ingest's timeout grows with its size, and doubles each time that it expires.
 INGEST_TIMEOUT_SECONDS = 3
 SLOW_INGEST_BYTES_PER_SECOND = 2 << 20
+# Closing a connection calls its gateway.
+CLOSE_TIMEOUT_SECONDS = 0.25
 # Gateways remember a key for an hour, so a later retry could repeat its write.
 MAXIMUM_RETRY_TIMEOUT_SECONDS = 1800
 # The gRPC codes after which the write may have committed.
@@ -187,6 +189,8 @@ class Writer:
             close_cursor(cursor)
         if connection is not None:
             with contextlib.suppress(flight_sql.Error):
+                timeout_option = {f"{TIMEOUT_OPTION_PREFIX}update": str(CLOSE_TIMEOUT_SECONDS)}
+                connection.adbc_connection.set_options(**timeout_option)
                 connection.close()
 
     def _call_with_cursor(
