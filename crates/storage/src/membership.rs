@@ -40,11 +40,12 @@ pub async fn register_node(
     }
 }
 
-/// Returns once the node has been removed, or replaced by another process with its name.
+/// Returns once the node has been removed, or replaced by a process with its name on another address.
 pub async fn send_heartbeats(
     service: Arc<Service>,
     cluster: Cluster,
     node_id: NodeId,
+    options: &NodeOptions,
 ) -> anyhow::Error {
     let mut ticks = interval(HEARTBEAT_INTERVAL);
     ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
@@ -66,9 +67,20 @@ pub async fn send_heartbeats(
             Err(ClientError::Metadata(
                 error @ (MetadataError::Conflict(_) | MetadataError::NotFound(_)),
             )) => {
-                return anyhow::anyhow!(
-                    "this process is no longer a member of the cluster: {error}"
-                );
+                let Ok(view) = cluster.refresh_view().await else {
+                    continue;
+                };
+                let node = view.storage_nodes.get(&node_id);
+                if node.is_none_or(|node| node.address != options.address) {
+                    return anyhow::anyhow!(
+                        "this process is no longer a member of the cluster: {error}"
+                    );
+                }
+                // This process holds the address, so the other one is dead.
+                tracing::warn!("a predecessor's registration arrived late: registering again");
+                if let Err(error) = register_node(&service, &cluster, options).await {
+                    return error;
+                }
             }
             Err(error) => tracing::debug!(%error, "heartbeat failed"),
         }

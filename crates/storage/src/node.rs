@@ -88,7 +88,7 @@ pub async fn start(
             options.repair_rate,
         );
         let _reconciliation_task = AbortOnDropHandle::new(tokio::spawn(reconciliation));
-        membership::send_heartbeats(service, cluster, node_id).await
+        membership::send_heartbeats(service, cluster, node_id, &options).await
     };
     node.membership_task = Some(AbortOnDropHandle::new(tokio::spawn(membership)));
     Ok(node)

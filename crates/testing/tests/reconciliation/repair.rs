@@ -1,7 +1,8 @@
 use std::time::Duration;
 
+use pagelayer_core::BootId;
 use pagelayer_core::disk::Disk;
-use pagelayer_rpc::protocol::metadata::{DrainStorageNode, RemoveStorageNode};
+use pagelayer_rpc::protocol::metadata::{DrainStorageNode, RegisterStorageNode, RemoveStorageNode};
 use pagelayer_testing::{MemoryDisk, get_storage_name, wait_until};
 use tokio::time::sleep;
 
@@ -183,4 +184,25 @@ async fn a_node_that_was_cut_off_reports_no_missing_pages_only_once_it_has_them(
         fixture.count_copies(&page_ids, 0..3).await,
         vec![3; page_ids.len()]
     );
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_outlives_the_late_registration_of_its_predecessor() {
+    let fixture = Fixture::start(3).await;
+    let get_node = async || {
+        let nodes = fixture.cluster.get_status().await.view.storage_nodes;
+        nodes.into_values().next().unwrap()
+    };
+    let node = get_node().await;
+    let late_request = RegisterStorageNode {
+        name: node.name,
+        address: node.address,
+        failure_domain: node.failure_domain,
+        boot_id: BootId(node.boot_id.0 ^ 1),
+    };
+    fixture.client.call(late_request).await.unwrap();
+    wait_until("the node has registered again", async || {
+        get_node().await.boot_id == node.boot_id
+    })
+    .await;
 }
