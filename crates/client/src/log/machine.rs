@@ -96,8 +96,8 @@ pub(super) struct LogMachine {
     confirmed_ticket: u64,
     next_request_id: u64,
     is_roll_requested: bool,
-    /// A replica has reported a full disk since the quorum last advanced.
-    has_seen_full_disk: bool,
+    /// When a replica last reported a full disk, unless the quorum has advanced since.
+    full_disk_reported_at: Option<Instant>,
 }
 
 impl LogMachine {
@@ -122,7 +122,7 @@ impl LogMachine {
             confirmed_ticket: 0,
             next_request_id: 0,
             is_roll_requested: false,
-            has_seen_full_disk: false,
+            full_disk_reported_at: None,
         }
     }
 
@@ -150,8 +150,9 @@ impl LogMachine {
         matches!(self.phase, Phase::Fenced)
     }
 
-    pub fn has_seen_full_disk(&self) -> bool {
-        self.has_seen_full_disk
+    /// A report expires, so that it cannot hide a later loss of the route to the storage nodes.
+    pub fn has_seen_full_disk(&self, now: Instant) -> bool {
+        (self.full_disk_reported_at).is_some_and(|time| now < time + APPEND_TIMEOUT)
     }
 
     pub fn set_view(&mut self, view: Arc<ClusterView>) {
@@ -316,7 +317,9 @@ impl LogMachine {
                 replica.sent_ticket = replica.confirmed_ticket;
             }
             Ok(Err(StorageError::DiskFull)) | Err(_) => {
-                self.has_seen_full_disk |= result.is_ok();
+                if result.is_ok() {
+                    self.full_disk_reported_at = Some(now);
+                }
                 replica.sent_position = replica.durable_position;
                 replica.sent_ticket = replica.confirmed_ticket;
                 replica.retry_at = now + RETRY_DELAY;
@@ -340,7 +343,7 @@ impl LogMachine {
         self.confirmed_ticket = self.confirmed_ticket.max(ticket);
         if position > self.durable_position {
             self.durable_position = position;
-            self.has_seen_full_disk = false;
+            self.full_disk_reported_at = None;
         }
         let durable_offset = self.buffer.get_offset(self.durable_position);
         let mut needed_position = self.durable_position;

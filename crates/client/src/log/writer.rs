@@ -180,7 +180,7 @@ async fn drive_machine(cluster: Cluster, shared: Arc<Shared>) {
             status.has_opened |= machine.is_open();
             let actions = machine.poll_actions(now);
             disk_full_since = machine
-                .has_seen_full_disk()
+                .has_seen_full_disk(now)
                 .then(|| disk_full_since.unwrap_or(now));
             status.is_disk_full = disk_full_since.is_some_and(|time| now >= time + DISK_FULL_DELAY)
                 && machine.count_pending_bytes() > 0;
