@@ -33,7 +33,7 @@ FAULTS = [
     "terminate-gateway",
     "busy-cores",
 ]
-CLIENT_START_SECONDS = 10
+CLIENT_START_SECONDS = 30
 
 
 def choose_target(cluster: Cluster, fault: str, fault_index: int) -> str:

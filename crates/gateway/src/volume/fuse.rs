@@ -12,9 +12,9 @@ use std::time::{Duration, UNIX_EPOCH};
 use bytes::Bytes;
 use fuser::{
     BackgroundSession, Errno, FileAttr, FileHandle, FileType, Filesystem, FopenFlags, Generation,
-    INodeNo, InitFlags, KernelConfig, LockOwner, Mode, MountOption, OpenFlags, Owner, RenameFlags,
-    ReplyAttr, ReplyCreate, ReplyData, ReplyDirectory, ReplyEmpty, ReplyEntry, ReplyOpen,
-    ReplyWrite, ReplyXattr, Request, SecurityContext, SetAttr, WriteFlags,
+    INodeNo, InitFlags, KernelConfig, LockOwner, Mode, MountOption, OpenAccMode, OpenFlags, Owner,
+    RenameFlags, ReplyAttr, ReplyCreate, ReplyData, ReplyDirectory, ReplyEmpty, ReplyEntry,
+    ReplyOpen, ReplyWrite, ReplyXattr, Request, SecurityContext, SetAttr, WriteFlags,
 };
 use pagelayer_core::FileId;
 use tokio::runtime::Handle;
@@ -227,8 +227,13 @@ impl Filesystem for VolumeFileSystem {
         }
     }
 
-    fn open(&self, _: &Request, number: INodeNo, _: OpenFlags, _: bool, reply: ReplyOpen) {
-        match self.volume.open_file(to_inode(number)) {
+    fn open(&self, _: &Request, number: INodeNo, flags: OpenFlags, _: bool, reply: ReplyOpen) {
+        let inode = to_inode(number);
+        // DuckDB replays a WAL in reads of 4 KiB, which the page cache merges. The kernel drops the
+        // file's cached pages at each such open.
+        let is_replay = flags.acc_mode() == OpenAccMode::O_RDONLY && self.volume.is_wal_file(inode);
+        match self.volume.open_file(inode) {
+            Ok(()) if is_replay => reply.opened(FileHandle(0), FopenFlags::FOPEN_NOFLUSH),
             Ok(()) => reply.opened(FileHandle(0), OPEN_FLAGS),
             Err(error) => reply.error(error.into()),
         }

@@ -104,6 +104,10 @@ impl Volume {
         self.0.state.lock().files.open(inode)
     }
 
+    pub fn is_wal_file(&self, inode: Inode) -> bool {
+        self.with_file(inode, |file| file.kind() != FileId::Database) == Ok(true)
+    }
+
     pub fn close_file(&self, inode: Inode) {
         self.0.state.lock().files.close(inode);
     }

@@ -1,7 +1,9 @@
 //! Rebuilds the engine's files from the snapshot, the recovery point and the log.
 
+use std::convert::Infallible;
+
 use anyhow::Context;
-use futures::TryStreamExt;
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use pagelayer_client::RecoveredLog;
 use pagelayer_core::{CommitSequence, FileId, PageKey, PageRef, RecoveryPoint};
 
@@ -12,6 +14,10 @@ use crate::term_signal::retry_operation;
 
 /// Sequencer records beyond this many bytes are read from the log a second time.
 const MAX_RETAINED_RECORD_BYTES: usize = if cfg!(test) { 1 << 10 } else { 1 << 30 };
+
+/// How much of a WAL file is fetched ahead of the engine. It must fit in the cache.
+const MAX_WAL_PREFETCH_BYTES: u64 = 256 << 20;
+const WAL_PREFETCH_CONCURRENCY: usize = 16;
 
 /// The sequencer records from R on.
 #[derive(Default)]
@@ -55,7 +61,27 @@ impl Volume {
         }
         // The log already holds these changes.
         self.0.state.lock().files.take_changes();
+        self.0.signal.spawn(self.clone().prefetch_wal_files());
         Ok(recovered)
+    }
+
+    /// The engine would fetch one page at a time.
+    async fn prefetch_wal_files(self) -> Result<(), Infallible> {
+        for &file in &FileId::ALL[1..] {
+            let (Some(inode), Some(size_bytes)) =
+                (self.find_file(file), self.get_file_sizes()[file])
+            else {
+                continue;
+            };
+            let size_bytes = size_bytes.min(MAX_WAL_PREFETCH_BYTES);
+            // A checkpoint may remove the file meanwhile.
+            stream::iter(0..self.0.geometry.page_count(file, size_bytes))
+                .for_each_concurrent(WAL_PREFETCH_CONCURRENCY, |page_number| {
+                    self.load_page(inode, page_number).map(drop)
+                })
+                .await;
+        }
+        Ok(())
     }
 
     async fn load_recovery_point(&self, point: &RecoveryPoint) -> anyhow::Result<()> {

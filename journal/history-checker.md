@@ -1,0 +1,55 @@
+# What the history checker must do to find real bugs
+
+**Problem.** The checker and the system were written side by side, and every crash-point test passed on its first run. A
+review of the checker against the promises, and its first runs, showed what each had missed.
+
+## Gaps in the checker
+
+| Gap | Effect | Change |
+| --- | --- | --- |
+| "Kill the mount's children" hit the supervisor, which is the child | A killed mount that resumes its open files was never tested | `kill_parent` |
+| Mounts kept their 10 GiB disk cache | Pinned readers never fetched an old page, so early collection could not show | 128 MiB |
+| Failed opens were retried silently | A mount that refused every open passed | `check_read_availability` |
+| A clock jump on a gateway counted as an outage | It excused late publication | Excluded |
+| The crash-point list of the failover tests was typed by hand | It lacked 14 of the gateway's 26 points | Read from the source code |
+| No outage lasted more than 3.5 s | The stall timeouts never fired | `isolate_long` |
+| A retry always followed its write at once | Keys that a seal or a failover forgot could not show | Late retries |
+| Partitions and the second engine were unused | | Four partitioned tables; two slow statements |
+
+## Bugs in the system
+
+| Symptom | Cause | Fix |
+| --- | --- | --- |
+| Rolled-back rows were committed, in 4 of 4 rounds | The driver applies an echoed header asynchronously | [flight-transactions.md](flight-transactions.md) |
+| `pagelayer.Writer` raised on a failover that a standby reported | ADBC sets no `vendor_code` if a reply has headers. The package's test killed both gateways, so it saw only transport errors | Parse the code from the message |
+| HTTP 400, "the file is malformed", for a valid load | Its reader process had been killed | SIGKILL gives 429 |
+| A restarted storage node exited: "another process has registered" | Its killed predecessor's registration was applied after its own, probably held up by a partition of a metadata node | Register again if the recorded address is the node's own. A counter in the request would not survive a wiped disk |
+| (By reading) `sealed_at` stayed a day ahead after a clock jump | It was clamped to the previous snapshot's, and retention then deleted nothing | No clamp. The price: a snapshot sealed during a backward jump keeps its early time |
+| (By reading a fault list) A gateway that saw a full disk and then lost its route to storage kept its lease | "Full" suppresses the stall timeout, and was cleared only by progress | The report expires after 3 s |
+| Write gaps of 34 to 62 s under full load | Recovery outlasted the time between gateway faults | [recovery-time.md](recovery-time.md) |
+
+## False alarms
+
+- **Two reads of one range differed**, on handles of a mount that had been killed with its supervisor. The first guess was
+  inode recycling. The kernel returns the cached part of a range and fails only the next read. The reader now continues
+  after a short read, so a wrong byte or an early end of file still changes the digest.
+- **A reader died of SIGKILL.** The harness signalled the process id of a dead node, and with `pid_max` at 32,768 ids were
+  reused within a minute. It now holds handles that include the start time. This was the only candidate found; the kill
+  itself was not traced.
+- **"Server does not report transaction support."** ADBC asks once, when it connects, and ignores a failure. A client that
+  connects during an outage must reconnect.
+
+## Bugs planted in the product
+
+`tests/test_history.py` plants effects in a recorded history, which tests the checkers but not the clients and faults. So
+five one-line bugs were also compiled into the product once. Each got one 50 s round at 3,000 rows/s, with seed 2.
+
+| Bug | Faults | Reported |
+| --- | --- | --- |
+| `wait_until_durable` returns at once | kill, isolate | P1 and P5, 3 violations |
+| A recycled inode skips one snapshot's changed pages | pause | P2 and P4, 58 |
+| A mount trusts its `latest` for 200 ms too long | pause | P3, 1 |
+| Retention ignores a lease's list of pins | pause | P4, 3 |
+| A log replica ignores its fence | pause, isolate | P1 and P5, 191 |
+
+P3 has the least margin: a round has about 17 publications, and it caught one of them.
