@@ -8,6 +8,7 @@ from datetime import datetime, timedelta, timezone
 
 import duckdb
 import pytest
+import sqlalchemy
 
 from harness import wait_until
 from harness.endpoints import parse_snapshot_id
@@ -145,3 +146,21 @@ def test_only_the_owner_and_the_configured_group_can_read(shared_cluster, start_
         assert read_as_other_user(cluster, UNPRIVILEGED_ID) == ""
         assert "Permission denied" in read_as_other_user(cluster, UNPRIVILEGED_ID + 1)
         cluster.stop()
+
+
+def test_long_lived_stock_clients_follow_latest(shared_cluster, table_name):
+    path = shared_cluster.endpoints.get_database_path()
+    name = shared_cluster.endpoints.database
+    engine = sqlalchemy.create_engine(
+        f"duckdb:///{path}", connect_args={"read_only": True}, poolclass=sqlalchemy.NullPool
+    )
+    for version in (1, 2):
+        publish_version(shared_cluster, table_name, version)
+        with engine.connect() as pooled:
+            assert pooled.exec_driver_sql(f"FROM {table_name}").fetchall() == [(version,)]
+    with duckdb.connect() as connection:
+        for version in (3, 4):
+            publish_version(shared_cluster, table_name, version)
+            connection.execute(f"ATTACH '{path}' (READ_ONLY); USE {name}")
+            assert connection.execute(f"FROM {table_name}").fetchall() == [(version,)]
+            connection.execute(f"USE memory; DETACH {name}")
