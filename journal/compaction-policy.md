@@ -31,9 +31,10 @@ times). The first seal's layer is one chunk, while a day later the oldest layer 
   than the delay before garbage is freed (5 s), so it probably counted the freeing of that merge's input. A profile of the same nodes a
   few minutes later, over ten gateway seals, showed 12 ms for each. The idle test now takes 8 s.
 
-**What still grows.** A node sums its segments' sizes a few times a second, and again before each rewrite of a sparse segment. With 21,000
-segments of 40 KiB, which emulate the file count of 2 TB, that was half of its CPU time while it rewrote 20 segments a second. Segments of
-128 MiB are rewritten far less often, so the sum was left as it is.
+**Endless rewriting.** With 21,000 segments of 40 KiB, which emulate the file count of 2 TB, the nodes never became idle. The first guess
+was a finite backlog, slowed by a sum over all segments before each rewrite (half of the profile). But the file count was the same ten
+minutes later. Index files counted as waste, and for small pages they exceed the 20% that makes a rewrite due, so each rewrite produced a
+segment that was due again. They no longer count. The sum remains, since segments of 128 MiB are rewritten rarely.
 
 **Retention counts from supersession.** It first counted from `sealed_at`. An idle database seals nothing, so its latest snapshot can be
 older than the retention period, and the snapshot before a mistaken `DROP TABLE` would have been deleted seconds after it.

@@ -12,6 +12,8 @@ const DEFAULT_SCRUB_RATE: ByteSize = ByteSize::mib(8);
 const DEFAULT_SEGMENT_BYTES: u64 = 128 * 1024 * 1024;
 /// Offsets in a segment have 32 bits.
 const MAX_SEGMENT_BYTES: u64 = 1024 * 1024 * 1024;
+/// In a smaller segment, the padding to whole blocks alone would make a rewrite due.
+const MIN_SEGMENT_BYTES: u64 = 32 * 1024;
 const MIN_RATE: ByteSize = ByteSize::kib(64);
 
 /// The flags of `pagelayer storage`.
@@ -89,8 +91,8 @@ impl NodeOptions {
             );
         }
         ensure!(
-            self.segment_bytes <= MAX_SEGMENT_BYTES,
-            "--segment-size is {} bytes: expected at most {MAX_SEGMENT_BYTES}",
+            (MIN_SEGMENT_BYTES..=MAX_SEGMENT_BYTES).contains(&self.segment_bytes),
+            "--segment-size is {} bytes: expected {MIN_SEGMENT_BYTES} to {MAX_SEGMENT_BYTES}",
             self.segment_bytes
         );
         Ok(())

@@ -16,6 +16,8 @@ pub struct Segment {
     pub size_bytes: u64,
     /// The space of the segment file and its index file.
     pub allocated_bytes: u64,
+    /// The index file's part of `allocated_bytes`.
+    pub index_bytes: u64,
     /// The total length of the records that `Catalog::locations` names.
     pub live_bytes: u64,
     /// Whether the writer may still append.
@@ -32,11 +34,17 @@ impl Segment {
             salt,
             size_bytes: 0,
             allocated_bytes: 0,
+            index_bytes: 0,
             live_bytes: 0,
             is_open: false,
             unindexed_entries: None,
             freed_offsets: Vec::new(),
         }
+    }
+
+    /// The space that a rewrite would return. The rewritten pages need an index file again.
+    pub fn get_waste_bytes(&self) -> u64 {
+        (self.allocated_bytes).saturating_sub(self.live_bytes + self.index_bytes)
     }
 }
 

@@ -66,13 +66,14 @@ impl PageStore {
             } else {
                 self.open_index_file(number)?.allocated_bytes()?
             };
-            Ok(file.allocated_bytes()? + index_bytes)
+            Ok((file.allocated_bytes()?, index_bytes))
         })();
 
         let mut catalog = self.catalog.write();
         let segment = catalog.get_segment_mut(number);
-        if let Ok(allocated_bytes) = result {
-            segment.allocated_bytes = allocated_bytes;
+        if let Ok((file_bytes, index_bytes)) = result {
+            segment.allocated_bytes = file_bytes + index_bytes;
+            segment.index_bytes = index_bytes;
         } else {
             segment.freed_offsets.append(&mut freed_offsets);
             catalog.dirty_segments.insert(number);
@@ -104,16 +105,19 @@ impl PageStore {
     }
 
     fn select_sparse_segment(&self) -> Option<(SegmentNumber, Salt)> {
-        let usage = self.get_usage();
-        let is_waste_excessive = usage.allocated_bytes
-            > usage.live_bytes + usage.live_bytes / TOLERATED_WASTE_DIVISOR + TOLERATED_WASTE_BYTES;
+        let catalog = self.catalog.read();
+        let (mut live_bytes, mut waste_bytes) = (0, 0);
+        for segment in catalog.segments.values() {
+            live_bytes += segment.live_bytes;
+            waste_bytes += segment.get_waste_bytes();
+        }
+        let is_waste_excessive =
+            waste_bytes > live_bytes / TOLERATED_WASTE_DIVISOR + TOLERATED_WASTE_BYTES;
         let is_due = |segment: &Segment| {
-            let waste_bytes = segment.allocated_bytes.saturating_sub(segment.live_bytes);
             segment.live_bytes < segment.size_bytes / SPARSE_SEGMENT_DIVISOR
                 || (is_waste_excessive
-                    && waste_bytes > segment.live_bytes / TOLERATED_WASTE_DIVISOR)
+                    && segment.get_waste_bytes() > segment.live_bytes / TOLERATED_WASTE_DIVISOR)
         };
-        let catalog = self.catalog.read();
         // Until its holes are punched, a dirty segment overstates the waste.
         let clean_segments = catalog.segments.iter().filter(|(number, segment)| {
             segment.unindexed_entries.is_none() && !catalog.dirty_segments.contains(number)

@@ -99,7 +99,8 @@ fn load_segment(
     if has_index {
         let index_file = directory.disk.open(&FileName::Index(number).to_string())?;
         if let Ok(Some(index)) = IndexFile::read(&*index_file, salt) {
-            segment.allocated_bytes += index_file.allocated_bytes()?;
+            segment.index_bytes = index_file.allocated_bytes()?;
+            segment.allocated_bytes += segment.index_bytes;
             let mut entries = index.into_live_entries();
             entries.retain(|entry| u64::from(entry.offset + entry.length) <= file_size);
             return Ok((segment, entries));
