@@ -49,7 +49,7 @@ def measure_size(path: Path, row_group_size: int, append_count: int) -> dict[str
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--appends", type=int, default=20)
+    parser.add_argument("--appends", type=int, default=12)
     arguments = parser.parse_args()
     for row_group_size in ROW_GROUP_SIZES:
         with tempfile.TemporaryDirectory() as directory:

@@ -74,6 +74,18 @@ read 2,338 blocks and kept 1.3 GB; on each stored table it reads 391 and keeps 0
 The first run shared its cores with other work: acknowledgments, which neither change touches, were also three times slower in it. So the
 tables above, not this one, say what each change gains.
 
+The plain table in the same two conditions: checkpoints of 4.9 and 3.3 s, seals up to 14.7 and 12.2 s apart, and seal to visible 6.7 to
+10.0 and 3.9 to 5.9 s.
+
+With a roll at each seal and a limit of 4 partitions, merges moved 7.2 million rows in 100 s, beside 12 million ingested. On cores
+shared at load 230 they moved only 3.3 million in 70 s and fell behind, the refresh's median was 93 ms, and one snapshot took 5.4 s.
+
+## Row group size
+
+Eight times larger row groups only halved the metadata of 18 million rows, and made an
+append with its checkpoint three times slower (0.28 s to 0.83 s). So the size stays. The file was 529 MB with the default size
+and 331 MB with both larger ones; the cause was not investigated.
+
 ## Surprises
 
 - `POSITIONAL JOIN` on a `UNION ALL` gives a different result on each run, in plain DuckDB too. A test blamed the merge for it.
