@@ -206,3 +206,28 @@ async fn a_node_outlives_the_late_registration_of_its_predecessor() {
     })
     .await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_page_is_not_lost_while_its_unassigned_holder_is_down() {
+    let mut fixture = Fixture::start(3).await;
+    fixture.database.seal(0..10).await.unwrap();
+    fixture.wait_until_reconciled(&[]).await;
+    fixture.cluster.stop_storage_node(0);
+    fixture.cluster.start_storage_node(3).await;
+    sleep(Duration::from_secs(30)).await;
+    fixture.wait_until_reconciled(&[]).await;
+    (1..4).for_each(|index| fixture.cluster.stop_storage_node(index));
+    for index in 1..4 {
+        fixture.cluster.storage_disks[index] = MemoryDisk::default();
+        fixture.cluster.start_storage_node(index).await;
+    }
+    let reader = fixture.cluster.connect("reader").await;
+    let error = fixture.database.latest.verify(&reader).await.unwrap_err();
+    assert!(error.is_retryable(), "{error}");
+    assert!(
+        error.to_string().contains("\"storage-0\" is down"),
+        "{error}"
+    );
+    fixture.cluster.start_storage_node(0).await;
+    fixture.verify_latest().await;
+}
