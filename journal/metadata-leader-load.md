@@ -17,7 +17,7 @@ else happens. Each mount also listed all leases every 3 s to find its peers, whi
 | Before | 0.85, 0.83, 0.78 |
 | Peer list only when it has changed | 0.46 |
 | And `latest` without a quorum round, the peer list every 20 s, and 500 activity reports a second that mounts had gained meanwhile | 0.45, 0.42, 0.39 |
-| And 2 worker threads instead of 16 | 0.33 |
+| And 2 worker threads instead of 16 | 0.33; later, at a higher load, 0.40, 0.35, 0.43, 0.34 |
 
 The third row mixes three changes. In an earlier pair of runs on the same calls, the quorum round alone made the
 difference between 0.54 and 0.47 cores.
@@ -29,7 +29,7 @@ difference between 0.54 and 0.47 cores.
 - **`latest` reuses a confirmation of leadership that is under 25 ms old,** and subtracts its age from the promise. A
   successor publishes nothing for `publication_delay` after its election, so this needs no assumption beyond the promise's
   own. I expected it to be the largest gain, and it was the smallest.
-- **Two worker threads.** The profile was flat, apart from 17% in context switches and wakeups.
+- **Two worker threads.** The profile was flat, apart from 17% in context switches and wakeups. The gain is near the noise of this machine.
 
 ## Not done
 
