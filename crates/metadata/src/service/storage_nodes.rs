@@ -124,6 +124,8 @@ impl Service {
         request: RegisterStorageNode,
     ) -> MetadataResult<NodeId> {
         let node_id = self.write(Command::RegisterStorageNode(request)).await?;
+        // A delayed registration must not revive the report of a dead process.
+        self.timers.lock().heartbeats.remove(&node_id);
         // If this fails, the maintenance task repeats it.
         let _ = self.update_placement(&mut PlacementInputs::default()).await;
         Ok(node_id)

@@ -42,8 +42,10 @@ impl Cluster {
         let (node_id, state) = match self.find_node(&request.name) {
             Some((node_id, node)) => {
                 let (state, current_boot_id) = (node.state, node.boot_id);
+                // On one address only one process lives, and it registers again if it is replaced.
+                let has_moved = node.address != request.address;
                 let replaced_boot_ids = self.replaced_boot_ids.entry(node_id).or_default();
-                if replaced_boot_ids.contains(&request.boot_id) {
+                if has_moved && replaced_boot_ids.contains(&request.boot_id) {
                     return Err(MetadataError::Invalid(format!(
                         "a later process has registered as storage node {:?}",
                         request.name
