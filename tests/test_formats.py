@@ -27,6 +27,10 @@ def test_data_directory_and_backups_open(request, start_cluster, name):
     is_current = name == "current"
     path = request.getfixturevalue("current_archive") if is_current else FIXTURE_DIRECTORY / name
     with contextlib.closing(Cluster(mounts=0)) as cluster:
+        # An archive must open whatever its age.
+        for role in ["metadata", "storage", "gateway"]:
+            for index in range(3):
+                cluster.set_clock_offset(f"{role}-{index}", 365 * 86_400)
         extract_archive(path, cluster.data_directory)
         cluster.start()
         cluster.run_cli("sql", "INSERT INTO totals VALUES (1, 10)", "--idempotency-key", "sealed")
