@@ -25,7 +25,7 @@ Writes keep `direct_io`, which atomic block writes need.
 
 On separate machines the log replay took up to 3.3 s: 13 MB/s of log since the last seal came from one node that sends
 115 MB/s, one 4 MiB request at a time. The reader now keeps 6 parts of about 2 MiB in flight, on all replicas in rotation,
-which allows three times the bandwidth. That gain has not been measured on separate machines.
+which allows three times the bandwidth. That gain has not been measured by itself.
 
 Parts are ranges of positions, sized from the previous reply. Only a part's first batch is read ahead, because a run of
 large records after small ones would otherwise take unbounded memory. Splitting by segment was rejected on paper: a seal
@@ -33,6 +33,9 @@ interval has only one or two.
 
 ## Not done
 
+- **A warm standby cache.** A takeover on separate machines, with 47 GB and before the WAL change, took 6 s: 2.0 s for the log, 2.0 to 2.8 s
+  for the engine (1.0 s of it serial reads of metadata blocks), and 1.2 to 2.1 s for the sequencer. A standby could
+  prefetch each snapshot's metadata blocks, as mounts do. The parser would have to move out of the mount crate.
 - **Sealing before a SIGTERM handover** would shorten the successor's replay by about 0.2 s, and delay every shutdown.
 - **Faults that come faster than a seal completes** leave a longer log each time. Six SIGTERMs 10 s apart on a saturated
   machine, where no seal finished between them, gave gaps of 0.9, 2.7, 2.8, 3.3, 3.5 and 7.3 s before these changes.
