@@ -19,6 +19,9 @@ All three are built, behind `--kernel-cache`.
 A cached scan of 1 GB on 8 cores took 0.97 to 1.05 times a local file with `recycled`, and 1.15 to 1.26 times with `off`.
 `recycled` is the default.
 
+The comparison on dashboards with 1 and 2 cores, `python -m bench.reads.kernel_cache`, ran once, on a machine so overloaded that
+the readers fell 40 s behind. It gave no usable figure.
+
 ## A hazard found by reading
 
 Prefetch stored pages into the kernel's cache while readers had the file open. A store waits, uninterruptibly, for a read of the

@@ -15,6 +15,12 @@ the others.
 | A slab of page buffers | Not built: exact, but block sizes vary, and it adds a copy |
 | Another allocator | Not tried: it would change every role |
 
+## Fragmentation
+
+With one arena and a cache of 3 GB, hosts that scanned still reached 4.2 GB, against 3.07 GB on one that only prefetched. The
+likely cause is that short-lived buffers split the space of evicted pages into ranges too small for a page. The mount now
+returns free ranges to the kernel every 2 s (`malloc_trim`). Its effect has not been measured.
+
 ## Huge pages
 
 Page faults were 15% of the mount's CPU time in a cold scan, while the cache grows.

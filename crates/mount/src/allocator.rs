@@ -36,3 +36,13 @@ pub fn advise_heap_growth() {
         unsafe { libc::madvise(start as *mut _, end - start, libc::MADV_HUGEPAGE) };
     }
 }
+
+/// Returns the heap's free ranges to the kernel. Small allocations split the space of evicted pages
+/// into ranges that no page fits in. Blocks other allocations meanwhile.
+pub fn release_free_memory() {
+    #[cfg(target_env = "gnu")]
+    // SAFETY: `malloc_trim` is thread-safe and affects only free memory.
+    unsafe {
+        libc::malloc_trim(HEAP_GROWTH_BYTES as usize)
+    };
+}

@@ -18,6 +18,7 @@ use tokio::sync::oneshot;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::Options;
+use crate::allocator::release_free_memory;
 use crate::filesystem::Filesystem;
 use crate::namespace::Namespace;
 use crate::pages::PageSource;
@@ -115,6 +116,7 @@ pub async fn run(context: ProcessContext, options: Options) -> anyhow::Result<()
                     .environment
                     .run_blocking(move || namespace.remove_abandoned_state())
                     .await;
+                context.environment.run_blocking(release_free_memory).await;
                 tokio::time::sleep(MAINTENANCE_INTERVAL).await;
             }
         };
