@@ -23,7 +23,7 @@ review of the checker against the promises, and its first runs, showed what each
 | Rolled-back rows were committed, in 4 of 4 rounds | The driver applies an echoed header asynchronously | [flight-transactions.md](flight-transactions.md) |
 | `pagelayer.Writer` raised on a failover that a standby reported | ADBC sets no `vendor_code` if a reply has headers. The package's test killed both gateways, so it saw only transport errors | Parse the code from the message |
 | HTTP 400, "the file is malformed", for a valid load | Its reader process had been killed | SIGKILL gives 429 |
-| A restarted storage node exited: "another process has registered" | Its killed predecessor's registration was applied after its own, probably held up by a partition of a metadata node | Register again if the recorded address is the node's own. A counter in the request would not survive a wiped disk |
+| A restarted storage node exited: "another process has registered" | Its killed predecessor's registration was applied after its own, probably held up by a partition of a metadata node | Register again if the recorded address is the node's own. The first attempt changed only the node, and the metadata service refused its boot id as a replaced one. A counter in the request would not survive a wiped disk |
 | (By reading) `sealed_at` stayed a day ahead after a clock jump | It was clamped to the previous snapshot's, and retention then deleted nothing | No clamp. The price: a snapshot sealed during a backward jump keeps its early time |
 | (By reading a fault list) A gateway that saw a full disk and then lost its route to storage kept its lease | "Full" suppresses the stall timeout, and was cleared only by progress | The report expires after 3 s |
 | Write gaps of 34 to 62 s under full load | Recovery outlasted the time between gateway faults | [recovery-time.md](recovery-time.md) |
