@@ -70,9 +70,14 @@ the engine searches from the previous result.
 | DuckDB's vacuum | 4.1 / 9.6 | 114 | 2.15 |
 | Tail rewrite and budget | 2.1 / 2.3 | 83 | 1.28 |
 
-A row takes 53 bytes in full row groups, so the amplification against that is 2.15 and 1.56. The last
+A row takes 43.5 bytes in a bulk-loaded file, so the amplification against that is 2.6 and 1.9. The last
 column flatters the new policy in a short run, because the file also grows by the blocks of dropped
-tails, which later checkpoints reuse. docs/writing.md has the current figures.
+tails, which later checkpoints reuse. On a quiet machine acknowledgment-to-visible p99 fell from 20 to 21 s
+(with dashboards) to 13.4 to 13.7 s (without), and a 5-minute run wrote 93 bytes for each row.
+
+The slower the tables, the more the vacuum's window costs, because it merges tails that the gateway
+rewrites again. An hour at 48,000 rows/s on an overloaded machine wrote 185 bytes for each row. That
+run also had the 90% defect above, and the two causes were not separated.
 
 ## Calls that end at row group boundaries
 
