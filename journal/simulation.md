@@ -28,7 +28,7 @@ compared sets. It passed 3,100 seeds, which I first took for a sign of a sound s
 The second workload added writes whose result depends on order (delete all, replace, rebuild, move, swap), slow and aborted
 bulk loads, and the removal of storage nodes. Its checker replays the writes in commit order and compares row counts too.
 10 of its first 10,000 seeds failed. Three causes explain the eight whose logs I read; the other two had the same symptom
-as the second cause.
+as the second cause. With the three fixes, 10,000 seeds pass.
 
 ## Bugs
 
