@@ -19,7 +19,8 @@ the others.
 
 With one arena and a cache of 3 GB, hosts that scanned still reached 4.2 GB, against 3.07 GB on one that only prefetched. The
 likely cause is that short-lived buffers split the space of evicted pages into ranges too small for a page. The mount now
-returns free ranges to the kernel every 2 s (`malloc_trim`). Its effect has not been measured.
+returns free ranges to the kernel every 2 s (`malloc_trim`). A mount with a 3 GB cache then held 3,047 MB after 30 GB of
+scans, on one machine. That run had no control without the change, and the separate hosts were not measured again.
 
 ## Huge pages
 
