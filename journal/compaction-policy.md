@@ -20,7 +20,11 @@ times). The first seal's layer is one chunk, while a day later the oldest layer 
 | Load only the roots at open | Not built. It removes one round trip from both cases, which makes the ratio worse |
 | Larger chunks | Not built. Every cold lookup in a large database would pay for them |
 | Preload at every seal | Not built. Storage load would grow with the number of mounts |
-| Preload up to 64 chunks when a mount first opens a database | Chosen. It overlaps with the pin's Raft write. docs/retention.md has the figures |
+| Preload up to 64 chunks when a mount first opens a database | Built (29954c2), and removed |
+
+A second day with preloading gave 2.73 ms after the first seal, 2.42 ms for the oldest snapshot (0.89 times) and 4.34 ms for the latest (1.59
+times); with the open included, 1.29 and 1.26 times. The preload overlaps with an old snapshot's pin, which is a Raft write. Opening the latest
+needs none, so its first read probably queues behind the preload. The latest matters more, so the miss for the oldest stays.
 
 **Wrong readings while measuring the page count.**
 

@@ -30,7 +30,6 @@ pub async fn follow_database(database: Arc<Database>, pool: Arc<InodePool>) {
         biased;
         () = pool.lease.wait_until_ended() => {}
         () = watch_database(&database, view_sender) => {}
-        () = preload_index(&database, view_receiver.clone()) => {}
         () = prepare_snapshots(&database, &pool, view_receiver) => {}
         () = services.pages.watch_peers(database.id, &services.options.name), if !services.options.no_peers => {}
         () = maintain_pool(&database, &pool) => {}
@@ -62,17 +61,6 @@ async fn watch_database(database: &Database, views: watch::Sender<Option<Databas
             }
         }
     }
-}
-
-/// Runs once, while the first reader resolves and opens its file. Never returns.
-async fn preload_index(database: &Database, mut views: watch::Receiver<Option<DatabaseView>>) {
-    let first_view = views.wait_for(Option::is_some).await.ok();
-    if let Some(view) = first_view.and_then(|view| view.clone())
-        && let Err(error) = (database.services.cluster.preload_layers(&view.manifest)).await
-    {
-        tracing::debug!(%error, database = database.name, "cannot preload the index");
-    }
-    std::future::pending().await
 }
 
 async fn maintain_pool(database: &Database, pool: &InodePool) {

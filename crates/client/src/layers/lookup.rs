@@ -1,35 +1,13 @@
 //! Resolves a page against one manifest. A layer is never skipped: a missing chunk is an error (I3).
 
 use futures::StreamExt;
-use futures::future::try_join_all;
 use futures::stream::FuturesOrdered;
 use pagelayer_core::{Manifest, PageKey, PageRef, SnapshotId};
-use pagelayer_index::{Chunk, LayerLookup, get_visible_limit, search_layer};
+use pagelayer_index::{LayerLookup, get_visible_limit, search_layer};
 
 use crate::{Cluster, Result};
 
-/// About 1 MB: the whole index of 32,000 page versions, or the branches of 16 million.
-const MAX_PRELOADED_CHUNK_COUNT: usize = 64;
-
 impl Cluster {
-    /// Caches the upper levels of each layer, so that the first lookups take fewer round trips.
-    pub async fn preload_layers(&self, manifest: &Manifest) -> Result<()> {
-        let mut level: Vec<_> = manifest.layers.iter().map(|layer| layer.root).collect();
-        let mut chunk_count = level.len();
-        while !level.is_empty() {
-            let loads = level.drain(..).map(|page| self.load_chunk(page));
-            for chunk in try_join_all(loads).await? {
-                if let Chunk::Branch(children) = &*chunk
-                    && chunk_count + children.len() <= MAX_PRELOADED_CHUNK_COUNT
-                {
-                    chunk_count += children.len();
-                    level.extend(children.iter().map(|child| child.chunk));
-                }
-            }
-        }
-        Ok(())
-    }
-
     /// Like [`Self::lookup_page`], from cached chunks alone. Returns `None` if one is missing.
     pub fn try_lookup_page(
         &self,
