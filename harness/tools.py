@@ -70,6 +70,8 @@ def run_python(
 
     `duckdb_version` is a suffix of a .tools/duckdb-* directory, or None for the current version.
     """
+    # Without `__file__`, DuckDB assumes a terminal session and prints a slow query's progress.
+    source = f"__file__ = 'script'\n{source}"
     result = subprocess.run(
         [sys.executable, "-c", source, *map(str, arguments)],
         env=get_python_environment(duckdb_version),

@@ -2,6 +2,7 @@
 
 import json
 import random
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -134,10 +135,17 @@ def test_pin_lasts_while_the_snapshot_is_read_and_then_expires(start_cluster):
         assert send_get_request(url, token)[2] == expected
         return [snapshot["snapshot_id"] for snapshot in cluster.list_snapshots()]
 
-    for version in range(2, 4):
-        cluster.execute(f"UPDATE items SET version = {version}")
-        read_and_list_snapshot_ids()
-        latest_id = cluster.seal()
+    def seal_two_versions():
+        for version in range(2, 4):
+            cluster.execute(f"UPDATE items SET version = {version}")
+            sealed_id = cluster.seal()
+        return sealed_id
+
+    # The reads go on meanwhile, because one UPDATE can take longer than the pin's timeout.
+    with ThreadPoolExecutor(1) as executor:
+        future = executor.submit(seal_two_versions)
+        wait_until(lambda: read_and_list_snapshot_ids() and future.done(), "two seals", 180)
+    latest_id = future.result()
     wait_until(lambda: read_and_list_snapshot_ids() == [snapshot_id, latest_id], "collection")
 
     # The other gateway takes the pin over before the killed one's lease expires.
