@@ -41,6 +41,8 @@ def audit_snapshots(
     emit: Emit, period: Period, source: FileSource, config_path: Path, workload: Workload
 ) -> None:
     """Records the row counts of every snapshot, and checks every new row when it first appears."""
+    # Until then, `latest` may lack the last writes of an earlier run.
+    sleep_until(period.start_time)
     snapshot_id = source.read_latest_snapshot_id() - 1
     # The first snapshot's rows are older than the run, and can exceed what one host can read.
     row_counts = [sys.maxsize] * workload.job_count

@@ -1,0 +1,43 @@
+# Bottlenecks on separate machines, in the order found
+
+docs/scale.md has the resulting figures. The short commit names below were those of main at the time.
+
+1. **Checkpoints of 4 to 7 s** (28723a6, 6 storage nodes). DuckDB vacuums 120 tables one at a time. After appends merged
+   their own tails (checkpoints-and-vacuum.md) they took 1.4 to 2.8 s. Wrong guess: that the engine's WAL was uploaded
+   for every appended row. The 767 MB that suggested it came from loading the history.
+2. **A writer hung for 120 s after a gateway's power loss.** Its request had been received, so no packet was in flight
+   to provoke a reset, and ADBC has no keepalive option. A probe on a second connection cannot tell a restarted gateway
+   from the old one. Chosen: an ingest timeout that grows with size and doubles. Closing the connection then hung in
+   the same way on a paused gateway, and needed a timeout of its own.
+3. **Cold scans at 37 to 47% of the link** (182 to 228 of 490 MB/s). Column-aware read-ahead (read-ahead.md) gave 75 to
+   87%. Writing the disk cache costs about 10%. Scans of 8 row groups fetched 35% more than DuckDB read.
+4. **Log recovery of 3.3 s**, from one replica at 115 MB/s. With parallel replay a takeover at 47 GB still took 6.0 s
+   (log 2.0, engine 2.0 to 2.8, sequencer 1.2 to 2.1; efc40f7). Replaying the WAL through the page cache gave 2.7 to 2.9 s.
+5. **One peer tree for each page** would have connected 950 hosts all to all. Replaced on paper by 16 fixed trees.
+6. **Refreshes at 1.98 times the floor** (2c63c43, the 15-minute run). First guess: deleted rows left by tail merges;
+   `count(*)` took 1 to 9 ms, so that was not it. `strace` showed the same median `pread` as on the floor (0.12 against
+   0.14 ms) but twice the total. Each refresh made about 6 disk-cache reads and 6 peer fetches, and half the kernel
+   stores were skipped, because prefetch outlasted the publication delay. 3 GB of memory and a 2 s delay gave 1.09
+   (3922406). They were changed together, along with a fix of tail merges, so their separate gains are unknown. The delay
+   adds a second to seal-to-visible. Not tried: prefetching only the columns that a host reads.
+7. **The client spent 10 to 23 ms of CPU on each ingest.** ADBC runs Go's garbage collector whenever a cursor closes.
+   Reusing the cursor gave 4 to 10 ms, and exposed that ADBC appends to a header each time it is set: the gateway took
+   the first idempotency key, so a second, equal batch would have been dropped as a duplicate. It now takes the last.
+   With `GOGC=1000` too, the ingest host fell from 2.4 to 0.7 cores and acknowledgment p99 from 151 to 74 ms. A debugger
+   also paused one ingest process briefly in the 15-minute run. The gateway's own p99 is 46 to 57 ms.
+8. **A mount with a 3 GB cache held 4.2 GB** while scanning; 3.4 GB on 669375a. See mount-memory.md.
+9. **An unexplained collapse** (efc40f7). On one gateway host, every step of a seal took 3 to 10 times longer for four
+   minutes, and ingest fell to 30,000 to 60,000 rows/s. A 15 s episode on the same host preceded the first fault, and
+   another VM was lost at that time, so its host may have been overloaded. A retry storm is not ruled out: the writers
+   still had the hanging close of item 2. The same faults on 669375a did not reproduce it.
+10. **Ingest stops at 490,000 rows/s** (669375a), measured while 896 hosts were joining the network. The link was at 45%
+    on average and the gateway at 4 of 8 cores. The largest jobs fell behind: each waits for one 5,000-row batch at a
+    time, at a median of 193 ms. Not profiled. `--zstd-log` and chain replication were not compared. With 900,000 rows/s
+    offered, seals took 13 to 14 s, and with the 2 s delay broke P3. Admission must allow for the whole seal and the delay.
+11. **19 storage reads for each new page at 955 hosts**, against 4.1 at 59. Of 1,200 reads a second, three roots explain
+    190 and hedges of demand reads 113. The counter also includes old pages that had left a 1 GB cache. The rest is
+    unattributed; a counter for each cause is the next step. The metadata leader was no bottleneck, at 0.2 cores.
+
+Two reports showed false violations. In the first fault run the ingest host's file was missing, so no row count matched
+a write. In the 59-host comparison the snapshot checks started at two snapshots of the run before; they now wait for the
+period to start.
