@@ -114,7 +114,7 @@ def run_reader(
     interval = options.refresh_interval_seconds
     phase = 0 if options.is_synchronized else reader_index * GOLDEN_RATIO % 1
     scheduled_at = period.start_time + phase * interval
-    snapshot_id = None
+    snapshot_id = floor_snapshot_id = None
     # The first refresh on a mount is cold, and the first in a process loads DuckDB's code.
     for warmed_source in filter(None, [source, floor]):
         time_refresh(warmed_source, workload, Dashboard("recent", 0, 0), "warm", 0)
@@ -135,7 +135,11 @@ def run_reader(
         if floor is not None:
             # A stall of `source` must not count against the floor.
             floor_scheduled_at = max(scheduled_at + interval / 2, time.time())
-            emit(time_refresh(floor, workload, dashboard, "floor", floor_scheduled_at))
+            refresh = time_refresh(floor, workload, dashboard, "floor_warm", floor_scheduled_at)
+            if floor_snapshot_id not in (None, refresh.snapshot_id):
+                refresh = refresh._replace(category="floor_first_after_seal")
+            floor_snapshot_id = refresh.snapshot_id
+            emit(refresh)
         scheduled_at += interval
         if options.is_synchronized and isinstance(source, FileSource):
             scheduled_at = wait_for_publication(source, snapshot_id, scheduled_at)

@@ -8,7 +8,7 @@ from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 
-from bench.freight import clients, observers, scanners, sparse_floor
+from bench.freight import clients, floor_copy, observers, scanners, sparse_floor
 from bench.freight.progress import ProgressPrinter
 from bench.freight.records import Record, Result
 from bench.freight.systems import FileSource, Sink, Source
@@ -101,8 +101,8 @@ def create_pagelayer_tasks(
                 sparse_floor.create_sparse_copy(observer_source, floor, options.workload)
                 tasks.append(Task(sparse_floor.relink_sparse_copy, (observer_source, floor)))
             else:
-                observers.copy_latest_snapshot(observer_source, floor)
-                tasks.append(Task(observers.update_floor, (observer_source, floor)))
+                floor_copy.copy_latest_snapshot(observer_source, floor)
+                tasks.append(Task(floor_copy.update_floor, (observer_source, floor)))
         yield tasks + create_client_tasks(options, sink, sources, floor)
 
 

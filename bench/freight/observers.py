@@ -1,8 +1,6 @@
-"""Tasks that run beside the clients: publication times, snapshot contents and the floor's copy."""
+"""Tasks that run beside the clients: publication times and snapshot contents."""
 
-import contextlib
 import datetime
-import shutil
 import sys
 import time
 from pathlib import Path
@@ -16,10 +14,6 @@ from bench.freight.workload import Workload
 from bench.measure import sleep_until
 from bench.workers import Failure, Period
 from harness.commands import run_cli_json
-
-# Copying the database may take at most this fraction of one core.
-FLOOR_COPY_DUTY_CYCLE = 0.1
-FLOOR_COPY_GRACE_SECONDS = 3
 
 
 def watch_publications(emit: Emit, period: Period, source: FileSource, mount_name: str) -> None:
@@ -71,33 +65,3 @@ def audit_snapshot(
             if not are_events_intact(execute, workload.seed, job, start, end):
                 emit(Failure(f"snapshot {snapshot_id}: {job.table_name}[{start}:{end}] is wrong"))
     return row_counts
-
-
-def copy_latest_snapshot(source: FileSource, floor: FileSource) -> int:
-    """Copies the latest snapshot to `floor`, and returns its id."""
-    snapshot_id = source.read_latest_snapshot_id()
-    path, copy_path = source.get_path(snapshot_id), floor.get_path(snapshot_id)
-    copy_path.parent.mkdir(parents=True)
-    # The open file pins the snapshot until its WAL is copied too.
-    with path.open("rb") as database_file:
-        with copy_path.open("wb") as copy_file:
-            shutil.copyfileobj(database_file, copy_file, 1 << 20)
-        with contextlib.suppress(FileNotFoundError):
-            shutil.copyfile(f"{path}.wal", f"{copy_path}.wal")
-    floor.publish_snapshot(snapshot_id)
-    return snapshot_id
-
-
-def update_floor(_emit: Emit, period: Period, source: FileSource, floor: FileSource) -> None:
-    """Keeps the floor's copy as close to the latest snapshot as `FLOOR_COPY_DUTY_CYCLE` allows."""
-    snapshot_id = floor.read_latest_snapshot_id()
-    while time.time() < period.end_time:
-        if source.read_latest_snapshot_id() == snapshot_id:
-            time.sleep(0.2)
-            continue
-        started_at = time.time()
-        previous_id, snapshot_id = snapshot_id, copy_latest_snapshot(source, floor)
-        next_copy_at = started_at + (time.time() - started_at) / FLOOR_COPY_DUTY_CYCLE
-        time.sleep(FLOOR_COPY_GRACE_SECONDS)
-        shutil.rmtree(floor.get_path(previous_id).parent)
-        sleep_until(min(next_copy_at, period.end_time))

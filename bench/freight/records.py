@@ -29,7 +29,7 @@ class Write(NamedTuple):
 
 
 class Refresh(NamedTuple):
-    # "warm", "first_after_seal", "cold_host" or "floor".
+    # "warm", "first_after_seal", "cold_host", "floor_warm" or "floor_first_after_seal".
     category: str
     dashboard: tuple[str, int, int]
     snapshot_id: int | None
@@ -37,6 +37,10 @@ class Refresh(NamedTuple):
     answer_digest: str
     scheduled_at: float
     finished_at: float
+
+    @property
+    def is_floor(self) -> bool:
+        return self.category.startswith("floor")
 
 
 class RangeScan(NamedTuple):

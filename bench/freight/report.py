@@ -8,7 +8,12 @@ from collections import defaultdict
 from collections.abc import Iterator, Sequence
 from typing import Any
 
-from bench.freight.dashboards import Dashboard, compute_digest, compute_expected_answers
+from bench.freight.dashboards import (
+    WINDOW_SECONDS,
+    Dashboard,
+    compute_digest,
+    compute_expected_answers,
+)
 from bench.freight.records import (
     Overrun,
     ProcessSample,
@@ -25,6 +30,8 @@ from bench.measure import compute_ratio, summarize_latencies
 from bench.workers import Failure
 
 VISIBILITY_LIMIT_SECONDS = 15
+# Until then, recent windows include initial data, which a mount fetches on its first read.
+WARM_UP_SECONDS = WINDOW_SECONDS + 10
 
 
 def is_answer_correct(workload: Workload, refresh: Refresh) -> bool:
@@ -38,7 +45,7 @@ def check_refreshes(result: Result) -> Iterator[str]:
         if not is_answer_correct(result.workload, refresh):
             yield f"wrong answer: {refresh}"
         # DuckDB can name one floor copy and open the next while a plain symlink changes.
-        if refresh.category != "floor" and refresh.snapshot_id in snapshots:
+        if not refresh.is_floor and refresh.snapshot_id in snapshots:
             row_counts = snapshots[refresh.snapshot_id].row_counts
             jobs = Dashboard(*refresh.dashboard).get_jobs(result.workload)
             if refresh.row_counts != [row_counts[job.index] for job in jobs]:
@@ -160,14 +167,16 @@ def summarize_refreshes(refreshes: Sequence[Refresh]) -> dict[str, Any]:
         "all": summarize("warm", "first_after_seal"),
         **{name: summarize(name) for name in ["warm", "first_after_seal", "cold_host"]},
     }
-    floor = summarize("floor")
-    for summary in summaries.values():
+    floors = {
+        "floor": summarize("floor_warm", "floor_first_after_seal"),
+        **{name: summarize(name) for name in ["floor_warm", "floor_first_after_seal"]},
+    }
+    for name, summary in summaries.items():
+        floor = floors.get(f"floor_{name}", floors["floor"])
         for percentile in ["p50", "p99"]:
             key = f"{percentile}_ms"
             summary[f"{percentile}_floor_ratio"] = compute_ratio(summary[key], floor[key])
-    return {
-        name: summary for name, summary in {**summaries, "floor": floor}.items() if summary["count"]
-    }
+    return {name: summary for name, summary in (summaries | floors).items() if summary["count"]}
 
 
 def summarize_processes(result: Result) -> dict[str, Any]:
@@ -268,6 +277,14 @@ def create_report(result: Result, clock_error_seconds: float = 0) -> dict[str, A
             )
             for kind in ["recent", "scan"]
         },
+        "steady_refresh": summarize_refreshes(
+            [
+                refresh
+                for refresh in refreshes
+                if refresh.dashboard[0] == "recent"
+                and refresh.scheduled_at >= period.start_time + WARM_UP_SECONDS
+            ]
+        ),
         "processes": summarize_processes(result),
         "usage": summarize_usage(result),
     }
@@ -286,7 +303,7 @@ def format_report(report: dict[str, Any]) -> str:
             "range_scan",
         ]
     }
-    for group in ["refresh", "recent_refresh", "scan_refresh"]:
+    for group in ["refresh", "recent_refresh", "steady_refresh", "scan_refresh"]:
         rows |= {f"{group}: {name}": summary for name, summary in report[group].items()}
     columns = [
         "count",
@@ -297,9 +314,9 @@ def format_report(report: dict[str, Any]) -> str:
         "p50_floor_ratio",
         "p99_floor_ratio",
     ]
-    lines = [" " * 34 + "".join(f"{column:>{len(column) + 4}}" for column in columns)]
+    lines = [" " * 40 + "".join(f"{column:>{len(column) + 4}}" for column in columns)]
     lines += [
-        f"{name:34}" + "".join(f"{summary.get(key) or '-':>{len(key) + 4}}" for key in columns)
+        f"{name:40}" + "".join(f"{summary.get(key) or '-':>{len(key) + 4}}" for key in columns)
         for name, summary in rows.items()
         if summary["count"]
     ]

@@ -75,6 +75,17 @@ def is_replicated(cluster: Cluster) -> bool:
     return is_up and status["under_replicated_page_count"] == 0
 
 
+def read_mount_counters(cluster: Cluster) -> dict[str, int]:
+    return {
+        name: int(cluster.sum_metric(f"pagelayer_mount_{name}_total", "mount-0"))
+        for name in ["read_hits", "read_misses", "kernel_stores", "new_inodes"]
+    }
+
+
+def read_peak_resident_bytes(pid: int) -> int:
+    return int(Path(f"/proc/{pid}/status").read_text().partition("VmHWM:")[2].split()[0]) * 1024
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(prog="python -m bench.reads.disturbances", description=__doc__)
     add = parser.add_argument
@@ -84,10 +95,12 @@ def main() -> None:
     add("--readers", type=int, default=26)
     add("--refresh-interval", type=float, default=1, help="seconds, for each reader")
     add("--archive-gigabytes", type=float, default=10)
+    add("--memory-cache-size", default="1GiB")
     arguments = parser.parse_args()
     options = clients.ReaderOptions(arguments.refresh_interval, 0, False)
     # Without a disk cache, each scan of the archive is cold.
-    with Cluster("--mount-arg=--disk-cache-size=0", database="freight") as cluster:
+    cache_arguments = ["--disk-cache-size=0", f"--memory-cache-size={arguments.memory_cache_size}"]
+    with Cluster(*(f"--mount-arg={one}" for one in cache_arguments), database="freight") as cluster:
         local_path = cluster.directory / "freight.duckdb"
         expected = create_archive(local_path, arguments.archive_gigabytes)
         cluster.run_cli("import", local_path, timeout_seconds=1200)
@@ -110,13 +123,19 @@ def main() -> None:
                 "cold_scan": [Task(scan_repeatedly, (path, local_path.stat().st_size, expected))],
                 "local_scan": [Task(scan_repeatedly, (local_path, 0, expected))],
             }[phase]
+            initial_counts = read_mount_counters(cluster)
             result = load.run(readers + tasks, arguments.duration)
             print_figures(
                 result,
                 phase=phase,
                 refresh=summarize_refreshes(result.select(Refresh)),
                 scan_count=len(result.select(RangeScan)),
-                mount_resident_mb=cluster.get_process_tree("mount-0")[0].memory_info().rss // 10**6,
+                mount_peak_mb=read_peak_resident_bytes(cluster.get_process("mount-0")["pid"])
+                // 10**6,
+                **{
+                    name: count - initial_counts[name]
+                    for name, count in read_mount_counters(cluster).items()
+                },
             )
             if phase == "killed":
                 cluster.restart_process("storage-0")

@@ -1,6 +1,6 @@
 """Times dashboards on a mount and on a local copy of the same snapshot, in turn, without load.
 
-The freight benchmark's floor trails the latest snapshot. This isolates the cost of the mount.
+This isolates the cost of a cached refresh through the mount.
 """
 
 import argparse
@@ -9,7 +9,7 @@ import time
 
 import numpy as np
 
-from bench.freight import clients, observers
+from bench.freight import clients, floor_copy
 from bench.freight.dashboards import draw_dashboard
 from bench.freight.records import Refresh, Result
 from bench.reads.load import FreightLoad, print_figures, summarize_refreshes
@@ -28,7 +28,7 @@ def main() -> None:
         cluster.seal()
         mount = load.create_source(0, 4)
         copy = dataclasses.replace(mount, directory=cluster.directory / "copy" / mount.database)
-        observers.copy_latest_snapshot(mount, copy)
+        floor_copy.copy_latest_snapshot(mount, copy)
         for is_long_lived in (True, False):
             sources = [
                 dataclasses.replace(one, is_long_lived=is_long_lived) for one in (mount, copy)
