@@ -8,6 +8,7 @@ mod filesystem;
 mod follower;
 mod inode;
 mod latest;
+mod memory;
 mod namespace;
 mod nodes;
 mod open_file;

@@ -141,6 +141,10 @@ impl Prefetch {
         let plain = pages
             .load(self.database_id, page, ReadPriority::Prefetch)
             .await?;
+        if !needs_disk {
+            // Reads that the kernel answers are invisible here, and the other inodes need the page.
+            pages.cache.protect(&page);
+        }
         self.store_in_kernel(key, page, plain.clone()).await;
         Ok(!needs_disk || pages.cache.persist(&page, &plain).await)
     }

@@ -18,8 +18,8 @@ use tokio::sync::oneshot;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::Options;
-use crate::allocator::release_free_memory;
 use crate::filesystem::Filesystem;
+use crate::memory::enforce_memory_budget;
 use crate::namespace::Namespace;
 use crate::pages::PageSource;
 use crate::resume::restore_state;
@@ -116,7 +116,12 @@ pub async fn run(context: ProcessContext, options: Options) -> anyhow::Result<()
                     .environment
                     .run_blocking(move || namespace.remove_abandoned_state())
                     .await;
-                context.environment.run_blocking(release_free_memory).await;
+                let services = services.clone();
+                let enforce = move || {
+                    let budget_bytes = services.options.memory_cache_size.as_u64();
+                    enforce_memory_budget(&services.pages.cache, budget_bytes);
+                };
+                context.environment.run_blocking(enforce).await;
                 tokio::time::sleep(MAINTENANCE_INTERVAL).await;
             }
         };

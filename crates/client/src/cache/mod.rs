@@ -6,6 +6,7 @@
 //! - Each tier stays within its budget. The disk tier can fail in any way without failing a read.
 //! - At most one fetch of a page runs at a time.
 
+mod buffers;
 mod disk;
 mod policy;
 
@@ -18,6 +19,7 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::OnceCell;
 
+use buffers::BufferPool;
 use disk::DiskTier;
 use policy::{PROBATION_DIVISOR, Tier};
 
@@ -27,6 +29,7 @@ pub struct PageCache(Arc<Shared>);
 
 struct Shared {
     memory: Mutex<Tier<Bytes>>,
+    buffers: Arc<BufferPool>,
     disk: Option<Arc<DiskTier>>,
     fetches: Mutex<FxHashMap<Checksum, PendingFetch>>,
 }
@@ -92,6 +95,7 @@ impl PageCache {
     fn from_tiers(memory_budget_bytes: u64, disk: Option<Arc<DiskTier>>) -> Self {
         Self(Arc::new(Shared {
             memory: Mutex::new(Tier::new(memory_budget_bytes)),
+            buffers: Arc::default(),
             disk,
             fetches: Mutex::default(),
         }))
@@ -136,8 +140,24 @@ impl PageCache {
     /// Adds a page. `plain` must match `page.checksum`.
     pub fn insert(&self, page: &PageRef, plain: Bytes) {
         debug_assert_eq!(Checksum::compute(&plain), page.checksum);
+        let plain = self.0.buffers.copy_page(plain);
+        self.update_memory(|memory| memory.insert(page.checksum, plain, page.length));
+    }
+
+    /// Keeps a page that is in memory as if it had been read twice, so that scans do not evict it.
+    pub fn protect(&self, page: &PageRef) {
+        self.0.memory.lock().protect(&page.checksum);
+    }
+
+    /// Changes the memory tier's budget, and evicts what no longer fits.
+    pub fn set_memory_budget(&self, budget_bytes: u64) {
+        self.update_memory(|memory| memory.set_budget(budget_bytes));
+    }
+
+    /// Frees the evicted pages, which `update` returns, outside the lock.
+    fn update_memory(&self, update: impl FnOnce(&mut Tier<Bytes>) -> Vec<(Checksum, Bytes)>) {
         let mut memory = self.0.memory.lock();
-        let evicted = memory.insert(page.checksum, plain, page.length);
+        let evicted = update(&mut memory);
         let used_bytes = memory.used_bytes();
         drop(memory);
         drop(evicted);

@@ -58,6 +58,27 @@ impl<V: Clone + Default> Tier<V> {
         Some(entry.value.clone())
     }
 
+    /// Lets the page enter the main queue without being read.
+    pub fn protect(&mut self, key: &Checksum) {
+        if let Some(entry) = self.entries.get_mut(key) {
+            entry.read_count = entry.read_count.max(2);
+        }
+    }
+
+    /// Returns the evicted pages.
+    pub fn set_budget(&mut self, budget_bytes: u64) -> Vec<(Checksum, V)> {
+        self.budget_bytes = budget_bytes;
+        self.evict_down_to(budget_bytes)
+    }
+
+    fn evict_down_to(&mut self, limit_bytes: u64) -> Vec<(Checksum, V)> {
+        let mut evicted = Vec::new();
+        while self.used_bytes > limit_bytes {
+            evicted.extend(self.evict_one());
+        }
+        evicted
+    }
+
     pub fn peek(&self, key: &Checksum) -> Option<V> {
         self.entries.get(key).map(|entry| entry.value.clone())
     }
@@ -67,17 +88,14 @@ impl<V: Clone + Default> Tier<V> {
     /// Returns the evicted pages, for the caller to free outside its lock.
     pub fn insert(&mut self, key: Checksum, value: V, length: u32) -> Vec<(Checksum, V)> {
         let weight = u64::from(length) + ENTRY_OVERHEAD_BYTES;
-        let mut evicted = Vec::new();
         if let Some(entry) = self.entries.get_mut(&key) {
             entry.value = value;
-            return evicted;
+            return Vec::new();
         }
         if weight > self.budget_bytes {
             return vec![(key, value)];
         }
-        while self.used_bytes + weight > self.budget_bytes {
-            evicted.extend(self.evict_one());
-        }
+        let evicted = self.evict_down_to(self.budget_bytes - weight);
         if self.ghost_keys.remove(&key) {
             self.main_queue.push_back(key);
         } else {
@@ -187,6 +205,25 @@ mod tests {
         assert_eq!(read_pages(&mut tier, 0..70), 0);
         read_pages(&mut tier, 1000..11_000);
         assert_eq!(read_pages(&mut tier, 0..70), 0);
+    }
+
+    #[test]
+    fn scan_does_not_evict_protected_pages_that_were_never_read() {
+        let mut tier = create_tier(100);
+        for key in (0..70).map(get_key) {
+            tier.insert(key, (), PAGE_BYTES as u32);
+            tier.protect(&key);
+        }
+        read_pages(&mut tier, 1000..11_000);
+        assert_eq!(read_pages(&mut tier, 0..70), 0);
+    }
+
+    #[test]
+    fn smaller_budget_evicts_the_excess() {
+        let mut tier = create_tier(100);
+        read_pages(&mut tier, 0..100);
+        assert_eq!(tier.set_budget(tier.budget_bytes() / 2).len(), 50);
+        assert_eq!(read_pages(&mut tier, 50..100), 0);
     }
 
     #[test]
