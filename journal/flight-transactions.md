@@ -14,9 +14,30 @@ names the ended transaction.
 | Return the id in the `authorization` response header, which the driver echoes | Shipped first, and wrong. It survives reconnects and forwarding, but the history checker found rolled-back rows in 4 of its first 4 rounds. Without any fault, 26 of 3,154 ingests from 8 threads autocommitted. arrow-go runs the header middleware of a streaming call on whichever goroutine sees the stream end first, so the next request can leave before the header has changed |
 | The connection's transaction once the connection has seen `BeginTransaction` or `EndTransaction`, and the header until then | Chosen: no ingest of the same test autocommits. Only clients that echo the header get an implicit transaction, so one that multiplexes explicit ids on a connection is unaffected |
 
-One window remains: the connection must break, and another gateway must accept the ingest, between the end of
-`BeginTransaction` and the driver's goroutine running. Closing it would mean failing the first ingest of every autocommit
-client after each failover. The real fix is for the driver to send `transaction_id`.
+## Lost connections
+
+That design left three ways for `rollback()` to leave rows committed:
+
+1. `GetSqlInfo` fails during `connect`. The driver ignores the error, decides that transactions are unsupported, and
+   Python's `connect(autocommit=False)` only warns.
+2. `GetSqlInfo` succeeds and its `DoGet` fails, with the same result. Reading the driver's source found this one.
+3. The connection breaks after `BeginTransaction`, and the ingest carries the header from before it.
+
+| Option | Result |
+| --- | --- |
+| Tell users to turn the warning into an error | Shipped first. The default stayed wrong |
+| Refuse ADBC's user agent unless it echoes the header from `GetSqlInfo` | Covers 1, not 2 |
+| Send the first header in the trailers of that `DoGet` | Chosen for 1 and 2: trailers arrive only after the answer. The update is asynchronous, so the reply lists the same endpoint three times. A late update can then cause a refusal, never a commit |
+| Let the connection remember that it served the `DoGet` | Rejected: a paused gateway serves it after the client's timeout |
+| For 3, refuse the first ingest on each new gRPC connection | Rejected: it fails autocommit clients after each failover, and after gRPC closes an idle connection |
+| Give each client an id in its header, and commit the id as an idempotency key in its first `BeginTransaction` | Chosen. The two clients' ingests are identical bytes, so only durable state can tell them apart. Later transactions need no commit, because `EndTransaction` announces `ended`, which is refused on a new connection |
+
+A client with autocommit on that connects while no gateway answers looks like case 1, and is refused too.
+
+A proxy that answered each ingest with GOAWAY could not reproduce case 3 with the real driver: all 800 ingests failed in
+the client, which does not repeat a started stream. The test replays the stale header instead.
+
+The driver's main branch now sends `transaction_id` with an ingest. An id in the message always takes precedence.
 
 The same silent reconnect is why a SQL `BEGIN` must end in its own request.
 

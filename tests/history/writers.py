@@ -5,6 +5,7 @@ table: producers append to it, a mover empties it into an archive, and a rebuild
 a copy of itself.
 """
 
+import contextlib
 import http.client
 import itertools
 import json
@@ -14,7 +15,7 @@ import urllib.parse
 
 import duckdb
 import pyarrow as pa
-from adbc_driver_manager import AdbcStatusCode, Error, NotSupportedError, OperationalError
+from adbc_driver_manager import Error, NotSupportedError
 from pagelayer.writer import IDEMPOTENCY_KEY_OPTION
 
 from bench.freight.records import Write
@@ -54,12 +55,9 @@ def get_call_timeout_seconds(job_index):
 
 
 def begin_transaction(connection):
-    try:
+    """As in `connect(autocommit=False)`, a failure is ignored: the gateway must refuse writes."""
+    with contextlib.suppress(NotSupportedError):
         connection.set_autocommit(False)
-    except NotSupportedError as error:
-        # ADBC asks for the server's capabilities once, when it connects, and ignores a failure.
-        status = AdbcStatusCode.IO
-        raise OperationalError(f"{error} (Unavailable; connect)", status_code=status) from error
 
 
 def send_operation(cursor, operation, idempotency_key):

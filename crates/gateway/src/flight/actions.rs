@@ -11,7 +11,7 @@ use prost::Message;
 use tonic::{Response, Status};
 
 use super::statement::Statement;
-use super::transaction::{decode_transaction_id, encode_transaction_id};
+use super::transaction::{ClientState, decode_transaction_id, encode_transaction_id};
 use super::{Call, create_invalid_status, create_response, encode_schema};
 
 const CREATE_PREPARED_STATEMENT: &str = "CreatePreparedStatement";
@@ -49,13 +49,12 @@ pub(super) async fn run_action(
         // A handle holds its whole statement, so there is nothing to free.
         CLOSE_PREPARED_STATEMENT => Ok(Response::new(None)),
         BEGIN_TRANSACTION => {
-            let transaction_id = call.sequencer.begin_transaction().await?;
-            call.session.set_open_transaction(Some(transaction_id));
+            let transaction_id = call.begin_transaction().await?;
             let result = ActionBeginTransactionResult {
                 transaction_id: encode_transaction_id(transaction_id),
             };
             call.authorization
-                .announce_transaction(encode_result(&result), Some(transaction_id))
+                .announce_state(encode_result(&result), ClientState::Open(transaction_id))
         }
         END_TRANSACTION => end_transaction(call, &decode_body(action)?).await,
         name => Err(Status::unimplemented(format!(
@@ -89,7 +88,7 @@ async fn end_transaction(
     };
     call.session.set_open_transaction(None);
     call.authorization
-        .announce_transaction(create_response(None, commit_sequence), None)
+        .announce_state(create_response(None, commit_sequence), ClientState::Ended)
 }
 
 fn decode_body<M: ProstMessageExt>(action: &Action) -> Result<M, Status> {

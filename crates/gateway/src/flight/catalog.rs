@@ -223,7 +223,8 @@ async fn list_foreign_keys(
 fn create_context(call: &Call) -> RequestContext {
     RequestContext {
         idempotency_key: None,
-        ..call.create_context(None)
+        session: call.session.engine_session.clone(),
+        transaction_id: call.get_implicit_transaction().unwrap_or_default(),
     }
 }
 

@@ -5,6 +5,7 @@
 
 mod actions;
 mod catalog;
+mod negotiation;
 mod session;
 mod statement;
 mod transaction;
@@ -34,6 +35,8 @@ use crate::sequencer::{RequestContext, Rows, Sequencer, SequencerError, Transact
 
 /// The largest gRPC message, and so the largest record batch.
 pub const MAX_MESSAGE_BYTES: usize = 256 * 1024 * 1024;
+/// A command with bound parameters can exceed the message size that its client accepts.
+const MAX_ECHOED_COMMAND_BYTES: usize = 64 * 1024;
 
 type ResponseStream<T> = BoxStream<'static, Result<T, Status>>;
 
@@ -50,6 +53,7 @@ struct Call {
     session: Arc<FlightSession>,
     idempotency_key: Option<String>,
     authorization: Authorization,
+    is_adbc: bool,
 }
 
 impl Call {
@@ -75,21 +79,28 @@ impl Call {
                 session,
                 idempotency_key,
                 authorization: Authorization::from_metadata(&metadata),
+                is_adbc: metadata.get("user-agent").is_some_and(|user_agent| {
+                    user_agent
+                        .as_bytes()
+                        .starts_with(negotiation::USER_AGENT_PREFIX.as_bytes())
+                }),
             },
             message,
         ))
     }
 
-    fn get_implicit_transaction(&self) -> Option<TransactionId> {
-        self.authorization.get_implicit_transaction(&self.session)
-    }
-
-    fn create_context(&self, transaction_id: Option<TransactionId>) -> RequestContext {
-        RequestContext {
+    fn create_context(
+        &self,
+        transaction_id: Option<TransactionId>,
+    ) -> Result<RequestContext, Status> {
+        Ok(RequestContext {
             session: self.session.engine_session.clone(),
-            transaction_id: transaction_id.or(self.get_implicit_transaction()),
+            transaction_id: match transaction_id {
+                None => self.get_implicit_transaction()?,
+                transaction_id => transaction_id,
+            },
             idempotency_key: self.idempotency_key.clone(),
-        }
+        })
     }
 }
 
@@ -180,7 +191,13 @@ impl FlightService for Service {
         request: Request<FlightDescriptor>,
     ) -> Result<Response<FlightInfo>, Status> {
         let (call, descriptor) = Call::split_request(request)?;
-        statement::get_flight_info(&call, descriptor).await
+        let response = statement::get_flight_info(&call, &descriptor).await?;
+        // Arrow's C++ client, and so pyarrow, refuses a reply without a descriptor.
+        let descriptor = match descriptor.cmd.len() <= MAX_ECHOED_COMMAND_BYTES {
+            true => descriptor,
+            false => FlightDescriptor::new_cmd(bytes::Bytes::new()),
+        };
+        Ok(response.map(|info| info.with_descriptor(descriptor)))
     }
 
     async fn poll_flight_info(
@@ -211,9 +228,12 @@ impl FlightService for Service {
         request: Request<Ticket>,
     ) -> Result<Response<Self::DoGetStream>, Status> {
         let (call, ticket) = Call::split_request(request)?;
-        Ok(Response::new(encode_rows(
-            call.session.take_result(&ticket.ticket)?,
-        )))
+        Ok(Response::new(
+            match negotiation::parse_ticket(&ticket.ticket) {
+                Some(client_id) => negotiation::create_answer(&call, client_id).await?,
+                None => encode_rows(call.session.take_result(&ticket.ticket)?),
+            },
+        ))
     }
 
     async fn do_put(

@@ -12,7 +12,10 @@ use serde::{Deserialize, Serialize};
 use tonic::{Response, Status};
 
 use super::transaction::decode_transaction_id;
-use super::{Call, catalog, create_invalid_status, create_response, decode_command, encode_schema};
+use super::{
+    Call, catalog, create_invalid_status, create_response, decode_command, encode_schema,
+    negotiation,
+};
 use crate::sequencer::{Description, Outcome, TransactionId};
 
 const HANDLE_FORMAT: StoredFormat = StoredFormat {
@@ -45,6 +48,8 @@ impl Statement {
             .map_err(create_invalid_status)?;
         let transaction_id = call
             .get_implicit_transaction()
+            // Without an id in the handle either, `create_context` reports the error.
+            .unwrap_or_default()
             .map(|id| id.0)
             .or(statement.transaction_id);
         Ok(Self {
@@ -76,7 +81,7 @@ impl Statement {
         Ok(call
             .sequencer
             .describe(
-                &call.create_context(self.transaction_id.map(TransactionId)),
+                &call.create_context(self.transaction_id.map(TransactionId))?,
                 &self.sql,
             )
             .await?)
@@ -98,7 +103,7 @@ impl Statement {
         Ok(call
             .sequencer
             .execute(
-                &call.create_context(self.transaction_id.map(TransactionId)),
+                &call.create_context(self.transaction_id.map(TransactionId))?,
                 &self.sql,
                 parameters,
             )
@@ -121,10 +126,12 @@ fn get_query_statement(call: &Call, command: &Command) -> Result<Option<Statemen
 
 pub(super) async fn get_flight_info(
     call: &Call,
-    descriptor: FlightDescriptor,
+    descriptor: &FlightDescriptor,
 ) -> Result<Response<FlightInfo>, Status> {
     let command = decode_command(&descriptor.cmd)?;
-    let is_sql_info = matches!(command, Command::CommandGetSqlInfo(_));
+    if negotiation::is_negotiation(call, &command) {
+        return Ok(Response::new(negotiation::create_flight_info(call).await?));
+    }
     let (rows, row_count, commit_sequence) = match get_query_statement(call, &command)? {
         Some(statement) => {
             let outcome = statement.execute(call, None).await?;
@@ -147,14 +154,7 @@ pub(super) async fn get_flight_info(
     info.endpoint.extend(rows.map(|rows| {
         FlightEndpoint::new().with_ticket(Ticket::new(call.session.store_result(rows)))
     }));
-    let response = create_response(info, commit_sequence);
-    if is_sql_info {
-        let transaction_id = call.get_implicit_transaction();
-        return call
-            .authorization
-            .announce_transaction(response, transaction_id);
-    }
-    Ok(response)
+    Ok(create_response(info, commit_sequence))
 }
 
 pub(super) async fn get_result_schema(call: &Call, command: Command) -> Result<SchemaRef, Status> {

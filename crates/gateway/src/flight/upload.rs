@@ -113,7 +113,7 @@ async fn ingest(
             "unknown ingest option {name:?}"
         )));
     }
-    let context = call.create_context(decode_transaction_id(command.transaction_id.as_deref())?);
+    let context = call.create_context(decode_transaction_id(command.transaction_id.as_deref())?)?;
     let target = IngestTarget {
         catalog: command.catalog.filter(|name| !name.is_empty()),
         schema: command.schema.filter(|name| !name.is_empty()),

@@ -328,6 +328,43 @@ impl State {
         }
     }
 
+    /// Commits a transaction that holds only `key`. The outcome is not yet confirmed.
+    pub async fn record_key(
+        self: &Arc<Self>,
+        key: &str,
+        cancellation: &Cancellation,
+    ) -> Result<Outcome> {
+        let claim = match cancellation.run(self.check_key(Some(key), "key")).await?? {
+            KeyCheck::New(claim) => claim,
+            KeyCheck::Duplicate(outcome) => return Ok(outcome),
+        };
+        let keys = claim.iter().map(|claim| claim.create_record(0)).collect();
+        let footprint = Footprint {
+            writes_database: true,
+            ..Footprint::default()
+        };
+        let mut connection = cancellation.run(self.connections.acquire()).await??;
+        let owner = self.locks.create_owner();
+        let mut transaction = Transaction::begin(
+            self,
+            &mut *connection,
+            owner,
+            &footprint,
+            None,
+            cancellation,
+        )
+        .await?;
+        transaction.footprint = footprint;
+        let commit_sequence = transaction
+            .commit(&mut *connection, keys, cancellation)
+            .await?;
+        self.connections.release(connection);
+        Ok(Outcome {
+            commit_sequence,
+            ..Outcome::default()
+        })
+    }
+
     /// Interrupts the transaction's running statement. An unknown transaction is rolled back already.
     pub async fn rollback_transaction(&self, id: TransactionId) {
         let Some((entry, rollback)) = self.transactions.0.lock().remove(&id) else {

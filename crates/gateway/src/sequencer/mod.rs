@@ -193,6 +193,23 @@ impl Sequencer {
         Session::default()
     }
 
+    pub fn generate_id(&self) -> u64 {
+        self.0.environment.random_u64()
+    }
+
+    /// Commits `idempotency_key` without a write, unless it is committed already.
+    pub async fn record_key(&self, idempotency_key: String) -> Result<()> {
+        let commit = self.0.run_request(async move |state, cancellation| {
+            state.record_key(&idempotency_key, &cancellation).await
+        });
+        self.run_confirmed("commit", commit).await.map(drop)
+    }
+
+    /// Whether `idempotency_key` is committed and has not expired.
+    pub fn has_key(&self, idempotency_key: &str) -> bool {
+        self.0.keys.is_committed(idempotency_key)
+    }
+
     pub async fn begin_transaction(&self) -> Result<TransactionId> {
         self.run_call(async { self.0.begin_transaction() }).await
     }

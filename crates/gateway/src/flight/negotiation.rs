@@ -1,0 +1,59 @@
+//! The ADBC driver's first exchange: `GetSqlInfo` for transaction support, then `DoGet`.
+//!
+//! If either call fails, the driver stays in autocommit mode whatever its caller asks for. So only
+//! the trailers of the `DoGet`, which arrive after the answer, give it its first [`ClientState`].
+
+use arrow_flight::sql::{Command, CommandGetSqlInfo, SqlInfo};
+use arrow_flight::{FlightData, FlightEndpoint, FlightInfo, Ticket};
+use futures::{StreamExt, stream};
+use tonic::{Code, Status};
+
+use super::transaction::{ClientId, ClientState};
+use super::{Call, ResponseStream, catalog, encode_rows, encode_schema};
+
+pub(super) const USER_AGENT_PREFIX: &str = "ADBC Flight SQL Driver";
+const TICKET_PREFIX: &[u8] = b"negotiate ";
+/// The driver fetches every endpoint in turn, and about 1 header update in 100 is overtaken by its
+/// next request. Each repetition makes it that much less likely that its first write is refused.
+const ENDPOINT_COUNT: usize = 3;
+
+fn create_command() -> Command {
+    Command::CommandGetSqlInfo(CommandGetSqlInfo {
+        info: vec![SqlInfo::FlightSqlServerTransaction as u32],
+    })
+}
+
+pub(super) fn is_negotiation(call: &Call, command: &Command) -> bool {
+    call.is_adbc && *command == create_command()
+}
+
+/// Its tickets hold no state, so any gateway can answer them.
+pub(super) async fn create_flight_info(call: &Call) -> Result<FlightInfo, Status> {
+    let client_id = call.sequencer.generate_id();
+    let ticket = Ticket::new([TICKET_PREFIX, &client_id.to_le_bytes()].concat());
+    let rows = catalog::run_catalog_command(call, create_command()).await?;
+    Ok(FlightInfo {
+        schema: encode_schema(&rows.schema)?,
+        endpoint: vec![FlightEndpoint::new().with_ticket(ticket); ENDPOINT_COUNT],
+        ..FlightInfo::new()
+    })
+}
+
+pub(super) fn parse_ticket(ticket: &[u8]) -> Option<ClientId> {
+    let bytes = ticket.strip_prefix(TICKET_PREFIX)?.try_into().ok()?;
+    Some(ClientId(u64::from_le_bytes(bytes)))
+}
+
+pub(super) async fn create_answer(
+    call: &Call,
+    client_id: ClientId,
+) -> Result<ResponseStream<FlightData>, Status> {
+    let rows = catalog::run_catalog_command(call, create_command()).await?;
+    let state = ClientState::Connected(client_id);
+    // tonic sends the metadata of a stream's final status as trailers.
+    let trailers =
+        Status::with_metadata(Code::Ok, "", call.authorization.create_announcement(state)?);
+    Ok(encode_rows(rows)
+        .chain(stream::iter([Err(trailers)]))
+        .boxed())
+}

@@ -1,0 +1,168 @@
+"""With autocommit off, no lost connection makes the ADBC driver's writes commit by themselves."""
+
+import contextlib
+import socket
+import socketserver
+import struct
+import threading
+import urllib.parse
+
+import adbc_driver_manager
+import pyarrow as pa
+import pytest
+from pyarrow import flight
+
+from harness import wait_until
+from harness.endpoints import connect_flight
+
+ROWS = pa.table({"id": [1]})
+HTTP2_PREFACE_BYTES = 24
+HEADERS_FRAME, GOAWAY_FRAME = 1, 7
+
+
+class RefusingProxy(socketserver.ThreadingTCPServer):
+    """A TCP proxy that answers a call with GOAWAY when `should_refuse()` is true."""
+
+    daemon_threads = True
+
+    def __init__(self, uri):
+        super().__init__(("127.0.0.1", 0), None)
+        self.gateway_address = ("127.0.0.1", urllib.parse.urlsplit(uri).port)
+        self.uri = f"grpc://127.0.0.1:{self.server_address[1]}"
+        self.should_refuse = lambda: False
+        threading.Thread(target=self.serve_forever, args=(0.01,), daemon=True).start()
+
+    def __exit__(self, *_):
+        self.shutdown()
+        self.server_close()
+
+    def finish_request(self, client, _):
+        with socket.create_connection(self.gateway_address) as gateway:
+            for connection in [client, gateway]:
+                connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            replies = threading.Thread(target=copy_bytes, args=(gateway, client))
+            replies.start()
+            with contextlib.suppress(OSError), client.makefile("rb") as reader:
+                gateway.sendall(reader.read(HTTP2_PREFACE_BYTES))
+                while header := reader.read(9):
+                    payload = reader.read(int.from_bytes(header[:3]))
+                    if header[3] == HEADERS_FRAME and self.should_refuse():
+                        last_stream_id = max(int.from_bytes(header[5:]) - 2, 0)
+                        client.sendall(
+                            struct.pack(">xHBxIII", 8, GOAWAY_FRAME, 0, last_stream_id, 0)
+                        )
+                        reader.read()
+                        break
+                    gateway.sendall(header + payload)
+            with contextlib.suppress(OSError):
+                gateway.shutdown(socket.SHUT_RDWR)
+            replies.join()
+
+
+def copy_bytes(source, destination):
+    with contextlib.suppress(OSError):
+        while data := source.recv(1 << 16):
+            destination.sendall(data)
+
+
+def assert_writes_are_refused(connection, table_name):
+    # Its own GetSqlInfo call does not enable transactions in the driver.
+    assert connection.adbc_get_info()["vendor_name"] == "pagelayer"
+    with connection.cursor() as cursor:
+        with pytest.raises(adbc_driver_manager.Error, match="open a new connection"):
+            cursor.adbc_ingest(table_name, ROWS, mode="append")
+        with pytest.raises(adbc_driver_manager.Error, match="open a new connection"):
+            cursor.execute(f"INSERT INTO {table_name} VALUES (2)")
+
+
+def can_reach_gateway(connection):
+    try:
+        return bool(connection.adbc_get_table_types())
+    except adbc_driver_manager.Error:
+        return False
+
+
+def test_connection_opened_without_a_gateway_cannot_write(cluster):
+    cluster.execute("CREATE TABLE events (id BIGINT)")
+    standby_index = 1 - cluster.get_active_gateway_index()
+    cluster.kill_process(f"gateway-{standby_index}")
+    with pytest.warns(Warning, match="Cannot disable autocommit"):
+        connection = cluster.endpoints.connect_writer(standby_index, autocommit=False)
+    with connection:
+        cluster.restart_process(f"gateway-{standby_index}")
+        wait_until(lambda: can_reach_gateway(connection), "the driver has reconnected")
+        assert_writes_are_refused(connection, "events")
+    assert cluster.execute("FROM events") == []
+
+
+def test_connection_that_lost_the_capabilities_reply_cannot_write(shared_cluster, table_name):
+    shared_cluster.execute(f"CREATE TABLE {table_name} (id BIGINT)")
+    endpoints = shared_cluster.endpoints
+    with RefusingProxy(endpoints.flight_uris[0]) as proxy:
+        # GetFlightInfo passes, and no DoGet does.
+        decisions = iter([False])
+        proxy.should_refuse = lambda: next(decisions, True)
+        with pytest.warns(Warning, match="Cannot disable autocommit"):
+            connection = connect_flight(proxy.uri, endpoints.token, autocommit=False)
+        with connection:
+            proxy.should_refuse = lambda: False
+            wait_until(lambda: can_reach_gateway(connection), "the driver has reconnected")
+            assert_writes_are_refused(connection, table_name)
+    assert shared_cluster.execute(f"FROM {table_name}") == []
+
+
+def encode_field(number, value):
+    """A length-delimited protobuf field of less than 16 KiB."""
+    return bytes([number << 3 | 2, len(value) & 127 | 128, len(value) >> 7]) + value
+
+
+def encode_command(name, body=b""):
+    type_url = f"type.googleapis.com/arrow.flight.protocol.sql.{name}"
+    return encode_field(1, type_url.encode()) + encode_field(2, body)
+
+
+class StaleDriver:
+    """The ADBC driver when its requests overtake its header updates, as about 1 in 100 does."""
+
+    def __init__(self, uri, token):
+        self.client = flight.connect(uri)
+        header = f"Bearer {token};transaction=none:7"
+        self.options = flight.FlightCallOptions(headers=[(b"authorization", header.encode())])
+
+    def begin_transaction(self):
+        list(self.client.do_action("BeginTransaction", self.options))
+
+    def append_rows(self, table_name):
+        append_mode = bytes([1 << 3, 2, 2 << 3, 2])
+        body = encode_field(1, append_mode) + encode_field(2, table_name.encode())
+        command = encode_command("CommandStatementIngest", body)
+        descriptor = flight.FlightDescriptor.for_command(command)
+        with self.client.do_put(descriptor, ROWS.schema, self.options)[0] as writer:
+            writer.write(ROWS)
+
+
+def test_only_autocommit_clients_ingest_across_a_failover(cluster):
+    cluster.execute("CREATE TABLE events (id BIGINT)")
+    endpoints, standby_index = cluster.endpoints, 1 - cluster.get_active_gateway_index()
+    driver = StaleDriver(endpoints.flight_uris[standby_index], endpoints.token)
+    driver.append_rows("events")
+    driver.begin_transaction()
+    with endpoints.connect_writer(standby_index) as connection, connection.cursor() as cursor:
+        cluster.kill_process(cluster.get_active_gateway())
+        assert cluster.execute("FROM events") == [(1,)]
+        with pytest.raises(pa.ArrowException, match="roll back and start again"):
+            driver.append_rows("events")
+        cursor.adbc_ingest("events", pa.table({"id": [2]}), mode="append")
+    assert cluster.execute("FROM events") == [(1,), (2,)]
+
+
+def test_pyarrow_client_writes_without_negotiation(shared_cluster, table_name):
+    endpoints = shared_cluster.endpoints
+    header = (b"authorization", f"Bearer {endpoints.token}".encode())
+    options = flight.FlightCallOptions(headers=[header])
+    with flight.connect(endpoints.flight_uris[0]) as client:
+        for statement in [f"CREATE TABLE {table_name} AS SELECT 7 AS id", f"FROM {table_name}"]:
+            command = encode_command("CommandStatementQuery", encode_field(1, statement.encode()))
+            info = client.get_flight_info(flight.FlightDescriptor.for_command(command), options)
+        rows = client.do_get(info.endpoints[0].ticket, options).read_all()
+    assert rows.to_pylist() == [{"id": 7}]
