@@ -21,7 +21,9 @@ from tests.conftest import create_cluster_factory
 
 # None of these writes a page, a snapshot or the log, deletes anything, or takes part in Raft.
 READER_METHODS = {
+    "gateway.watch_uploads",
     "metadata.create_lease",
+    "metadata.get_active_gateway",
     "metadata.get_activity",
     "metadata.get_latest",
     "metadata.get_snapshot",
@@ -36,9 +38,12 @@ READER_METHODS = {
     "metadata.watch_cluster",
     "metadata.watch_database",
     "mount.get_page",
+    "mount.ping",
+    "mount.watch_uploads",
     "storage.get_pages",
+    "storage.get_unpopular_page",
 }
-WRITER_METHODS = {"gateway.list_tables", "gateway.seal", "metadata.get_active_gateway"}
+WRITER_METHODS = {"gateway.list_tables", "gateway.seal"}
 PERMITTED_METHODS = {"reader": READER_METHODS, "writer": READER_METHODS | WRITER_METHODS}
 
 # The least role of each route. The public ones hold no data of the cluster.

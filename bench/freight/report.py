@@ -25,6 +25,7 @@ from bench.freight.records import (
     Usage,
     Write,
 )
+from bench.freight.usage import get_storage_reads_by_cause
 from bench.freight.workload import Workload
 from bench.measure import compute_ratio, summarize_latencies
 from bench.workers import Failure
@@ -320,6 +321,12 @@ def format_report(report: dict[str, Any]) -> str:
         for name, summary in rows.items()
         if summary["count"]
     ]
+    for label, counters in report["usage"].items():
+        if reads := get_storage_reads_by_cause(
+            {name: one["sum"] for name, one in counters.items()}
+        ):
+            rates = ", ".join(f"{cause} {rate:,.1f}" for cause, rate in reads.items())
+            lines.append(f"storage reads a second by {label}: {rates}")
     lines.append(
         f"{report['rows_per_second']:,} rows/s; checked {report['checked_answer_count']:,} answers "
         f"and {report['checked_snapshot_count']} snapshots: {report['violation_count']} violations"

@@ -1,9 +1,11 @@
 """What a machine and its pagelayer process did during the period."""
 
 import contextlib
+import re
 import socket
 import time
 from collections import Counter
+from collections.abc import Mapping
 from dataclasses import dataclass
 
 import psutil
@@ -22,6 +24,18 @@ class UsageOptions:
     label: str
     metrics_uri: str | None
     token: str
+
+
+def get_storage_reads_by_cause(counters: Mapping[str, float]) -> dict[str, float]:
+    """Takes mounts' counters, named without `pagelayer_`."""
+    reads = {
+        match[1]: value
+        for series, value in sorted(counters.items())
+        if (match := re.fullmatch(r'mount_storage_pages_total{.*cause="(\w+)".*}', series))
+    }
+    # Second requests for a page, because a replica was slow.
+    hedge_count = counters.get("client_hedged_reads_total")
+    return reads | ({"slow_replica": hedge_count} if reads and hedge_count else {})
 
 
 def sample_pagelayer_processes(name: str) -> ProcessSample:

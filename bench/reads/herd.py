@@ -6,6 +6,7 @@ refresh's time is its service time, not the time since the publication.
 
 import argparse
 import time
+from collections import Counter
 from collections.abc import Sequence
 from typing import NamedTuple
 
@@ -15,8 +16,10 @@ from bench.freight import clients
 from bench.freight.dashboards import draw_dashboard
 from bench.freight.records import Emit, Refresh
 from bench.freight.systems import FileSource
+from bench.freight.usage import get_storage_reads_by_cause
 from bench.freight.workload import Workload
 from bench.measure import compute_ratio
+from bench.reads import network
 from bench.reads.load import FreightLoad, print_figures, summarize_refreshes
 from bench.workers import Period, Task
 from harness import Cluster
@@ -28,13 +31,20 @@ STRATEGIES = {
     # Every 30th mount is paused, and as many are killed, during the run.
     "peers_with_faults": [],
 }
-# Small, so that hundreds of mounts fit in one machine's memory.
-CACHE_ARGUMENTS = ["--memory-cache-size=160MiB", "--disk-cache-size=0", "--kernel-cache=off"]
-READER_PROCESS_COUNT = 12
 FAULT_STEP = 30
 # Until then the mounts fill their caches and learn about each other.
 WARM_UP_SECONDS = 12
 SETTLING_SECONDS = 4
+MOUNT_COUNTER_NAMES = [
+    "prefetched_pages",
+    "prefetched_uploads",
+    "kernel_stores",
+    "read_misses",
+    "peer_pages",
+    "referred_pages",
+    "peer_hedges",
+    "peer_errors",
+]
 
 
 class Counters(NamedTuple):
@@ -57,21 +67,37 @@ def refresh_after_each_seal(
         clients.wait_for_publication(sources[0], snapshot_id, period.end_time)
 
 
-def measure_strategy(strategy: str, mount_count: int, duration_seconds: float) -> None:
-    arguments = [f"--mount-arg={one}" for one in [*CACHE_ARGUMENTS, *STRATEGIES[strategy]]]
+def sum_mount_metrics(cluster: Cluster, names: Sequence[str]) -> Counter[str]:
+    totals: Counter[str] = Counter()
+    for name in names:
+        metrics = cluster.get_metrics(name).items()
+        totals.update({series.removeprefix("pagelayer_"): value for series, value in metrics})
+    return totals
+
+
+def measure_strategy(strategy: str, mount_count: int, options: argparse.Namespace) -> None:
+    mount_arguments = [
+        f"--memory-cache-size={options.memory_cache_size}",
+        f"--kernel-cache={options.kernel_cache}",
+        "--disk-cache-size=0",
+        *STRATEGIES[strategy],
+    ]
+    arguments = [f"--mount-arg={one}" for one in mount_arguments]
     with Cluster(*arguments, database="freight", mounts=mount_count) as cluster:
         names, storage_names = map(cluster.get_process_names, ["mount", "storage"])
         has_faults = strategy == "peers_with_faults"
         paused_names, killed_names = (names[start::FAULT_STEP] * has_faults for start in (1, 2))
         live_names = [name for name in names if name not in paused_names + killed_names]
-        load = FreightLoad(cluster, Workload(history_seconds=5))
+        load = FreightLoad(cluster, Workload(history_seconds=options.history_seconds))
+        if options.link_rate:
+            network.limit_processes(cluster, names + storage_names, options.link_rate)
         live_sources = [load.create_source(names.index(name), 1) for name in live_names]
         tasks = [
             Task(
                 refresh_after_each_seal,
-                (live_sources[index::READER_PROCESS_COUNT], load.workload, index),
+                (live_sources[index :: options.readers], load.workload, index),
             )
-            for index in range(READER_PROCESS_COUNT)
+            for index in range(min(options.readers, len(live_sources)))
         ]
         for index in range(mount_count):
             cluster.endpoints.get_database_path(mount_index=index).open("rb").close()
@@ -91,6 +117,7 @@ def measure_strategy(strategy: str, mount_count: int, duration_seconds: float) -
 
         # Each sample is taken between two seals, when no page is on its way.
         samples: list[Counters] = []
+        mount_samples: list[Counter[str]] = []
         publications: dict[int, float] = {}
 
         def sample_counters(period: Period) -> None:
@@ -103,18 +130,15 @@ def measure_strategy(strategy: str, mount_count: int, duration_seconds: float) -
                 and period.start_time + WARM_UP_SECONDS < now < period.end_time
             ):
                 samples.append(read_counters())
+                mount_samples.append(sum_mount_metrics(cluster, live_names))
                 if len(samples) == 1:
                     for name in paused_names:
                         cluster.pause_process(name)
                     for name in killed_names:
                         cluster.kill_process(name)
 
-        result = load.run(tasks, WARM_UP_SECONDS + duration_seconds, sample_counters)
-        hedge_count = cluster.sum_metric("pagelayer_mount_peer_hedges_total", *live_names)
-        prefetch_seconds, prefetch_count = (
-            cluster.sum_metric(f"pagelayer_mount_prefetch_duration_seconds_{name}", *live_names)
-            for name in ("sum", "count")
-        )
+        result = load.run(tasks, WARM_UP_SECONDS + options.duration, sample_counters)
+    increases = mount_samples[-1] - mount_samples[0]
     change = Counters(*np.subtract(samples[-1], samples[0]).tolist())
     refreshes = [one for one in result.select(Refresh) if one.scheduled_at > samples[0].time]
     print_figures(
@@ -124,8 +148,19 @@ def measure_strategy(strategy: str, mount_count: int, duration_seconds: float) -
         seals=change.snapshot_id,
         reads_per_new_page=round(change.read_page_count / change.written_page_count, 2),
         storage_mb_per_seal=round(change.read_bytes / change.snapshot_id / 1e6),
-        mean_prefetch_seconds=compute_ratio(prefetch_seconds, prefetch_count),
-        hedges=hedge_count,
+        reads_per_new_page_by_cause={
+            cause: round(count / change.written_page_count, 2)
+            for cause, count in get_storage_reads_by_cause(increases).items()
+        },
+        new_pages_per_seal=round(change.written_page_count / change.snapshot_id),
+        mean_prefetch_seconds=compute_ratio(
+            increases["mount_prefetch_duration_seconds_sum"],
+            increases["mount_prefetch_duration_seconds_count"],
+        ),
+        per_mount_and_seal={
+            name: round(increases[f"mount_{name}_total"] / len(live_names) / change.snapshot_id, 1)
+            for name in MOUNT_COUNTER_NAMES
+        },
         refresh=summarize_refreshes(refreshes),
     )
 
@@ -135,10 +170,20 @@ def main() -> None:
     parser.add_argument("--mounts", type=int, nargs="+", default=[60, 300])
     parser.add_argument("--strategies", nargs="+", default=list(STRATEGIES), choices=STRATEGIES)
     parser.add_argument("--duration", type=float, default=45, help="seconds")
+    # Small by default, so that hundreds of mounts fit in one machine's memory.
+    parser.add_argument("--memory-cache-size", default="160MiB")
+    parser.add_argument("--kernel-cache", default="off")
+    parser.add_argument("--readers", type=int, default=12, help="processes")
+    parser.add_argument("--history-seconds", type=int, default=5)
+    parser.add_argument(
+        "--link-rate", type=float, help="MB/s that each mount and storage node sends; needs root"
+    )
     arguments = parser.parse_args()
+    if arguments.link_rate:
+        network.enter_network_namespace()
     for mount_count in arguments.mounts:
         for strategy in arguments.strategies:
-            measure_strategy(strategy, mount_count, arguments.duration)
+            measure_strategy(strategy, mount_count, arguments)
 
 
 if __name__ == "__main__":

@@ -110,18 +110,29 @@ class Relay:
         )
 
 
-def limit_rate(relays: Sequence[Relay], megabytes_per_second: float) -> None:
-    """Makes everything that the relays send share one link."""
+def limit_links(links: Sequence[Sequence[str]], megabytes_per_second: float) -> None:
+    """A link is a list of listening addresses. Everything that they send shares the rate."""
     assert NAMESPACE_VARIABLE in os.environ
     subprocess.run(["tc", "qdisc", "del", "dev", "lo", "root"], capture_output=True)
     rate = f"rate {megabytes_per_second}mbps burst 256k cburst 256k quantum 65536"
-    commands = [
-        "qdisc add dev lo root handle 1: htb",
-        f"class add dev lo parent 1: classid 1:1 htb {rate}",
-        *(
-            f"filter add dev lo parent 1: protocol ip u32 match ip src {RELAY_HOST} "
-            f"match ip sport {relay.port} 0xffff flowid 1:1"
-            for relay in relays
-        ),
-    ]
+    commands = ["qdisc add dev lo root handle 1: htb"]
+    for number, addresses in enumerate(links, 1):
+        commands.append(f"class add dev lo parent 1: classid 1:{number} htb {rate}")
+        commands += [
+            f"filter add dev lo parent 1: protocol ip prio 1 u32 match ip src {host} "
+            f"match ip sport {port} 0xffff flowid 1:{number}"
+            for host, port in (address.split(":") for address in addresses)
+        ]
     subprocess.run(["tc", "-batch", "-"], input="\n".join(commands), text=True, check=True)
+
+
+def limit_processes(cluster: Cluster, names: Sequence[str], megabytes_per_second: float) -> None:
+    """Gives the replies of each process a link of their own."""
+    commands = [cluster.get_process(name)["command"] for name in names]
+    links = [[command[command.index("--listen") + 1]] for command in commands]
+    limit_links(links, megabytes_per_second)
+
+
+def limit_rate(relays: Sequence[Relay], megabytes_per_second: float) -> None:
+    """Makes everything that the relays send share one link."""
+    limit_links([[f"{RELAY_HOST}:{relay.port}" for relay in relays]], megabytes_per_second)

@@ -15,11 +15,11 @@ pub use cluster::Cluster;
 pub use compaction::{compact_database, merge_all_layers};
 pub use error::{ClientError, Result};
 pub use layers::{
-    LayerItem, LayerWriter, PageChange, PageTableStream, SnapshotReader, SupersededPages,
-    VersionScan, diff_page_tables, write_difference_layer, write_layer,
+    ChunkSource, LayerItem, LayerWriter, PageChange, PageTableStream, SnapshotReader,
+    SupersededPages, VersionScan, diff_page_tables, write_difference_layer, write_layer,
 };
 pub use lease::{Lease, LeaseCredentials, LeaseOptions, SnapshotPin};
 pub use log::{LogWriter, RecoveredLog, Verdict, decide_segment_end, recover_log};
 pub use pagelayer_index::IndexEntry;
-pub use pages::{PageWriter, Upload};
+pub use pages::{PageWriter, Upload, UploadFeed};
 pub use verification::{CopyCounts, Verification, verify_database};

@@ -13,7 +13,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::database::Database;
 use crate::pool::InodePool;
-use crate::prefetch::prepare_snapshot;
+use crate::prefetch::{UploadPrefetch, prepare_snapshot};
 
 const WATCH_TIMEOUT: Duration = Duration::from_secs(10);
 const RETRY_DELAY: Duration = Duration::from_millis(100);
@@ -26,12 +26,16 @@ const FLOOR_DELAY: Duration = Duration::from_secs(2);
 pub async fn follow_database(database: Arc<Database>, pool: Arc<InodePool>) {
     let services = &database.services;
     let (view_sender, view_receiver) = watch::channel(None);
+    let distribution = services.pages.get_distribution(database.id);
+    let own_address = (services.pages.peer_address.as_ref()).unwrap_or(&services.options.name);
+    let upload_prefetch = UploadPrefetch::default();
     tokio::select! {
         biased;
         () = pool.lease.wait_until_ended() => {}
         () = watch_database(&database, view_sender) => {}
-        () = prepare_snapshots(&database, &pool, view_receiver) => {}
-        () = services.pages.watch_peers(database.id, &services.options.name), if !services.options.no_peers => {}
+        () = prepare_snapshots(&database, &pool, &upload_prefetch, view_receiver) => {}
+        () = distribution.follow_cluster(own_address), if !services.options.no_peers => {}
+        () = upload_prefetch.fetch_uploaded_pages(&database) => {}
         () = maintain_pool(&database, &pool) => {}
     }
     pool.retire_all();
@@ -83,6 +87,7 @@ async fn maintain_pool(database: &Database, pool: &InodePool) {
 async fn prepare_snapshots(
     database: &Database,
     pool: &Arc<InodePool>,
+    upload_prefetch: &UploadPrefetch,
     mut views: watch::Receiver<Option<DatabaseView>>,
 ) {
     let mut prepared_id = SnapshotId(0);
@@ -97,12 +102,14 @@ async fn prepare_snapshots(
                 continue;
             }
             prepared_id = record.id;
+            upload_prefetch.reset_budget();
             let snapshot = SnapshotView {
                 raft_index: view.raft_index,
                 record: *record,
                 manifest: view.manifest.clone(),
             };
-            let reader = SnapshotReader::new(&database.services.cluster, database.id, snapshot);
+            let cluster = database.services.pages.create_index_client(database.id);
+            let reader = SnapshotReader::new(&cluster, database.id, snapshot);
             let reader = pool.add_reader(reader);
             if !database.has_recent_readers() {
                 continue;

@@ -4,6 +4,7 @@ mod aliases;
 mod allocator;
 mod changes;
 mod database;
+mod distribution;
 mod filesystem;
 mod follower;
 mod inode;

@@ -83,7 +83,8 @@ impl InodePool {
             return Ok(snapshot.reader.clone());
         }
         let selector = SnapshotSelector::Id(snapshot_id);
-        let reader = SnapshotReader::open(&self.services.cluster, self.database_id, selector);
+        let cluster = self.services.pages.create_index_client(self.database_id);
+        let reader = SnapshotReader::open(&cluster, self.database_id, selector);
         Ok(self.add_reader(reader.await?))
     }
 

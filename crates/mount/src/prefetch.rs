@@ -1,13 +1,15 @@
 //! Prepares a staged snapshot: gives it an inode, and fills the caches with its new pages, so that
-//! the first queries after its publication need no request.
+//! the first queries after its publication need no request. Most of those pages are
+//! fetched earlier, while the gateway's checkpoint writes them.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use pagelayer_client::{Result, SnapshotReader};
-use pagelayer_core::{DatabaseId, FileId, Geometry, LayerRef, PageKey, PageRef};
+use pagelayer_core::{DatabaseId, FileId, Geometry, LayerRef, PageId, PageKey, PageRef};
 use pagelayer_rpc::protocol::storage::ReadPriority;
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
@@ -20,6 +22,50 @@ use crate::services::Services;
 /// Few enough that a demand read waits behind at most 4 MiB of prefetch.
 const PREFETCH_CONCURRENCY: usize = 16;
 
+/// Fetches the pages that the gateway uploads, before a snapshot names them. They are cached by
+/// checksum, so no reader can reach one before that snapshot is published.
+#[derive(Default)]
+pub struct UploadPrefetch {
+    /// Since the last seal.
+    fetched_bytes: AtomicU64,
+}
+
+impl UploadPrefetch {
+    pub fn reset_budget(&self) {
+        self.fetched_bytes.store(0, Ordering::Relaxed);
+    }
+
+    /// Runs until it is dropped.
+    pub async fn fetch_uploaded_pages(&self, database: &Database) {
+        let (source, options) = (&database.services.pages, &database.services.options);
+        let distribution = &source.get_distribution(database.id);
+        // Beyond the cache's share for unread pages, later pages would evict earlier ones.
+        let budget_bytes =
+            (options.prefetch_size.as_u64()).min(source.cache.get_prefetch_capacity());
+        let batches = futures::stream::unfold(PageId::default(), |after_id| async move {
+            let pages = distribution.uploads.wait_for_pages(after_id).await;
+            let last_id = pages.last().map_or(after_id, |page| page.id);
+            Some((futures::stream::iter(pages), last_id))
+        });
+        let fetch_page = |page: PageRef| async move {
+            let length = u64::from(page.length);
+            if database.has_recent_readers()
+                && self.fetched_bytes.fetch_add(length, Ordering::Relaxed) + length <= budget_bytes
+                && (source
+                    .load_from_tree(distribution, page, ReadPriority::Prefetch)
+                    .await)
+                    .is_ok()
+            {
+                metrics::counter!("pagelayer_mount_prefetched_uploads_total").increment(1);
+            }
+        };
+        let pages = batches.flatten().boxed();
+        pages
+            .for_each_concurrent(PREFETCH_CONCURRENCY, fetch_page)
+            .await;
+    }
+}
+
 /// Returns once the snapshot has its inode. The prefetch runs until the handle is dropped.
 pub async fn prepare_snapshot(
     database: &Database,
@@ -31,7 +77,7 @@ pub async fn prepare_snapshot(
     let snapshot_id = reader.record().id;
     let entries = pool
         .changes
-        .load(&services.cluster, snapshot_id, layer)
+        .load(reader.cluster(), snapshot_id, layer)
         .await?;
     let mut new_pages: Vec<_> = entries
         .iter()
@@ -39,9 +85,8 @@ pub async fn prepare_snapshot(
         .collect();
     let page_ids = || new_pages.iter().map(|(_, page)| page.id);
     if let (Some(first_id), Some(last_id)) = (page_ids().min(), page_ids().max()) {
-        services
-            .pages
-            .add_new_pages(database.id, first_id..=last_id);
+        let distribution = services.pages.get_distribution(database.id);
+        distribution.add_new_pages(first_id..=last_id);
     }
     let latest_id = database.latest.get_known().unwrap_or_default();
     let previous_id = pool

@@ -10,6 +10,7 @@ mod options;
 mod page_set;
 mod pages;
 mod peer_protocol;
+mod popularity;
 mod rate_limiter;
 mod reconciliation;
 mod service;

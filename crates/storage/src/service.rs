@@ -5,8 +5,9 @@ use std::sync::Arc;
 use pagelayer_core::disk::Disk;
 use pagelayer_core::{BootId, EncodedPage, Environment, PageId, PageRef};
 use pagelayer_rpc::protocol::storage::{
-    AppendLog, CheckPages, CopyState, FenceLog, GetPages, MAX_READ_BYTES, MAX_REQUEST_PAGE_COUNT,
-    PutPages, ReadLog, ReadPriority, RepairLog, StorageError, VerifyPages,
+    AppendLog, CheckPages, CopyState, FenceLog, GetPages, GetUnpopularPage, MAX_READ_BYTES,
+    MAX_REQUEST_PAGE_COUNT, PutPages, ReadLog, ReadPriority, RepairLog, StorageError,
+    UnpopularPageReply, VerifyPages,
 };
 use pagelayer_rpc::{Authenticator, Router};
 use parking_lot::Mutex;
@@ -17,6 +18,7 @@ use crate::log::LogStore;
 use crate::page_set::PageSet;
 use crate::pages::{PageStore, StoredPage, WriteKind};
 use crate::peer_protocol::{ConfirmPages, CopyPages, ListUnsettledPages, PEER_BATCH_BYTES};
+use crate::popularity::Popularity;
 
 /// The requests of each priority that may use the disk at a time. A demand read never queues
 /// behind another priority, and shares the disk with few such requests.
@@ -48,6 +50,7 @@ pub struct Service {
     pub pages: Arc<PageStore>,
     pub log: LogStore,
     pub status: Mutex<ReconciliationStatus>,
+    popularity: Mutex<Popularity>,
     read_permits: [Semaphore; 3],
 }
 
@@ -66,6 +69,7 @@ impl Service {
             pages,
             log,
             status: Mutex::default(),
+            popularity: Mutex::default(),
             read_permits: CONCURRENT_READ_COUNTS.map(|(_, count)| Semaphore::new(count)),
         }
     }
@@ -75,6 +79,7 @@ impl Service {
         router
             .add_route(self, Self::put_pages)
             .add_route(self, Self::get_pages)
+            .add_route(self, Self::get_unpopular_page)
             .add_route(self, Self::check_pages)
             .add_route(self, Self::verify_pages)
             .add_route(self, Self::copy_pages)
@@ -156,6 +161,24 @@ impl Service {
                 .collect())
         };
         self.run_read(priority, read).await
+    }
+
+    async fn get_unpopular_page(
+        self: Arc<Self>,
+        request: GetUnpopularPage,
+    ) -> Result<UnpopularPageReply, StorageError> {
+        let GetUnpopularPage { page_id, priority } = request;
+        if self
+            .popularity
+            .lock()
+            .record_request(page_id, Instant::now())
+        {
+            metrics::counter!("pagelayer_storage_referred_reads_total").increment(1);
+            return Ok(UnpopularPageReply::Popular);
+        }
+        let page_ids = vec![page_id];
+        let mut pages = self.get_pages(GetPages { page_ids, priority }).await?;
+        Ok(UnpopularPageReply::Page(pages.pop().flatten()))
     }
 
     async fn check_pages(self: Arc<Self>, request: CheckPages) -> Result<Vec<bool>, StorageError> {

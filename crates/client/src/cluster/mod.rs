@@ -19,7 +19,7 @@ use tokio::time::{Instant, sleep};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::compaction::GarbageScans;
-use crate::layers::ChunkCache;
+use crate::layers::{ChunkCache, ChunkSource};
 use crate::{ClientError, Result};
 
 const DEFAULT_CALL_TIMEOUT: Duration = Duration::from_secs(30);
@@ -28,7 +28,7 @@ const RETRY_DELAY: Duration = Duration::from_millis(200);
 
 /// Clones share all state. The view is watched until the last clone is dropped.
 #[derive(Clone)]
-pub struct Cluster(Arc<Shared>);
+pub struct Cluster(Arc<Shared>, Option<ChunkSource>);
 
 struct Shared {
     source: Arc<ViewSource>,
@@ -97,13 +97,19 @@ impl Cluster {
             metadata: MetadataClient::new(context),
             view: watch::Sender::default(),
         });
-        Self(Arc::new(Shared {
+        let shared = Shared {
             _watcher: AbortOnDropHandle::new(tokio::spawn(source.clone().watch_forever())),
             source,
             health: NodeHealth::default(),
             chunk_cache: ChunkCache::default(),
             garbage_scans: GarbageScans::default(),
-        }))
+        };
+        Self(Arc::new(shared), None)
+    }
+
+    /// Returns a clone that reads layer chunks from `source`.
+    pub fn with_chunk_source(&self, source: ChunkSource) -> Self {
+        Self(self.0.clone(), Some(source))
     }
 
     pub fn context(&self) -> &ProcessContext {
@@ -241,6 +247,10 @@ impl Cluster {
 
     pub(crate) fn chunk_cache(&self) -> &ChunkCache {
         &self.0.chunk_cache
+    }
+
+    pub(crate) fn chunk_source(&self) -> Option<&ChunkSource> {
+        self.1.as_ref()
     }
 
     pub(crate) fn garbage_scans(&self) -> &GarbageScans {

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
+use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
 use pagelayer_core::{PageId, PageRef};
@@ -18,6 +19,9 @@ use crate::{ClientError, Cluster, Result};
 const CAPACITY_BYTES: usize = 128 * 1024 * 1024;
 /// The bookkeeping for one chunk.
 const SLOT_OVERHEAD_BYTES: usize = 128;
+
+/// Returns the verified bytes of a chunk, in place of a read from the storage nodes.
+pub type ChunkSource = Arc<dyn Fn(PageRef) -> BoxFuture<'static, Result<Bytes>> + Send + Sync>;
 
 type ChunkLoad = Shared<BoxFuture<'static, Result<Arc<Chunk>>>>;
 
@@ -118,7 +122,10 @@ impl Cluster {
         if let Some(chunk) = self.chunk_cache().read().get(page.id) {
             return Ok(chunk.clone());
         }
-        let bytes = self.read_page(page, priority).await?;
+        let bytes = match self.chunk_source() {
+            Some(read_chunk) => read_chunk(page).await?,
+            None => self.read_page(page, priority).await?,
+        };
         Chunk::decode(&bytes)
             .map(Arc::new)
             .map_err(|error| ClientError::Corrupt(format!("layer chunk {}: {error}", page.id)))

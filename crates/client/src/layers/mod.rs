@@ -10,6 +10,7 @@ mod version_scan;
 mod writer;
 
 pub(crate) use chunk_cache::ChunkCache;
+pub use chunk_cache::ChunkSource;
 pub use diff::{PageChange, diff_page_tables, write_difference_layer};
 pub use snapshot_reader::SnapshotReader;
 pub(crate) use stream::VersionCursor;

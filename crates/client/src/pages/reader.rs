@@ -13,7 +13,9 @@ use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{BoxFuture, Either, Shared, join_all};
 use pagelayer_core::{EncodedPage, NodeId, PageId, PageRef};
-use pagelayer_rpc::protocol::storage::{GetPages, ReadPriority};
+use pagelayer_rpc::protocol::storage::{
+    GetPages, GetUnpopularPage, ReadPriority, UnpopularPageReply,
+};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::cluster::race_nodes;
@@ -38,6 +40,34 @@ struct BatchSlot<'a> {
 impl Cluster {
     pub async fn read_page(&self, page: PageRef, priority: ReadPriority) -> Result<Bytes> {
         Ok(self.read_encoded_page(page, priority).await?.1)
+    }
+
+    /// Like [`Self::read_page`], but returns `None` for a page that other mounts have just read.
+    pub async fn read_unpopular_page(
+        &self,
+        page: PageRef,
+        priority: ReadPriority,
+    ) -> Result<Option<Bytes>> {
+        let page_id = page.id;
+        let request = &GetUnpopularPage { page_id, priority };
+        let attempt = |node_id| async move {
+            let tracker = self.health().start_request(node_id, priority);
+            let reply = self.call_node(node_id, request, ATTEMPT_TIMEOUT).await;
+            tracker.finish(matches!(reply, Ok(Ok(_))));
+            match reply.map_err(drop)?.map_err(drop)? {
+                UnpopularPageReply::Popular => Ok(None),
+                UnpopularPageReply::Page(encoded) => {
+                    let (_, plain) = verify_page(&page, node_id, encoded).map_err(drop)?;
+                    Ok::<_, ()>(Some(plain))
+                }
+            }
+        };
+        let hedge_delay = self.health().get_hedge_delay(priority);
+        match race_nodes(self.list_candidates(page_id, None), hedge_delay, attempt).await {
+            Ok((_, plain)) => Ok(plain),
+            // The ordinary read retries, and finds the cause.
+            Err(_) => self.read_page(page, priority).await.map(Some),
+        }
     }
 
     /// Returns the stored form of the page and its plain bytes.

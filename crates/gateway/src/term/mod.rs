@@ -19,7 +19,7 @@ use pagelayer_core::disk::Disk;
 use pagelayer_core::{DatabaseId, SnapshotRecord};
 use pagelayer_rpc::Router;
 use pagelayer_rpc::protocol::gateway::{
-    CheckImport, GatewayError, ListTables, ReplaceDatabase, Seal,
+    CheckImport, GatewayError, ListTables, ReplaceDatabase, Seal, WatchUploads,
 };
 use pagelayer_rpc::protocol::metadata::{
     AcquireGateway, Acquisition, CreateDatabase, GatewayGrant, GatewayInfo,
@@ -100,6 +100,10 @@ impl Gateway {
             )
             .add_route(self, |gateway, _: ListTables| async move {
                 Ok(gateway.get_active_term()?.sequencer.list_tables().await?)
+            })
+            .add_route(self, |gateway, request: WatchUploads| async move {
+                let volume = gateway.get_active_term()?.store.volume().clone();
+                Ok(volume.wait_for_uploads(request.after_id).await)
             })
             .add_route(self, |gateway, _: CheckImport| async move {
                 gateway.get_active_term()?.check_empty().await

@@ -30,7 +30,7 @@ pub use files::Inode;
 use files::{File, Files};
 pub use fuse::VolumeMount;
 use page::{Content, Location, PageVersion, patch_page};
-use pagelayer_client::{ClientError, Cluster, PageCache, PageWriter, SnapshotReader};
+use pagelayer_client::{ClientError, Cluster, PageCache, PageWriter, SnapshotReader, UploadFeed};
 use pagelayer_core::{DatabaseId, Epoch, FileId, FileSizes, Geometry, PageKey, PageRef};
 use pagelayer_rpc::protocol::storage::ReadPriority;
 use parking_lot::Mutex;
@@ -69,6 +69,7 @@ struct Shared {
     geometry: Geometry,
     signal: TermSignal,
     page_writer: PageWriter,
+    upload_feed: UploadFeed,
     state: Mutex<State>,
     /// One for the database file and one for the WAL files, held across a read-modify-write.
     write_locks: [tokio::sync::Mutex<()>; 2],

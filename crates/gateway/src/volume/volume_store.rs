@@ -78,6 +78,7 @@ impl VolumeStore {
                 .unwrap_or_default(),
             signal: signal.clone(),
             page_writer: PageWriter::new(cluster, grant.epoch),
+            upload_feed: Default::default(),
             state: Mutex::new(State {
                 files: Files::default(),
                 snapshot,

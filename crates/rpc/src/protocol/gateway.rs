@@ -1,7 +1,7 @@
-//! Administrative requests to a gateway. Writes use Flight SQL and HTTP.
+//! Internal requests to a gateway. Writes use Flight SQL and HTTP.
 
 use pagelayer_core::{
-    Epoch, FileSizes, Geometry, LayerRef, SnapshotId, SnapshotRecord, TableSummary,
+    Epoch, FileSizes, Geometry, LayerRef, PageId, PageRef, SnapshotId, SnapshotRecord, TableSummary,
 };
 use serde::{Deserialize, Serialize};
 
@@ -25,6 +25,14 @@ define_request!(Seal => Result<SnapshotRecord, GatewayError>, "gateway.seal", Wr
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ListTables;
 define_request!(ListTables => Result<Vec<TableSummary>, GatewayError>, "gateway.list_tables", Writer, Control);
+
+/// Returns the recently uploaded pages of the database file with an id above `after_id`, ascending.
+/// Waits up to a second for one. The pages are durable, but may never become part of a snapshot.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct WatchUploads {
+    pub after_id: PageId,
+}
+define_request!(WatchUploads => Result<Vec<PageRef>, GatewayError>, "gateway.watch_uploads", Reader, Control);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ReplacementSource {

@@ -56,6 +56,15 @@ pub enum ReadPriority {
     Demand,
 }
 
+impl ReadPriority {
+    pub fn get_lane(self) -> crate::Lane {
+        match self {
+            Self::Demand => crate::Lane::Demand,
+            Self::Prefetch | Self::Background => crate::Lane::Bulk,
+        }
+    }
+}
+
 /// Returns one element for each id; `None` means try another replica (I1).
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GetPages {
@@ -69,11 +78,32 @@ impl crate::Request for GetPages {
     const REQUIRED_ROLE: pagelayer_core::Role = pagelayer_core::Role::Reader;
 
     fn lane(&self) -> crate::Lane {
-        if self.priority == ReadPriority::Demand {
-            crate::Lane::Demand
-        } else {
-            crate::Lane::Bulk
-        }
+        self.priority.get_lane()
+    }
+}
+
+/// Like [`GetPages`] for one page, from a mount that can also get it from its peers.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetUnpopularPage {
+    pub page_id: PageId,
+    pub priority: ReadPriority,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum UnpopularPageReply {
+    /// `None` means try another replica (I1).
+    Page(Option<EncodedPage>),
+    /// Other mounts have just read the page: ask the peers.
+    Popular,
+}
+
+impl crate::Request for GetUnpopularPage {
+    type Response = Result<UnpopularPageReply, StorageError>;
+    const METHOD: &'static str = "storage.get_unpopular_page";
+    const REQUIRED_ROLE: pagelayer_core::Role = pagelayer_core::Role::Reader;
+
+    fn lane(&self) -> crate::Lane {
+        self.priority.get_lane()
     }
 }
 

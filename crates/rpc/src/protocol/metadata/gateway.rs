@@ -92,7 +92,7 @@ define_metadata_request!(ReleaseGateway => (), "release_gateway", Administrator)
 pub struct GetActiveGateway {
     pub database_id: DatabaseId,
 }
-define_metadata_request!(GetActiveGateway => Option<GatewayInfo>, "get_active_gateway", Writer);
+define_metadata_request!(GetActiveGateway => Option<GatewayInfo>, "get_active_gateway", Reader);
 
 /// Ends the open segment, if any, at `first_position` and opens the next one there.
 #[derive(Clone, Debug, Serialize, Deserialize)]
