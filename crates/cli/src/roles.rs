@@ -54,8 +54,29 @@ pub async fn run(global: &GlobalOptions, command: RoleCommand) -> anyhow::Result
                 options.role.name.clone(),
                 ProcessRole::Gateway { database_name },
             );
-            run_role(global, identity, *options, pagelayer_gateway::run).await
+            run_role(global, identity, *options, run_gateway).await
         }
+    }
+}
+
+/// Without trimming, each of glibc's arenas stays at its own peak. See journal/gateway-memory.md.
+async fn run_gateway(
+    context: ProcessContext,
+    options: pagelayer_gateway::Options,
+) -> anyhow::Result<()> {
+    const TRIM_INTERVAL: std::time::Duration = std::time::Duration::from_secs(10);
+    let environment = context.environment.clone();
+    let trim_heap = async {
+        loop {
+            tokio::time::sleep(TRIM_INTERVAL).await;
+            environment
+                .run_blocking(pagelayer_mount::release_free_memory)
+                .await;
+        }
+    };
+    tokio::select! {
+        result = pagelayer_gateway::run(context, options) => result,
+        never = trim_heap => never,
     }
 }
 
