@@ -38,7 +38,8 @@ impl Environment {
     ///
     /// If `PAGELAYER_CRASH_POINT_DIR` is set, a file `<name>.kill` or `<name>.stop` in that
     /// directory makes the process remove the file and send itself SIGKILL or SIGSTOP at that point.
-    /// A file `wall_clock_offset_seconds` there shifts the wall clock.
+    /// A file `<name>.delay_seconds` there delays every pass of that point, and a file
+    /// `wall_clock_offset_seconds` shifts the wall clock.
     pub fn system() -> Self {
         let crash_point_directory =
             std::env::var_os("PAGELAYER_CRASH_POINT_DIR").map(PathBuf::from);
@@ -97,19 +98,21 @@ struct SystemPlatform {
     crash_point_directory: Option<PathBuf>,
 }
 
+impl SystemPlatform {
+    /// Returns the content of a file in the crash point directory.
+    fn read_number<T: std::str::FromStr>(&self, file_name: &str) -> Option<T> {
+        let path = self.crash_point_directory.as_ref()?.join(file_name);
+        std::fs::read_to_string(path).ok()?.trim().parse().ok()
+    }
+}
+
 #[allow(
     clippy::disallowed_methods,
     reason = "the one place that reads ambient randomness"
 )]
 impl Platform for SystemPlatform {
     fn wall_time(&self) -> Timestamp {
-        let offset_seconds = self.crash_point_directory.as_ref().and_then(|directory| {
-            std::fs::read_to_string(directory.join("wall_clock_offset_seconds"))
-                .ok()?
-                .trim()
-                .parse::<i64>()
-                .ok()
-        });
+        let offset_seconds = self.read_number::<i64>("wall_clock_offset_seconds");
         Timestamp(jiff::Timestamp::now().as_microsecond() + offset_seconds.unwrap_or(0) * 1_000_000)
     }
 
@@ -140,6 +143,7 @@ impl Platform for SystemPlatform {
                 return Some(Duration::from_millis(50));
             }
         }
-        None
+        self.read_number(&format!("{name}.delay_seconds"))
+            .map(Duration::from_secs)
     }
 }

@@ -4,6 +4,7 @@
 //!   every unapplied append below the log's next position, in order.
 //! - An append leaves its queue only after the engine has committed it.
 //! - Space is granted in arrival order, so under backpressure every writer advances.
+//! - A lower limit takes effect as applied appends return their space.
 //!
 //! A table's *tail* is the applied appends after its last full row group. The count is a hint: a
 //! wrong one only leaves row groups for DuckDB's vacuum.
@@ -72,10 +73,19 @@ pub struct QueueSummary {
     pub apply_lock: Arc<tokio::sync::Mutex<()>>,
 }
 
+struct Limit {
+    size_bytes: usize,
+    /// The space between the limit and the capacity, as far as it has been free.
+    withheld_space: OwnedSemaphorePermit,
+}
+
 pub struct Backlog {
     queues: Mutex<BTreeMap<TableName, TableQueue>>,
     space: Arc<Semaphore>,
     capacity_bytes: usize,
+    limit: Mutex<Limit>,
+    /// Shared while an append gets its position. A seal holds it to suspend appends.
+    pub append_gate: tokio::sync::RwLock<()>,
     /// Notified when a queue and its tail fill a row group, or the backlog is under pressure.
     pub apply_needed: Notify,
 }
@@ -83,10 +93,17 @@ pub struct Backlog {
 impl Backlog {
     pub fn new(capacity_bytes: usize) -> Self {
         let capacity_bytes = capacity_bytes.clamp(2 * MAX_RECORD_BYTES, Semaphore::MAX_PERMITS);
+        let space = Arc::new(Semaphore::new(capacity_bytes));
+        let no_space = space.clone().try_acquire_many_owned(0);
         Self {
             queues: Mutex::default(),
-            space: Arc::new(Semaphore::new(capacity_bytes)),
+            space,
             capacity_bytes,
+            limit: Mutex::new(Limit {
+                size_bytes: capacity_bytes,
+                withheld_space: no_space.expect("the semaphore is open"),
+            }),
+            append_gate: Default::default(),
             apply_needed: Notify::new(),
         }
     }
@@ -108,12 +125,35 @@ impl Backlog {
     }
 
     pub fn get_size_bytes(&self) -> usize {
-        self.capacity_bytes - self.space.available_permits()
+        let limit = self.limit.lock();
+        self.capacity_bytes - limit.withheld_space.num_permits() - self.space.available_permits()
+    }
+
+    pub fn get_limit_bytes(&self) -> usize {
+        self.limit.lock().size_bytes
+    }
+
+    /// The limit never exceeds the capacity.
+    pub fn set_limit(&self, size_bytes: usize) {
+        self.limit.lock().size_bytes = size_bytes.min(self.capacity_bytes);
+        let free_bytes = self.space.available_permits().min(u32::MAX as usize);
+        self.release_space(self.try_reserve(free_bytes));
+    }
+
+    /// Gives writers the part of `reservations` that the limit allows.
+    fn release_space(&self, reservations: impl IntoIterator<Item = OwnedSemaphorePermit>) {
+        let mut limit = self.limit.lock();
+        for reservation in reservations {
+            limit.withheld_space.merge(reservation);
+        }
+        let allowed_bytes = (limit.withheld_space.num_permits() + limit.size_bytes)
+            .saturating_sub(self.capacity_bytes);
+        drop(limit.withheld_space.split(allowed_bytes));
     }
 
     /// Whether queues should be applied before they hold a row group.
     pub fn is_under_pressure(&self) -> bool {
-        self.get_size_bytes() > self.capacity_bytes / 2
+        self.get_size_bytes() > self.get_limit_bytes() / 2
     }
 
     /// Queues the append that `log_append` logs, and returns its position.
@@ -205,6 +245,9 @@ impl Backlog {
         }
         // Free the memory outside the lock.
         drop(queues);
+        let (appends, reservations): (Vec<_>, Vec<_>) = applied.into_iter().unzip();
+        drop(appends);
+        self.release_space(reservations.into_iter().flatten());
     }
 
     pub fn remove_empty_queues(&self) {
@@ -217,5 +260,41 @@ impl Backlog {
 
     pub fn clear(&self) {
         self.queues.lock().clear();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MIB: usize = 1 << 20;
+
+    #[test]
+    fn lower_limit_withholds_the_space_of_applied_appends() {
+        let backlog = Backlog::new(100 * MIB);
+        let table = TableName::new("freight", "main", "events");
+        let push_append = |position| {
+            let append = PendingAppend {
+                position: CommitSequence(position),
+                row_count: 1,
+                key: None,
+                body: Bytes::new(),
+            };
+            let reservation = backlog.try_reserve(40 * MIB).unwrap();
+            backlog.push(&table, Some(reservation), || Ok(append))
+        };
+        push_append(1).unwrap();
+        push_append(2).unwrap();
+        backlog.set_limit(50 * MIB);
+        assert!(backlog.try_reserve(1).is_none());
+        assert_eq!(backlog.get_size_bytes(), 80 * MIB);
+
+        backlog.remove_applied(&table, CommitSequence(1));
+        assert!(backlog.try_reserve(10 * MIB + 1).is_none());
+        assert!(backlog.try_reserve(10 * MIB).is_some());
+
+        backlog.set_limit(usize::MAX);
+        assert!(backlog.try_reserve(60 * MIB + 1).is_none());
+        assert!(backlog.try_reserve(60 * MIB).is_some());
     }
 }

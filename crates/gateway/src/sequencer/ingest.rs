@@ -255,6 +255,7 @@ impl State {
                 }
             }
             self.environment.crash_point("append.before_log").await;
+            let _gate = self.backlog.append_gate.read().await;
             let commit_sequence = self.backlog.push(name, Some(reservation), || {
                 self.lifecycle.refusal.check()?;
                 let position = self.store.append_record(record)?;

@@ -34,6 +34,7 @@ mod recovery;
 mod row_groups;
 mod script;
 mod seal;
+mod seal_deadline;
 mod session;
 mod spool;
 mod state;
@@ -57,6 +58,7 @@ pub use self::options::Options;
 use self::protected::ProtectedTables;
 pub(crate) use self::record::get_batch_bytes;
 use self::seal::Sealer;
+use self::seal_deadline::SealDeadline;
 pub use self::session::Session;
 use self::spool::SpoolSpace;
 use self::state::State;
@@ -75,6 +77,7 @@ pub struct SequencerContext {
     /// A local directory for loads and results that do not fit in memory.
     pub spool_disk: Arc<dyn Disk>,
     pub seal_interval: Duration,
+    pub publication_delay: Duration,
     pub options: Options,
 }
 
@@ -93,6 +96,7 @@ impl Sequencer {
             query_runner,
             spool_disk,
             seal_interval,
+            publication_delay,
             options,
         } = context;
         let connections = ConnectionPool::new(engine.clone());
@@ -127,7 +131,9 @@ impl Sequencer {
             seals: Default::default(),
             lifecycle: Default::default(),
         }));
-        sequencer.start_service("seal", Sealer::run(sequencer.0.clone(), seal_interval));
+        let deadline = SealDeadline::new(publication_delay);
+        let sealer = Sealer::run(sequencer.0.clone(), seal_interval, deadline);
+        sequencer.start_service("seal", sealer);
         sequencer.start_service("apply", sequencer.0.clone().run_applier());
         sequencer.start_service("merge", sequencer.0.clone().run_merger(seal_interval));
         sequencer.start_service("expiry", run_expiry(sequencer.0.clone()));

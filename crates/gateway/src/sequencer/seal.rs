@@ -3,18 +3,22 @@
 //! - `sealed_at` is read before the cut, so the snapshot holds every write acknowledged before it.
 //! - The commit gate is held from the cut to the capture, so the files hold exactly the writes up
 //!   to the cut, in the database file or, after a refused checkpoint, also in the WAL (I4).
-//! - Appends above the cut are logged and acknowledged throughout.
+//! - Appends above the cut are logged and acknowledged meanwhile.
+//! - A cut that has become too old for P3 is never captured: the seal cuts again. The last attempt
+//!   also suspends appends, so that no write follows the cut and `sealed_at` is read at the capture.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use pagelayer_core::{CommitSequence, SnapshotRecord};
+use pagelayer_core::{CommitSequence, SnapshotRecord, Timestamp};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::connections::Connection;
 use super::footprint::TableSet;
+use super::seal_deadline::SealDeadline;
 use super::state::State;
 use super::{Result, SequencerError};
 use crate::engine::CheckpointOutcome;
@@ -29,6 +33,11 @@ const CANCELLATION_TIMEOUT: Duration = Duration::from_secs(2);
 /// A checkpoint compresses the WAL's rows on one core. Above this size a seal starts early, which
 /// bounds the time from the cut to the snapshot, and slows the writers through the backlog.
 const EARLY_SEAL_WAL_BYTES: u64 = 256 << 20;
+/// A larger backlog is applied before the cut, so that the snapshot is newer when it appears.
+const MAX_BACKLOG_BYTES_AT_CUT: usize = 32 << 20;
+/// More than this is uploaded before the capture, where the age of the cut is still checked.
+const MAX_CAPTURED_UPLOAD_BYTES: u64 = 16 << 20;
+const MAX_UNPAUSED_CUTS: u32 = 2;
 const WAL_POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// The time between deletions of obsolete progress rows and keys.
 const CLEANUP_INTERVAL: Duration = Duration::from_secs(60);
@@ -106,8 +115,18 @@ impl State {
     }
 }
 
+struct Cut {
+    position: CommitSequence,
+    wall_time: Timestamp,
+    taken_at: Instant,
+    /// When the work for this cut started, and the size of the backlog then.
+    started_at: Instant,
+    backlog_bytes: usize,
+}
+
 pub struct Sealer {
     state: Arc<State>,
+    deadline: SealDeadline,
     connection: Connection,
     /// The cut of this term's newest committed seal.
     committed_cut: Option<CommitSequence>,
@@ -117,13 +136,18 @@ pub struct Sealer {
 }
 
 impl Sealer {
-    pub async fn run(state: Arc<State>, seal_interval: Duration) -> Result<()> {
+    pub async fn run(
+        state: Arc<State>,
+        seal_interval: Duration,
+        deadline: SealDeadline,
+    ) -> Result<()> {
         state.preload_large_tables().await?;
         let mut requests = state.seals.request_number.subscribe();
         let mut next_seal_at = Instant::now() + get_first_seal_delay(&state, seal_interval);
         let mut sealer = Self {
             connection: state.connections.acquire().await?,
             state: state.clone(),
+            deadline,
             committed_cut: None,
             has_wal: false,
             next_cleanup_at: Instant::now(),
@@ -159,7 +183,7 @@ impl Sealer {
     /// Returns false if seals are suspended.
     async fn seal(&mut self) -> Result<bool> {
         let state = self.state.clone();
-        let mut timer = StepTimer(Instant::now());
+        let mut timer = StepTimer::start();
         let pause = state.admission.pause();
         state
             .admission
@@ -170,25 +194,36 @@ impl Sealer {
             .cancel_restartable(CANCELLATION_TIMEOUT)
             .await;
         let gate = state.commit_gate.write().await;
-        let sealed_at = state.environment.wall_time();
-        let cut = state.get_last_position();
-        let drain_seconds = timer.record("drain");
-        state.environment.crash_point("seal.after_cut").await;
-
-        self.apply_up_to(cut).await?;
-        let apply_seconds = timer.record("apply");
-        state
-            .environment
-            .crash_point("seal.before_checkpoint")
-            .await;
-
-        self.has_wal = !self.checkpoint().await?;
-        let checkpoint_seconds = timer.record("checkpoint");
-        state.environment.crash_point("seal.after_checkpoint").await;
-        if self.has_wal && state.options.suspend_seals_at_wal_limit && self.is_above_wal_limit() {
-            tracing::warn!(wal_limit = %state.options.wal_limit, "seals are suspended until the transaction that blocks the checkpoint ends");
-            return Ok(false);
-        }
+        timer.record("drain");
+        let mut append_pause = None;
+        let mut cut_count = 0;
+        let (cut, sealed_at) = loop {
+            cut_count += 1;
+            if cut_count > MAX_UNPAUSED_CUTS {
+                append_pause = Some(state.backlog.append_gate.write().await);
+            }
+            let cut = self.cut_and_checkpoint(&mut timer).await?;
+            if self.has_wal && state.options.suspend_seals_at_wal_limit && self.is_above_wal_limit()
+            {
+                tracing::warn!(wal_limit = %state.options.wal_limit, "seals are suspended until the transaction that blocks the checkpoint ends");
+                return Ok(false);
+            }
+            let load = state.store.get_load();
+            if load.dirty_bytes + load.wal_bytes > MAX_CAPTURED_UPLOAD_BYTES {
+                state.store.log_files().await?;
+                timer.record("upload");
+            }
+            self.adjust_backlog_limit(&cut);
+            if append_pause.is_some() {
+                break (cut.position, state.environment.wall_time());
+            }
+            let age = cut.taken_at.elapsed();
+            if age <= self.deadline.max_cut_age {
+                break (cut.position, cut.wall_time);
+            }
+            tracing::warn!(?age, max_age = ?self.deadline.max_cut_age, "the cut is too old for a snapshot: cutting again");
+            metrics::counter!("pagelayer_gateway_repeated_cuts_total").increment(1);
+        };
         let commit = state.store.capture_files(SealRequest {
             files: if self.has_wal {
                 SnapshotFiles::DatabaseAndWal
@@ -203,13 +238,68 @@ impl Sealer {
             state.catalog.clear_change_times();
         }
         state.backlog.remove_empty_queues();
-        drop((gate, pause));
+        drop((append_pause, gate, pause));
 
         let snapshot = commit.await?;
-        let commit_seconds = timer.record("commit");
+        timer.record("commit");
         self.committed_cut = Some(cut);
-        tracing::info!(snapshot_id = %snapshot.id, %cut, has_wal = self.has_wal, drain_seconds, apply_seconds, checkpoint_seconds, commit_seconds, "sealed");
+        tracing::info!(
+            snapshot_id = %snapshot.id,
+            %cut,
+            has_wal = self.has_wal,
+            drain_seconds = timer.get_seconds("drain"),
+            early_apply_seconds = timer.get_seconds("early_apply"),
+            apply_seconds = timer.get_seconds("apply"),
+            checkpoint_seconds = timer.get_seconds("checkpoint"),
+            upload_seconds = timer.get_seconds("upload"),
+            commit_seconds = timer.get_seconds("commit"),
+            "sealed"
+        );
         Ok(true)
+    }
+
+    /// The caller holds the commit gate.
+    async fn cut_and_checkpoint(&mut self, timer: &mut StepTimer) -> Result<Cut> {
+        let state = self.state.clone();
+        let (started_at, backlog_bytes) = (Instant::now(), state.backlog.get_size_bytes());
+        if backlog_bytes > MAX_BACKLOG_BYTES_AT_CUT {
+            state.create_protected_tables_under_gate().await?;
+            state
+                .apply_under_gate(&TableSet::all(), state.get_last_position())
+                .await?;
+            timer.record("early_apply");
+        }
+        let cut = Cut {
+            taken_at: Instant::now(),
+            wall_time: state.environment.wall_time(),
+            position: state.get_last_position(),
+            started_at,
+            backlog_bytes,
+        };
+        state.environment.crash_point("seal.after_cut").await;
+
+        self.apply_up_to(cut.position).await?;
+        timer.record("apply");
+        state
+            .environment
+            .crash_point("seal.before_checkpoint")
+            .await;
+
+        self.has_wal = !self.checkpoint().await?;
+        timer.record("checkpoint");
+        state.environment.crash_point("seal.after_checkpoint").await;
+        Ok(cut)
+    }
+
+    fn adjust_backlog_limit(&self, cut: &Cut) {
+        let backlog = &self.state.backlog;
+        backlog.set_limit(self.deadline.compute_backlog_limit(
+            backlog.get_limit_bytes(),
+            cut.backlog_bytes,
+            cut.started_at.elapsed(),
+        ));
+        metrics::gauge!("pagelayer_gateway_backlog_limit_bytes")
+            .set(backlog.get_limit_bytes() as f64);
     }
 
     async fn apply_up_to(&mut self, cut: CommitSequence) -> Result<()> {
@@ -313,15 +403,30 @@ fn get_first_seal_delay(state: &State, seal_interval: Duration) -> Duration {
         })
 }
 
-struct StepTimer(Instant);
+struct StepTimer {
+    step_started_at: Instant,
+    seconds_by_step: BTreeMap<&'static str, f64>,
+}
 
 impl StepTimer {
-    /// Returns the seconds since the previous step ended.
-    fn record(&mut self, step: &'static str) -> f64 {
-        let seconds = std::mem::replace(&mut self.0, Instant::now())
+    fn start() -> Self {
+        Self {
+            step_started_at: Instant::now(),
+            seconds_by_step: BTreeMap::new(),
+        }
+    }
+
+    /// Records the time since the previous step ended.
+    fn record(&mut self, step: &'static str) {
+        let seconds = std::mem::replace(&mut self.step_started_at, Instant::now())
             .elapsed()
             .as_secs_f64();
         metrics::histogram!("pagelayer_gateway_seal_step_seconds", "step" => step).record(seconds);
-        (seconds * 1000.0).round() / 1000.0
+        *self.seconds_by_step.entry(step).or_default() += seconds;
+    }
+
+    /// Returns the total of a step, rounded to milliseconds.
+    fn get_seconds(&self, step: &str) -> f64 {
+        (self.seconds_by_step.get(step)).map_or(0.0, |seconds| (seconds * 1000.0).round() / 1000.0)
     }
 }

@@ -142,6 +142,7 @@ impl Gateway {
             query_runner: context.host.create_query_runner(store.volume().clone()),
             spool_disk: context.spool_disk.clone(),
             seal_interval: process.config.settings.seal_interval,
+            publication_delay: process.config.settings.publication_delay,
             options: context.sequencer_options.clone(),
         });
         let sequencer = sequencer.await.context("sequencer start")?;

@@ -306,6 +306,7 @@ impl EngineConnection for ModelConnection {
         let database = self.database.clone();
         let checkpoint = async move {
             let mut files = database.files.lock().await;
+            database.delay_checkpoint().await;
             files.checkpoint(&database.volume, &database.random).await
         };
         self.database.run_file_operation(checkpoint).await?;

@@ -7,7 +7,8 @@ mod statements;
 
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
 
 use arrow::array::RecordBatch;
 use async_trait::async_trait;
@@ -24,6 +25,9 @@ use self::connection::ModelConnection;
 use self::files::{Files, Tables};
 use crate::history::History;
 use crate::world::Random;
+
+const SLOW_CHECKPOINT_COUNTS: &[usize] = &[0, 0, 0, 0, 0, 0, 0, 0, 1, 3];
+const SLOW_CHECKPOINT_DURATION: Duration = Duration::from_secs(13);
 
 /// The engine of each gateway that has one, so that a fault can kill it.
 pub type EngineSlot = Arc<Mutex<Option<CancellationToken>>>;
@@ -54,6 +58,7 @@ impl EngineHost for ModelHost {
             committed: Mutex::new(files.tables.clone()),
             files: tokio::sync::Mutex::new(files),
             blocking_transaction_count: AtomicUsize::new(0),
+            slow_checkpoint_count: AtomicUsize::new(self.random.choose(SLOW_CHECKPOINT_COUNTS)),
             exit,
         }))))
     }
@@ -73,6 +78,8 @@ struct Database {
     files: tokio::sync::Mutex<Files>,
     /// While there is one, a checkpoint is refused.
     blocking_transaction_count: AtomicUsize,
+    /// How many more checkpoints may outlast the deadline of a cut.
+    slow_checkpoint_count: AtomicUsize,
     exit: CancellationToken,
 }
 
@@ -92,6 +99,16 @@ impl Database {
             result.inspect_err(|_| exit.cancel())
         });
         (task.await.map_err(EngineError::fatal)?).map_err(EngineError::fatal)
+    }
+
+    /// The slow checkpoints of an engine follow each other, so that a seal uses all its cuts.
+    async fn delay_checkpoint(&self) {
+        let remaining_count = self.slow_checkpoint_count.load(Ordering::Relaxed);
+        if remaining_count > 0 {
+            self.slow_checkpoint_count
+                .store(remaining_count - 1, Ordering::Relaxed);
+            tokio::time::sleep(SLOW_CHECKPOINT_DURATION).await;
+        }
     }
 
     /// The round trip to the engine process.
