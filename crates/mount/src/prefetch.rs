@@ -39,9 +39,6 @@ impl UploadPrefetch {
     pub async fn fetch_uploaded_pages(&self, database: &Database) {
         let (source, options) = (&database.services.pages, &database.services.options);
         let distribution = &source.get_distribution(database.id);
-        // Beyond the cache's share for unread pages, later pages would evict earlier ones.
-        let budget_bytes =
-            (options.prefetch_size.as_u64()).min(source.cache.get_prefetch_capacity());
         let batches = futures::stream::unfold(PageId::default(), |after_id| async move {
             let pages = distribution.uploads.wait_for_pages(after_id).await;
             let last_id = pages.last().map_or(after_id, |page| page.id);
@@ -49,13 +46,17 @@ impl UploadPrefetch {
         });
         let fetch_page = |page: PageRef| async move {
             let length = u64::from(page.length);
-            if database.has_recent_readers()
-                && self.fetched_bytes.fetch_add(length, Ordering::Relaxed) + length <= budget_bytes
-                && (source
-                    .load_from_tree(distribution, page, ReadPriority::Prefetch)
-                    .await)
-                    .is_ok()
+            // Half of the cache. In a larger load, later pages would evict earlier ones.
+            let capacity_bytes = 2 * source.cache.get_prefetch_capacity();
+            let total_bytes = self.fetched_bytes.fetch_add(length, Ordering::Relaxed) + length;
+            if !database.has_recent_readers()
+                || total_bytes > capacity_bytes.min(options.prefetch_size.as_u64())
             {
+                return;
+            }
+            let load = source.load_from_tree(distribution, page, ReadPriority::Prefetch);
+            if load.await.is_ok() {
+                source.cache.protect(&page);
                 metrics::counter!("pagelayer_mount_prefetched_uploads_total").increment(1);
             }
         };
@@ -120,10 +121,12 @@ pub async fn prepare_snapshot(
         // Every reader needs the metadata, so it must arrive before the publication.
         if prefetch.services.options.prefetch_size.as_u64() > 0 {
             let metadata_keys = read_ahead.list_metadata_pages(&prefetch.reader).await;
-            new_pages.sort_by_key(|(key, _)| {
-                key.file == FileId::Database
+            new_pages.sort_by_key(|(key, page)| {
+                let is_data = key.file == FileId::Database
                     && key.page_number >= Geometry::HEADER_PAGE_COUNT
-                    && !metadata_keys.contains(key)
+                    && !metadata_keys.contains(key);
+                // The order of the uploads: pages that have arrived precede those that could evict them.
+                (is_data, page.id)
             });
         }
         let (missing_count, ()) = tokio::join!(
