@@ -188,7 +188,7 @@ impl Distribution {
     ) -> Option<Bytes> {
         for _ in 0..CANDIDATE_COUNT {
             let parent = self.peers.lock().choose_parent(Stripe::from_page(&page))?;
-            if let Ok(plain) = self.fetch_from_peer(&parent, page, priority).await {
+            if let Ok(plain) = self.fetch_from_peer(parent, page, priority).await {
                 return plain;
             }
         }
@@ -198,12 +198,25 @@ impl Distribution {
     /// `None` means ask storage.
     pub async fn fetch_from_backup(self: &Arc<Self>, page: PageRef) -> Option<Bytes> {
         let backup = self.peers.lock().choose_backup(Stripe::from_page(&page))?;
-        let fetch = self.fetch_from_peer(&backup, page, ReadPriority::Demand);
+        let fetch = self.fetch_from_peer(backup, page, ReadPriority::Demand);
         fetch.await.ok()?
     }
 
     /// Fails if the peer has been excluded. Returns `None` if the peer could not get the page.
+    ///
+    /// The request outlives a caller whose hedge has won, so that a failed peer is still excluded.
     async fn fetch_from_peer(
+        self: &Arc<Self>,
+        peer: Parent,
+        page: PageRef,
+        priority: ReadPriority,
+    ) -> Result<Option<Bytes>, ()> {
+        let distribution = self.clone();
+        let request = async move { distribution.request_page(&peer, page, priority).await };
+        tokio::spawn(request).await.map_err(drop)?
+    }
+
+    async fn request_page(
         self: &Arc<Self>,
         peer: &Parent,
         page: PageRef,

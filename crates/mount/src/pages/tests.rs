@@ -167,6 +167,19 @@ async fn prefetch_bypasses_only_the_paused_peer_and_only_until_it_answers() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn paused_parent_is_excluded_although_a_hedge_has_answered_the_reader() {
+    let fixture = Fixture::start().await;
+    let page = fixture.write_new_page().await;
+    let path = fixture.find_longest_path(page);
+    fixture.set_paused(&path[1], true);
+    fixture
+        .time_load(&path[0], page, ReadPriority::Demand)
+        .await;
+    sleep(Duration::from_secs(1)).await;
+    assert_ne!(fixture.list_path(&path[0], page)[1], path[1]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn old_page_comes_from_storage_until_it_is_popular() {
     let fixture = Fixture::start().await;
     let page = fixture.write_old_page().await;
