@@ -20,6 +20,7 @@ use pagelayer_rpc::protocol::metadata::{ClusterView, LogSegment, StartLogSegment
 use pagelayer_rpc::protocol::storage::{AppendLog, SegmentHeader, StorageError};
 use tokio::time::Instant;
 
+use super::backoff::ReplacementBackoff;
 use super::buffer::RecordBuffer;
 use super::get_transfer_time;
 use super::placement::{ReplicaId, ReplicaSelector};
@@ -90,6 +91,7 @@ pub(super) struct LogMachine {
     phase: Phase,
     last_segment_id: Option<SegmentId>,
     selector: ReplicaSelector,
+    backoff: ReplacementBackoff,
     buffer: RecordBuffer,
     durable_position: CommitSequence,
     requested_ticket: u64,
@@ -116,6 +118,7 @@ impl LogMachine {
             phase: Phase::Closed(now),
             last_segment_id,
             selector: ReplicaSelector::new(seed),
+            backoff: ReplacementBackoff::new(now),
             buffer: RecordBuffer::new(end_position),
             durable_position: end_position,
             requested_ticket: 0,
@@ -203,17 +206,20 @@ impl LogMachine {
                     || replica.sent_ticket < self.requested_ticket)
             {
                 let position = replica.sent_position;
-                let records = self.buffer.get_batch(position, MAX_BATCH_BYTES);
+                let batch_bytes = self.backoff.reduce_batch_bytes(MAX_BATCH_BYTES, now);
+                let records = self.buffer.get_batch(position, batch_bytes);
                 replica.sent_position.0 += records.len() as u64;
                 replica.sent_ticket = self.requested_ticket;
                 let transfer_time = get_transfer_time(
                     self.buffer.get_offset(replica.sent_position)
                         - self.buffer.get_offset(replica.durable_position),
                 );
+                let slow_delay = SLOW_REPLICA_DELAY + transfer_time;
+                let extension = self.backoff.get_extension(slow_delay, now);
                 self.next_request_id += 1;
                 let append = OutstandingAppend {
                     confirmation_ticket: self.requested_ticket,
-                    slow_at: now + SLOW_REPLICA_DELAY + transfer_time,
+                    slow_at: now + slow_delay + extension,
                 };
                 replica.outstanding.insert(self.next_request_id, append);
                 actions.push(Action::Append {
@@ -225,7 +231,7 @@ impl LogMachine {
                         position,
                         records,
                     },
-                    timeout: APPEND_TIMEOUT + 4 * transfer_time,
+                    timeout: APPEND_TIMEOUT + 4 * transfer_time + extension,
                 });
             }
         }
@@ -241,9 +247,11 @@ impl LogMachine {
             Phase::Open(segment) => segment,
             _ => return None,
         };
+        let mut has_slow_replica = false;
         for replica in &segment.replicas {
             let mut appends = replica.outstanding.values();
             if appends.any(|append| now >= append.slow_at) {
+                has_slow_replica = true;
                 self.selector.report_failure(replica.id, now);
             }
         }
@@ -255,6 +263,9 @@ impl LogMachine {
             || durable_bytes >= MAX_SEGMENT_BYTES
             || (std::mem::take(&mut self.is_roll_requested) && durable_bytes > 0)
             || (has_abandoned_replica && now >= segment.opened_at + REPEATED_ROLL_DELAY);
+        if should_roll && has_slow_replica {
+            self.backoff.record_replacement(now);
+        }
         should_roll.then_some(selected)
     }
 

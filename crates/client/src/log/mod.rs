@@ -1,14 +1,17 @@
 //! The replicated log of a database: one writer for each epoch, and recovery between epochs.
 //!
-//! `machine`, `buffer`, `placement` and `evidence` make the protocol's decisions without I/O;
+//! `machine`, `backoff`, `buffer`, `placement` and `evidence` make the protocol's decisions without I/O;
 //! `writer`, `recovery` and `reader` send the requests.
 
+mod backoff;
 mod buffer;
 mod evidence;
 mod machine;
 mod placement;
 mod reader;
 mod recovery;
+#[cfg(test)]
+mod tests;
 mod writer;
 
 use std::time::Duration;
