@@ -41,7 +41,3 @@ Every mount listed all leases every 3 s, which is quadratic. The interval now gr
 Every reader needs the headers and the metadata blocks, so they are fetched first. The list comes from DuckDB's free list.
 Not timed by itself.
 
-## Not tried
-
-Sending pages before the seal; relaying the compressed form; prefetching only the columns that a host reads. The last is hard
-to know, because reads that hit the kernel's cache never reach the mount.

@@ -35,6 +35,8 @@ FAULT_STEP = 30
 # Until then the mounts fill their caches and learn about each other.
 WARM_UP_SECONDS = 12
 SETTLING_SECONDS = 4
+# After that, the next checkpoint may have started to upload.
+SAMPLING_SECONDS = 2
 MOUNT_COUNTER_NAMES = [
     "prefetched_pages",
     "prefetched_uploads",
@@ -122,7 +124,8 @@ def measure_strategy(strategy: str, mount_count: int, options: argparse.Namespac
 
         def sample_counters(period: Period) -> None:
             snapshot_id, now = live_sources[0].read_latest_snapshot_id(), time.time()
-            is_settled = now > publications.setdefault(snapshot_id, now) + SETTLING_SECONDS
+            age_seconds = now - publications.setdefault(snapshot_id, now)
+            is_settled = SETTLING_SECONDS < age_seconds < SETTLING_SECONDS + SAMPLING_SECONDS
             is_new = not samples or samples[-1].snapshot_id < snapshot_id
             if (
                 is_settled
