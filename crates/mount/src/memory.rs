@@ -5,6 +5,8 @@ use pagelayer_client::PageCache;
 
 use crate::allocator::release_free_memory;
 
+/// The index cache takes at most `1 / INDEX_SHARE_DIVISOR` of the budget.
+pub const INDEX_SHARE_DIVISOR: u64 = 4;
 /// Everything but the pages may use `1 / ALLOWANCE_DIVISOR` of the budget before pages give way.
 const ALLOWANCE_DIVISOR: u64 = 12;
 

@@ -25,7 +25,8 @@ pub struct Options {
     /// [default: DIR/spill, or a directory in /var/tmp with --group].
     #[arg(long, value_name = "DIR")]
     pub spill_dir: Option<PathBuf>,
-    /// Memory for cached pages. The kernel's page cache, which it can reclaim, is not counted.
+    /// Memory for cached pages and their index. From 512MiB on, the whole process stays within 15%
+    /// of it. The kernel's page cache, which it can reclaim, is not counted.
     #[arg(long, value_name = "SIZE", default_value = "1GiB")]
     pub memory_cache_size: ByteSize,
     /// Disk space for cached pages, in DIR/cache. 0 disables the disk cache.

@@ -19,7 +19,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::Options;
 use crate::filesystem::Filesystem;
-use crate::memory::enforce_memory_budget;
+use crate::memory::{INDEX_SHARE_DIVISOR, enforce_memory_budget};
 use crate::namespace::Namespace;
 use crate::pages::PageSource;
 use crate::resume::restore_state;
@@ -61,6 +61,7 @@ pub async fn run(context: ProcessContext, options: Options) -> anyhow::Result<()
         spill_secret,
     )?;
     let cluster = Cluster::connect(&context);
+    cluster.limit_chunk_cache((options.memory_cache_size.as_u64() / INDEX_SHARE_DIVISOR) as usize);
     let (pages, _peer_server) = start_page_source(&cluster, &options).await?;
     let services = Arc::new(Services::new(options, cluster, pages, table.clone()));
     let namespace = Arc::new(Namespace::new(services.clone(), spill));

@@ -16,7 +16,8 @@ use rustc_hash::FxHashMap;
 use crate::{ClientError, Cluster, Result};
 
 /// Holds the entries of about 1.8 million pages, or 450 GB of a database.
-const CAPACITY_BYTES: usize = 128 * 1024 * 1024;
+const MAX_CAPACITY_BYTES: usize = 128 * 1024 * 1024;
+const MIN_CAPACITY_BYTES: usize = 8 * 1024 * 1024;
 /// The bookkeeping for one chunk.
 const SLOT_OVERHEAD_BYTES: usize = 128;
 
@@ -36,6 +37,8 @@ pub(super) struct CachedChunks {
     slots: FxHashMap<PageId, Slot>,
     eviction_queue: VecDeque<PageId>,
     used_bytes: usize,
+    /// `None` means `MAX_CAPACITY_BYTES`.
+    capacity_bytes: Option<usize>,
 }
 
 struct Slot {
@@ -58,7 +61,7 @@ impl CachedChunks {
             return;
         }
         self.used_bytes += chunk.memory_bytes() + SLOT_OVERHEAD_BYTES;
-        while self.used_bytes > CAPACITY_BYTES
+        while self.used_bytes > self.capacity_bytes.unwrap_or(MAX_CAPACITY_BYTES)
             && let Some(oldest_id) = self.eviction_queue.pop_front()
         {
             let slot = &self.slots[&oldest_id];
@@ -86,6 +89,12 @@ impl ChunkCache {
 }
 
 impl Cluster {
+    /// Sets the chunk cache's capacity to `limit_bytes`, within 8 to 128 MiB.
+    pub fn limit_chunk_cache(&self, limit_bytes: usize) {
+        let capacity_bytes = limit_bytes.clamp(MIN_CAPACITY_BYTES, MAX_CAPACITY_BYTES);
+        self.chunk_cache().chunks.write().capacity_bytes = Some(capacity_bytes);
+    }
+
     /// Returns a chunk through the cache. Concurrent misses make one request, which completes even
     /// if its callers are dropped.
     pub(super) async fn load_chunk(&self, page: PageRef) -> Result<Arc<Chunk>> {
