@@ -18,6 +18,7 @@ mod server;
 mod session;
 mod tables;
 mod vacuum;
+mod wal_buffer;
 
 use pagelayer_engine_protocol::messages::PROTOCOL_VERSION;
 

@@ -191,13 +191,26 @@ fn read_segments(reader: &mut impl Read) -> io::Result<Vec<Vec<u8>>> {
     loop {
         let mut length = [0; 8];
         reader.read_exact(&mut length)?;
-        let mut segment = vec![0; u64::from_le_bytes(length) as usize];
+        let mut segment = allocate_segment(u64::from_le_bytes(length) as usize);
         if segment.is_empty() {
             return Ok(segments);
         }
         reader.read_exact(&mut segment)?;
         segments.push(segment);
     }
+}
+
+/// Asks for huge pages: faulting small ones in takes longer than receiving the bytes.
+fn allocate_segment(length: usize) -> Vec<u8> {
+    const HUGE_PAGE_BYTES: usize = 2 << 20;
+    let mut segment = vec![0; length];
+    let start = segment.as_ptr().align_offset(HUGE_PAGE_BYTES).min(length);
+    let pages = &mut segment[start..length - (length - start) % HUGE_PAGE_BYTES];
+    if !pages.is_empty() {
+        // SAFETY: the range is inside `segment`, and this advice changes no contents.
+        unsafe { libc::madvise(pages.as_mut_ptr().cast(), pages.len(), libc::MADV_HUGEPAGE) };
+    }
+    segment
 }
 
 fn write_slices(writer: &mut impl Write, mut slices: &mut [IoSlice]) -> io::Result<()> {

@@ -57,21 +57,24 @@ pub fn resolve_new_table(
     connection: &Connection,
     table: &TableReference,
 ) -> EngineResult<TableName> {
+    if let Some(catalog) = &table.catalog {
+        let schema = table.schema.as_deref().unwrap_or("main");
+        return Ok(TableName::new(catalog, schema, &table.name));
+    }
     let defaults = connection.query_text(
         "SELECT system.main.current_database(), system.main.current_schema()",
         &[],
     )?;
     let [default_catalog, default_schema] =
         [0, 1].map(|index| defaults[0][index].as_deref().unwrap_or_default());
-    let (catalog, schema) = match (table.catalog.as_deref(), table.schema.as_deref()) {
-        (Some(catalog), schema) => (catalog, schema.unwrap_or("main")),
+    let (catalog, schema) = match table.schema.as_deref() {
         // As in SQL, a single qualifier may name a catalog.
-        (None, Some(name))
+        Some(name)
             if name.eq_ignore_ascii_case("temp") || name.eq_ignore_ascii_case(default_catalog) =>
         {
             (name, "main")
         }
-        (None, schema) => (default_catalog, schema.unwrap_or(default_schema)),
+        schema => (default_catalog, schema.unwrap_or(default_schema)),
     };
     Ok(TableName::new(catalog, schema, &table.name))
 }

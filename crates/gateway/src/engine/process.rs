@@ -31,6 +31,9 @@ use super::connection::ProcessConnection;
 use super::local_cast::cast_locally;
 use super::*;
 
+/// The default of 208 KiB wakes both processes for each such piece of a batch. The kernel limits the
+/// value to `net.core.wmem_max`.
+const SOCKET_BUFFER_BYTES: usize = 4 << 20;
 const BINARY_NAME: &str = "pagelayer-engine";
 const DEFAULT_VACUUM_PERCENT: u8 = 2;
 const LOWEST_PRIORITY: i32 = 19;
@@ -272,6 +275,9 @@ impl EngineProcess {
             )
         })?;
         let connect = async {
+            for end in [&socket, &child_socket] {
+                rustix::net::sockopt::set_socket_send_buffer_size(end, SOCKET_BUFFER_BYTES)?;
+            }
             self.control
                 .send(
                     &ControlMessage::Connect { connection_id },

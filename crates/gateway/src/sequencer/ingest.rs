@@ -8,7 +8,6 @@ use std::sync::Arc;
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
 use bytes::Bytes;
-use futures::TryStreamExt;
 
 use super::autocommit::Request;
 use super::backlog::PendingAppend;
@@ -36,14 +35,12 @@ impl State {
         context: &RequestContext,
         target: IngestTarget,
         schema: SchemaRef,
-        mut batches: BatchStream,
+        batches: BatchStream,
     ) -> Result<Outcome> {
         self.check_writable()?;
         let table = create_table_reference(&target)?;
         let mut spool = Spool::new(&self.spool_space, schema);
-        while let Some(batch) = batches.try_next().await? {
-            spool.push(batch).await?;
-        }
+        spool.extend(batches).await?;
         let load = Load {
             table,
             mode: target.mode,

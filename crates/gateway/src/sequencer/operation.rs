@@ -144,6 +144,9 @@ impl Load {
                 )));
             }
         }
+        if let (Some(catalog), Some(schema)) = (&self.table.catalog, &self.table.schema) {
+            return Ok((TableName::new(catalog, schema, &self.table.name), true));
+        }
         // The table's own name could resolve to a temporary table that shadows the new one.
         let unused_name = TableReference {
             name: UNUSED_TABLE_NAME.to_owned(),

@@ -8,17 +8,20 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
-use futures::stream::{self, BoxStream};
+use futures::stream::{self, BoxStream, FuturesOrdered};
 use futures::{StreamExt, TryStreamExt};
 use pagelayer_core::Environment;
 use pagelayer_core::disk::{Disk, DiskFile};
+use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::record::{decode_batches, encode_batches, get_batch_bytes};
-use super::{Result, Rows, SequencerError};
+use super::{BatchStream, Result, Rows, SequencerError};
 
 /// The most that one spool keeps in memory, and so the usual size of a chunk in its file.
 const CHUNK_BYTES: usize = 16 << 20;
+/// How many chunks of one spool are compressed or decompressed at once.
+const MAX_CONCURRENT_CHUNKS: usize = 6;
 /// The most that all spools together keep in memory.
 const MEMORY_BYTES: usize = 512 << 20;
 /// Spools leave this much of the disk to the engine's spill files.
@@ -52,10 +55,38 @@ impl SpoolSpace {
     }
 }
 
+/// It is created for the first chunk.
+#[derive(Default)]
+struct SpoolFile {
+    file: Option<Arc<dyn DiskFile>>,
+    size_bytes: u64,
+}
+
+impl SpoolFile {
+    fn append(&mut self, space: &SpoolSpace, chunk: &[u8]) -> Result<Range<u64>> {
+        let (offset, length) = (self.size_bytes, chunk.len() as u64);
+        let available_bytes = space.disk.available_bytes().map_err(convert_disk_error)?;
+        if available_bytes < RESERVED_DISK_BYTES + length {
+            return Err(SequencerError::ResourceExhausted(format!(
+                "the gateway's data directory has {available_bytes} bytes free after spooling {offset} bytes of this request, and keeps {RESERVED_DISK_BYTES} in reserve"
+            )));
+        }
+        let file = match &mut self.file {
+            Some(file) => file,
+            file => file.insert(space.create_file().map_err(convert_disk_error)?),
+        };
+        file.write_all_at(chunk, offset)
+            .map_err(convert_disk_error)?;
+        metrics::counter!("pagelayer_gateway_spooled_bytes_total").increment(length);
+        self.size_bytes += length;
+        Ok(offset..self.size_bytes)
+    }
+}
+
 pub struct Spool {
     space: Arc<SpoolSpace>,
     schema: SchemaRef,
-    file: Option<Arc<dyn DiskFile>>,
+    file: Arc<Mutex<SpoolFile>>,
     /// Each is an LZ4-compressed Arrow IPC stream in `file`.
     chunks: Vec<Range<u64>>,
     /// The batches that follow the chunks.
@@ -71,7 +102,7 @@ impl Spool {
         Self {
             space: space.clone(),
             schema,
-            file: None,
+            file: Arc::default(),
             chunks: Vec::new(),
             tail: Vec::new(),
             tail_permits: Vec::new(),
@@ -94,8 +125,36 @@ impl Spool {
     }
 
     pub async fn push(&mut self, batch: RecordBatch) -> Result<()> {
+        self.extend(stream::iter([Ok(batch)]).boxed()).await
+    }
+
+    /// Compresses several chunks while it receives the next. After an error, drop the spool.
+    pub async fn extend(&mut self, mut batches: BatchStream) -> Result<()> {
+        let mut writes = FuturesOrdered::new();
+        let mut max_write_count = MAX_CONCURRENT_CHUNKS;
+        loop {
+            tokio::select! {
+                biased;
+                Some(range) = writes.next() => self.chunks.push(range?),
+                batch = batches.try_next(), if writes.len() < max_write_count => {
+                    let Some(batch) = batch? else { break };
+                    let has_permit = self.add_to_tail(batch)?;
+                    if !has_permit || self.tail_bytes > CHUNK_BYTES {
+                        writes.push_back(self.write_tail());
+                    }
+                    // A batch beyond `MEMORY_BYTES` is written before the next one is received.
+                    max_write_count = if has_permit { MAX_CONCURRENT_CHUNKS } else { 1 };
+                }
+            }
+        }
+        self.chunks.extend(writes.try_collect::<Vec<_>>().await?);
+        Ok(())
+    }
+
+    /// Returns whether `batch` fits in `MEMORY_BYTES`.
+    fn add_to_tail(&mut self, batch: RecordBatch) -> Result<bool> {
         if batch.num_rows() == 0 {
-            return Ok(());
+            return Ok(true);
         }
         if batch.schema_ref().fields() != self.schema.fields() {
             return Err(SequencerError::Invalid(format!(
@@ -109,45 +168,29 @@ impl Spool {
         self.size_bytes += batch_bytes as u64;
         self.tail_bytes += batch_bytes;
         self.tail.push(batch);
-        if self.tail_bytes <= CHUNK_BYTES
-            && let Ok(permit) = self
-                .space
-                .memory
-                .clone()
-                .try_acquire_many_owned(batch_bytes as u32)
-        {
-            self.tail_permits.push(permit);
-            return Ok(());
-        }
-        self.write_tail().await
+        let permit_count = u32::try_from(batch_bytes).unwrap_or(u32::MAX);
+        let permit = self
+            .space
+            .memory
+            .clone()
+            .try_acquire_many_owned(permit_count);
+        Ok(permit.map(|permit| self.tail_permits.push(permit)).is_ok())
     }
 
-    async fn write_tail(&mut self) -> Result<()> {
-        let batches = std::mem::take(&mut self.tail);
+    /// Empties the tail at once. The future returns the range of its chunk.
+    fn write_tail(&mut self) -> impl Future<Output = Result<Range<u64>>> + use<> {
         let (space, schema, file) = (self.space.clone(), self.schema.clone(), self.file.clone());
-        let offset = self.chunks.last().map_or(0, |chunk| chunk.end);
-        let write_chunk = move || -> Result<_> {
+        let batches = std::mem::take(&mut self.tail);
+        let permits = std::mem::take(&mut self.tail_permits);
+        self.tail_bytes = 0;
+        let write_chunk = move || {
+            let _permits = permits;
             let stream = encode_batches(Vec::new(), &schema, &batches)?;
             let chunk = lz4_flex::block::compress_prepend_size(&stream);
-            let available_bytes = space.disk.available_bytes().map_err(convert_disk_error)?;
-            if available_bytes < RESERVED_DISK_BYTES + chunk.len() as u64 {
-                return Err(SequencerError::ResourceExhausted(format!(
-                    "the gateway's data directory has {available_bytes} bytes free after spooling {offset} bytes of this request, and keeps {RESERVED_DISK_BYTES} in reserve"
-                )));
-            }
-            let file = file.map_or_else(|| space.create_file(), Ok);
-            let file = file.map_err(convert_disk_error)?;
-            file.write_all_at(&chunk, offset)
-                .map_err(convert_disk_error)?;
-            Ok((file, chunk.len() as u64))
+            file.lock().append(&space, &chunk)
         };
-        let (file, length) = self.space.environment.run_blocking(write_chunk).await?;
-        metrics::counter!("pagelayer_gateway_spooled_bytes_total").increment(length);
-        self.file = Some(file);
-        self.chunks.push(offset..offset + length);
-        self.tail_permits.clear();
-        self.tail_bytes = 0;
-        Ok(())
+        let environment = self.space.environment.clone();
+        async move { environment.run_blocking(write_chunk).await }
     }
 
     /// Streams the batches in groups of bounded size, and reads a few groups ahead.
@@ -163,7 +206,10 @@ impl Spool {
                     .await
             }
         });
-        reads.buffered(3).chain(stream::iter(tail)).boxed()
+        reads
+            .buffered(MAX_CONCURRENT_CHUNKS)
+            .chain(stream::iter(tail))
+            .boxed()
     }
 
     pub async fn read_all(self: &Arc<Self>) -> Result<Vec<RecordBatch>> {
@@ -181,7 +227,12 @@ impl Spool {
     }
 
     fn read_chunk(&self, range: Range<u64>) -> Result<Vec<RecordBatch>> {
-        let file = self.file.as_ref().expect("a spool with chunks has a file");
+        let file = self
+            .file
+            .lock()
+            .file
+            .clone()
+            .expect("a spool with chunks has a file");
         let mut chunk = vec![0; (range.end - range.start) as usize];
         file.read_exact_at(&mut chunk, range.start)
             .map_err(convert_disk_error)?;
