@@ -234,6 +234,20 @@ pub struct TableDefinition {
 }
 
 impl TableDefinition {
+    /// A table with nothing but its columns.
+    pub fn new(name: TableName, columns: Vec<ColumnDescription>) -> Self {
+        Self {
+            name,
+            columns,
+            has_keys: false,
+            has_checks: false,
+            has_indexes: false,
+            has_generated_columns: false,
+            has_non_constant_defaults: false,
+            has_triggers: false,
+        }
+    }
+
     /// Whether nothing can reject rows of the right types that respect NOT NULL.
     pub fn supports_append_path(&self) -> bool {
         !(self.name.is_temporary()

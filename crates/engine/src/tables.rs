@@ -117,16 +117,7 @@ pub fn read_definition(connection: &Connection, path: &[String]) -> EngineResult
          UNION ALL SELECT 'TRIGGER', NULL, NULL, NULL, NULL, NULL, 0 FROM system.main.duckdb_triggers() {filter}
          ORDER BY 7"
     );
-    let mut definition = TableDefinition {
-        name,
-        columns: Vec::new(),
-        has_keys: false,
-        has_checks: false,
-        has_indexes: false,
-        has_generated_columns: false,
-        has_non_constant_defaults: false,
-        has_triggers: false,
-    };
+    let mut definition = TableDefinition::new(name, Vec::new());
     for row in connection.query_text(&sql, &path)? {
         let get_text = |index: usize| row[index].as_deref().unwrap_or_default();
         match get_text(0) {

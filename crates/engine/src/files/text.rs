@@ -206,19 +206,13 @@ pub fn read_text(
     )?;
     settle_columns(&mut columns, source.delimiter, options)?;
 
-    let definition = TableDefinition {
-        name: table.map_or_else(
+    let definition = TableDefinition::new(
+        table.map_or_else(
             || TableName::new("", "main", "input"),
             |table| table.name.clone(),
         ),
-        columns: columns.iter().map(|column| column.target.clone()).collect(),
-        has_keys: false,
-        has_checks: false,
-        has_indexes: false,
-        has_generated_columns: false,
-        has_non_constant_defaults: false,
-        has_triggers: false,
-    };
+        columns.iter().map(|column| column.target.clone()).collect(),
+    );
     let caster = Caster(instance.connect()?);
     let schema = caster.get_schema(&definition)?;
     let (source_schema, source_batches) = stream_query(instance.connect()?, &source.query)?;

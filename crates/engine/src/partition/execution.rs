@@ -34,6 +34,12 @@ pub fn execute(
             .iter()
             .try_for_each(|parameters| output.run(&statement, parameters).map(drop))
     };
+    let bind = |modification, parameters| BoundModification {
+        connection,
+        rewrite,
+        modification,
+        parameters,
+    };
     match &rewrite.action {
         Action::Insert => run_on(&table.get_newest_reference().to_sql()),
         Action::ApplyToEach => {
@@ -77,18 +83,12 @@ pub fn execute(
                 && !modification.has_join()
                 && !(rewrite.reads_table || rewrite.is_volatile) =>
         {
-            delete_rows(connection, rewrite, modification, parameters, output)
+            bind(modification, parameters).delete_rows(output)
         }
         Action::Modify(modification) => {
             let mut changed_numbers = BTreeSet::new();
             for parameters in parameter_rows {
-                changed_numbers.extend(modify_rows(
-                    connection,
-                    rewrite,
-                    modification,
-                    parameters,
-                    output,
-                )?);
+                changed_numbers.extend(bind(modification, parameters).modify_rows(output)?);
             }
             drop_empty_partitions(connection, table, changed_numbers)
         }
@@ -120,173 +120,168 @@ fn configure_table(
     store_layout(connection, &table)
 }
 
-/// Runs a DELETE without marking the rows of the old partitions that it empties: it drops those.
-fn delete_rows(
-    connection: &Connection,
-    rewrite: &Rewrite,
-    modification: &Modification,
-    parameters: &Parameters,
-    output: &mut Output,
-) -> EngineResult<()> {
-    let Modification {
-        with_clause,
-        alias,
-        row_filter,
-        ..
-    } = modification;
-    let (table, mut emptied_numbers) = (&rewrite.table, BTreeSet::new());
-    for &number in &table.numbers {
-        let partition = table.get_partition_sql(number);
-        if number != table.get_newest_number() {
-            let count_rows = |row_filter: &str| {
-                let sql = format!(
-                    "{with_clause} SELECT count(*) FROM {partition} AS {alias} {row_filter}"
-                );
-                let rows = connection
-                    .start(&connection.parse_one(&sql)?, parameters)?
-                    .collect_rows()?;
-                EngineResult::Ok(
-                    rows.batches[0]
-                        .column(0)
-                        .as_primitive::<Int64Type>()
-                        .value(0) as u64,
-                )
-            };
-            let match_count = count_rows(row_filter)?;
-            if match_count == 0 {
-                continue;
-            }
-            if match_count == count_rows("")? {
-                output.row_count += match_count;
-                emptied_numbers.insert(number);
-                continue;
-            }
-        }
-        output.run(
-            &connection.parse_one(&rewrite.get_sql(&partition))?,
-            parameters,
-        )?;
-    }
-    drop_partitions(connection, table, &emptied_numbers)
+/// An UPDATE, DELETE or MERGE with one row of parameters.
+struct BoundModification<'a> {
+    connection: &'a Connection,
+    rewrite: &'a Rewrite,
+    modification: &'a Modification,
+    parameters: &'a Parameters,
 }
 
-/// Returns the partitions that changed.
-fn modify_rows(
-    connection: &Connection,
-    rewrite: &Rewrite,
-    modification: &Modification,
-    parameters: &Parameters,
-    output: &mut Output,
-) -> EngineResult<Vec<u64>> {
-    let table = &rewrite.table;
-    // A MERGE must see all rows at once. A second partition must not see the changes to the first,
-    // or other values of a volatile source.
-    let is_dependent = modification.is_merge
-        || rewrite.reads_table
-        || (rewrite.is_volatile && modification.has_source);
-    if is_dependent && table.numbers.len() > 1 {
-        return modify_staged_rows(connection, rewrite, modification, parameters, output);
-    }
-    let mut changed_numbers = Vec::new();
-    for &number in &table.numbers {
-        if output.run(
-            &connection.parse_one(&rewrite.get_sql(&table.get_partition_sql(number)))?,
-            parameters,
-        )? > 0
-        {
-            changed_numbers.push(number);
-        }
-    }
-    Ok(changed_numbers)
-}
-
-/// Copies the rows that the statement may change to a staging table, runs it once on that table
-/// while the partitions are unchanged, and then replaces those rows by the staging table's.
-fn modify_staged_rows(
-    connection: &Connection,
-    rewrite: &Rewrite,
-    modification: &Modification,
-    parameters: &Parameters,
-    output: &mut Output,
-) -> EngineResult<Vec<u64>> {
-    let (
-        table,
-        Modification {
+impl BoundModification<'_> {
+    /// Runs a DELETE without marking the rows of the old partitions that it empties: it drops those.
+    fn delete_rows(&self, output: &mut Output) -> EngineResult<()> {
+        let connection = self.connection;
+        let Modification {
             with_clause,
             alias,
             row_filter,
             ..
-        },
-    ) = (&rewrite.table, modification);
-    let create_branch = |number| {
-        format!(
-            "SELECT {number} AS number, {alias}.rowid AS id FROM {} AS {alias} {row_filter}",
-            table.get_partition_sql(number)
-        )
-    };
-    let row_query = format!(
-        "{with_clause} {}",
-        Vec::from_iter(table.numbers.iter().map(create_branch)).join(" UNION ALL ")
-    );
-    if rewrite.is_volatile && crate::guard::is_volatile_query(connection, &row_query)? {
-        return Err(EngineError::invalid(format!(
-            "table {} is partitioned, so the choice of rows would evaluate a volatile function or a sample more than once; store the source rows in a temporary table first",
-            table.name
-        )));
-    }
-    let (row_ids, staging) = (
-        table.get_partition_sql("row_ids"),
-        table.get_partition_sql("staging"),
-    );
-    let statement = connection.parse_one(&format!(
-        "CREATE TABLE {row_ids} AS SELECT DISTINCT number, id FROM ({row_query})"
-    ))?;
-    connection.start(&statement, parameters)?.drain()?;
-    let numbers = connection.query_text(
-        &format!("SELECT DISTINCT number FROM {row_ids} ORDER BY number"),
-        &[],
-    )?;
-    let numbers: Vec<u64> = numbers
-        .into_iter()
-        .flatten()
-        .flatten()
-        .filter_map(|number| number.parse().ok())
-        .collect();
-    let select_rows = |number: &u64| {
-        format!(
-            "FROM {} WHERE rowid IN (SELECT id FROM {row_ids} WHERE number = {number})",
-            table.get_partition_sql(number)
-        )
-    };
-
-    if modification.only_deletes {
-        for number in &numbers {
+        } = self.modification;
+        let (table, mut emptied_numbers) = (&self.rewrite.table, BTreeSet::new());
+        for &number in &table.numbers {
+            let partition = table.get_partition_sql(number);
+            if number != table.get_newest_number() {
+                let count_rows = |row_filter: &str| {
+                    let sql = format!(
+                        "{with_clause} SELECT count(*) FROM {partition} AS {alias} {row_filter}"
+                    );
+                    let rows = connection
+                        .start(&connection.parse_one(&sql)?, self.parameters)?
+                        .collect_rows()?;
+                    EngineResult::Ok(
+                        rows.batches[0]
+                            .column(0)
+                            .as_primitive::<Int64Type>()
+                            .value(0) as u64,
+                    )
+                };
+                let match_count = count_rows(row_filter)?;
+                if match_count == 0 {
+                    continue;
+                }
+                if match_count == count_rows("")? {
+                    output.row_count += match_count;
+                    emptied_numbers.insert(number);
+                    continue;
+                }
+            }
             output.run(
-                &connection.parse_one(&format!("DELETE {}", select_rows(number)))?,
-                &Parameters::default(),
+                &connection.parse_one(&self.rewrite.get_sql(&partition))?,
+                self.parameters,
             )?;
         }
-    } else {
-        let columns = get_column_list(connection, table)?;
-        create_empty_copy(connection, table, &staging)?;
-        for number in &numbers {
-            connection.run(&format!(
-                "INSERT INTO {staging} ({columns}) SELECT {columns} {}",
-                select_rows(number)
-            ))?;
+        drop_partitions(connection, table, &emptied_numbers)
+    }
+
+    /// Returns the partitions that changed.
+    fn modify_rows(&self, output: &mut Output) -> EngineResult<Vec<u64>> {
+        let connection = self.connection;
+        let table = &self.rewrite.table;
+        // A MERGE must see all rows at once. A second partition must not see the changes to the first,
+        // or other values of a volatile source.
+        let is_dependent = self.modification.is_merge
+            || self.rewrite.reads_table
+            || (self.rewrite.is_volatile && self.modification.has_source);
+        if is_dependent && table.numbers.len() > 1 {
+            return self.modify_staged_rows(output);
         }
-        output.run(
-            &connection.parse_one(&rewrite.get_sql(&staging))?,
-            parameters,
+        let mut changed_numbers = Vec::new();
+        for &number in &table.numbers {
+            if output.run(
+                &connection.parse_one(&self.rewrite.get_sql(&table.get_partition_sql(number)))?,
+                self.parameters,
+            )? > 0
+            {
+                changed_numbers.push(number);
+            }
+        }
+        Ok(changed_numbers)
+    }
+
+    /// Copies the rows that the statement may change to a staging table, runs it once on that table
+    /// while the partitions are unchanged, and then replaces those rows by the staging table's.
+    fn modify_staged_rows(&self, output: &mut Output) -> EngineResult<Vec<u64>> {
+        let connection = self.connection;
+        let (
+            table,
+            Modification {
+                with_clause,
+                alias,
+                row_filter,
+                ..
+            },
+        ) = (&self.rewrite.table, self.modification);
+        let create_branch = |number| {
+            format!(
+                "SELECT {number} AS number, {alias}.rowid AS id FROM {} AS {alias} {row_filter}",
+                table.get_partition_sql(number)
+            )
+        };
+        let row_query = format!(
+            "{with_clause} {}",
+            Vec::from_iter(table.numbers.iter().map(create_branch)).join(" UNION ALL ")
+        );
+        if self.rewrite.is_volatile && crate::guard::is_volatile_query(connection, &row_query)? {
+            return Err(EngineError::invalid(format!(
+                "table {} is partitioned, so the choice of rows would evaluate a volatile function or a sample more than once; store the source rows in a temporary table first",
+                table.name
+            )));
+        }
+        let (row_ids, staging) = (
+            table.get_partition_sql("row_ids"),
+            table.get_partition_sql("staging"),
+        );
+        let statement = connection.parse_one(&format!(
+            "CREATE TABLE {row_ids} AS SELECT DISTINCT number, id FROM ({row_query})"
+        ))?;
+        connection.start(&statement, self.parameters)?.drain()?;
+        let numbers = connection.query_text(
+            &format!("SELECT DISTINCT number FROM {row_ids} ORDER BY number"),
+            &[],
         )?;
-        for number in &numbers {
-            connection.run(&format!("DELETE {}", select_rows(number)))?;
-        }
-        let newest = table.get_newest_reference().to_sql();
-        connection.run(&format!(
+        let numbers: Vec<u64> = numbers
+            .into_iter()
+            .flatten()
+            .flatten()
+            .filter_map(|number| number.parse().ok())
+            .collect();
+        let select_rows = |number: &u64| {
+            format!(
+                "FROM {} WHERE rowid IN (SELECT id FROM {row_ids} WHERE number = {number})",
+                table.get_partition_sql(number)
+            )
+        };
+
+        if self.modification.only_deletes {
+            for number in &numbers {
+                output.run(
+                    &connection.parse_one(&format!("DELETE {}", select_rows(number)))?,
+                    &Parameters::default(),
+                )?;
+            }
+        } else {
+            let columns = get_column_list(connection, table)?;
+            create_empty_copy(connection, table, &staging)?;
+            for number in &numbers {
+                connection.run(&format!(
+                    "INSERT INTO {staging} ({columns}) SELECT {columns} {}",
+                    select_rows(number)
+                ))?;
+            }
+            output.run(
+                &connection.parse_one(&self.rewrite.get_sql(&staging))?,
+                self.parameters,
+            )?;
+            for number in &numbers {
+                connection.run(&format!("DELETE {}", select_rows(number)))?;
+            }
+            let newest = table.get_newest_reference().to_sql();
+            connection.run(&format!(
             "INSERT INTO {newest} ({columns}) SELECT {columns} FROM {staging}; DROP TABLE {staging}"
         ))?;
+        }
+        connection.run(&format!("DROP TABLE {row_ids}"))?;
+        Ok(numbers)
     }
-    connection.run(&format!("DROP TABLE {row_ids}"))?;
-    Ok(numbers)
 }
