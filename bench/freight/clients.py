@@ -92,6 +92,17 @@ class ReaderOptions:
     # All readers refresh at the same instants, starting when `latest` changes.
     is_synchronized: bool
 
+    @property
+    def floor_delay_seconds(self) -> float:
+        """A synchronized floor runs before the next seal starts, as the mount's refreshes do."""
+        delay_seconds = self.refresh_interval_seconds / 2
+        return min(delay_seconds, 4) if self.is_synchronized else delay_seconds
+
+    @property
+    def observer_delay_seconds(self) -> float:
+        """After a publication. Otherwise the observers would compete with one side only."""
+        return self.floor_delay_seconds / 4 if self.is_synchronized else 0
+
 
 def wait_for_publication(source: FileSource, snapshot_id: int | None, deadline: float) -> float:
     """Returns the time at which `latest` left `snapshot_id`, or `deadline` if that is earlier."""
@@ -109,7 +120,7 @@ def run_reader(
     options: ReaderOptions,
     reader_index: int,
 ) -> None:
-    """Refreshes on `source`, and half an interval later repeats that dashboard on `floor`."""
+    """Refreshes on `source`, and `floor_delay_seconds` later repeats that dashboard on `floor`."""
     generator = np.random.default_rng([workload.seed, reader_index])
     interval = options.refresh_interval_seconds
     phase = 0 if options.is_synchronized else reader_index * GOLDEN_RATIO % 1
@@ -134,7 +145,7 @@ def run_reader(
             emit(refresh)
         if floor is not None:
             # A stall of `source` must not count against the floor.
-            floor_scheduled_at = max(scheduled_at + interval / 2, time.time())
+            floor_scheduled_at = max(scheduled_at + options.floor_delay_seconds, time.time())
             refresh = time_refresh(floor, workload, dashboard, "floor_warm", floor_scheduled_at)
             if floor_snapshot_id not in (None, refresh.snapshot_id):
                 refresh = refresh._replace(category="floor_first_after_seal")

@@ -51,7 +51,9 @@ def copy_latest_snapshot(source: FileSource, floor: FileSource) -> None:
     floor.publish_snapshot(snapshot_id)
 
 
-def update_floor(_emit: Emit, period: Period, source: FileSource, floor: FileSource) -> None:
+def update_floor(
+    _emit: Emit, period: Period, source: FileSource, floor: FileSource, delay_seconds: float
+) -> None:
     spare_path = floor.directory / "spare"
     shutil.copyfile(floor.get_path(floor.read_latest_snapshot_id()), spare_path)
     while time.time() < period.end_time:
@@ -59,6 +61,7 @@ def update_floor(_emit: Emit, period: Period, source: FileSource, floor: FileSou
         if source.read_latest_snapshot_id() == previous_id:
             time.sleep(0.05)
             continue
+        time.sleep(delay_seconds)
         copy_latest_snapshot(source, floor)
         time.sleep(GRACE_SECONDS)
         floor.get_path(previous_id).rename(spare_path)

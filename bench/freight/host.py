@@ -85,10 +85,10 @@ def create_pagelayer_tasks(
         )
         scanner_arguments = (source, options.workload, options.scanner_options, scanner_index)
         tasks.append(Task(scanners.run_scanner, scanner_arguments))
-    floor = None
+    floor, delay_seconds = None, options.reader_options.observer_delay_seconds
     with contextlib.ExitStack() as stack:
         if observer_source and config_path:
-            arguments = (observer_source, config_path, options.workload)
+            arguments = (observer_source, config_path, options.workload, delay_seconds)
             tasks.append(Task(observers.audit_snapshots, arguments))
         if observer_source and options.floor_directory and options.reader_count:
             directory = stack.enter_context(
@@ -102,7 +102,7 @@ def create_pagelayer_tasks(
                 tasks.append(Task(sparse_floor.relink_sparse_copy, (observer_source, floor)))
             else:
                 floor_copy.copy_latest_snapshot(observer_source, floor)
-                tasks.append(Task(floor_copy.update_floor, (observer_source, floor)))
+                tasks.append(Task(floor_copy.update_floor, (observer_source, floor, delay_seconds)))
         yield tasks + create_client_tasks(options, sink, sources, floor)
 
 

@@ -32,7 +32,12 @@ def watch_publications(emit: Emit, period: Period, source: FileSource, mount_nam
 
 
 def audit_snapshots(
-    emit: Emit, period: Period, source: FileSource, config_path: Path, workload: Workload
+    emit: Emit,
+    period: Period,
+    source: FileSource,
+    config_path: Path,
+    workload: Workload,
+    delay_seconds: float,
 ) -> None:
     """Records the row counts of every snapshot, and checks every new row when it first appears."""
     # Until then, `latest` may lack the last writes of an earlier run.
@@ -44,6 +49,7 @@ def audit_snapshots(
         if source.read_latest_snapshot_id() <= snapshot_id:
             time.sleep(0.2)
             continue
+        time.sleep(delay_seconds)
         entries = run_cli_json(config_path, "snapshot", "list")
         for entry in sorted(entries, key=lambda entry: entry["snapshot_id"]):
             if entry["snapshot_id"] > snapshot_id:

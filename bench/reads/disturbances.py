@@ -4,6 +4,7 @@ The phases alternate on one cluster, and all readers share one mount with the sc
 """
 
 import argparse
+import dataclasses
 import os
 import signal
 import time
@@ -11,7 +12,7 @@ from pathlib import Path
 
 import duckdb
 
-from bench.freight import clients
+from bench.freight import clients, floor_copy
 from bench.freight.records import Emit, RangeScan, Refresh
 from bench.measure import sleep_until
 from bench.reads.load import FreightLoad, print_figures, summarize_refreshes
@@ -95,20 +96,29 @@ def main() -> None:
     add("--readers", type=int, default=26)
     add("--refresh-interval", type=float, default=1, help="seconds, for each reader")
     add("--archive-gigabytes", type=float, default=10)
+    add("--floor", action="store_true", help="repeat each refresh on a local copy, as a control")
     add("--memory-cache-size", default="1GiB")
     arguments = parser.parse_args()
     options = clients.ReaderOptions(arguments.refresh_interval, 0, False)
     # Without a disk cache, each scan of the archive is cold.
     cache_arguments = ["--disk-cache-size=0", f"--memory-cache-size={arguments.memory_cache_size}"]
-    with Cluster(*(f"--mount-arg={one}" for one in cache_arguments), database="freight") as cluster:
+    with Cluster(
+        *(f"--mount-arg={one}" for one in cache_arguments),
+        database="freight",
+        mounts=1 + arguments.floor,
+    ) as cluster:
         local_path = cluster.directory / "freight.duckdb"
         expected = create_archive(local_path, arguments.archive_gigabytes)
         cluster.run_cli("import", local_path, timeout_seconds=1200)
         load, path = FreightLoad(cluster), cluster.endpoints.get_database_path()
-        readers = [
-            Task(
-                clients.run_reader, (load.create_source(0, 4), None, load.workload, options, index)
-            )
+        source, floor, readers = load.create_source(0, 4), None, []
+        if arguments.floor:
+            observed = load.create_source(1, 4)
+            floor = dataclasses.replace(source, directory=cluster.directory / "floor" / "freight")
+            floor_copy.copy_latest_snapshot(observed, floor)
+            readers.append(Task(floor_copy.update_floor, (observed, floor, 0)))
+        readers += [
+            Task(clients.run_reader, (source, floor, load.workload, options, index))
             for index in range(arguments.readers)
         ]
         # The first run fills the caches, and is not reported.
@@ -125,10 +135,12 @@ def main() -> None:
             }[phase]
             initial_counts = read_mount_counters(cluster)
             result = load.run(readers + tasks, arguments.duration)
+            refreshes = result.select(Refresh)
             print_figures(
                 result,
                 phase=phase,
-                refresh=summarize_refreshes(result.select(Refresh)),
+                refresh=summarize_refreshes([one for one in refreshes if not one.is_floor]),
+                floor=summarize_refreshes([one for one in refreshes if one.is_floor]),
                 scan_count=len(result.select(RangeScan)),
                 mount_peak_mb=read_peak_resident_bytes(cluster.get_process("mount-0")["pid"])
                 // 10**6,
