@@ -50,7 +50,4 @@ upserts on an overloaded machine. They now run as one `INSERT ... SELECT`. Rows 
 into successive statements, which keeps the row-by-row result. A test against embedded DuckDB found
 that `excluded` then has the parameters' types unless each is cast first.
 
-Upserts through a staging table reach 0.62 to 0.73 of embedded DuckDB's rate with 10,000-row batches,
-and 0.46 with 100,000. The gateway adds steps that one client cannot overlap: the transfer, the copy
-into the staging table, binding for the prepare call and again for the execution, and the upload of
-the WAL (80 bytes for each row). Their shares have not been profiled on a quiet machine.
+upserts.md has the profile of upserts through a staging table.

@@ -44,6 +44,29 @@ DuckDB's 10 MiB streaming buffer every thread but one waits for earlier rows, an
 the third step it used 3 to 7 cores. The last row is read from those samples, and also holds a separate change that made
 the engine's commit parallel (2 s to 0.8 s), which is all of the gain for Parquet.
 
-Parquet keeps the largest ratio, 7x, though the smallest difference. Its rows are copied five times (upload, reader, spool,
-engine, storage nodes) in three sequential stages. Letting the engine read the upload would save the middle ones, and give up
-the isolation above.
+## Parquet
+
+Parquet kept the largest ratio, 7x. Seconds for 2,000,000 rows (109 MB, about 200 MB as Arrow), from the engine's log of request
+times, on 16 cores of a shared VM. DuckDB alone takes 0.24 s.
+
+| Stage | Before | After | What changed |
+| --- | --- | --- | --- |
+| Command start and upload | about 0.15 | about 0.15 | |
+| Parse, transfer to the gateway, spool | 0.68 | 0.34 to 0.42 | The spool compresses 6 chunks at once, instead of stopping the reader for each |
+| Read the spool, transfer to the engine | 0.38 | 0.14 to 0.20, once 0.6 | 6 chunks at once, socket buffers of 4 MiB, huge pages for the engine's receive buffer |
+| DuckDB inserts and compresses | 0.39 | 0.36 to 0.41 | |
+| The last pages become durable | under 0.28 | under 0.28 | |
+
+| Change, in order | Six loads, s | Median |
+| --- | --- | --- |
+| None | 1.72 to 2.22 | 1.82 |
+| Parallel spool | 1.33 to 1.64 | 1.47 |
+| Socket buffers | 1.17 to 1.96 | 1.43 |
+| Huge pages | 1.05 to 2.00 | 1.35 |
+
+The last two are within the noise of whole loads. The first transfer to the engine took 0.24 s without huge pages and 0.12 to
+0.18 s with them. The gateway and the engines use 4.8 CPU seconds for a load, 15% of it in page faults.
+
+The roofline of this design is about 0.8 s. A load is atomic and a slow client must hold nothing in DuckDB, so the upload (0.1 s),
+the parse (0.15 s) and the insert (0.24 s) cannot overlap, each of the two transfers takes 0.07 s at 3 GB/s, and three replicas of
+the last row groups follow. Letting the engine read the upload itself would reach about 0.55 s, and give up the isolation above.
