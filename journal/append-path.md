@@ -19,8 +19,7 @@ The append path is the default. Its price is freshness: a seal first applies the
 appends, and writers that are never stalled get acknowledgments right after the cut. Part of the
 statement path's lead is that its acknowledgments come late.
 
-Not tried: applying most of those appends just before the cut, which should save up to 1 s. Any
-statement that commits in between would then send their WAL, 139 bytes for each row, to storage.
+These figures are from before seals applied most of those appends ahead of the cut (seal-deadline.md).
 
 ## Log compression
 
