@@ -160,6 +160,13 @@ def measure_strategy(strategy: str, mount_count: int, options: argparse.Namespac
             increases["mount_prefetch_duration_seconds_sum"],
             increases["mount_prefetch_duration_seconds_count"],
         ),
+        mean_step_end_seconds={
+            step: compute_ratio(
+                increases[f'mount_prefetch_step_seconds_sum{{step="{step}"}}'],
+                increases[f'mount_prefetch_step_seconds_count{{step="{step}"}}'],
+            )
+            for step in ["layer", "inode", "metadata_list", "new_pages", "earlier_pages"]
+        },
         per_mount_and_seal={
             name: round(increases[f"mount_{name}_total"] / len(live_names) / change.snapshot_id, 1)
             for name in MOUNT_COUNTER_NAMES

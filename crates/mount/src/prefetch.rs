@@ -6,8 +6,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
-use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use pagelayer_client::{Result, SnapshotReader};
 use pagelayer_core::{DatabaseId, FileId, Geometry, LayerRef, PageId, PageKey, PageRef};
 use pagelayer_rpc::protocol::storage::ReadPriority;
@@ -80,6 +80,7 @@ pub async fn prepare_snapshot(
         .changes
         .load(reader.cluster(), snapshot_id, layer)
         .await?;
+    record_step("layer", started_at);
     let mut new_pages: Vec<_> = entries
         .iter()
         .filter_map(|entry| Some((entry.key, entry.page?)))
@@ -93,6 +94,7 @@ pub async fn prepare_snapshot(
     let previous_id = pool
         .assign_inode(&reader, FileId::Database, latest_id)
         .await;
+    record_step("inode", started_at);
     // The kernel knows a new inode only after its first lookup, so it cannot be filled in advance.
     let inode = previous_id.and_then(|_| pool.find_inode(snapshot_id, FileId::Database, None));
     // The recycled inode also lacks what the seals in between changed.
@@ -129,9 +131,12 @@ pub async fn prepare_snapshot(
                 (is_data, page.id)
             });
         }
+        record_step("metadata_list", started_at);
         let (missing_count, ()) = tokio::join!(
-            prefetch.fetch_new_pages(&new_pages),
-            prefetch.copy_cached_pages(earlier_keys),
+            (prefetch.fetch_new_pages(&new_pages))
+                .inspect(|_| record_step("new_pages", started_at)),
+            (prefetch.copy_cached_pages(earlier_keys))
+                .inspect(|()| record_step("earlier_pages", started_at)),
         );
         let (page_count, duration) = (new_pages.len(), started_at.elapsed());
         metrics::histogram!("pagelayer_mount_prefetch_duration_seconds").record(duration);
@@ -142,6 +147,12 @@ pub async fn prepare_snapshot(
         metrics::gauge!("pagelayer_mount_prefetched_snapshot_id").set(snapshot_id.0 as f64);
         tracing::debug!(%snapshot_id, page_count, missing_count, ?previous_id, ?duration, "prefetch finished");
     })))
+}
+
+/// Records how long after the snapshot was staged a step ended.
+fn record_step(step: &'static str, started_at: Instant) {
+    metrics::histogram!("pagelayer_mount_prefetch_step_seconds", "step" => step)
+        .record(started_at.elapsed());
 }
 
 struct Prefetch {
@@ -198,13 +209,16 @@ impl Prefetch {
     }
 
     async fn copy_cached_pages(&self, keys: Vec<PageKey>) {
-        for key in keys {
+        let copy_page = |key| async move {
             if let Ok(Some(page)) = self.reader.lookup(key).await
                 && let Some(plain) = self.services.pages.cache.peek(&page)
             {
                 self.store_in_kernel(key, page, plain).await;
             }
-        }
+        };
+        let keys = futures::stream::iter(keys);
+        keys.for_each_concurrent(PREFETCH_CONCURRENCY, copy_page)
+            .await;
     }
 
     async fn store_in_kernel(&self, key: PageKey, page: PageRef, plain: Bytes) {
