@@ -81,6 +81,11 @@ def stop_following_seals(history):
     return []
 
 
+def publish_late_after_slow_checkpoint(history):
+    fault = Fault("slow_checkpoint", ("gateway-0", "gateway-1"), 0, history.period.end_time)
+    return [*stop_following_seals(history), fault]
+
+
 def collect_pinned_snapshot(history):
     time = history.period.start_time - 100
     return [PinnedRead("mount-0", 1, time, time + 1, time + 2, error="Stale file handle")]
@@ -113,6 +118,7 @@ PLANTED_BUGS = [
     ("P2", serve_another_page_version),
     ("P3", serve_stale_latest),
     ("P3", stop_following_seals),
+    ("P3", publish_late_after_slow_checkpoint),
     ("P4", collect_pinned_snapshot),
     ("P4", serve_after_lease_expiry),
     ("P5", lose_acknowledged_write),
@@ -123,7 +129,7 @@ PLANTED_BUGS = [
 
 def run_light_round(output_directory, *arguments):
     """Returns the history of one round, in which the checkers must find no violation."""
-    arguments += ("--faults=1", "--duration=45", "--jobs=8", "--rows-per-second=5000")
+    arguments += ("--faults=1", "--duration=45", "--mounts=4", "--jobs=8", "--rows-per-second=5000")
     result = subprocess.run(
         [
             sys.executable,

@@ -20,6 +20,7 @@ def parse_arguments():
     add("--duration", type=float, default=90, help="seconds of faults in each round")
     add("--parallel", type=int, default=1, help="rounds at a time; each needs 8 cores and 16 GB")
     add("--jobs", type=int, default=120)
+    add("--mounts", type=int, default=8, help="at least 2; peers are used from 4 on")
     add("--rows-per-second", type=int, default=150_000)
     add("--fault-kind", action="append", help="inject only these kinds")
     add(

@@ -31,6 +31,8 @@ from tests.history.records import (
 MOUNT_RESTARTS = {"kill", "terminate", "kill_all"}
 # A restarted mount needs this long to replace the mount point of its predecessor.
 RESTART_SECONDS = 5
+# The 15 s of P3 apply during these faults.
+FAULTS_WITHOUT_OUTAGE = {"jump_clock", "slow_checkpoint"}
 
 
 def resolve_positions(history):
@@ -162,8 +164,12 @@ def check_monotonic_latest(history):
         outages = [
             (fault.started_at, fault.ended_at)
             for fault in history.select(Fault)
-            if fault.kind != "jump_clock"
-            and (len(fault.targets) > 1 or fault.targets[0].startswith((mount_name, "gateway")))
+            if fault.kind not in FAULTS_WITHOUT_OUTAGE
+            and (
+                len(fault.targets) > 1
+                or fault.targets[0] == mount_name
+                or fault.targets[0].startswith("gateway")
+            )
         ]
         mount_reads = [read for read in finished_reads if read.source == mount_name]
         for snapshot_id, sealed_at in get_trusted_seal_times(history).items():

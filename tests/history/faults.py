@@ -28,6 +28,12 @@ from tests.history.records import Fault
 MAXIMUM_OUTAGE_SECONDS = 3.5
 # Longer than a gateway's stall timeout and the timeout of every request.
 LONG_OUTAGE_SECONDS = 13
+# Longer than P3 allows from `sealed_at` to publication.
+SLOW_CHECKPOINT_SECONDS = 16
+# A seal starts within this time, unless another fault delays it.
+SEAL_START_SECONDS = 5
+# These run DuckDB. The other mounts only read byte ranges, and are their peers.
+QUERY_MOUNT_NAMES = ["mount-0", "mount-1"]
 DISK_RECOVERY_SECONDS = 10
 DISK_DAMAGE = {"wipe", "roll_back", "flip_bytes"}
 PROCESS_FAULTS = {"kill": 3, "terminate": 1, "pause": 3, "isolate": 2, "partition_one_way": 3}
@@ -38,6 +44,7 @@ FAULT_WEIGHTS = {
         "crash_point": 6,
         "kill_children": 2,
         "pause_children": 1,
+        "slow_checkpoint": 1,
         "isolate_long": 1,
         "wipe": 1,
     },
@@ -118,8 +125,10 @@ class FaultInjector:
             return self.cluster.get_status()
 
     def choose_target(self, role, generator):
-        """Prefers the active gateway and the metadata leader."""
+        """Prefers the active gateway, the metadata leader and the mounts that run DuckDB."""
         name = generator.choice(self.cluster.get_process_names(None if role == "cluster" else role))
+        if role == "mount" and generator.random() < 0.5:
+            return generator.choice(QUERY_MOUNT_NAMES)
         key = {"gateway": "active_gateway", "metadata": "metadata_leader"}.get(role)
         if key and generator.random() < 0.7:
             return (self.get_status() or {}).get(key) or name
@@ -239,6 +248,22 @@ class FaultInjector:
         if triggered_names:
             return {"targets": tuple(triggered_names), "detail": f"{action} at {crash_point}"}
         return {"kind": "kill"} if role == "gateway" else False
+
+    def inject_slow_checkpoint(self, _name, generator):
+        """Delays up to three cuts of a seal. The next fault may hit the last of them."""
+        names = self.cluster.get_process_names("gateway")
+        paths = [
+            self.cluster.create_crash_point_directory(name) / "seal.before_checkpoint.delay_seconds"
+            for name in names
+        ]
+        cut_count = generator.choice([1, 1, 2, 3])
+        for path in paths:
+            path.write_text(str(SLOW_CHECKPOINT_SECONDS))
+        time.sleep(SEAL_START_SECONDS + (cut_count - 1) * SLOW_CHECKPOINT_SECONDS)
+        for path in paths:
+            path.unlink()
+        time.sleep(generator.choice([0, 1, 1]) * SLOW_CHECKPOINT_SECONDS)
+        return {"targets": tuple(names), "detail": f"{cut_count} cuts"}
 
     def inject_jump_clock(self, name, generator):
         offset_seconds = generator.choice([-1, 1]) * generator.choice([5, 120, 86_400])

@@ -18,11 +18,10 @@ from bench.workers import Failure, Task, run_tasks
 from harness import Cluster, wait_until
 from tests.history import isolation, operations, readers, writers
 from tests.history.checkers import find_violations
-from tests.history.faults import FaultInjector
+from tests.history.faults import QUERY_MOUNT_NAMES, FaultInjector
 from tests.history.maintenance import INITIAL_STORAGE_NODE_COUNT, MaintenanceRunner
 from tests.history.records import Fault, History, PinnedRead, SnapshotRead
 
-MOUNT_COUNT = 2
 LEASE_SECONDS = 20
 RETENTION_SECONDS = 8
 JOBS_PER_PROCESS = 30
@@ -31,16 +30,20 @@ UP_ARGUMENTS = [
     "--seal-interval=3s",
     f"--retention={RETENTION_SECONDS}s",
     f"--lease-duration={LEASE_SECONDS}s",
-    f"--mounts={MOUNT_COUNT}",
     "--gateway-arg=--max-partitions=3",
     # Small caches, so that pinned readers fetch old page versions from the storage nodes.
     "--mount-arg=--memory-cache-size=64MiB",
     "--mount-arg=--disk-cache-size=128MiB",
 ]
+# The summary shows that these paths ran. A restart resets a counter, so each is a lower bound.
+PATH_COUNTERS = {
+    "mount": ["prefetched_uploads", "peer_pages", "referred_pages", "peer_hedges", "peer_errors"],
+    "gateway": ["repeated_cuts"],
+}
 
 
-def list_process_names(storage_node_count):
-    counts = {"metadata": 3, "storage": storage_node_count, "gateway": 2, "mount": MOUNT_COUNT}
+def list_process_names(storage_node_count, mount_count):
+    counts = {"metadata": 3, "storage": storage_node_count, "gateway": 2, "mount": mount_count}
     return [f"{role}-{index}" for role, count in counts.items() for index in range(count)]
 
 
@@ -62,12 +65,13 @@ def create_tasks(cluster, workload):
         tasks.append(Task(writers.run_model_job, (endpoints, seed, index)))
     for index in writers.get_producer_indexes(workload):
         tasks.append(Task(writers.run_producer, (endpoints, index)))
-    for index in range(MOUNT_COUNT):
+    for index, mount_name in enumerate(cluster.get_process_names("mount")):
         tasks.append(Task(readers.poll_mount, (endpoints, index)))
         for hold_seconds in [2, 6 * RETENTION_SECONDS]:
             tasks.append(Task(readers.read_pinned_ranges, (endpoints, seed, index, hold_seconds)))
-            arguments = (endpoints, workload, index, hold_seconds)
-            tasks.append(Task(readers.query_pinned_snapshots, arguments))
+            if mount_name in QUERY_MOUNT_NAMES:
+                arguments = (endpoints, workload, index, hold_seconds)
+                tasks.append(Task(readers.query_pinned_snapshots, arguments))
     return tasks
 
 
@@ -85,12 +89,13 @@ def create_tables(cluster, workload):
 def audit_final_state(emit, cluster, injector, workload):
     """Checks every row of a last snapshot, and that every replica is repaired."""
     snapshot_id = readers.run_command(emit, cluster.description["config"], "seal")
-    with cluster.connect_reader(snapshot_id, MOUNT_COUNT - 1) as connection:
+    mount_index = len(QUERY_MOUNT_NAMES) - 1
+    with cluster.connect_reader(snapshot_id, mount_index) as connection:
         execute = create_execute(connection)
         execute("SET enable_progress_bar = false")
         first_event_ids = dict.fromkeys(range(workload.job_count), 0)
         states, defects = readers.read_states(execute, workload, first_event_ids)
-        emit(SnapshotRead(snapshot_id, f"mount-{MOUNT_COUNT - 1}", states, defects))
+        emit(SnapshotRead(snapshot_id, QUERY_MOUNT_NAMES[mount_index], states, defects))
         for archival in readers.read_archivals(execute):
             emit(archival)
 
@@ -136,7 +141,18 @@ def record_exception(emit, description):
         emit(Failure(f"{description} failed: {traceback.format_exc()}"))
 
 
-def summarize_history(history, violations):
+def read_path_counters(cluster):
+    counts = Counter()
+    for role, counter_names in PATH_COUNTERS.items():
+        for name, counter_name in itertools.product(cluster.get_process_names(role), counter_names):
+            # `check_recovery` reports a process that is down.
+            with contextlib.suppress(OSError):
+                metric_name = f"pagelayer_{role}_{counter_name}_total"
+                counts[counter_name] += round(cluster.sum_metric(metric_name, name))
+    return counts
+
+
+def summarize_history(history, violations, path_counts):
     writes = history.select(Write)
     jobs = history.workload.jobs
     row_count = sum(jobs[w.job_index].batch_row_count for w in writes if w.job_index < len(jobs))
@@ -152,6 +168,7 @@ def summarize_history(history, violations):
         "faults": Counter(fault.kind for fault in faults),
         "counts": {
             **Counter(type(record).__name__ for record in history.records),
+            **path_counts,
             "snapshots": len({read.snapshot_id for read in history.select(SnapshotRead)}),
             "freight_rows": row_count,
             "retried_writes": sum(write.attempt_count > 1 for write in writes),
@@ -172,12 +189,13 @@ def run_round(arguments, seed):
     workload = Workload(seed, arguments.jobs, arguments.rows_per_second, history_seconds=1)
     # With 4 nodes, log segments move and pages have different replica sets.
     storage_node_count = INITIAL_STORAGE_NODE_COUNT if arguments.maintenance else 3 + seed % 2
-    process_names = list_process_names(storage_node_count)
+    process_names = list_process_names(storage_node_count, arguments.mounts)
     output_directory = arguments.output_directory / f"seed-{seed}"
     shutil.rmtree(output_directory, ignore_errors=True)
     with tempfile.TemporaryDirectory() as library_directory:
         cluster = Cluster(
             *UP_ARGUMENTS,
+            f"--mounts={arguments.mounts}",
             storage_nodes=storage_node_count,
             environment={"LD_PRELOAD": str(isolation.build_preload_library(library_directory))},
         )
@@ -188,11 +206,12 @@ def run_round(arguments, seed):
         with cluster:
             try:
                 history = record_history(cluster, network, workload, arguments)
+                path_counts = read_path_counters(cluster)
             finally:
                 shutil.copytree(cluster.data_directory / "logs", output_directory)
     (output_directory / "history.pickle").write_bytes(pickle.dumps(history))
     (output_directory / "faults.txt").write_text(format_faults(history))
-    return summarize_history(history, find_violations(history))
+    return summarize_history(history, find_violations(history), path_counts)
 
 
 def format_faults(history):

@@ -111,7 +111,7 @@ impl Call {
         let Some(state) = self.authorization.state else {
             return match self.is_adbc {
                 true => Err(Status::aborted(
-                    "no gateway answered while this ADBC connection was opened, so the driver has disabled transactions and would ignore rollback; the request had no effect: open a new connection",
+                    "no gateway answered while this ADBC connection was opened, or the token was not in its database options, so the driver has disabled transactions and would ignore rollback; the request had no effect: open a new connection",
                 )),
                 false => Ok(None),
             };
