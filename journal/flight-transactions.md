@@ -32,6 +32,10 @@ That design left three ways for `rollback()` to leave rows committed:
 | For 3, refuse the first ingest on each new gRPC connection | Rejected: it fails autocommit clients after each failover, and after gRPC closes an idle connection |
 | Give each client an id in its header, and commit the id as an idempotency key in its first `BeginTransaction` | Chosen. The two clients' ingests are identical bytes, so only durable state can tell them apart. Later transactions need no commit, because `EndTransaction` announces `ended`, which is refused on a new connection |
 
+A fourth way was found in review. A connection outlives its gateway's term, and what it remembered took precedence over the
+header. After a failover, a `BeginTransaction` that was forwarded, and a failback, it still said "no transaction", and the ingest
+committed. It now counts only in the epoch that recorded it.
+
 A client with autocommit on that connects while no gateway answers looks like case 1, and is refused too.
 
 A proxy that answered each ingest with GOAWAY could not reproduce case 3 with the real driver: all 800 ingests failed in

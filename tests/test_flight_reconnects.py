@@ -156,6 +156,28 @@ def test_only_autocommit_clients_ingest_across_a_failover(cluster):
     assert cluster.execute("FROM events") == [(1,), (2,)]
 
 
+def test_gateway_that_is_active_again_does_not_assume_autocommit(cluster):
+    cluster.execute("CREATE TABLE events (id BIGINT)")
+    first_name = cluster.get_active_gateway()
+    second_name = f"gateway-{1 - cluster.get_active_gateway_index()}"
+    with cluster.connect_writer(autocommit=False) as connection, connection.cursor() as cursor:
+        connection.adbc_connection.set_autocommit(True)
+        cluster.pause_process(first_name)
+        wait_until(lambda: cluster.get_status()["active_gateway"] == second_name, "a failover")
+        cluster.resume_process(first_name)
+        wait_until(lambda: can_reach_gateway(connection), "the first gateway forwards requests")
+        connection.adbc_connection.set_autocommit(False)
+        cluster.kill_process(second_name)
+        wait_until(lambda: cluster.get_status()["active_gateway"] == first_name, "a failback")
+        wait_until(lambda: cluster.execute("FROM events") == [], "the first gateway serves")
+        with pytest.raises(adbc_driver_manager.Error, match="transaction"):
+            cursor.adbc_ingest("events", ROWS, mode="append")
+        connection.rollback()
+        cursor.adbc_ingest("events", pa.table({"id": [2]}), mode="append")
+        connection.commit()
+    assert cluster.execute("FROM events") == [(2,)]
+
+
 def test_pyarrow_client_writes_without_negotiation(shared_cluster, table_name):
     endpoints = shared_cluster.endpoints
     header = (b"authorization", f"Bearer {endpoints.token}".encode())

@@ -86,7 +86,8 @@ async fn end_transaction(
             ));
         }
     };
-    call.session.set_open_transaction(None);
+    call.session
+        .set_open_transaction(call.sequencer.get_epoch(), None);
     call.authorization
         .announce_state(create_response(None, commit_sequence), ClientState::Ended)
 }

@@ -4,6 +4,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
+use pagelayer_core::Epoch;
 use parking_lot::Mutex;
 use tonic::Status;
 
@@ -22,17 +23,19 @@ pub struct FlightSession {
 struct SessionState {
     pending_results: BTreeMap<u64, (Bytes, Rows)>,
     next_result_index: u64,
-    open_transaction: Option<Option<TransactionId>>,
+    /// Valid only in its epoch: between two terms, the connection's requests are forwarded.
+    open_transaction: Option<(Epoch, Option<TransactionId>)>,
 }
 
 impl FlightSession {
-    /// Returns `None` until this connection has begun or ended a transaction.
-    pub(super) fn get_open_transaction(&self) -> Option<Option<TransactionId>> {
-        self.state.lock().open_transaction
+    /// Returns `None` until this connection has begun or ended a transaction in `epoch`.
+    pub(super) fn get_open_transaction(&self, epoch: Epoch) -> Option<Option<TransactionId>> {
+        let (recorded_epoch, transaction_id) = self.state.lock().open_transaction?;
+        (recorded_epoch == epoch).then_some(transaction_id)
     }
 
-    pub(super) fn set_open_transaction(&self, transaction_id: Option<TransactionId>) {
-        self.state.lock().open_transaction = Some(transaction_id);
+    pub(super) fn set_open_transaction(&self, epoch: Epoch, transaction_id: Option<TransactionId>) {
+        self.state.lock().open_transaction = Some((epoch, transaction_id));
     }
 
     /// Keeps `rows` for `DoGet`, and returns their ticket.

@@ -3,7 +3,7 @@
 //! The ADBC driver sends no transaction id with a bulk ingest, and a stale one with a statement that
 //! it prepared before the last commit. Three sources supply the id, since none suffices alone:
 //!
-//! 1. The connection remembers its open transaction, but gRPC reconnects silently.
+//! 1. The connection remembers its open transaction for one term, but gRPC reconnects silently.
 //! 2. The driver replaces its `authorization` header with the one in a response, so responses append
 //!    a [`ClientState`] to it. After a streaming call the driver does so on another goroutine, so
 //!    its next request may still carry the previous state.
@@ -116,7 +116,10 @@ impl Call {
                 false => Ok(None),
             };
         };
-        if let Some(transaction_id) = self.session.get_open_transaction() {
+        if let Some(transaction_id) = self
+            .session
+            .get_open_transaction(self.sequencer.get_epoch())
+        {
             return Ok(transaction_id);
         }
         match state {
@@ -135,7 +138,8 @@ impl Call {
             self.sequencer.record_key(id.to_idempotency_key()).await?;
         }
         let transaction_id = self.sequencer.begin_transaction().await?;
-        self.session.set_open_transaction(Some(transaction_id));
+        self.session
+            .set_open_transaction(self.sequencer.get_epoch(), Some(transaction_id));
         Ok(transaction_id)
     }
 }

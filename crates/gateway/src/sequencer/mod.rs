@@ -46,7 +46,7 @@ use std::time::Duration;
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
 use pagelayer_core::disk::Disk;
-use pagelayer_core::{CommitSequence, Environment, SnapshotRecord};
+use pagelayer_core::{CommitSequence, Environment, Epoch, SnapshotRecord};
 use tokio::sync::OnceCell;
 
 pub use self::api::*;
@@ -197,6 +197,10 @@ impl Sequencer {
 
     pub fn create_session(&self) -> Session {
         Session::default()
+    }
+
+    pub fn get_epoch(&self) -> Epoch {
+        self.0.store.epoch()
     }
 
     pub fn generate_id(&self) -> u64 {
