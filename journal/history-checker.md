@@ -15,6 +15,8 @@ review of the checker against the promises, and its first runs, showed what each
 | No outage lasted more than 3.5 s | The stall timeouts never fired | `isolate_long` |
 | A retry always followed its write at once | Keys that a seal or a failover forgot could not show | Late retries |
 | Partitions and the second engine were unused | | Four partitioned tables; two slow statements |
+| Two mounts, and a tree has three roots | No round used a peer, a referral or a hedge | Eight mounts. The summary counts each of these paths |
+| Every fault on a gateway counted as an outage, and no seal was slow without one | The 15 s of P3 were never approached | `slow_checkpoint`, which excuses nothing. With weight 2, two of them filled the gateway's lane for a whole round, so it has weight 1 |
 
 ## Bugs in the system
 
@@ -26,6 +28,7 @@ review of the checker against the promises, and its first runs, showed what each
 | A restarted storage node exited: "another process has registered" | Its killed predecessor's registration was applied after its own, probably held up by a partition of a metadata node | Register again if the recorded address is the node's own. The first attempt changed only the node, and the metadata service refused its boot id as a replaced one. A counter in the request would not survive a wiped disk |
 | (By reading) `sealed_at` stayed a day ahead after a clock jump | It was clamped to the previous snapshot's, and retention then deleted nothing | No clamp. The price: a snapshot sealed during a backward jump keeps its early time |
 | (By reading a fault list) A gateway that saw a full disk and then lost its route to storage kept its lease | "Full" suppresses the stall timeout, and was cleared only by progress | The report expires after 3 s |
+| (By reading) An ingest inside a transaction committed by itself after a failover and a failback | The connection's "no open transaction" outlived the gateway's term. The checker's clients never turn autocommit back on, so they could not find it | [flight-transactions.md](flight-transactions.md) |
 | Write gaps of 34 to 62 s under full load | Recovery outlasted the time between gateway faults | [recovery-time.md](recovery-time.md) |
 
 ## False alarms
@@ -36,8 +39,9 @@ review of the checker against the promises, and its first runs, showed what each
 - **A reader died of SIGKILL.** The harness signalled the process id of a dead node, and with `pid_max` at 32,768 ids were
   reused within a minute. It now holds handles that include the start time. This was the only candidate found; the kill
   itself was not traced.
-- **"Server does not report transaction support."** ADBC asks once, when it connects, and ignores a failure. A client that
-  connects during an outage must reconnect.
+- **"Server does not report transaction support."** ADBC asks once, when it connects, and ignores a failure. The checker's
+  clients first reconnected at this error, which hid that their users would write in autocommit mode. They now ignore it,
+  as `connect` does, and the gateway must refuse their writes.
 
 ## Bugs planted in the product
 
@@ -53,3 +57,6 @@ five one-line bugs were also compiled into the product once. Each got one 50 s r
 | A log replica ignores its fence | pause, isolate | P1 and P5, 191 |
 
 P3 has the least margin: a round has about 17 publications, and it caught one of them.
+
+Two more were planted together for one 40 s round at 5,000 rows/s, with `slow_checkpoint` as its only fault. A seal deadline
+of 60 s was reported as P3, "not visible for 16.8 s". A flipped bit in each page from a peer was reported as P2 and P4.
