@@ -16,12 +16,12 @@ from typing import Any
 
 from bench.freight import clients, generation, local, scanners, usage
 from bench.freight.host import HostOptions, create_client_tasks, create_pagelayer_tasks, run_host
-from bench.freight.peers import PEER_NAMES
+from bench.freight.peers import PEER_NAMES, ducklake
 from bench.freight.peers.run import measure_peer
 from bench.freight.peers.server import ServerClient
 from bench.freight.records import Result, load_result, merge_results
 from bench.freight.report import create_report, format_report
-from bench.freight.systems import GatewaySink, Sink
+from bench.freight.systems import GatewaySink, Sink, Source
 from bench.freight.workload import Workload
 from bench.workers import Task
 from harness import Cluster, Endpoints
@@ -60,6 +60,8 @@ def create_parser() -> argparse.ArgumentParser:
     gateway = argparse.ArgumentParser(add_help=False)
     gateway.add_argument("--flight-uri", action="append", default=[], help="token: PAGELAYER_TOKEN")
     gateway.add_argument("--server-uri", help="use this bench.freight.peers.server, not pagelayer")
+    gateway.add_argument("--ducklake-catalog", help="libpq string of that server's DuckLake")
+    gateway.add_argument("--s3-endpoint", help="HOST:PORT of DuckLake's files")
     gateway.add_argument("--ca-file", type=Path)
     gateway.add_argument("--database", default="freight")
 
@@ -67,7 +69,7 @@ def create_parser() -> argparse.ArgumentParser:
     commands = parser.add_subparsers(required=True)
 
     command = commands.add_parser("run", parents=[workload, load], help="start a cluster and run")
-    command.set_defaults(function=run_locally)
+    command.set_defaults(function=run_locally, ducklake_catalog=None)
     add = command.add_argument
     add("--mounts", type=int, default=3, help="mounts that the readers share")
     add("--peer", action="append", default=[], choices=PEER_NAMES, help="then run this system")
@@ -104,13 +106,14 @@ def get_default_floor_directory() -> Path:
 
 
 def get_workload(arguments: argparse.Namespace) -> Workload:
-    return Workload(
+    workload = Workload(
         arguments.seed,
         arguments.jobs,
         arguments.rows_per_second,
         arguments.max_batch_rows,
         max(1, arguments.history_seconds),
     )
+    return ducklake.adapt_workload(workload) if arguments.ducklake_catalog else workload
 
 
 def get_host_options(arguments: argparse.Namespace, **overrides: Any) -> HostOptions:
@@ -187,7 +190,7 @@ def set_up_tables(arguments: argparse.Namespace) -> int:
         clients.create_tables(sink, dataclasses.replace(workload, history_seconds=0))
         generation.generate_history(sink, workload)
     else:
-        clients.create_tables(sink, workload)
+        clients.create_tables(sink, workload, has_keys=not arguments.ducklake_catalog)
     print("The tables are loaded. Run `pagelayer seal` before starting the hosts.", file=sys.stderr)
     return 0
 
@@ -197,7 +200,13 @@ def create_host_tasks(
 ) -> contextlib.AbstractContextManager[list[Task]]:
     if arguments.server_uri:
         client = ServerClient(arguments.server_uri, options.is_long_lived)
-        return contextlib.nullcontext(create_client_tasks(options, client, [client], None))
+        source: Source = client
+        if arguments.ducklake_catalog:
+            location = ducklake.Location(arguments.ducklake_catalog, None, arguments.s3_endpoint)
+            source = ducklake.DuckLakeSource(
+                location, options.reader_thread_count, options.is_long_lived
+            )
+        return contextlib.nullcontext(create_client_tasks(options, client, [source], None))
     if (arguments.readers or arguments.scanners or arguments.config) and not arguments.mount:
         sys.exit("--mount is required with --readers, --scanners or --config")
     if arguments.host_index < arguments.writer_hosts and not arguments.flight_uri:

@@ -1,4 +1,4 @@
-"""DuckLake with a PostgreSQL catalog and local Parquet files."""
+"""DuckLake with a PostgreSQL catalog and Parquet files in a directory or on S3."""
 
 import contextlib
 import importlib.resources
@@ -8,13 +8,14 @@ import subprocess
 import sys
 import time
 from collections.abc import Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 
 import duckdb
 
 from bench.freight.dashboards import Execute
 from bench.freight.systems import create_execute
+from bench.freight.workload import POOL_ROW_COUNT, Workload
 from harness import wait_until
 from harness.processes import ProcessGroup
 
@@ -52,17 +53,47 @@ def start_postgresql(group: ProcessGroup) -> None:
     )
 
 
+@dataclass(frozen=True)
+class Location:
+    """`catalog` is a libpq connection string. Only the writer needs `data_path`."""
+
+    catalog: str
+    data_path: str | None = None
+    # HOST:PORT of an S3 server without TLS. The credentials are in AWS's environment variables.
+    s3_endpoint: str | None = None
+
+
+def get_local_location(directory: Path) -> Location:
+    catalog = f"host={directory}/postgresql user=postgres dbname=postgres"
+    return Location(catalog, f"{directory}/files")
+
+
+def adapt_workload(workload: Workload) -> Workload:
+    return replace(workload, batch_seconds=JOB_BATCH_SECONDS, max_batch_rows=POOL_ROW_COUNT)
+
+
 def connect(
-    directory: Path, thread_count: int | None, is_read_only: bool
+    location: Location, thread_count: int | None, is_read_only: bool
 ) -> duckdb.DuckDBPyConnection:
     connection = duckdb.connect(config={"threads": thread_count} if thread_count else {})
-    for name in ["postgres_scanner", "ducklake"]:
+    for name in ["postgres_scanner", "ducklake", *(["httpfs"] if location.s3_endpoint else [])]:
         package = importlib.resources.files(f"duckdb_extension_{name}")
         path = f"{package}/extensions/v{duckdb.__version__}/{name}.duckdb_extension"
         connection.load_extension(path)
-    catalog = f"ducklake:postgres:host={directory}/postgresql user=postgres dbname=postgres"
-    option = "READ_ONLY" if is_read_only else f"DATA_PATH '{directory}/files'"
-    return connection.execute(f"ATTACH '{catalog}' AS freight ({option}); USE freight")
+    if location.s3_endpoint:
+        connection.execute(
+            "CREATE SECRET (TYPE s3, ENDPOINT ?, KEY_ID ?, SECRET ?, "
+            "URL_STYLE 'path', USE_SSL false)",
+            [
+                location.s3_endpoint,
+                os.environ["AWS_ACCESS_KEY_ID"],
+                os.environ["AWS_SECRET_ACCESS_KEY"],
+            ],
+        )
+    catalog = duckdb.ConstantExpression(f"ducklake:postgres:{location.catalog}")
+    data_path = duckdb.ConstantExpression(location.data_path)
+    option = "READ_ONLY" if is_read_only else f"DATA_PATH {data_path}"
+    return connection.execute(f"ATTACH {catalog} AS freight ({option}); USE freight")
 
 
 def compact_files(database: duckdb.DuckDBPyConnection) -> None:
@@ -80,14 +111,14 @@ def compact_files(database: duckdb.DuckDBPyConnection) -> None:
 
 @dataclass
 class DuckLakeSource:
-    directory: Path
+    location: Location
     thread_count: int
     is_long_lived: bool
     connection: duckdb.DuckDBPyConnection | None = None
 
     @contextlib.contextmanager
     def open(self) -> Iterator[tuple[Execute, int | None]]:
-        self.connection = self.connection or connect(self.directory, self.thread_count, True)
+        self.connection = self.connection or connect(self.location, self.thread_count, True)
         self.connection.begin()
         yield create_execute(self.connection), None
         self.connection.commit()

@@ -16,7 +16,6 @@ from bench.freight.peers.server import ServerClient, get_server_uri
 from bench.freight.records import Result
 from bench.freight.report import create_report
 from bench.freight.systems import Source
-from bench.freight.workload import POOL_ROW_COUNT
 from harness import wait_until
 from harness.processes import ProcessGroup
 from harness.tools import get_python_environment
@@ -45,14 +44,10 @@ def run_workload(group: ProcessGroup, is_ducklake: bool, options: HostOptions) -
     if is_ducklake:
         ducklake.start_postgresql(group)
         command.append("--ducklake")
-        workload = dataclasses.replace(
-            options.workload,
-            batch_seconds=ducklake.JOB_BATCH_SECONDS,
-            max_batch_rows=POOL_ROW_COUNT,
-        )
-        options = dataclasses.replace(options, workload=workload)
+        options = dataclasses.replace(options, workload=ducklake.adapt_workload(options.workload))
+        location = ducklake.get_local_location(group.directory)
         source = ducklake.DuckLakeSource(
-            group.directory, options.reader_thread_count, options.is_long_lived
+            location, options.reader_thread_count, options.is_long_lived
         )
     group.spawn_process("server", command)
     wait_until((group.directory / "server.socket").exists, "the server listens")

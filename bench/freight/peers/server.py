@@ -138,23 +138,33 @@ def get_server_uri(directory: Path) -> str:
     return f"grpc+unix://{directory}/server.socket"
 
 
-def run_server(directory: Path, is_ducklake: bool, uri: str | None) -> None:
-    if is_ducklake:
-        database = ducklake.connect(directory, thread_count=None, is_read_only=False)
+def run_server(directory: Path, location: ducklake.Location | None, uri: str | None) -> None:
+    if location:
+        database = ducklake.connect(location, thread_count=None, is_read_only=False)
         threading.Thread(target=ducklake.compact_files, args=(database,), daemon=True).start()
     else:
         database = duckdb.connect(directory / "freight.duckdb")
         database.execute(f"SET checkpoint_threshold = '{CHECKPOINT_THRESHOLD}'")
-    window_seconds = ducklake.BATCH_WINDOW_SECONDS if is_ducklake else 0
+    window_seconds = ducklake.BATCH_WINDOW_SECONDS if location else 0
     GroupCommitServer(uri or get_server_uri(directory), database, window_seconds).commit_batches()
 
 
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("directory", type=Path)
-    parser.add_argument("--ducklake", action="store_true")
+    parser.add_argument(
+        "--ducklake",
+        nargs="*",
+        metavar="TEXT",
+        help="CATALOG DATA_PATH S3_ENDPOINT, or nothing for a DuckLake in the directory",
+    )
     parser.add_argument(
         "--uri", help="grpc://HOST:PORT, for an isolated network: no authentication"
     )
     arguments = parser.parse_args()
-    run_server(arguments.directory, arguments.ducklake, arguments.uri)
+    lake_location = None
+    if arguments.ducklake:
+        lake_location = ducklake.Location(*arguments.ducklake)
+    elif arguments.ducklake is not None:
+        lake_location = ducklake.get_local_location(arguments.directory)
+    run_server(arguments.directory, lake_location, arguments.uri)
