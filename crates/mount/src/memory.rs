@@ -8,7 +8,7 @@ use crate::allocator::release_free_memory;
 /// The index cache takes at most `1 / INDEX_SHARE_DIVISOR` of the budget.
 pub const INDEX_SHARE_DIVISOR: u64 = 4;
 /// Everything but the pages may use `1 / ALLOWANCE_DIVISOR` of the budget before pages give way.
-const ALLOWANCE_DIVISOR: u64 = 12;
+const ALLOWANCE_DIVISOR: u64 = 24;
 
 /// Blocks while it frees memory.
 pub fn enforce_memory_budget(cache: &PageCache, budget_bytes: u64) {
@@ -38,7 +38,7 @@ mod tests {
 
     #[test]
     fn pages_give_way_to_other_memory_down_to_half_of_the_budget() {
-        let page_budgets = [0, 100, 300, 5000].map(|other| compute_page_budget(1200, other));
+        let page_budgets = [0, 50, 250, 5000].map(|other| compute_page_budget(1200, other));
         assert_eq!(page_budgets, [1200, 1200, 1000, 600]);
     }
 }
