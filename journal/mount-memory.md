@@ -22,6 +22,37 @@ likely cause is that short-lived buffers split the space of evicted pages into r
 returns free ranges to the kernel every 2 s (`malloc_trim`). A mount with a 3 GB cache then held 3,047 MB after 30 GB of
 scans, on one machine. That run had no control without the change, and the separate hosts were not measured again.
 
+On separate 4-core hosts it still reached 3.4 GB. So the buffer of an evicted page now goes straight to the next page, at the cost of
+one copy, and never returns to the allocator. On one machine this gained nothing measurable: with a cache of 1 GiB and 53 GB of
+scans, the peak was 1,115 MB before and 1,118 MB after. The fragmentation of the separate hosts did not reproduce there, so the
+change's own gain is unknown.
+
+## Memory outside the cache
+
+The index cache (up to 128 MiB), the column maps and the connections were not counted. Every 2 s the mount now reads its resident
+size, and cached pages give way to everything else above a small allowance, down to half of the budget. Counting each user by itself
+would have missed the allocator's own waste. The index cache is also limited to a quarter of the budget. With a budget of 64 MB on a
+database of 8.4 million pages, that limit took the mount from 226 to 100 MB after 30,000 random reads.
+
+## New pages beside scans
+
+Reads that the kernel answers never reach the mount, so to its eviction policy a prefetched page looked unread, and a scan evicted it
+within seconds. The next seal then could not store it in the second inode, and readers asked for it. Prefetched pages now count as
+read twice, which takes them to the main queue.
+
+| Beside cold scans, 40 s, two phases each | Before | After |
+| --- | --- | --- |
+| Pages stored in the kernel | 2,518; 2,238 | 4,141; 4,231 |
+| Misses, the scan's included | 4,816; 3,564 | 4,528; 3,021 |
+| Refresh p50, ms (480 each) | 125; 118 | 113; 116 |
+
+That is `python -m bench.reads.disturbances --duration 40 --readers 12 --archive-gigabytes 2 --phases cold_scan`, on 16 cores of a
+shared VM, where a miss is cheap. The cost: the main queue now turns over at the rate of ingest, so an old page that only the kernel
+serves leaves the mount's memory sooner, and a new inode gets it from the disk cache.
+
+A default budget that grows with the host's memory was considered and not built. The misses came from the policy and from late
+prefetch (peer-distribution.md), and with both fixed, 60 hosts with 1 GB met the target for the refresh p99.
+
 ## Huge pages
 
 Page faults were 15% of the mount's CPU time in a cold scan, while the cache grows.
