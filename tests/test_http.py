@@ -5,6 +5,7 @@ import io
 import json
 import urllib.parse
 
+import psutil
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
@@ -146,3 +147,20 @@ def test_a_corrupt_file_harms_only_its_own_load(shared_cluster, table_name):
         statuses.add(status)
     assert statuses - {200} == {400}
     assert shared_cluster.get_active_gateway() == active_gateway
+
+
+def test_reader_that_cannot_start_a_thread_is_replaced(cluster):
+    cluster.execute("CREATE TABLE events (id BIGINT)")
+    gateway = cluster.get_active_gateway()
+    other_processes = set(cluster.get_process_tree(gateway))
+
+    def load_file():
+        return send(cluster, "/v1/load", "id\n1\n", table="events", mode="append")
+
+    assert load_file()[0] == 200
+    [reader] = set(cluster.get_process_tree(gateway)) - other_processes
+    # The stack of its next thread cannot be mapped.
+    reader.rlimit(psutil.RLIMIT_AS, (1 << 20, 1 << 20))
+    status, reply = load_file()
+    assert status == 200, reply
+    assert cluster.execute("FROM events") == [(1,), (1,)]

@@ -20,7 +20,7 @@ mod tables;
 mod vacuum;
 mod wal_buffer;
 
-use pagelayer_engine_protocol::messages::PROTOCOL_VERSION;
+use pagelayer_engine_protocol::messages::{HOST_FAILURE_EXIT_STATUS, PROTOCOL_VERSION};
 
 fn main() {
     let version = std::env::args()
@@ -35,15 +35,25 @@ fn main() {
     }
     match server::serve_control_socket(std::io::stdin()) {
         Ok(()) => exit_immediately(0),
-        Err(error) => exit_with_error(&error),
+        Err(error) => exit_with_host_failure(&error),
     }
 }
 
 fn exit_with_error(error: &dyn std::fmt::Display) -> ! {
+    print_error(error);
+    exit_immediately(1)
+}
+
+/// For example, a thread cannot be started.
+fn exit_with_host_failure(error: &dyn std::fmt::Display) -> ! {
+    print_error(error);
+    exit_immediately(HOST_FAILURE_EXIT_STATUS)
+}
+
+fn print_error(error: &dyn std::fmt::Display) {
     use std::io::Write;
     // Standard error may be a pipe whose reader has exited.
     let _ = writeln!(std::io::stderr(), "pagelayer-engine: {error}");
-    exit_immediately(1)
 }
 
 fn exit_immediately(status: i32) -> ! {

@@ -73,8 +73,9 @@ fn open_file(request: ReadFile) -> EngineResult<(SchemaRef, Batches, Option<u64>
             rayon::ThreadPoolBuilder::new()
                 .num_threads(request.settings.thread_count.unwrap_or(0))
                 .build_global()
-                .map_err(EngineError::fatal)?;
-            let instance = create_memory_instance(&request.settings)?;
+                .unwrap_or_else(|error| crate::exit_with_host_failure(&error));
+            let instance = create_memory_instance(&request.settings)
+                .unwrap_or_else(|error| crate::exit_with_host_failure(&error));
             INSTANCE.get_or_init(|| instance)
         }
     };

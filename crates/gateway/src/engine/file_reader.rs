@@ -5,7 +5,9 @@ use std::io;
 use bytes::Bytes;
 use futures::stream::BoxStream;
 use futures::{Stream, StreamExt};
-use pagelayer_engine_protocol::messages::{InstanceSettings, ReadFile, Reply, Request};
+use pagelayer_engine_protocol::messages::{
+    HOST_FAILURE_EXIT_STATUS, InstanceSettings, ReadFile, Reply, Request,
+};
 use parking_lot::Mutex;
 use tempfile::TempDir;
 use tokio::io::AsyncWriteExt;
@@ -157,14 +159,28 @@ impl FileReaders {
         let idle_process = self.idle_processes.lock().pop();
         // An idle process may have been killed meanwhile.
         if let Some(process) = idle_process
-            && let Ok(connection) = process.open_connection().await
+            && let Ok(connection) = open_checked_connection(&process).await
         {
             return Ok((process, connection));
         }
         let process = self.launcher.spawn()?;
-        let connection = process.open_connection().await?;
-        Ok((process, connection))
+        let connection = open_checked_connection(&process).await;
+        Ok((process, connection.map_err(|_| create_host_error())?))
     }
+}
+
+/// A process that fails before it has received the file was not crashed by it.
+async fn open_checked_connection(process: &EngineProcess) -> EngineResult<ProcessConnection> {
+    let mut connection = process.open_connection().await?;
+    connection.call(Request::Ping, &[]).await?;
+    Ok(connection)
+}
+
+fn create_host_error() -> EngineError {
+    EngineError::new(
+        EngineErrorKind::ResourceExhausted,
+        "the file's reader cannot start, possibly for lack of threads or memory; the load had no effect",
+    )
 }
 
 /// Polls `batches` in a task that ends when the result is dropped.
@@ -196,9 +212,13 @@ async fn convert_crash<T>(process: &EngineProcess, result: EngineResult<T>) -> E
         Err(error) if error.is_fatal() => error,
         result => return result,
     };
-    // SIGKILL comes from an operator or from the kernel's out-of-memory killer, not from the file.
     let exit_cause = tokio::time::timeout(EXIT_TIMEOUT, process.wait_for_exit()).await;
-    if exit_cause.is_ok_and(|cause| cause.to_string().contains("SIGKILL")) {
+    let exit_cause = exit_cause.map_or(String::new(), |cause| cause.to_string());
+    if exit_cause.contains(&format!("exit status: {HOST_FAILURE_EXIT_STATUS}")) {
+        return Err(create_host_error());
+    }
+    // SIGKILL comes from an operator or from the kernel's out-of-memory killer, not from the file.
+    if exit_cause.contains("SIGKILL") {
         return Err(EngineError::new(
             EngineErrorKind::ResourceExhausted,
             "the file's reader was killed, possibly for lack of memory; the load had no effect",
