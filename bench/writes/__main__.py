@@ -87,6 +87,7 @@ def summarize_loads(records: Sequence[Any]) -> dict[str, Any]:
             "row_count": load.row_count,
             "seconds": round(load.seconds, 1),
             "rows_per_second": round(load.row_count / load.seconds),
+            "attempt_count": load.attempt_count,
             **({"acknowledgment": load.latency} if load.latency else {}),
         }
         for load in records

@@ -22,6 +22,7 @@ class LoadReport(NamedTuple):
     row_count: int
     seconds: float
     latency: Summary | None = None
+    attempt_count: int = 1
 
 
 def check_rows(emit: Emit, sink: GatewaySink, query: str, expected: tuple[int, ...]) -> None:
@@ -61,7 +62,7 @@ def run_stream(
     with contextlib.closing(sink):
         sink.ingest(table_name, schema.empty_table(), "replace")
         sink.call_with_retries(send_stream)
-        emit(LoadReport(table_name, row_count, time.time() - start_time))
+        emit(LoadReport(table_name, row_count, time.time() - start_time, None, sink.attempt_count))
         query = f"SELECT count(*), sum(event_id)::BIGINT FROM {table_name}"
         check_rows(emit, sink, query, (row_count, row_count * (row_count - 1) // 2))
 
