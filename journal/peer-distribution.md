@@ -7,7 +7,8 @@ each seal, from nodes that send 110 to 250 MB/s.
 
 ## Strategies
 
-`python -m bench.reads.herd`, with all mounts on one 32-core AMD EPYC VM; docs/performance.md has the current table.
+`python -m bench.reads.herd`, with all mounts on one 32-core AMD EPYC VM. These are the first version's figures;
+docs/performance.md has the current table.
 
 | Strategy | Outcome at 300 mounts |
 | --- | --- |
@@ -110,3 +111,10 @@ until those peers are excluded. A hedge to storage after 100 ms is what busy one
 
 Stripes are now chosen by checksum, not by page id. The cache merges fetches by checksum, so two equal pages in different trees
 could have made two mounts wait for each other until a timeout. This was found by reading, and never observed.
+
+## 300 mounts after these changes
+
+Reads for each new page fell from 7.3 to 4.7 to 6.1, and with failed peers from 9.8 to 4.1 to 5.8. Prefetch took 1.5 to 8.1 s and refresh p99,
+where there were 1,000 samples, 1.1 to 1.8 s: the mounts move 36 GB for each seal on one machine that others were using. The roots read
+3.8 to 4.5 times, not 3. They also fetch popular old pages, and a 160 MiB cache can evict a page before the slowest child asks for it;
+the counter does not separate the two. Four earlier attempts failed, because the mounts' threads reached `kernel.pid_max`.
