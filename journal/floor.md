@@ -56,3 +56,6 @@ second later, and the floor's refreshes 4 s later, before the next seal's work. 
 A virtual machine's speed can change severalfold within minutes. One run of `bench.reads.disturbances` showed a p99 of 502 ms without
 any fault, and another doubled its p99 in a phase with a slowed node, in which the mount served 5 reads. `--floor` pairs every
 refresh with one on the local copy, so that such drift shows on both sides.
+With it, one run gave a p99 of 1.12 times the floor undisturbed, 0.97 with a paused node and 1.00 with a slowed one. Two earlier runs
+on overloaded cores fell seconds behind in every phase (p99 1.6 to 7.0 s, 1.4 to 4.8 times the floor). The floor is no control there,
+because its clock starts only once the mount's refresh has ended, so it does not show the backlog.
