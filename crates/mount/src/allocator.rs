@@ -24,6 +24,18 @@ pub fn configure_allocator() {
     }
 }
 
+/// Must be called before the process starts a thread.
+///
+/// [`release_free_memory`] does not release the top of an arena, which is up to 64 MiB, and the
+/// default is 8 arenas for each core. See journal/gateway-memory.md.
+pub fn limit_arena_count() {
+    #[cfg(target_env = "gnu")]
+    // SAFETY: `mallopt` takes two integers, and no other thread allocates yet.
+    unsafe {
+        libc::mallopt(libc::M_ARENA_MAX, 16)
+    };
+}
+
 /// Asks for huge pages where the heap has grown, which spares each cached page 64 page faults.
 pub fn advise_heap_growth() {
     static ADVISED_END: AtomicUsize = AtomicUsize::new(0);

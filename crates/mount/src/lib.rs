@@ -28,7 +28,7 @@ mod session;
 mod spill;
 mod supervisor;
 
-pub use allocator::{configure_allocator, release_free_memory};
+pub use allocator::{configure_allocator, limit_arena_count, release_free_memory};
 pub use latest::LatestTracker;
 pub use options::Options;
 pub use server::{run, unmount};
