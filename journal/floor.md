@@ -35,6 +35,9 @@ One reader on one snapshot, the mount and the copy in turn, median of 150 in ms:
 | `Reader.refresh()` that attaches | 17.85 | 15.57 |
 | The queries after it | 19.87 | 19.56 |
 
+`python -m bench.reads.same_snapshot` does the same with 1,000 refreshes and no ingest. Mount against copy, p50 / p99: 18.1 / 37.7
+against 18.5 / 37.3 for a long-lived reader, and 104 / 215 against 100 / 216 with new connections.
+
 An attach makes 10 synchronous FUSE requests: one readlink of `latest`, six lookups of the file, and three opens. Each costs two
 wakeups, about 0.23 ms, which is the 2.3 ms above: 6.5% of a first refresh on an idle host. Under load it was 3.5 to 4.6 ms in two
 runs and 12.7 ms in one. The least that the mount must see is the readlink and DuckDB's two opens, 0.7 ms.
