@@ -37,6 +37,31 @@ docs/scale.md has the resulting figures. The short commit names below were those
 11. **19 storage reads for each new page at 955 hosts**, against 4.1 at 59. Of 1,200 reads a second, three roots explain
     190 and hedges of demand reads 113. The counter also includes old pages that had left a 1 GB cache. The rest is
     unattributed; a counter for each cause is the next step. The metadata leader was no bottleneck, at 0.2 cores.
+12. **P3 under overload** (item 10) was fixed in 843d930: see seal-deadline.md. **The collapse** of item 9 could be provoked with a
+    congested gateway link: see log-congestion.md.
+13. **The 490,000 rows/s were partly the benchmark's limit.** At 600,000 rows/s the largest job sends 22 batches of 5,000 rows a
+    second, one at a time, and an acknowledgment takes longer than 45 ms. With batches of 20,000 the rate holds, and the gateway's
+    own limit is 695,000. `perf` on the gateway at 542,000 rows/s: 55% idle, 15.5% in DuckDB, 5.9% in the gateway, 5.7% in the
+    network tunnel. Wrong guess: that the link was next. `--zstd-log` gave 678,000.
+14. **Items 6 and 7 again** (4174a67), with 1 + 2 GB of cache and the default delay of 0.5 s. Refresh p99 fell from 515 to 339 ms
+    (1.98 to 1.19 times the floor), acknowledgment p99 from 151 to 42 ms, and the longest seal-to-visible from 6.0 to 4.9 s. Fetching
+    pages during the checkpoint, protecting new pages from scans, and applying before the cut landed together; peer-distribution.md
+    and seal-deadline.md have their separate effects. The VMs were also different ones. Mounts reached 1,154 MB, and 1,173 MB in the
+    fault run, with a budget of 1,000 MB. The allowance above the budget was then halved (449b326).
+15. **A takeover of 6.4 s** (4174a67), against 4.2 and 4.3 s in the earlier fault run, whose refresh p99 was 359 ms with 3 GB of
+    memory cache and a delay of 2 s. The standby had never run an engine, and its start took 2.1 s against 0.9 s in the second
+    takeover. Not tried: a standby that starts DuckDB and reads the catalog and the keys ahead of time. Refresh p99 rose to 518 ms, all
+    of it in first refreshes after a seal. The likely cause is the snapshots after a takeover, which hold up to 20 s of rows.
+16. **Storage reads by cause at 560 hosts** (449b326), warm, for each new page: roots 3.5, read-ahead 3.2, demand 1.4, a slow
+    replica 0.4, index chunks 0.3, hedges and failed peers 0.01. The storage nodes counted 10.7, which includes the gateway and their own
+    reads. The 955 hosts of item 11 had 19 warm and 36 cold, against 16.6 cold now. The only run of 60 hosts on this code had empty
+    memory caches (6.2). Against the warm 4.1 of item 11, the warm 10.7 also misses twice that. Refresh p50 on the one-core hosts was
+    935 ms with a delay of 0.5 s, against 489 ms with 2 s.
+
+A three-host cluster with 8 cores for each mount and new connections had 1.25 and 1.51 times the floor at p50 and p99 before item 14,
+in a ten-minute run of the tarball whose 24,480 answers were right. It has not been repeated.
+
+DuckLake's first step lost 11 of its 120 readers, which started before the last table was loaded.
 
 Two reports showed false violations. In the first fault run the ingest host's file was missing, so no row count matched
 a write. In the 59-host comparison the snapshot checks started at two snapshots of the run before; they now wait for the
