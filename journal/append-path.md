@@ -7,7 +7,7 @@ A write that DuckDB must commit before the acknowledgment waits for every checkp
 
 ## Both paths, measured
 
-120 jobs at 150,000 rows/s, three runs each (docs/writing.md has the method). The statement path is
+120 jobs at 150,000 rows/s, three runs each (5 minutes and 1 minute, on 12 shared cores, data on tmpfs). The statement path is
 `--force-statement-path`; it merges waiting writes to a table into one transaction.
 
 | Path | Acknowledgment p50 / p99, ms | Acknowledgment-to-visible p99, s | DuckDB, cores | Log or WAL + pages, bytes for each row |

@@ -26,4 +26,13 @@ raises some arena's peak.
 | Option | Outcome |
 | --- | --- |
 | One arena, as in the mount | 1,054 MB instead of 1,324 after 2 minutes, but 1,444 MB after one spike of the backlog, and it stayed there. Trimming it would also block every allocation |
-| `malloc_trim` every 10 s, with an arena for each thread | Kept. It locks one arena at a time. docs/writing.md has the result |
+| `malloc_trim` every 10 s, with an arena for each thread | Kept. It locks one arena at a time. It takes 30 to 70 ms of CPU. Resident memory stayed at 0.82 to 1.27 GB for 22 minutes, against 1.94 GB at that point without it. Two clusters side by side on an overloaded machine had an acknowledgment p99 of 60 ms with it and 90 ms without |
+| Also at most 16 arenas | Kept. See below |
+
+## Large loads
+
+The trim was not enough. After a load of 100 million rows the gateway held 5.0 to 5.9 GB, and a repeat with 60 million showed 4.7 GB
+resident, 1 GB live and 6.5 GB free. `malloc_trim` does not release the top of a thread's arena, glibc raises its own trim threshold
+to twice the largest buffer freed, and by default it has 8 arenas for each core. The spool's 16 MiB chunks pass through all of them. With
+16 arenas the same 100-million-row scenario peaked at 2.0 GB. The long run was not repeated with this change. It had ended
+after 22 minutes because another program used up the machine's process ids.
