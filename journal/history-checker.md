@@ -29,6 +29,7 @@ review of the checker against the promises, and its first runs, showed what each
 | (By reading) `sealed_at` stayed a day ahead after a clock jump | It was clamped to the previous snapshot's, and retention then deleted nothing | No clamp. The price: a snapshot sealed during a backward jump keeps its early time |
 | (By reading a fault list) A gateway that saw a full disk and then lost its route to storage kept its lease | "Full" suppresses the stall timeout, and was cleared only by progress | The report expires after 3 s |
 | (By reading) An ingest inside a transaction committed by itself after a failover and a failback | The connection's "no open transaction" outlived the gateway's term. The checker's clients never turn autocommit back on, so they could not find it | [flight-transactions.md](flight-transactions.md) |
+| The same HTTP 400, in seeds 301 and 204, while another program used up the host's process ids | The reader could not start a thread. P1 to P5 held, through 26 gateway epochs in seed 301 | The gateway pings a reader before it sends the file, and replaces it. A failed setup gives 429. The first attempt had only an exit status, and the regression test found a thread that aborts in Rust's own startup |
 | Write gaps of 34 to 62 s under full load | Recovery outlasted the time between gateway faults | [recovery-time.md](recovery-time.md) |
 
 ## False alarms
@@ -60,3 +61,15 @@ P3 has the least margin: a round has about 17 publications, and it caught one of
 
 Two more were planted together for one 40 s round at 5,000 rows/s, with `slow_checkpoint` as its only fault. A seal deadline
 of 60 s was reported as P3, "not visible for 16.8 s". A flipped bit in each page from a peer was reported as P2 and P4.
+
+## Runs with eight mounts
+
+| Code | Seeds | Faults or steps | Violations |
+| --- | --- | --- | --- |
+| 449b326 | 201 to 203 | 167 | 0 |
+| 449b326, with the host out of threads | 204; 301 (maintenance) | 56; 23 | 3 and 5, all of `check_recovery`: six HTTP 400s, and two clients that could not fork |
+| 42bcad2, which fixes the HTTP 400 | 204 to 210, 302; 301 (maintenance) | 400; 23 | 0 |
+| 90a3f3e, which limits the gateway's arenas | 211 | 51 | 0 |
+
+The host had enough threads when 204 and 301 were repeated, so the evidence for the fix is the test in `tests/test_http.py`,
+which covers an idle reader. No test covers the 429 of a new reader that cannot start.
