@@ -178,13 +178,40 @@ def test_gateway_that_is_active_again_does_not_assume_autocommit(cluster):
     assert cluster.execute("FROM events") == [(2,)]
 
 
-def test_pyarrow_client_writes_without_negotiation(shared_cluster, table_name):
-    endpoints = shared_cluster.endpoints
+def create_call_options(endpoints):
     header = (b"authorization", f"Bearer {endpoints.token}".encode())
-    options = flight.FlightCallOptions(headers=[header])
-    with flight.connect(endpoints.flight_uris[0]) as client:
+    return flight.FlightCallOptions(headers=[header])
+
+
+def describe_query(statement):
+    command = encode_command("CommandStatementQuery", encode_field(1, statement.encode()))
+    return flight.FlightDescriptor.for_command(command)
+
+
+def test_pyarrow_client_writes_without_negotiation(shared_cluster, table_name):
+    options = create_call_options(shared_cluster.endpoints)
+    with flight.connect(shared_cluster.endpoints.flight_uris[0]) as client:
         for statement in [f"CREATE TABLE {table_name} AS SELECT 7 AS id", f"FROM {table_name}"]:
-            command = encode_command("CommandStatementQuery", encode_field(1, statement.encode()))
-            info = client.get_flight_info(flight.FlightDescriptor.for_command(command), options)
-        rows = client.do_get(info.endpoints[0].ticket, options).read_all()
-    assert rows.to_pylist() == [{"id": 7}]
+            info = client.get_flight_info(describe_query(statement), options)
+        ticket = info.endpoints[0].ticket
+        assert client.do_get(ticket, options).read_all().to_pylist() == [{"id": 7}]
+        with pytest.raises(KeyError, match="can be fetched once"):
+            client.do_get(ticket, options)
+
+
+def test_failover_before_the_fetch_repeats_a_catalog_call_and_reports_a_query(cluster):
+    cluster.execute("CREATE TABLE events (id BIGINT)")
+    options = create_call_options(cluster.endpoints)
+    standby_uri = cluster.endpoints.flight_uris[1 - cluster.get_active_gateway_index()]
+    get_tables = flight.FlightDescriptor.for_command(encode_command("CommandGetTables"))
+    with flight.connect(standby_uri) as client:
+        catalog_ticket, query_ticket = (
+            client.get_flight_info(descriptor, options).endpoints[0].ticket
+            for descriptor in [get_tables, describe_query("FROM events")]
+        )
+        cluster.kill_process(cluster.get_active_gateway())
+        assert cluster.execute("FROM events") == []
+        tables = client.do_get(catalog_ticket, options).read_all()
+        assert tables["table_name"].to_pylist() == ["events"]
+        with pytest.raises(flight.FlightUnavailableError, match="failed over"):
+            client.do_get(query_ticket, options)

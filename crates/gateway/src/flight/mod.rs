@@ -8,6 +8,7 @@ mod catalog;
 mod negotiation;
 mod session;
 mod statement;
+mod ticket;
 mod transaction;
 mod upload;
 
@@ -228,12 +229,8 @@ impl FlightService for Service {
         request: Request<Ticket>,
     ) -> Result<Response<Self::DoGetStream>, Status> {
         let (call, ticket) = Call::split_request(request)?;
-        Ok(Response::new(
-            match negotiation::parse_ticket(&ticket.ticket) {
-                Some(client_id) => negotiation::create_answer(&call, client_id).await?,
-                None => encode_rows(call.session.take_result(&ticket.ticket)?),
-            },
-        ))
+        let ticket = ticket::Ticket::decode(&ticket.ticket)?;
+        Ok(Response::new(ticket.fetch_rows(&call).await?))
     }
 
     async fn do_put(

@@ -4,15 +4,15 @@
 //! the trailers of the `DoGet`, which arrive after the answer, give it its first [`ClientState`].
 
 use arrow_flight::sql::{Command, CommandGetSqlInfo, SqlInfo};
-use arrow_flight::{FlightData, FlightEndpoint, FlightInfo, Ticket};
+use arrow_flight::{FlightData, FlightInfo};
 use futures::{StreamExt, stream};
 use tonic::{Code, Status};
 
+use super::ticket::Ticket;
 use super::transaction::{ClientId, ClientState};
 use super::{Call, ResponseStream, catalog, encode_rows, encode_schema};
 
 pub(super) const USER_AGENT_PREFIX: &str = "ADBC Flight SQL Driver";
-const TICKET_PREFIX: &[u8] = b"negotiate ";
 /// The driver fetches every endpoint in turn, and about 1 header update in 100 is overtaken by its
 /// next request. Each repetition makes it that much less likely that its first write is refused.
 const ENDPOINT_COUNT: usize = 3;
@@ -29,19 +29,13 @@ pub(super) fn is_negotiation(call: &Call, command: &Command) -> bool {
 
 /// Its tickets hold no state, so any gateway can answer them.
 pub(super) async fn create_flight_info(call: &Call) -> Result<FlightInfo, Status> {
-    let client_id = call.sequencer.generate_id();
-    let ticket = Ticket::new([TICKET_PREFIX, &client_id.to_le_bytes()].concat());
+    let ticket = Ticket::Negotiation(ClientId(call.sequencer.generate_id()));
     let rows = catalog::run_catalog_command(call, create_command()).await?;
     Ok(FlightInfo {
         schema: encode_schema(&rows.schema)?,
-        endpoint: vec![FlightEndpoint::new().with_ticket(ticket); ENDPOINT_COUNT],
+        endpoint: vec![ticket.to_endpoint(); ENDPOINT_COUNT],
         ..FlightInfo::new()
     })
-}
-
-pub(super) fn parse_ticket(ticket: &[u8]) -> Option<ClientId> {
-    let bytes = ticket.strip_prefix(TICKET_PREFIX)?.try_into().ok()?;
-    Some(ClientId(u64::from_le_bytes(bytes)))
 }
 
 pub(super) async fn create_answer(

@@ -1,17 +1,20 @@
 //! The state of one client connection. Stock clients send no session cookie, so a connection is a
 //! session.
 
-use std::collections::BTreeMap;
+use std::collections::VecDeque;
 
-use bytes::Bytes;
 use pagelayer_core::Epoch;
 use parking_lot::Mutex;
-use tonic::Status;
+use serde::{Deserialize, Serialize};
 
 use crate::sequencer::{Rows, Session, TransactionId};
 
 /// Beyond this many results that were not fetched, the oldest is dropped.
-const MAX_PENDING_RESULT_COUNT: usize = 64;
+pub(super) const MAX_PENDING_RESULT_COUNT: usize = 64;
+
+/// Random, so that a ticket from before a reconnect never names another result.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct ResultId(pub u64);
 
 #[derive(Default)]
 pub struct FlightSession {
@@ -21,8 +24,7 @@ pub struct FlightSession {
 
 #[derive(Default)]
 struct SessionState {
-    pending_results: BTreeMap<u64, (Bytes, Rows)>,
-    next_result_index: u64,
+    pending_results: VecDeque<(ResultId, Rows)>,
     /// Valid only in its epoch: between two terms, the connection's requests are forwarded.
     open_transaction: Option<(Epoch, Option<TransactionId>)>,
 }
@@ -38,31 +40,18 @@ impl FlightSession {
         self.state.lock().open_transaction = Some((epoch, transaction_id));
     }
 
-    /// Keeps `rows` for `DoGet`, and returns their ticket.
-    pub(super) fn store_result(&self, rows: Rows) -> Bytes {
-        // Random, so that a ticket from before a reconnect never names another result.
-        let ticket = Bytes::from(pagelayer_core::Token::generate().hash());
-        let mut state = self.state.lock();
-        let index = state.next_result_index;
-        state.next_result_index += 1;
-        state.pending_results.insert(index, (ticket.clone(), rows));
-        if state.pending_results.len() > MAX_PENDING_RESULT_COUNT {
-            state.pending_results.pop_first();
+    /// Keeps `rows` for `DoGet`.
+    pub(super) fn store_result(&self, result_id: ResultId, rows: Rows) {
+        let results = &mut self.state.lock().pending_results;
+        results.push_back((result_id, rows));
+        if results.len() > MAX_PENDING_RESULT_COUNT {
+            results.pop_front();
         }
-        ticket
     }
 
-    pub(super) fn take_result(&self, ticket: &[u8]) -> Result<Rows, Status> {
-        let result = self
-            .state
-            .lock()
-            .pending_results
-            .extract_if(.., |_, (candidate, _)| candidate == ticket)
-            .next();
-        result.map(|(_, (_, rows))| rows).ok_or_else(|| {
-            Status::not_found(format!(
-                "the statement has run, but its rows are gone: a result can be fetched once, on the connection that ran it, while it is among the last {MAX_PENDING_RESULT_COUNT}"
-            ))
-        })
+    pub(super) fn take_result(&self, result_id: ResultId) -> Option<Rows> {
+        let results = &mut self.state.lock().pending_results;
+        let index = results.iter().position(|(id, _)| *id == result_id)?;
+        results.remove(index).map(|(_, rows)| rows)
     }
 }

@@ -5,12 +5,14 @@ use arrow::datatypes::{Schema, SchemaRef};
 use arrow::ipc::reader::StreamReader;
 use arrow::ipc::writer::StreamWriter;
 use arrow_flight::sql::Command;
-use arrow_flight::{FlightDescriptor, FlightEndpoint, FlightInfo, Ticket};
+use arrow_flight::{FlightDescriptor, FlightInfo};
 use bytes::Bytes;
 use pagelayer_core::encoding::StoredFormat;
 use serde::{Deserialize, Serialize};
 use tonic::{Response, Status};
 
+use super::session::ResultId;
+use super::ticket::Ticket;
 use super::transaction::decode_transaction_id;
 use super::{
     Call, catalog, create_invalid_status, create_response, decode_command, encode_schema,
@@ -132,16 +134,29 @@ pub(super) async fn get_flight_info(
     if negotiation::is_negotiation(call, &command) {
         return Ok(Response::new(negotiation::create_flight_info(call).await?));
     }
-    let (rows, row_count, commit_sequence) = match get_query_statement(call, &command)? {
+    let result_id = ResultId(call.sequencer.generate_id());
+    let (rows, ticket, row_count, commit_sequence) = match get_query_statement(call, &command)? {
         Some(statement) => {
             let outcome = statement.execute(call, None).await?;
-            (outcome.rows, outcome.row_count, outcome.commit_sequence)
+            let epoch = call.sequencer.get_epoch();
+            let ticket = Ticket::Statement { result_id, epoch };
+            (
+                outcome.rows,
+                ticket,
+                outcome.row_count,
+                outcome.commit_sequence,
+            )
         }
-        None => (
-            Some(catalog::run_catalog_command(call, command).await?),
-            None,
-            None,
-        ),
+        None => {
+            let rows = catalog::run_catalog_command(call, command).await?;
+            let command = descriptor.cmd.clone();
+            (
+                Some(rows),
+                Ticket::Catalog { result_id, command },
+                None,
+                None,
+            )
+        }
     };
     let mut info = FlightInfo::new()
         .with_total_records(row_count.map_or(-1, |count| count as i64))
@@ -151,9 +166,10 @@ pub(super) async fn get_flight_info(
             .as_ref()
             .map_or_else(|| Schema::empty().into(), |rows| rows.schema.clone()),
     )?;
-    info.endpoint.extend(rows.map(|rows| {
-        FlightEndpoint::new().with_ticket(Ticket::new(call.session.store_result(rows)))
-    }));
+    if let Some(rows) = rows {
+        call.session.store_result(result_id, rows);
+        info.endpoint.push(ticket.to_endpoint());
+    }
     Ok(create_response(info, commit_sequence))
 }
 

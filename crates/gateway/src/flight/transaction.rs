@@ -16,6 +16,7 @@
 use std::fmt;
 
 use bytes::Bytes;
+use serde::{Deserialize, Serialize};
 use tonic::metadata::MetadataMap;
 use tonic::{Response, Status};
 
@@ -26,7 +27,7 @@ const HEADER_NAME: &str = "authorization";
 const SEPARATOR: &str = ";transaction=";
 
 /// Names one ADBC connection, across its gRPC connections.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct ClientId(pub u64);
 
 impl ClientId {
