@@ -3,6 +3,7 @@
 mod cache;
 mod cluster;
 mod compaction;
+pub mod duckdb_metadata;
 mod error;
 mod layers;
 mod lease;
@@ -19,7 +20,7 @@ pub use layers::{
     SupersededPages, VersionScan, diff_page_tables, write_difference_layer, write_layer,
 };
 pub use lease::{Lease, LeaseCredentials, LeaseOptions, SnapshotPin};
-pub use log::{LogWriter, RecoveredLog, Verdict, decide_segment_end, recover_log};
+pub use log::{LogTail, LogWriter, RecoveredLog, Verdict, decide_segment_end, recover_log};
 pub use pagelayer_index::IndexEntry;
 pub use pages::{PageWriter, Upload, UploadFeed};
 pub use verification::{CopyCounts, Verification, verify_database};

@@ -9,7 +9,7 @@
 
 #[path = "../../engine/src/files/dates.rs"]
 mod dates;
-#[path = "../../mount/src/read_ahead/metadata.rs"]
+#[path = "../../client/src/duckdb_metadata.rs"]
 mod duckdb_metadata;
 #[path = "../../storage/src/envelope.rs"]
 mod envelope;

@@ -59,6 +59,7 @@ pub async fn run(context: ProcessContext, options: Options) -> anyhow::Result<()
     )
     .await?;
     let launcher = Arc::new(ProcessLauncher::new(options.engine));
+    launcher.preload_code();
     let host = LocalHost::new(
         context.environment.clone(),
         launcher,

@@ -1,7 +1,7 @@
 //! The replicated log of a database: one writer for each epoch, and recovery between epochs.
 //!
 //! `machine`, `backoff`, `buffer`, `placement` and `evidence` make the protocol's decisions without I/O;
-//! `writer`, `recovery` and `reader` send the requests.
+//! `writer`, `recovery`, `reader` and `tail` send the requests.
 
 mod backoff;
 mod buffer;
@@ -10,6 +10,7 @@ mod machine;
 mod placement;
 mod reader;
 mod recovery;
+mod tail;
 #[cfg(test)]
 mod tests;
 mod writer;
@@ -18,6 +19,7 @@ use std::time::Duration;
 
 pub use evidence::{Verdict, decide_segment_end};
 pub use recovery::{RecoveredLog, recover_log};
+pub use tail::LogTail;
 pub use writer::LogWriter;
 
 /// The time to allow for sending and storing `byte_count` bytes on a slow link.

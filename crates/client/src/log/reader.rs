@@ -60,6 +60,26 @@ impl SegmentReader {
         segment: &LogSegment,
         range: Range<CommitSequence>,
     ) -> Result<Vec<Bytes>> {
+        self.request_records(segment, range, false).await
+    }
+
+    /// Returns records from `position` on that one replica of an open segment holds, if any. They
+    /// may lie above the end that the segment gets.
+    pub async fn poll_batch(
+        &self,
+        segment: &LogSegment,
+        position: CommitSequence,
+    ) -> Result<Vec<Bytes>> {
+        let range = position..CommitSequence(u64::MAX);
+        self.request_records(segment, range, true).await
+    }
+
+    async fn request_records(
+        &self,
+        segment: &LogSegment,
+        range: Range<CommitSequence>,
+        is_polling: bool,
+    ) -> Result<Vec<Bytes>> {
         let segment_id = segment.header.segment_id;
         let request = ReadLog {
             segment_id,
@@ -71,13 +91,16 @@ impl SegmentReader {
         let (cluster, request) = (&self.cluster, &request);
         let attempt = |node_id| async move {
             match cluster.call_node(node_id, request, ATTEMPT_TIMEOUT).await {
-                Ok(Ok(records)) if !records.is_empty() => Ok(records),
+                Ok(Ok(records)) if is_polling || !records.is_empty() => Ok(records),
                 Ok(Ok(_)) => Err(format!("storage node {node_id} lacks it")),
                 Ok(Err(error)) => Err(format!("storage node {node_id}: {error}")),
                 Err(error) => Err(error.to_string()),
             }
         };
-        let nodes = self.list_nodes(segment);
+        let mut nodes = self.list_nodes(segment);
+        if is_polling {
+            nodes.truncate(segment.replicas.len());
+        }
         let (node_id, records) = race_nodes(nodes.clone(), HEDGE_DELAY, attempt)
             .await
             .map_err(|failures| describe_failures(segment_id, range.start, &failures))?;
@@ -166,8 +189,7 @@ impl SegmentReader {
         mut range: Range<CommitSequence>,
     ) -> Result<Vec<Bytes>> {
         let position = range.start;
-        let index = segments.partition_point(|segment| segment.header.first_position <= position);
-        let segment = segments[..index].last().ok_or_else(|| {
+        let segment = find_segment(segments, position).ok_or_else(|| {
             ClientError::Rejected(format!("log position {position} has been trimmed"))
         })?;
         range.end = range.end.min(segment.end_position.unwrap_or(range.end));
@@ -179,6 +201,15 @@ impl SegmentReader {
             }
         }
     }
+}
+
+/// Returns the one of the contiguous `segments` that holds `position`, or else will.
+pub(super) fn find_segment(
+    segments: &[LogSegment],
+    position: CommitSequence,
+) -> Option<&LogSegment> {
+    let index = segments.partition_point(|segment| segment.header.first_position <= position);
+    segments[..index].last()
 }
 
 fn describe_failures(

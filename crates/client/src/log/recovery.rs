@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::StreamExt;
-use futures::stream::{BoxStream, FuturesUnordered};
+use futures::stream::{self, BoxStream, FuturesUnordered};
 use pagelayer_core::{CommitSequence, DatabaseId, Epoch, NodeId};
 use pagelayer_rpc::protocol::metadata::{GatewayGrant, LogSegment};
 use pagelayer_rpc::protocol::storage::{FenceLog, RepairLog, ReplicaState, StorageError};
@@ -19,7 +19,7 @@ use tokio::time::{Instant, sleep};
 
 use super::machine::LogMachine;
 use super::reader::SegmentReader;
-use super::{LogWriter, Verdict, decide_segment_end, get_transfer_time};
+use super::{LogTail, LogWriter, Verdict, decide_segment_end, get_transfer_time};
 use crate::cluster::race_nodes;
 use crate::{ClientError, Cluster, Result};
 
@@ -52,6 +52,23 @@ impl RecoveredLog {
         self.reader
             .clone()
             .stream_records(self.segments.clone(), range)
+    }
+
+    /// Like [`Self::stream_records`], but reads only the records that `tail` lacks.
+    pub fn stream_records_with_tail(
+        &self,
+        position: CommitSequence,
+        tail: LogTail,
+    ) -> BoxStream<'static, Result<(CommitSequence, Bytes)>> {
+        let records = tail.into_records(&self.segments, position..self.end_position);
+        let record_count = records.len() as u64;
+        metrics::counter!("pagelayer_log_recovered_records_total", "source" => "standby")
+            .increment(record_count);
+        let next_position = CommitSequence(position.0 + record_count);
+        metrics::counter!("pagelayer_log_recovered_records_total", "source" => "storage")
+            .increment(self.end_position.0.saturating_sub(next_position.0));
+        let remainder = self.stream_records(next_position);
+        stream::iter(records).map(Ok).chain(remainder).boxed()
     }
 }
 

@@ -35,6 +35,7 @@ use super::*;
 /// value to `net.core.wmem_max`.
 const SOCKET_BUFFER_BYTES: usize = 4 << 20;
 const BINARY_NAME: &str = "pagelayer-engine";
+const LIBRARY_NAME: &str = "libduckdb.so";
 const DEFAULT_VACUUM_PERCENT: u8 = 2;
 const LOWEST_PRIORITY: i32 = 19;
 const DEFAULT_REOPEN_ROWS: u64 = 2_000_000_000;
@@ -72,11 +73,28 @@ impl ProcessLauncher {
         };
         if !binary.is_file() {
             return Err(EngineError::fatal(format!(
-                "{} is missing: install {BINARY_NAME} and libduckdb.so beside pagelayer",
+                "{} is missing: install {BINARY_NAME} and {LIBRARY_NAME} beside pagelayer",
                 binary.display()
             )));
         }
         Ok(binary)
+    }
+
+    /// Reads the engine's code into the kernel's page cache in the background, so that a standby's
+    /// first engine does not wait for the disk.
+    pub fn preload_code(&self) {
+        let Ok(binary) = self.find_binary() else {
+            return;
+        };
+        let read_files = move || {
+            // A static build has no library.
+            let paths = [binary.with_file_name(LIBRARY_NAME), binary];
+            for mut file in paths.iter().flat_map(std::fs::File::open) {
+                let _ = io::copy(&mut file, &mut io::sink());
+            }
+        };
+        // A failure costs only time.
+        let _ = std::thread::Builder::new().spawn(read_files);
     }
 
     /// Starts a process that has no database yet.

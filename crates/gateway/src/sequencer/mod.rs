@@ -55,6 +55,7 @@ use self::connections::ConnectionPool;
 pub use self::error::{Result, SequencerError};
 use self::keys::Keys;
 pub use self::options::Options;
+pub(crate) use self::protected::PROTECTED_TABLES;
 use self::protected::ProtectedTables;
 pub(crate) use self::record::get_batch_bytes;
 use self::seal::Sealer;
@@ -103,7 +104,14 @@ impl Sequencer {
         let mut connection = connections.acquire().await?;
         let protected = ProtectedTables::new(&mut *connection, store.lineage()).await?;
         let backlog = Backlog::new(options.max_backlog_size.as_u64() as usize);
-        let recovered = recovery::recover(&*store, &mut *connection, &protected, &backlog).await?;
+        let recovered = recovery::recover(
+            &environment,
+            &*store,
+            &mut *connection,
+            &protected,
+            &backlog,
+        )
+        .await?;
         connections.release(connection);
         let sequencer = Self(Arc::new(State {
             spool_space: SpoolSpace::new(environment.clone(), spool_disk),

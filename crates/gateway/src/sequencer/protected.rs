@@ -22,6 +22,7 @@ use crate::engine::{
 /// The suffix is the format version.
 pub const PROGRESS_TABLE: &str = "append_progress_v1";
 pub const KEY_TABLE: &str = "idempotency_keys_v1";
+pub const PROTECTED_TABLES: [&str; 2] = [PROGRESS_TABLE, KEY_TABLE];
 const KEY_COLUMNS: [&str; 6] = [
     "hash_high",
     "hash_low",
@@ -55,7 +56,7 @@ impl ProtectedTables {
         let mut exist = false;
         for batch in connection.execute_trusted(&sql, None).await? {
             for name in read_strings(&batch, 0)?.iter().flatten() {
-                let is_known = [PROGRESS_TABLE, KEY_TABLE].contains(&name);
+                let is_known = PROTECTED_TABLES.contains(&name);
                 let is_other_version = ["append_progress_v", "idempotency_keys_v"]
                     .iter()
                     .any(|prefix| name.starts_with(prefix));

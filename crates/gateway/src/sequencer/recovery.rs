@@ -6,14 +6,14 @@
 use std::collections::BTreeMap;
 
 use futures::TryStreamExt;
-use pagelayer_core::{Checksum, CommitSequence};
+use pagelayer_core::{Checksum, CommitSequence, Environment};
 
 use super::backlog::{Backlog, PendingAppend};
 use super::keys::CommittedKey;
 use super::protected::ProtectedTables;
 use super::record::RecordHeader;
 use super::{Result, SequencerError};
-use crate::engine::EngineConnection;
+use crate::engine::{EngineConnection, TableName};
 use crate::store::{SequencerRecord, Store};
 
 /// The commit sequence in a key's row until the number is known.
@@ -28,34 +28,79 @@ pub struct Recovered {
 }
 
 pub async fn recover(
+    environment: &Environment,
     store: &dyn Store,
     connection: &mut dyn EngineConnection,
     protected: &ProtectedTables,
     backlog: &Backlog,
 ) -> Result<Recovered> {
     let has_protected_tables = protected.check_exist(connection).await?;
-    let (mut progress, mut stored_keys) = Default::default();
+    let mut progress = BTreeMap::new();
     if has_protected_tables {
         progress = protected.read_progress(connection).await?;
-        stored_keys = protected.read_keys(connection).await?;
     }
-    // Of a key's rows, the last in this order is kept.
-    stored_keys.sort_unstable_by_key(|key| {
-        (
-            key.record.hash,
-            key.record.clock_seconds,
-            key.commit_sequence,
-        )
-    });
-    let mut keys: BTreeMap<_, _> = stored_keys
-        .into_iter()
-        .map(|key| (key.record.hash, key))
-        .collect();
+    let load_keys = async {
+        if !has_protected_tables {
+            return Ok(BTreeMap::new());
+        }
+        let rows = protected.read_keys(connection).await?;
+        Ok(environment.run_blocking(|| index_keys(rows)).await)
+    };
+    let (mut keys, (logged_keys, mut last_commit_sequence)) =
+        futures::try_join!(load_keys, replay_records(store, &progress, backlog))?;
     let unsequenced = keys
         .values()
         .filter(|key| key.commit_sequence == UNKNOWN_SEQUENCE);
     let unsequenced_hashes: Vec<_> = unsequenced.map(|key| key.record.hash).collect();
+    keys.extend(logged_keys.into_iter().map(|key| (key.record.hash, key)));
 
+    // A statement without a commit record was never acknowledged. It gets one now, ahead of every
+    // write that can see it, so that each later recovery finds the same commit sequence.
+    let unlogged_keys: Vec<_> = (unsequenced_hashes.iter().map(|hash| keys[hash]))
+        .filter(|key| key.commit_sequence == UNKNOWN_SEQUENCE)
+        .map(|key| key.record)
+        .collect();
+    let mut position = UNKNOWN_SEQUENCE;
+    if !unlogged_keys.is_empty() {
+        let header = RecordHeader::Commit {
+            keys: unlogged_keys,
+        };
+        position = store.append_record(SequencerRecord::encode(&header.encode()))?;
+    }
+    let mut unsequenced_keys = Vec::new();
+    for hash in unsequenced_hashes {
+        let key = keys.get_mut(&hash).expect("no key is removed");
+        if key.commit_sequence == UNKNOWN_SEQUENCE {
+            key.commit_sequence = position;
+        }
+        last_commit_sequence = last_commit_sequence.max(key.commit_sequence);
+        unsequenced_keys.push(*key);
+    }
+    Ok(Recovered {
+        has_protected_tables,
+        keys,
+        unsequenced_keys,
+        last_commit_sequence,
+    })
+}
+
+/// Of a key's rows, keeps the one with the highest clock value and commit sequence.
+fn index_keys(mut rows: Vec<CommittedKey>) -> BTreeMap<Checksum, CommittedKey> {
+    rows.sort_unstable_by_key(|key| {
+        // The order of `Checksum`, with a faster comparison.
+        let hash = u128::from_be_bytes(key.record.hash.0);
+        (hash, key.record.clock_seconds, key.commit_sequence)
+    });
+    rows.into_iter().map(|key| (key.record.hash, key)).collect()
+}
+
+/// Queues the pending appends. Returns the keys of all records in log order, and the last position.
+async fn replay_records(
+    store: &dyn Store,
+    progress: &BTreeMap<TableName, CommitSequence>,
+    backlog: &Backlog,
+) -> Result<(Vec<CommittedKey>, CommitSequence)> {
+    let mut keys = Vec::new();
     let mut last_commit_sequence = CommitSequence(0);
     let mut records = store.take_recovered_records();
     while let Some((position, record)) = records.try_next().await? {
@@ -86,43 +131,10 @@ pub async fn recover(
                 Vec::from_iter(key)
             }
         };
-        for record in record_keys {
-            keys.insert(
-                record.hash,
-                CommittedKey {
-                    record,
-                    commit_sequence: position,
-                },
-            );
-        }
+        keys.extend(record_keys.into_iter().map(|record| CommittedKey {
+            record,
+            commit_sequence: position,
+        }));
     }
-
-    // A statement without a commit record was never acknowledged. It gets one now, ahead of every
-    // write that can see it, so that each later recovery finds the same commit sequence.
-    let unlogged_keys: Vec<_> = (unsequenced_hashes.iter().map(|hash| keys[hash]))
-        .filter(|key| key.commit_sequence == UNKNOWN_SEQUENCE)
-        .map(|key| key.record)
-        .collect();
-    let mut position = UNKNOWN_SEQUENCE;
-    if !unlogged_keys.is_empty() {
-        let header = RecordHeader::Commit {
-            keys: unlogged_keys,
-        };
-        position = store.append_record(SequencerRecord::encode(&header.encode()))?;
-    }
-    let mut unsequenced_keys = Vec::new();
-    for hash in unsequenced_hashes {
-        let key = keys.get_mut(&hash).expect("no key is removed");
-        if key.commit_sequence == UNKNOWN_SEQUENCE {
-            key.commit_sequence = position;
-        }
-        last_commit_sequence = last_commit_sequence.max(key.commit_sequence);
-        unsequenced_keys.push(*key);
-    }
-    Ok(Recovered {
-        has_protected_tables,
-        keys,
-        unsequenced_keys,
-        last_commit_sequence,
-    })
+    Ok((keys, last_commit_sequence))
 }

@@ -10,6 +10,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use anyhow::Context;
+use pagelayer_client::LogTail;
 use pagelayer_core::{DatabaseId, Epoch};
 use pagelayer_rpc::protocol::metadata::{GatewayGrant, ReleaseGateway};
 use tokio::time::{Instant, timeout};
@@ -47,6 +48,7 @@ impl Gateway {
         &self,
         database_id: DatabaseId,
         grant: GatewayGrant,
+        log_tail: LogTail,
         failed_start_count: u32,
     ) -> TermOutcome {
         let context = &self.0.context;
@@ -68,7 +70,12 @@ impl Gateway {
             .stall_timeout
             .saturating_mul(START_TIMEOUT_FACTOR << failed_start_count);
         let start = async {
-            let start = shutdown.run_until_cancelled(self.start_term(database_id, &grant, &signal));
+            let start = shutdown.run_until_cancelled(self.start_term(
+                database_id,
+                &grant,
+                log_tail,
+                &signal,
+            ));
             timeout(start_timeout, start)
                 .await
                 .map_err(|_| format!("recovery did not complete within {start_timeout:?}"))?
@@ -101,6 +108,7 @@ impl Gateway {
         &self,
         database_id: DatabaseId,
         grant: &GatewayGrant,
+        log_tail: LogTail,
         signal: &TermSignal,
     ) -> anyhow::Result<Arc<ActiveTerm>> {
         let context = &self.0.context;
@@ -116,6 +124,7 @@ impl Gateway {
             grant,
             context.host.get_database_path(),
             self.0.cache.clone(),
+            log_tail,
             signal.clone(),
         );
         let store = Arc::new(store.await?);

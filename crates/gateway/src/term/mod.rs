@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use active::{ActiveTerm, TermOutcome};
 pub use host::{EngineHost, LocalHost};
-use pagelayer_client::{ClientError, Cluster, PageCache};
+use pagelayer_client::{ClientError, Cluster, LogTail, PageCache};
 use pagelayer_core::disk::Disk;
 use pagelayer_core::{DatabaseId, SnapshotRecord};
 use pagelayer_rpc::Router;
@@ -26,9 +26,11 @@ use pagelayer_rpc::protocol::metadata::{
 };
 use parking_lot::Mutex;
 use tokio::sync::watch;
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::sequencer::{self, Sequencer, SequencerError};
 use crate::term_signal::retry_operation;
+use crate::volume::Standby;
 
 /// How soon a standby notices a released lease.
 const STANDBY_POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -50,6 +52,10 @@ pub struct TermOptions {
     /// Memory for pages that the engine has recently read or written.
     #[arg(long, value_name = "SIZE", default_value = "512MiB")]
     pub cache_size: bytesize::ByteSize,
+    /// Memory in which a standby keeps the log since the last seal, which shortens a takeover. With
+    /// 0, a standby does not read the log.
+    #[arg(long, value_name = "SIZE", default_value = "1GiB")]
+    pub standby_log_size: bytesize::ByteSize,
     /// Give way to a standby when the engine does not answer, or the storage nodes accept nothing,
     /// for this long.
     #[arg(long, value_name = "DURATION", default_value = "10s", value_parser = humantime::parse_duration)]
@@ -125,11 +131,15 @@ impl Gateway {
         };
         let database_id = database_id?;
         let mut failed_start_count = 0;
-        while let Some(grant) = shutdown
-            .run_until_cancelled(self.acquire_lease(database_id))
+        while let Some(result) = shutdown
+            .run_until_cancelled(self.stand_by(database_id))
             .await
         {
-            let delay = match self.run_term(database_id, grant?, failed_start_count).await {
+            let (grant, log_tail) = result?;
+            let delay = match self
+                .run_term(database_id, grant, log_tail, failed_start_count)
+                .await
+            {
                 TermOutcome::Replaced => {
                     failed_start_count = 0;
                     Duration::ZERO
@@ -165,6 +175,29 @@ impl Gateway {
             }
         })
         .await
+    }
+
+    /// Waits for the lease, and meanwhile prepares the takeover in a task that it never waits for.
+    async fn stand_by(
+        &self,
+        database_id: DatabaseId,
+    ) -> Result<(GatewayGrant, LogTail), ClientError> {
+        let log_limit = self.0.context.term_options.standby_log_size;
+        let standby = Standby::new(
+            self.cluster(),
+            database_id,
+            &self.0.cache,
+            log_limit.as_u64(),
+        );
+        let (gateway, follower) = (self.clone(), standby.clone());
+        let _preparation = AbortOnDropHandle::new(tokio::spawn(async move {
+            let is_standby = |state: &_| matches!(state, GatewayState::Standby { .. });
+            // The gateway holds the sender.
+            drop(gateway.watch_state().wait_for(is_standby).await);
+            follower.follow_database().await;
+        }));
+        let grant = self.acquire_lease(database_id).await?;
+        Ok((grant, standby.into_log_tail()))
     }
 
     async fn acquire_lease(&self, database_id: DatabaseId) -> Result<GatewayGrant, ClientError> {

@@ -18,6 +18,8 @@ pub(crate) mod record;
 mod recovery;
 mod seal;
 mod snapshot_files;
+mod standby;
+mod start_pages;
 #[cfg(test)]
 mod tests;
 mod upload;
@@ -34,6 +36,7 @@ use pagelayer_client::{ClientError, Cluster, PageCache, PageWriter, SnapshotRead
 use pagelayer_core::{DatabaseId, Epoch, FileId, FileSizes, Geometry, PageKey, PageRef};
 use pagelayer_rpc::protocol::storage::ReadPriority;
 use parking_lot::Mutex;
+pub use standby::Standby;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use upload::{Job, PageUpload};
 pub use volume_store::VolumeStore;
@@ -264,29 +267,34 @@ impl Volume {
             return self.load_snapshot_page(inode, page_number).await;
         }
         // Each attempt starts from the current state: a seal may have retired the previous one's.
-        let attempt = || async {
-            let location =
-                self.with_file(inode, |file| file.locate_page(self.0.geometry, page_number));
-            let content = match location {
-                Err(error) => return Ok(Err(error)),
-                Ok(Location::Unwritten) => Content::default(),
-                Ok(Location::Version(version)) => version.get_content(),
-                Ok(Location::Snapshot) => {
-                    let file = FileId::Database;
-                    let page = self
-                        .lookup_in_snapshot(PageKey { file, page_number })
-                        .await?;
-                    Content { bytes: None, page }
-                }
-            };
-            Ok(Ok(match (content.bytes, content.page) {
-                (Some(bytes), _) => bytes,
-                (None, Some(page)) => self.fetch_page(page).await?,
-                (None, None) => Bytes::new(),
-            }))
-        };
-        let load = retry_operation("read a page", attempt);
+        let load = retry_operation("read a page", || self.try_load_page(inode, page_number));
         self.0.signal.run(load).await?
+    }
+
+    /// One attempt of [`Self::load_page`], whose failure does not end the term.
+    async fn try_load_page(
+        &self,
+        inode: Inode,
+        page_number: u64,
+    ) -> Result<Result<Bytes, FileError>, ClientError> {
+        let location = self.with_file(inode, |file| file.locate_page(self.0.geometry, page_number));
+        let content = match location {
+            Err(error) => return Ok(Err(error)),
+            Ok(Location::Unwritten) => Content::default(),
+            Ok(Location::Version(version)) => version.get_content(),
+            Ok(Location::Snapshot) => {
+                let file = FileId::Database;
+                let page = self
+                    .lookup_in_snapshot(PageKey { file, page_number })
+                    .await?;
+                Content { bytes: None, page }
+            }
+        };
+        Ok(Ok(match (content.bytes, content.page) {
+            (Some(bytes), _) => bytes,
+            (None, Some(page)) => self.fetch_page(page).await?,
+            (None, None) => Bytes::new(),
+        }))
     }
 
     async fn fetch_page(&self, page: PageRef) -> Result<Bytes, ClientError> {

@@ -4,11 +4,12 @@ use std::convert::Infallible;
 
 use anyhow::Context;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
-use pagelayer_client::RecoveredLog;
+use pagelayer_client::{LogTail, RecoveredLog};
 use pagelayer_core::{CommitSequence, FileId, PageKey, PageRef, RecoveryPoint};
 
 use super::page::PageVersion;
 use super::record::{FileRecord, FragmentAssembler, LogRecord, SequencerRecord};
+use super::start_pages::load_start_pages;
 use super::{FileError, Inode, Volume};
 use crate::term_signal::retry_operation;
 
@@ -33,12 +34,13 @@ impl Volume {
         &self,
         point: &RecoveryPoint,
         log: &RecoveredLog,
+        log_tail: LogTail,
     ) -> anyhow::Result<RecoveredRecords> {
         self.load_recovery_point(point).await?;
         let mut recovered = RecoveredRecords::default();
         let mut retained_bytes = 0;
         let mut assembler = FragmentAssembler::default();
-        let mut records = log.stream_records(point.replay_position());
+        let mut records = log.stream_records_with_tail(point.replay_position(), log_tail);
         while let Some((position, record)) = records.try_next().await? {
             let describe_record = || format!("log position {position}");
             match LogRecord::parse(record).with_context(describe_record)? {
@@ -62,7 +64,21 @@ impl Volume {
         // The log already holds these changes.
         self.0.state.lock().files.take_changes();
         self.0.signal.spawn(self.clone().prefetch_wal_files());
+        self.0.signal.spawn(self.clone().prefetch_start_pages());
         Ok(recovered)
+    }
+
+    /// A standby has cached most of them, unless the log holds a checkpoint. The engine may not
+    /// need a page that fails here.
+    async fn prefetch_start_pages(self) -> Result<(), Infallible> {
+        if let Some(inode) = self.find_file(FileId::Database) {
+            let load_page = |key: PageKey| {
+                let load = self.try_load_page(inode, key.page_number);
+                load.map(|result| result.ok()?.ok())
+            };
+            load_start_pages(&self.0.cache, self.0.geometry, load_page).await;
+        }
+        Ok(())
     }
 
     /// The engine would fetch one page at a time.

@@ -65,6 +65,7 @@ impl Fixture {
             &grant,
             path,
             cache,
+            pagelayer_client::LogTail::new(&self.cluster, 0),
             signal.clone(),
         );
         (store.await.unwrap(), signal)

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use futures::stream::BoxStream;
 use futures::{FutureExt, StreamExt, TryStreamExt, future, stream};
 use pagelayer_client::{
-    Cluster, LogWriter, PageCache, PageWriter, RecoveredLog, SnapshotReader, recover_log,
+    Cluster, LogTail, LogWriter, PageCache, PageWriter, RecoveredLog, SnapshotReader, recover_log,
 };
 use pagelayer_core::{
     CommitSequence, DatabaseId, Epoch, FileId, RaftIndex, SnapshotId, SnapshotRecord,
@@ -31,6 +31,7 @@ use crate::term_signal::TermSignal;
 
 const MAX_PREPARED_CAPTURE_COUNT: usize = 256;
 const MAX_PENDING_SEAL_COUNT: usize = 16;
+const DECODING_CONCURRENCY: usize = 16;
 
 pub struct VolumeStore {
     volume: Volume,
@@ -49,6 +50,7 @@ impl VolumeStore {
         grant: &GatewayGrant,
         database_path: PathBuf,
         cache: PageCache,
+        log_tail: LogTail,
         signal: TermSignal,
     ) -> anyhow::Result<Self> {
         let environment = &cluster.context().environment;
@@ -105,7 +107,7 @@ impl VolumeStore {
         signal.spawn(volume.clone().run_seal_stage(log.clone(), seal_receiver));
 
         let records = (volume
-            .recover_files(&grant.recovery_point, &recovered_log)
+            .recover_files(&grant.recovery_point, &recovered_log, log_tail)
             .await)
             .context("log replay")?;
         environment.crash_point("failover.after_replay").await;
@@ -209,10 +211,21 @@ impl Store for VolumeStore {
                 ))
             });
         let signal = self.signal().clone();
+        let environment = self.volume.0.cluster.context().environment.clone();
+        let decode_record = move |(position, record): (_, SequencerRecord)| {
+            let environment = environment.clone();
+            async move {
+                Ok((
+                    position,
+                    environment.run_blocking(move || record.decode()).await?,
+                ))
+            }
+        };
         stream::iter(records.retained)
             .map(Ok)
             .chain(overflow)
-            .map(|item| item.and_then(|(position, record)| Ok((position, record.decode()?))))
+            .map_ok(decode_record)
+            .try_buffered(DECODING_CONCURRENCY)
             .map_err(move |error| signal.end(format_args!("log replay: {error:#}")))
             .boxed()
     }

@@ -86,6 +86,26 @@ impl Service {
         .await
     }
 
+    pub(super) async fn get_recovery_state(
+        &self,
+        request: GetRecoveryState,
+    ) -> MetadataResult<RecoveryState> {
+        self.read(|state| {
+            let database = state.get_database(request.database_id)?;
+            let snapshot = database.history.get_newest().map(|record| SnapshotView {
+                raft_index: state.raft_index,
+                record: *record,
+                manifest: database.manifest.clone(),
+            });
+            Ok(RecoveryState {
+                snapshot,
+                recovery_point: database.recovery_point,
+                segments: database.segments.clone(),
+            })
+        })
+        .await
+    }
+
     pub(super) async fn get_active_gateway(
         &self,
         request: GetActiveGateway,

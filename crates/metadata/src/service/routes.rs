@@ -58,6 +58,7 @@ pub fn add_routes(router: &mut Router, service: &Arc<Service>) {
         AcquireGateway => acquire_gateway,
         RenewGateway => renew_gateway,
         GetActiveGateway => get_active_gateway,
+        GetRecoveryState => get_recovery_state,
         GetSnapshot => get_snapshot,
         GetLatest => get_latest,
         WatchDatabase => watch_database,

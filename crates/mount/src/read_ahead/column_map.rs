@@ -1,16 +1,11 @@
 //! Which blocks hold each column of each row group. No I/O.
 
-use rustc_hash::FxHashSet;
-
-use super::metadata::{
-    ChainEnd, MAX_CHAIN_PART_COUNT, MetadataBlocks, Pointer, RowGroup, find_row_groups,
-    find_segments, find_tables,
+use pagelayer_client::duckdb_metadata::{
+    MAX_CHAIN_PART_COUNT, MetadataBlocks, Pointer, find_row_groups, find_tables, list_column_blocks,
 };
 
 /// About 30 MiB of memory, for about 300 GB of data. Later chunks are not mapped.
 const MAX_CHUNK_COUNT: usize = 1 << 20;
-/// Enough for the segments of 100 MB of one column in one row group.
-const MAX_COLUMN_PART_COUNT: usize = 8;
 
 /// One column of one row group.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -135,24 +130,4 @@ impl ColumnMap {
             .map_or(self.block_ids.len(), |end| *end as usize);
         &self.block_ids[self.chunk_offsets[index] as usize..end]
     }
-}
-
-fn list_column_blocks(blocks: &MetadataBlocks, row_group: &RowGroup, column: usize) -> Vec<u32> {
-    let end = row_group.columns.get(column + 1).copied();
-    let (bytes, chain_end) =
-        blocks.read_chain(row_group.columns[column], end, MAX_COLUMN_PART_COUNT);
-    // Without a known end, stop after the values and their validity masks. What follows may be the
-    // children of a nested type, or the metadata of a row group that no longer exists.
-    let mut remaining_rows = match (end, chain_end) {
-        (Some(_), ChainEnd::Reached) => u64::MAX,
-        _ => row_group.row_count.saturating_mul(2),
-    };
-    let segments = find_segments(&bytes).take_while(|segment| {
-        let is_included = remaining_rows > 0;
-        remaining_rows = remaining_rows.saturating_sub(segment.row_count);
-        is_included
-    });
-    let mut seen_ids = FxHashSet::default();
-    let block_ids = segments.filter_map(|segment| u32::try_from(segment.block_id?).ok());
-    block_ids.filter(|id| seen_ids.insert(*id)).collect()
 }

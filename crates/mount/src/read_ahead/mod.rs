@@ -5,7 +5,6 @@
 //! for later snapshots, in which most blocks have not moved. See journal/read-ahead.md.
 
 mod column_map;
-mod metadata;
 mod predictor;
 
 use std::sync::Arc;
@@ -15,6 +14,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::StreamExt;
 use pagelayer_client::SnapshotReader;
+use pagelayer_client::duckdb_metadata::{Header, MetadataBlocks, load_block_list};
 use pagelayer_core::{DatabaseId, FileId, Geometry, PageKey, SnapshotId};
 use pagelayer_rpc::protocol::storage::ReadPriority;
 use parking_lot::Mutex;
@@ -24,7 +24,6 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 use crate::inode::InodeUse;
 use crate::services::Services;
 use column_map::ColumnMap;
-use metadata::{ChainEnd, Header, MAX_CHAIN_PART_COUNT, MetadataBlocks, parse_metadata_block_ids};
 use predictor::Predictor;
 
 /// For the whole mount. 6 MiB in flight fill a link of 1.2 GB/s at 5 ms for each page.
@@ -105,27 +104,7 @@ impl DatabaseReadAhead {
 
     /// Returns the header and the ids of all metadata blocks.
     async fn load_block_list(&self, reader: &SnapshotReader) -> Option<(Header, Vec<u64>)> {
-        let load_header = |page_number| {
-            self.load_page(
-                reader,
-                PageKey {
-                    file: FileId::Database,
-                    page_number,
-                },
-            )
-        };
-        let (first, second) = tokio::join!(load_header(1), load_header(2));
-        let header = Header::parse([&first?, &second?])?;
-        let mut blocks = MetadataBlocks::default();
-        loop {
-            match blocks.read_chain(header.free_list, None, MAX_CHAIN_PART_COUNT) {
-                (_, ChainEnd::MissingBlock(id)) => {
-                    let plain = self.load_page(reader, Geometry::block_key(id)).await?;
-                    blocks.0.insert(id, plain);
-                }
-                (free_list, _) => return Some((header, parse_metadata_block_ids(&free_list)?)),
-            }
-        }
+        load_block_list(|key| self.load_page(reader, key)).await
     }
 
     /// Returns the map, and whether all metadata blocks were loaded for it.

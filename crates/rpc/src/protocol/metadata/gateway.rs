@@ -9,7 +9,7 @@ use pagelayer_core::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::define_metadata_request;
+use super::{SnapshotView, define_metadata_request};
 use crate::protocol::storage::SegmentHeader;
 
 /// Creates an empty database without snapshots, or returns the one with this name.
@@ -93,6 +93,21 @@ pub struct GetActiveGateway {
     pub database_id: DatabaseId,
 }
 define_metadata_request!(GetActiveGateway => Option<GatewayInfo>, "get_active_gateway", Reader);
+
+/// What a gateway would recover from now. Only a hint: a takeover relies on its [`GatewayGrant`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RecoveryState {
+    /// The newest committed snapshot, published or not.
+    pub snapshot: Option<SnapshotView>,
+    pub recovery_point: RecoveryPoint,
+    pub segments: Vec<LogSegment>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetRecoveryState {
+    pub database_id: DatabaseId,
+}
+define_metadata_request!(GetRecoveryState => RecoveryState, "get_recovery_state", Administrator);
 
 /// Ends the open segment, if any, at `first_position` and opens the next one there.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -1,11 +1,12 @@
-//! Reads DuckDB's metadata blocks. No I/O.
+//! Reads DuckDB's metadata blocks. The caller does the I/O.
 //!
 //! The serialization does not describe itself, and most of it depends on column types and on the
 //! storage version. So the few records needed are found by their field numbers, which have been
-//! stable since DuckDB 1.0. The result only guides read-ahead: an error cannot change a byte.
+//! stable since DuckDB 1.0. The result only guides prefetching: an error cannot change a byte.
 
 use bytes::Bytes;
-use rustc_hash::FxHashMap;
+use pagelayer_core::{FileId, Geometry, PageKey};
+use rustc_hash::{FxHashMap, FxHashSet};
 
 /// A metadata block holds a checksum and this many parts. A part starts with a pointer to the next.
 const PART_COUNT: usize = 64;
@@ -13,6 +14,8 @@ const WORD_BYTES: usize = 8;
 const NO_PART: u64 = u64::MAX;
 /// Bounds a chain of parts that is damaged or has a cycle: 256 MiB with the default block size.
 pub const MAX_CHAIN_PART_COUNT: usize = 1 << 16;
+/// Enough for the segments of 100 MB of one column in one row group.
+const MAX_COLUMN_PART_COUNT: usize = 8;
 const END_OF_OBJECT: u16 = 0xffff;
 
 /// A position in the metadata. The top byte of `part` is the index within the block.
@@ -25,6 +28,10 @@ pub struct Pointer {
 impl Pointer {
     fn from_part(part: u64) -> Self {
         Self { part, offset: 0 }
+    }
+
+    pub fn block_id(self) -> u64 {
+        get_block_id(self.part)
     }
 }
 
@@ -110,6 +117,36 @@ impl MetadataBlocks {
         }
         (bytes, ChainEnd::Truncated)
     }
+
+    /// Like [`Self::read_chain`], and loads the missing blocks. Fails if `load_page` does.
+    pub async fn load_chain<F: Future<Output = Option<Bytes>>>(
+        &mut self,
+        start: Pointer,
+        end: Option<Pointer>,
+        load_page: impl Fn(PageKey) -> F,
+    ) -> Option<Vec<u8>> {
+        loop {
+            match self.read_chain(start, end, MAX_CHAIN_PART_COUNT) {
+                (_, ChainEnd::MissingBlock(id)) => {
+                    self.0.insert(id, load_page(Geometry::block_key(id)).await?);
+                }
+                (bytes, _) => return Some(bytes),
+            }
+        }
+    }
+}
+
+/// Returns the header and the ids of all metadata blocks.
+pub async fn load_block_list<F: Future<Output = Option<Bytes>>>(
+    load_page: impl Fn(PageKey) -> F,
+) -> Option<(Header, Vec<u64>)> {
+    let file = FileId::Database;
+    let [first, second] = [1, 2].map(|page_number| load_page(PageKey { file, page_number }));
+    let (first, second) = futures::join!(first, second);
+    let header = Header::parse([&first?, &second?])?;
+    let mut blocks = MetadataBlocks::default();
+    let free_list = blocks.load_chain(header.free_list, None, load_page).await?;
+    Some((header, parse_metadata_block_ids(&free_list)?))
 }
 
 /// Returns the ids of all metadata blocks, which follow the free and the shared blocks.
@@ -225,4 +262,29 @@ pub fn find_segments(column: &[u8]) -> impl Iterator<Item = Segment> {
             block_id,
         })
     })
+}
+
+/// Returns the blocks of one column of `row_group`, in row order.
+pub fn list_column_blocks(
+    blocks: &MetadataBlocks,
+    row_group: &RowGroup,
+    column: usize,
+) -> Vec<u32> {
+    let end = row_group.columns.get(column + 1).copied();
+    let (bytes, chain_end) =
+        blocks.read_chain(row_group.columns[column], end, MAX_COLUMN_PART_COUNT);
+    // Without a known end, stop after the values and their validity masks. What follows may be the
+    // children of a nested type, or the metadata of a row group that no longer exists.
+    let mut remaining_rows = match (end, chain_end) {
+        (Some(_), ChainEnd::Reached) => u64::MAX,
+        _ => row_group.row_count.saturating_mul(2),
+    };
+    let segments = find_segments(&bytes).take_while(|segment| {
+        let is_included = remaining_rows > 0;
+        remaining_rows = remaining_rows.saturating_sub(segment.row_count);
+        is_included
+    });
+    let mut seen_ids = FxHashSet::default();
+    let block_ids = segments.filter_map(|segment| u32::try_from(segment.block_id?).ok());
+    block_ids.filter(|id| seen_ids.insert(*id)).collect()
 }
