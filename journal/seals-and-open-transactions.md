@@ -32,8 +32,7 @@ restored. The second engine writes a DuckDB file, the main engine attaches it, a
 again with `SELECT * FROM` that file in the place of its query. Conflict clauses and `RETURNING`
 therefore meet the table as it is at the commit.
 
-## Left open
+## The commit of a large result
 
-The last step copies the result in one transaction, like the commit of a spooled load. If it lasts
-longer than a seal interval while upserts commit, those snapshots carry a WAL. Committing in pieces
-into a hidden table would avoid that for new tables, but not for appends to existing ones.
+Copying the result in one transaction has the problem of the long query again, as has the commit of a
+spooled load. [Staged loads](staged-loads.md) removes it for most tables.

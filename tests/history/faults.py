@@ -63,7 +63,7 @@ FAULT_WEIGHTS = {
 }
 MEAN_GAP_SECONDS = {"gateway": 6, "storage": 3, "metadata": 4, "mount": 4, "cluster": 10}
 CRASH_POINT_GROUPS = {
-    "gateway": ["append", "apply", "statement", "commit", "seal", "log", "failover"],
+    "gateway": ["append", "apply", "statement", "commit", "seal", "log", "failover", "staging"],
     "storage": ["storage", "compaction"],
     "metadata": ["metadata"],
     "mount": ["mount"],

@@ -8,6 +8,7 @@ import pyarrow as pa
 BULK_ROW_COUNT = 130_000
 KEY_COUNT = 5000
 DELAY = "(SELECT count(sleep_ms(1000)))"
+PARTITION_CLAUSE = f"SET (partition_max_rows = {BULK_ROW_COUNT})"
 TABLE_SUFFIXES = ["log", "keyed", "bulk"]
 
 
@@ -66,6 +67,10 @@ def draw_operation(generator, prefix):
     new_key = pa.table({"id": [KEY_COUNT + value], "amount": [value]})
 
     def create_bulk_load(mode):
+        if mode == "append batches":
+            # Each batch exceeds the staging threshold, and so is one step.
+            rows = pa.concat_tables(create_rows(generator, BULK_ROW_COUNT // 2) for _ in range(4))
+            return Operation(f"bulk {mode}", [], bulk, "append", rows)
         return Operation(f"bulk {mode}", [], bulk, mode, create_rows(generator, BULK_ROW_COUNT))
 
     choices = [
@@ -151,8 +156,11 @@ def draw_operation(generator, prefix):
                 outcome="error",
             ),
         ),
+        # Until the table is replaced, a staged load becomes its newest partition.
+        (3, Operation("partition", [f"ALTER TABLE {bulk} {PARTITION_CLAUSE}", insert])),
         (1, "append"),
-        (1, "replace"),
+        (1, "append batches"),
+        (2, "replace"),
     ]
     weights, operations = zip(*choices, strict=True)
     [operation] = generator.choices(operations, weights)
@@ -168,4 +176,5 @@ def apply_locally(connection, operation):
         else:
             connection.execute(f"INSERT INTO {operation.ingest_table} BY NAME FROM incoming")
     for statement in operation.statements:
-        connection.execute(statement)
+        if not statement.endswith(PARTITION_CLAUSE):
+            connection.execute(statement)

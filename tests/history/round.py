@@ -31,6 +31,8 @@ UP_ARGUMENTS = [
     f"--retention={RETENTION_SECONDS}s",
     f"--lease-duration={LEASE_SECONDS}s",
     "--gateway-arg=--max-partitions=3",
+    # Below the size of the bulk loads, and of the result of a long rebuild.
+    "--gateway-arg=--staging-threshold=1MiB",
     # Small caches, so that pinned readers fetch old page versions from the storage nodes.
     "--mount-arg=--memory-cache-size=64MiB",
     "--mount-arg=--disk-cache-size=128MiB",
@@ -38,7 +40,7 @@ UP_ARGUMENTS = [
 # The summary shows that these paths ran. A restart resets a counter, so each is a lower bound.
 PATH_COUNTERS = {
     "mount": ["prefetched_uploads", "peer_pages", "referred_pages", "peer_hedges", "peer_errors"],
-    "gateway": ["repeated_cuts"],
+    "gateway": ["repeated_cuts", "staged_loads"],
 }
 
 

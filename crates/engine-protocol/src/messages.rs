@@ -70,6 +70,8 @@ pub enum Request {
         row_count: u64,
     },
     ListTables,
+    /// For `CreateFromSchema`, the schema.
+    Staging(StagingCommand),
     /// Only for a process without a database. `FetchBatch` then returns the rows.
     ReadFile(Box<ReadFile>),
 }

@@ -11,6 +11,9 @@ pub const PROTECTED_SCHEMA: &str = "__pagelayer";
 /// an object whose name contains [`PROTECTED_SCHEMA`].
 pub const PARTITION_INFIX: &str = "__pagelayer_partition_";
 
+/// The start of the name of a table that holds the rows of an unfinished load.
+pub const STAGING_PREFIX: &str = "__pagelayer_staging_";
+
 /// The option of `ALTER TABLE ... SET` that partitions a table, and of `RESET` that reverts it.
 pub const PARTITION_OPTION: &str = "partition_max_rows";
 
@@ -207,6 +210,46 @@ pub struct SourceQuery {
     pub sql: String,
     /// Its bytes in the statement.
     pub range: std::ops::Range<usize>,
+    /// `None` if a clause follows the query.
+    pub target: Option<QueryTarget>,
+}
+
+/// How a statement stores the rows of its [`SourceQuery`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct QueryTarget {
+    /// The text between the table's name and the query, such as a column list.
+    pub clauses: String,
+    /// The statement is a `CREATE OR REPLACE TABLE`.
+    pub replaces_table: bool,
+}
+
+/// An action on staging tables. Its result is a row count, or `None` if `table` does not allow it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum StagingCommand {
+    /// Counts the rows that a staging table needs from `table`: none from a partitioned one.
+    CountRows { table: TableName },
+    /// Creates `staging` with the DuckDB types of an Arrow schema.
+    CreateFromSchema { staging: TableName },
+    /// Creates `staging` with the definition of `table`.
+    CreateLike {
+        table: TableName,
+        staging: TableName,
+    },
+    /// Appends the rows of `table` at these positions in its scan order to `staging`.
+    CopyRows {
+        table: TableName,
+        staging: TableName,
+        positions: std::ops::Range<u64>,
+    },
+    /// Makes `staging` the newest partition of `table`, or replaces a plain `table` by it, with the
+    /// rows from position `copied_row_count` on. Counts the rows that `table` gains.
+    Attach {
+        table: TableName,
+        staging: TableName,
+        copied_row_count: u64,
+    },
+    /// Drops all other staging tables, and counts them.
+    DropUnused { used_tables: Vec<TableName> },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -16,6 +16,7 @@ mod partition;
 mod reopen;
 mod server;
 mod session;
+mod staging;
 mod tables;
 mod vacuum;
 mod wal_buffer;

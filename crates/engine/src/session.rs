@@ -13,11 +13,11 @@ use crate::bulk_insert::BulkInsert;
 use crate::cast::Caster;
 use crate::database::Database;
 use crate::duckdb::{Connection, Parameters, QueryResult, Statement, TypedName};
-use crate::guard::ApprovedStatement;
+use crate::guard::{ApprovedStatement, check_table_is_writable};
 use crate::interrupt::CallState;
 use crate::output::Output;
 use crate::reopen::DatabaseUse;
-use crate::{partition, tables};
+use crate::{partition, staging, tables};
 
 enum OpenResult {
     Streaming(QueryResult),
@@ -73,6 +73,7 @@ impl Session {
         {
             self.database_use = Some(reopener.start_use());
         }
+        let only_counts = matches!(request, Request::Staging(StagingCommand::CountRows { .. }));
         let is_begin = matches!(request, Request::Begin);
         self.is_in_transaction &= !matches!(request, Request::Commit | Request::Rollback);
         let _call = (!matches!(request, Request::Checkpoint | Request::CastBatch(_)))
@@ -80,8 +81,8 @@ impl Session {
         let result = self.dispatch(request, rows);
         self.is_in_transaction |= is_begin && result.is_ok();
         self.has_failed = result.is_err() || (self.has_failed && !is_begin);
-        if let Ok((Reply::RowCount(row_count), _)) = result {
-            reopener.record_written_rows(row_count);
+        if let (Ok((Reply::RowCount(row_count), _)), false) = (&result, only_counts) {
+            reopener.record_written_rows(*row_count);
         }
         if !self.is_in_transaction && !matches!(self.result, Some(OpenResult::Streaming(_))) {
             self.database_use = None;
@@ -168,6 +169,7 @@ impl Session {
             }
             Request::CreateTable(table, mode) => {
                 let schema = require_rows(rows)?.schema;
+                check_table_is_writable(&tables::resolve_new_table(connection, &table)?)?;
                 self.run_atomically(|| tables::create_table(connection, &table, schema, mode))?;
                 Reply::Done
             }
@@ -195,6 +197,12 @@ impl Session {
                 })?
                 .map_or(Reply::Done, Reply::RowCount),
             Request::ListTables => Reply::Tables(partition::summarize_tables(connection)?),
+            Request::Staging(command) => self
+                .run_atomically(|| {
+                    let schema = rows.map(|rows| rows.schema);
+                    staging::run_command(connection, &self.caster, &command, schema)
+                })?
+                .map_or(Reply::Done, Reply::RowCount),
             Request::Checkpoint => self.checkpoint()?,
         };
         Ok((reply, streams))
@@ -400,6 +408,9 @@ impl Session {
     ) -> EngineResult<Reply> {
         let (definition, schema) =
             tables::describe_table(&self.connection, &self.caster, table)?.unzip();
+        if let Some(definition) = &definition {
+            check_table_is_writable(&definition.name)?;
+        }
         streams.extend(schema.map(Rows::empty));
         Ok(Reply::Table(definition))
     }

@@ -7,8 +7,12 @@ use pagelayer_engine_protocol::types::*;
 
 use crate::cast::Caster;
 use crate::duckdb::{Connection, Input};
-use crate::guard::{check_table_is_writable, create_table_name, resolve_view};
+use crate::guard::{create_table_name, resolve_view};
 use crate::partition::{self, PartitionedTable};
+
+/// Selects one table in a catalog function. The parameters are the parts of its path.
+pub const CATALOG_FILTER: &str =
+    "WHERE database_name = $1 AND schema_name = $2 AND table_name = $3";
 
 /// The partitioned table that `table` names, given that it names no plain table.
 pub fn find_partitioned_table(
@@ -22,7 +26,7 @@ pub fn find_partitioned_table(
 }
 
 /// The table's name, and the path of the base table that has its definition.
-fn find_table(
+pub fn find_table(
     connection: &Connection,
     table: &TableReference,
 ) -> EngineResult<Option<(TableName, Vec<String>)>> {
@@ -87,7 +91,6 @@ pub fn describe_table(
     let Some((name, path)) = find_table(connection, table)? else {
         return Ok(None);
     };
-    check_table_is_writable(&name)?;
     let mut definition = TableDefinition {
         name,
         ..read_definition(connection, &path)?
@@ -106,19 +109,17 @@ pub fn describe_table(
 /// All but `has_non_constant_defaults`. It has no columns if the table was dropped meanwhile.
 pub fn read_definition(connection: &Connection, path: &[String]) -> EngineResult<TableDefinition> {
     let name = TableName::new(&path[0], &path[1], &path[2]);
-    let path: Vec<&str> = path.iter().map(String::as_str).collect();
-    let filter = "WHERE database_name = $1 AND schema_name = $2 AND table_name = $3";
     // One statement, so that all parts come from one version of the catalog.
     let sql = format!(
         "SELECT 'COLUMN', column_name, data_type, is_nullable, column_default, is_generated, column_index
-             FROM system.main.duckdb_columns() {filter}
-         UNION ALL SELECT constraint_type, NULL, NULL, NULL, NULL, NULL, 0 FROM system.main.duckdb_constraints() {filter}
-         UNION ALL SELECT 'INDEX', NULL, NULL, NULL, NULL, NULL, 0 FROM system.main.duckdb_indexes() {filter}
-         UNION ALL SELECT 'TRIGGER', NULL, NULL, NULL, NULL, NULL, 0 FROM system.main.duckdb_triggers() {filter}
+             FROM system.main.duckdb_columns() {CATALOG_FILTER}
+         UNION ALL SELECT constraint_type, NULL, NULL, NULL, NULL, NULL, 0 FROM system.main.duckdb_constraints() {CATALOG_FILTER}
+         UNION ALL SELECT 'INDEX', NULL, NULL, NULL, NULL, NULL, 0 FROM system.main.duckdb_indexes() {CATALOG_FILTER}
+         UNION ALL SELECT 'TRIGGER', NULL, NULL, NULL, NULL, NULL, 0 FROM system.main.duckdb_triggers() {CATALOG_FILTER}
          ORDER BY 7"
     );
     let mut definition = TableDefinition::new(name, Vec::new());
-    for row in connection.query_text(&sql, &path)? {
+    for row in query_catalog(connection, &sql, path)? {
         let get_text = |index: usize| row[index].as_deref().unwrap_or_default();
         match get_text(0) {
             "COLUMN" if get_text(5) == "true" => definition.has_generated_columns = true,
@@ -136,6 +137,55 @@ pub fn read_definition(connection: &Connection, path: &[String]) -> EngineResult
         }
     }
     Ok(definition)
+}
+
+/// 0 if the query has no row.
+pub fn query_number(connection: &Connection, sql: &str) -> EngineResult<u64> {
+    let text = connection.query_text(sql, &[])?.concat().pop().flatten();
+    Ok(text.and_then(|text| text.parse().ok()).unwrap_or(0))
+}
+
+/// Runs a query that has `CATALOG_FILTER`.
+pub fn query_catalog(
+    connection: &Connection,
+    sql: &str,
+    path: &[String],
+) -> EngineResult<Vec<Vec<Option<String>>>> {
+    connection.query_text(sql, &Vec::from_iter(path.iter().map(String::as_str)))
+}
+
+/// The table's CREATE statement from its first parenthesis on: columns, defaults and constraints.
+pub fn read_column_definitions(connection: &Connection, path: &[String]) -> EngineResult<String> {
+    let sql = format!("SELECT sql FROM system.main.duckdb_tables() {CATALOG_FILTER}");
+    let statement = query_catalog(connection, &sql, path)?.concat().pop();
+    let statement = statement.flatten().unwrap_or_default();
+    let tokens = connection.tokenize(&statement)?;
+    let parenthesis = tokens.iter().find(|token| token.is("("));
+    Ok(statement[parenthesis.map_or(0, |token| token.range.start)..].to_owned())
+}
+
+/// Copies the comments of the table at `path` to another table or a view.
+pub fn copy_comments(
+    connection: &Connection,
+    path: &[String],
+    object_type: &str,
+    name_sql: &str,
+) -> EngineResult<()> {
+    let sql = format!(
+        "SELECT NULL, comment FROM system.main.duckdb_tables() {CATALOG_FILTER} AND comment IS NOT NULL
+         UNION ALL SELECT column_name, comment FROM system.main.duckdb_columns() {CATALOG_FILTER} AND comment IS NOT NULL"
+    );
+    for row in query_catalog(connection, &sql, path)? {
+        let target = match &row[0] {
+            Some(column) => format!("COLUMN {name_sql}.{}", quote_identifier(column)),
+            None => format!("{object_type} {name_sql}"),
+        };
+        connection.run(&format!(
+            "COMMENT ON {target} IS {}",
+            quote_string(row[1].as_deref().unwrap_or_default())
+        ))?;
+    }
+    Ok(())
 }
 
 fn get_column_names(schema: &Schema) -> EngineResult<Vec<String>> {
@@ -187,7 +237,6 @@ pub fn create_table(
     mode: CreateMode,
 ) -> EngineResult<()> {
     let name = resolve_new_table(connection, table)?;
-    check_table_is_writable(&name)?;
     let columns: Vec<_> = get_column_names(&schema)?
         .iter()
         .enumerate()

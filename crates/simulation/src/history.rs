@@ -73,6 +73,9 @@ pub struct Events {
     /// Each snapshot that Raft reported as committed.
     pub committed_seals: Vec<(Epoch, SnapshotRecord)>,
     pub compaction_count: u64,
+    /// The model engine's `Attach` commands, and those among them that follow a copy of rows.
+    pub attachment_count: u64,
+    pub rebuild_count: u64,
     /// The storage nodes that were drained and removed, and whose disks are to be erased.
     pub removed_nodes: Vec<String>,
     pub removed_node_count: u64,

@@ -225,6 +225,8 @@ pub fn run_seed(seed: u64) -> Report {
         ("simulated_ms", run.world.now_ms),
         ("messages", run.world.network.state.lock().message_count),
         ("faults", run.injector.fault_count),
+        ("staging_attachments", events.attachment_count),
+        ("staging_rebuilds", events.rebuild_count),
         ("writes", events.writes.len() as u64),
         ("queries", events.queries.len() as u64),
         ("gateway_epochs", events.grants.len() as u64),

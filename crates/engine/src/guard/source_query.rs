@@ -1,8 +1,9 @@
 //! Finds the query of a `CREATE TABLE AS` or an `INSERT ... SELECT`.
 
-use pagelayer_engine_protocol::types::SourceQuery;
+use pagelayer_engine_protocol::types::{QueryTarget, SourceQuery};
 
 use crate::duckdb::Token;
+use crate::partition::Parser;
 
 const QUERY_KEYWORDS: &[&str] = &["select", "from", "with", "pivot", "unpivot", "table"];
 
@@ -44,9 +45,28 @@ pub fn find_source_query(sql: &str, tokens: &[Token]) -> Option<SourceQuery> {
         return None;
     }
     let range = tokens[start].range.start..tokens[end - 1].range.end;
+    let target = find_target(sql, &tokens[verb_index..start])
+        .filter(|_| tokens[end..].iter().all(|token| token.is(";")));
     let sql = match &sql[..tokens[verb_index].range.start] {
         _ if verb_index == 0 => sql[range.clone()].to_owned(),
         common_tables => format!("{common_tables} FROM ({})", &sql[range.clone()]),
     };
-    Some(SourceQuery { sql, range })
+    Some(SourceQuery { sql, range, target })
+}
+
+/// `tokens` reach from the statement's verb to its query.
+fn find_target(sql: &str, tokens: &[Token]) -> Option<QueryTarget> {
+    let prefixes: [&[&str]; 4] = [
+        &["insert", "into"],
+        &["create", "or", "replace", "table"],
+        &["create", "table", "if", "not", "exists"],
+        &["create", "table"],
+    ];
+    let parser = Parser::new(sql, tokens);
+    let prefix = prefixes.iter().find(|words| parser.is_at(0, words))?;
+    let (_, name_end) = parser.parse_name(prefix.len())?;
+    Some(QueryTarget {
+        clauses: parser.get_text(name_end..tokens.len()).to_owned(),
+        replaces_table: prefix.contains(&"replace"),
+    })
 }

@@ -7,9 +7,7 @@ use pagelayer_engine_protocol::types::*;
 use super::registry::{PartitionedTable, list_tables};
 use super::sizes::TableSizes;
 use crate::duckdb::Connection;
-use crate::tables::read_definition;
-
-const CATALOG_FILTER: &str = "WHERE database_name = $1 AND schema_name = $2 AND table_name = $3";
+use crate::tables::{copy_comments, read_column_definitions, read_definition};
 
 /// Makes a plain table the first partition. `path` is its catalog, schema and name.
 pub fn convert_table(
@@ -94,28 +92,8 @@ pub fn drop_table(connection: &Connection, table: &PartitionedTable) -> EngineRe
 
 /// The quoted names of the stored columns.
 pub fn get_column_list(connection: &Connection, table: &PartitionedTable) -> EngineResult<String> {
-    let path = [
-        table.catalog.clone(),
-        table.schema.clone(),
-        table.get_partition_name(table.get_newest_number()),
-    ];
-    let columns = read_definition(connection, &path)?.columns;
+    let columns = read_definition(connection, &table.get_newest_path())?.columns;
     Ok(Vec::from_iter(columns.iter().map(|column| quote_identifier(&column.name))).join(", "))
-}
-
-fn query_newest_partition(
-    connection: &Connection,
-    table: &PartitionedTable,
-    sql: &str,
-) -> EngineResult<Vec<Vec<Option<String>>>> {
-    connection.query_text(
-        sql,
-        &[
-            &table.catalog,
-            &table.schema,
-            &table.get_partition_name(table.get_newest_number()),
-        ],
-    )
 }
 
 /// Creates the empty table `name_sql` with the partitions' columns, defaults and constraints.
@@ -124,49 +102,10 @@ pub fn create_empty_copy(
     table: &PartitionedTable,
     name_sql: &str,
 ) -> EngineResult<()> {
-    let rows = query_newest_partition(
-        connection,
-        table,
-        &format!("SELECT sql FROM system.main.duckdb_tables() {CATALOG_FILTER}"),
-    )?;
-    let sql = rows
-        .into_iter()
-        .flatten()
-        .flatten()
-        .next()
-        .unwrap_or_default();
-    let start = connection
-        .tokenize(&sql)?
-        .iter()
-        .find(|token| token.is("("))
-        .map_or(0, |token| token.range.start);
+    let columns = read_column_definitions(connection, &table.get_newest_path())?;
     connection
-        .run(&format!("CREATE TABLE {name_sql} {}", &sql[start..]))
+        .run(&format!("CREATE TABLE {name_sql} {columns}"))
         .map(drop)
-}
-
-/// Copies the newest partition's comments to another table or a view.
-fn copy_comments(
-    connection: &Connection,
-    table: &PartitionedTable,
-    object_type: &str,
-    name_sql: &str,
-) -> EngineResult<()> {
-    let sql = format!(
-        "SELECT NULL, comment FROM system.main.duckdb_tables() {CATALOG_FILTER} AND comment IS NOT NULL
-         UNION ALL SELECT column_name, comment FROM system.main.duckdb_columns() {CATALOG_FILTER} AND comment IS NOT NULL"
-    );
-    for row in query_newest_partition(connection, table, &sql)? {
-        let target = match &row[0] {
-            Some(column) => format!("COLUMN {name_sql}.{}", quote_identifier(column)),
-            None => format!("{object_type} {name_sql}"),
-        };
-        connection.run(&format!(
-            "COMMENT ON {target} IS {}",
-            quote_string(row[1].as_deref().unwrap_or_default())
-        ))?;
-    }
-    Ok(())
 }
 
 /// Writes the view and the registry row.
@@ -185,22 +124,41 @@ pub fn store_layout(connection: &Connection, table: &PartitionedTable) -> Engine
         table.get_view_sql(),
         branches.join(" UNION ALL ")
     ))?;
-    copy_comments(connection, table, "VIEW", &table.get_view_sql())?;
+    copy_comments(
+        connection,
+        &table.get_newest_path(),
+        "VIEW",
+        &table.get_view_sql(),
+    )?;
     table.insert_row(connection)
 }
 
 /// Adds an empty partition, and stores the layout.
 pub fn roll_table(connection: &Connection, mut table: PartitionedTable) -> EngineResult<()> {
+    let partition = table.get_partition_sql(table.get_newest_number() + 1);
+    create_empty_copy(connection, &table, &partition)?;
+    add_next_partition(connection, &mut table)
+}
+
+/// Makes the table `name_sql`, which has the partitions' definition, the newest partition.
+pub fn attach_partition(
+    connection: &Connection,
+    mut table: PartitionedTable,
+    name_sql: &str,
+) -> EngineResult<()> {
+    let previous_number = table.get_newest_number();
+    let name = quote_identifier(&table.get_partition_name(previous_number + 1));
+    connection.run(&format!("ALTER TABLE {name_sql} RENAME TO {name}"))?;
+    add_next_partition(connection, &mut table)?;
+    drop_empty_partitions(connection, &table, [previous_number])
+}
+
+fn add_next_partition(connection: &Connection, table: &mut PartitionedTable) -> EngineResult<()> {
     let number = table.get_newest_number() + 1;
-    create_empty_copy(connection, &table, &table.get_partition_sql(number))?;
-    copy_comments(
-        connection,
-        &table,
-        "TABLE",
-        &table.get_partition_sql(number),
-    )?;
+    let partition = table.get_partition_sql(number);
+    copy_comments(connection, &table.get_newest_path(), "TABLE", &partition)?;
     table.numbers.push(number);
-    store_layout(connection, &table)
+    store_layout(connection, table)
 }
 
 /// Drops those of `numbers` that are empty, except the newest partition.

@@ -9,6 +9,7 @@ use super::layout::{drop_empty_partitions, get_column_list};
 use super::registry::{PartitionedTable, find_table};
 use super::sizes::TableSizes;
 use crate::duckdb::Connection;
+use crate::tables::query_number;
 
 /// A merged partition holds at most this many times the rows of an even share. Above the partition
 /// limit, some adjacent pair is then always small enough.
@@ -73,10 +74,4 @@ fn choose_pair(
         }
     }
     Ok(None)
-}
-
-/// 0 if the query has no row.
-fn query_number(connection: &Connection, sql: &str) -> EngineResult<u64> {
-    let text = connection.query_text(sql, &[])?.concat().pop().flatten();
-    Ok(text.and_then(|text| text.parse().ok()).unwrap_or(0))
 }

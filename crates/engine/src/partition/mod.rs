@@ -4,7 +4,7 @@
 //! - The registry row, the view and the partitions change in one transaction.
 //! - All partitions have the same definition, without keys, indexes or triggers.
 //! - Writers insert only into the newest partition. It changes only while no writer's transaction is open
-//!   ([`roll_table`]), or in a statement that redefines the table. So dropping an older one
+//!   ([`roll_table`]), or in a transaction that makes the open inserts conflict. So dropping an older one
 //!   never loses a concurrent insert.
 //! - A statement that cannot give the result that it has on a plain table is refused.
 
@@ -16,9 +16,9 @@ mod registry;
 mod sizes;
 mod statement;
 
-pub use clauses::unquote;
+pub use clauses::{Parser, unquote};
 pub use execution::execute;
-pub use layout::{drop_table, list_full_tables, roll_table};
+pub use layout::{attach_partition, create_empty_copy, drop_table, list_full_tables, roll_table};
 pub use merge::merge_partitions;
 pub use registry::{PartitionedTable, find_table, replace_partition_names};
 pub use sizes::summarize_tables;

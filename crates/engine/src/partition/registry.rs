@@ -54,6 +54,11 @@ impl PartitionedTable {
         self.get_reference(self.get_partition_name(self.get_newest_number()))
     }
 
+    pub fn get_newest_path(&self) -> [String; 3] {
+        let name = self.get_partition_name(self.get_newest_number());
+        [self.catalog.clone(), self.schema.clone(), name]
+    }
+
     pub fn has_partition(&self, table: &TableName) -> bool {
         let stem = table
             .name

@@ -63,12 +63,9 @@ pub fn summarize_tables(connection: &Connection) -> EngineResult<Vec<TableSummar
         name: table.name,
     };
     let mut summaries = Vec::from_iter(list_tables(connection, "true")?.into_iter().map(summarize));
-    summaries.extend(
-        sizes
-            .0
-            .into_values()
-            .filter(|table| !table.name.contains(PARTITION_INFIX)),
-    );
+    summaries.extend(sizes.0.into_values().filter(|table| {
+        !table.name.contains(PARTITION_INFIX) && !table.name.starts_with(STAGING_PREFIX)
+    }));
     summaries.sort_by(|left, right| (&left.schema, &left.name).cmp(&(&right.schema, &right.name)));
     Ok(summaries)
 }

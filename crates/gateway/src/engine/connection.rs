@@ -286,11 +286,16 @@ impl EngineConnection for ProcessConnection {
             max_partition_count,
             row_count,
         };
-        match self.call(request, &[]).await?.0 {
-            Reply::RowCount(moved_count) => Ok(Some(moved_count)),
-            Reply::Done => Ok(None),
-            reply => Err(create_reply_error(reply)),
-        }
+        convert_optional_count(self.call(request, &[]).await?.0)
+    }
+
+    async fn run_staging_command(
+        &mut self,
+        command: StagingCommand,
+        schema: Option<SchemaRef>,
+    ) -> EngineResult<Option<u64>> {
+        let streams = Vec::from_iter(schema.map(Rows::empty));
+        convert_optional_count(self.call(Request::Staging(command), &streams).await?.0)
     }
 
     async fn list_tables(&mut self) -> EngineResult<Vec<pagelayer_core::TableSummary>> {
@@ -303,5 +308,13 @@ impl EngineConnection for ProcessConnection {
     fn get_interrupter(&self) -> Interrupter {
         let calls = self.calls.clone();
         Arc::new(move || calls.interrupt())
+    }
+}
+
+fn convert_optional_count(reply: Reply) -> EngineResult<Option<u64>> {
+    match reply {
+        Reply::RowCount(row_count) => Ok(Some(row_count)),
+        Reply::Done => Ok(None),
+        reply => Err(create_reply_error(reply)),
     }
 }

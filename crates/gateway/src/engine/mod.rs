@@ -207,6 +207,13 @@ pub trait EngineConnection: Send + 'static {
         Ok(None)
     }
 
+    /// Runs `command` atomically. Only `CreateFromSchema` takes a `schema`.
+    async fn run_staging_command(
+        &mut self,
+        command: StagingCommand,
+        schema: Option<SchemaRef>,
+    ) -> EngineResult<Option<u64>>;
+
     /// The users' stored tables.
     async fn list_tables(&mut self) -> EngineResult<Vec<pagelayer_core::TableSummary>> {
         Ok(Vec::new())

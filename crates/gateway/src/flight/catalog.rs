@@ -12,7 +12,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use tonic::Status;
 
 use super::{Call, create_invalid_status};
-use crate::engine::{PARTITION_INFIX, PROTECTED_SCHEMA, quote_identifier};
+use crate::engine::{PARTITION_INFIX, PROTECTED_SCHEMA, STAGING_PREFIX, quote_identifier};
 use crate::sequencer::{RequestContext, Rows};
 
 const TABLE_TYPES: [&str; 3] = ["LOCAL TEMPORARY", "TABLE", "VIEW"];
@@ -131,12 +131,14 @@ async fn list_tables(call: &Call, command: CommandGetTables) -> Result<RecordBat
             if((table_catalog, table_schema, table_name) IN (SELECT (database_name, schema_name, view_name) FROM duckdb_views() WHERE contains(sql, $4)),
                 'TABLE', replace(table_type, 'BASE ', ''))
         FROM information_schema.tables
-        WHERE table_schema <> $1 AND NOT contains(table_name, $4) AND table_schema LIKE coalesce($2, '%') ESCAPE '\' AND table_name LIKE coalesce($3, '%') ESCAPE '\'";
+        WHERE table_schema <> $1 AND NOT contains(table_name, $4) AND NOT starts_with(table_name, $5)
+            AND table_schema LIKE coalesce($2, '%') ESCAPE '\' AND table_name LIKE coalesce($3, '%') ESCAPE '\'";
     let parameters = [
         Some(PROTECTED_SCHEMA.to_owned()),
         command.db_schema_filter_pattern.clone(),
         command.table_name_filter_pattern.clone(),
         Some(PARTITION_INFIX.to_owned()),
+        Some(STAGING_PREFIX.to_owned()),
     ];
     let mut builder = command.into_builder();
     for [catalog, schema, table, table_type] in query_text(call, sql, &parameters).await? {

@@ -17,6 +17,7 @@ use super::keys::KeyClaim;
 use super::long_query::LongQuery;
 use super::operation::{Operation, Plan};
 use super::session::ConnectionLease;
+use super::staging::StagingSource;
 use super::state::State;
 use super::transaction::Transaction;
 use super::{Outcome, Result, SequencerError, Session};
@@ -117,6 +118,12 @@ impl State {
         }
         let mut attempts_left = MAX_ATTEMPTS + operations.len();
         let owner = self.locks.create_owner();
+        if let Some(source) = StagingSource::from_loads(self, &request.operations) {
+            if let Some(outcome) = self.try_staged_load(lease, request, owner, source).await? {
+                return Ok(outcome);
+            }
+            first_plan = None;
+        }
         loop {
             let check_long_query = || {
                 long_query
@@ -146,13 +153,18 @@ impl State {
             if let Some(Some(candidate)) = candidate {
                 transaction.ticket.set_restartable(false);
                 if transaction.ticket.must_restart() {
-                    let query =
-                        long_query
-                            .insert(candidate)
-                            .run(self, transaction, lease, cancellation);
-                    if let Some(operation) = query.await? {
-                        (operations, expected) = (vec![operation].into(), Footprint::default());
+                    let query = long_query.insert(candidate);
+                    let Some(operation) = query.run(self, transaction, lease, cancellation).await?
+                    else {
+                        continue;
+                    };
+                    if let Some(source) = StagingSource::from_query(self, lease, query).await?
+                        && let Some(outcome) =
+                            self.try_staged_load(lease, request, owner, source).await?
+                    {
+                        return Ok(outcome);
                     }
+                    (operations, expected) = (vec![operation].into(), Footprint::default());
                     continue;
                 }
             }
@@ -353,7 +365,7 @@ impl Request {
     }
 }
 
-async fn commit_request(
+pub async fn commit_request(
     transaction: Transaction,
     lease: &mut ConnectionLease,
     request: &Request,

@@ -53,7 +53,9 @@ struct CatalogState {
     descriptions: BTreeMap<TableReference, Arc<TableDescription>>,
     time: WriteTime,
     writes: ChangeTimes,
+    modifications: ChangeTimes,
     redefinitions: ChangeTimes,
+    swaps: ChangeTimes,
     version: u64,
     committing_change_count: usize,
     retention: ChangeTimeRetention,
@@ -98,6 +100,15 @@ impl Catalog {
         self.0.lock().redefinitions.has_changed(tables, time)
     }
 
+    /// Whether a write other than an insert has committed.
+    pub fn is_modified_since(&self, tables: &TableSet, time: WriteTime) -> bool {
+        self.0.lock().modifications.has_changed(tables, time)
+    }
+
+    pub fn is_swapped_since(&self, tables: &TableSet, time: WriteTime) -> bool {
+        self.0.lock().swaps.has_changed(tables, time)
+    }
+
     pub fn record_append(&self, tables: &TableSet) {
         let mut state = self.0.lock();
         state.time.0 += 1;
@@ -114,6 +125,8 @@ impl Catalog {
         state.time.0 += 1;
         let time = state.time;
         state.writes.record(&footprint.get_written(), time);
+        state.modifications.record(&footprint.barrier, time);
+        state.swaps.record(&footprint.swapped, time);
         if footprint.changes_catalog {
             state.committing_change_count -= 1;
             state.version += 1;
@@ -135,6 +148,8 @@ impl Catalog {
             return;
         }
         state.writes.by_table.clear();
+        state.modifications.by_table.clear();
         state.redefinitions.by_table.clear();
+        state.swaps.by_table.clear();
     }
 }

@@ -74,6 +74,8 @@ pub struct Footprint {
     pub barrier: TableSet,
     /// The part of `barrier` that is created, altered or dropped.
     pub redefined: TableSet,
+    /// The part of `barrier` that keeps its definition, but whose inserts go to another DuckDB table.
+    pub swapped: TableSet,
     pub changes_catalog: bool,
     pub writes_database: bool,
     /// Leaves temporary objects or settings on its connection.
@@ -138,6 +140,7 @@ impl Footprint {
         self.inserted.extend(&other.inserted);
         self.barrier.extend(&other.barrier);
         self.redefined.extend(&other.redefined);
+        self.swapped.extend(&other.swapped);
         self.changes_catalog |= other.changes_catalog;
         self.writes_database |= other.writes_database;
         self.changes_session |= other.changes_session;

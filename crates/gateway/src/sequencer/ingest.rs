@@ -99,11 +99,12 @@ impl State {
     fn may_append(&self, loads: &[Load]) -> bool {
         let is_append =
             |load: &Load| matches!(load.mode, IngestMode::Append | IngestMode::CreateAppend);
+        let max_bytes = MAX_APPEND_BYTES.min(self.options.staging_threshold.as_u64());
         !self.options.force_statement_path
             && loads
                 .iter()
                 .all(|load| is_append(load) && load.table == loads[0].table)
-            && loads.iter().map(|load| load.rows.size_bytes()).sum::<u64>() <= MAX_APPEND_BYTES
+            && loads.iter().map(|load| load.rows.size_bytes()).sum::<u64>() <= max_bytes
     }
 
     /// Returns a reference that means the same on every connection as `table` does in `session`.

@@ -9,6 +9,7 @@
 //! - If the query reads a table whose barrier the statement holds, the barrier is never released
 //!   in between.
 
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
@@ -28,7 +29,7 @@ use crate::engine::{QueryResult, RESULT_TABLE, SourceQuery, StatementKind, quote
 /// A statement whose query can run in a second engine.
 pub struct LongQuery {
     statement: String,
-    query: SourceQuery,
+    pub query: SourceQuery,
     used_tables: TableSet,
     began_at: WriteTime,
     last_commit_sequence: CommitSequence,
@@ -116,16 +117,29 @@ impl LongQuery {
         lease
             .execute_trusted(&format!("ATTACH {path} AS {name} (READ_ONLY)"), None)
             .await?;
-        let mut sql = self.statement.clone();
-        sql.replace_range(
-            self.query.range.clone(),
-            &format!(" SELECT * FROM {name}.main.{RESULT_TABLE} "),
-        );
         self.result = Some((name, result));
-        Ok(Some(Operation::Statement(Statement {
+        Ok(Some(self.create_operation("")))
+    }
+
+    /// The attached table and its file, once `run` has returned a statement.
+    pub fn get_result(&self) -> (String, &Path) {
+        let (name, result) = self.result.as_ref().expect("the query has run");
+        (format!("{name}.main.{RESULT_TABLE}"), &result.path)
+    }
+
+    /// The statement with a query of the stored result, which ends with `clause`.
+    pub fn create_operation(&self, clause: &str) -> Operation {
+        let mut sql = self.statement.clone();
+        let query = format!(" SELECT * FROM {} {clause} ", self.get_result().0);
+        sql.replace_range(self.query.range.clone(), &query);
+        Operation::Statement(Statement {
             sql,
             parameters: Vec::new(),
-        })))
+        })
+    }
+
+    pub fn holds_barrier(&self) -> bool {
+        !self.barriers.is_empty()
     }
 
     /// Call it once the transaction that writes the result has begun.

@@ -37,7 +37,9 @@ mod seal;
 mod seal_deadline;
 mod session;
 mod spool;
+mod staging;
 mod state;
+mod step_size;
 mod transaction;
 
 use std::sync::Arc;
@@ -136,6 +138,7 @@ impl Sequencer {
             transactions: Default::default(),
             sessions: Default::default(),
             partitions: Default::default(),
+            staging_tables: Default::default(),
             seals: Default::default(),
             lifecycle: Default::default(),
         }));
@@ -144,6 +147,7 @@ impl Sequencer {
         sequencer.start_service("seal", sealer);
         sequencer.start_service("apply", sequencer.0.clone().run_applier());
         sequencer.start_service("merge", sequencer.0.clone().run_merger(seal_interval));
+        sequencer.start_service("staging", sequencer.0.clone().run_staging_cleanup());
         sequencer.start_service("expiry", run_expiry(sequencer.0.clone()));
         Ok(sequencer)
     }

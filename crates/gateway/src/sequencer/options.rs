@@ -30,6 +30,10 @@ pub struct Options {
     /// Above the WAL limit, suspend seals instead of cancelling the blocking transactions.
     #[arg(long)]
     pub suspend_seals_at_wal_limit: bool,
+    /// The size of a load, or of the result of a long query, above which it is written to a staging
+    /// table in short transactions, if its table allows that.
+    #[arg(long, value_name = "SIZE", default_value = "512MiB")]
+    pub staging_threshold: ByteSize,
     /// The partition count of one table above which old partitions are merged.
     #[arg(long, value_name = "COUNT", default_value_t = 32, value_parser = clap::value_parser!(u64).range(2..))]
     pub max_partitions: u64,

@@ -20,15 +20,13 @@ use super::footprint::{Footprint, TableSet};
 use super::locks::LockMode;
 use super::row_groups::ROW_GROUP_ROWS;
 use super::state::State;
+use super::step_size::{TARGET_STEP_DURATION, compute_step_rows};
 use super::{Result, Sequencer, SequencerError};
 use crate::engine::{EngineConnection, TableName, TableReference, quote_identifier};
 
 /// Merge steps start only in this share of the seal interval, right after a checkpoint.
 const MERGE_TIME_SHARE: f64 = 0.2;
 const MAX_MERGE_DURATION: Duration = Duration::from_secs(10);
-/// A barrier or a requested seal waits for the step in progress.
-const TARGET_STEP_DURATION: Duration = Duration::from_millis(250);
-const MAX_STEP_ROWS: u64 = 32 * ROW_GROUP_ROWS;
 const MIN_PRELOADED_DATABASE_ROWS: u64 = 1000 * ROW_GROUP_ROWS;
 const MIN_PRELOADED_TABLE_ROWS: u64 = 100 * ROW_GROUP_ROWS;
 const CONCURRENT_PRELOAD_COUNT: usize = 4;
@@ -166,11 +164,7 @@ impl State {
             .await?
             && Instant::now() < deadline
         {
-            let factor = TARGET_STEP_DURATION.div_duration_f64(duration).min(2.0);
-            let row_group_count = (row_count as f64 * factor) as u64 / ROW_GROUP_ROWS;
-            let is_fast = factor > 1.0;
-            row_count = ((row_group_count + u64::from(is_fast)) * ROW_GROUP_ROWS)
-                .clamp(ROW_GROUP_ROWS, MAX_STEP_ROWS);
+            row_count = compute_step_rows(row_count, duration);
         }
         self.connections.release(connection);
         Ok(())

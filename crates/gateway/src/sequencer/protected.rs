@@ -259,7 +259,7 @@ fn create_integers(values: impl Iterator<Item = u64>) -> ArrayRef {
     Arc::new(UInt64Array::from_iter_values(values))
 }
 
-fn read_integers(batch: &RecordBatch, column_index: usize) -> Result<UInt64Array> {
+pub fn read_integers(batch: &RecordBatch, column_index: usize) -> Result<UInt64Array> {
     let column = cast(batch.column(column_index), &DataType::UInt64)?;
     Ok(column.as_primitive::<UInt64Type>().clone())
 }

@@ -4,9 +4,9 @@
 use std::collections::VecDeque;
 
 use arrow::array::RecordBatch;
-use futures::TryStreamExt;
-use futures::stream::BoxStream;
-use tokio::sync::Semaphore;
+use futures::stream::{self, BoxStream};
+use futures::{StreamExt, TryStreamExt};
+use tokio::sync::{Semaphore, SemaphorePermit};
 
 use super::record::get_batch_bytes;
 use super::{Result, SequencerError};
@@ -32,6 +32,8 @@ impl Default for RowGroupWriter {
     }
 }
 
+type Chunks<'a> = BoxStream<'a, Result<Vec<RecordBatch>>>;
+
 impl RowGroupWriter {
     /// The transaction has inserted `inserted_row_count` rows into `table` already.
     pub async fn append(
@@ -39,38 +41,75 @@ impl RowGroupWriter {
         connection: &mut dyn EngineConnection,
         table: &TableName,
         mut inserted_row_count: u64,
-        mut chunks: BoxStream<'_, Result<Vec<RecordBatch>>>,
+        chunks: Chunks<'_>,
     ) -> Result<()> {
-        let mut buffer = RowBuffer::default();
-        let (mut permit, mut has_ended) = (None, false);
-        loop {
-            while !has_ended {
-                if buffer.size_bytes >= CALL_BYTES {
-                    permit = permit.or_else(|| self.large_writer_permits.try_acquire().ok());
-                    if permit.is_none() || buffer.size_bytes >= LARGE_CALL_BYTES {
-                        break;
-                    }
-                }
-                match chunks.try_next().await? {
-                    Some(batches) => batches.into_iter().for_each(|batch| buffer.push(batch)),
-                    None => has_ended = true,
-                }
-            }
-            if buffer.batches.is_empty() {
-                return Ok(());
-            }
-            let row_count = match inserted_row_count % ROW_GROUP_ROWS {
-                0 if has_ended || buffer.row_count < ROW_GROUP_ROWS => buffer.row_count,
-                0 => buffer.row_count - buffer.row_count % ROW_GROUP_ROWS,
-                filled_count => buffer.row_count.min(ROW_GROUP_ROWS - filled_count),
-            };
-            let result = connection.append(table, buffer.take(row_count)).await;
-            result.map_err(|error| match error.kind {
+        let mut calls = self.split_into_calls(chunks, usize::MAX);
+        while let Some(batches) = calls.take_rows(inserted_row_count).await? {
+            let result = connection.append(table, batches).await;
+            inserted_row_count += result.map_err(|error| match error.kind {
                 EngineErrorKind::NotFound => SequencerError::Conflict(error.message),
                 _ => error.into(),
             })?;
-            inserted_row_count += row_count;
         }
+        Ok(())
+    }
+
+    /// A call ends at the latest with the batch that exceeds `max_bytes`.
+    pub fn split_into_calls<'a>(
+        &'a self,
+        chunks: Chunks<'a>,
+        max_bytes: usize,
+    ) -> CallSplitter<'a> {
+        CallSplitter {
+            large_writer_permits: &self.large_writer_permits,
+            permit: None,
+            batches: chunks
+                .map_ok(|batches| stream::iter(batches).map(Ok))
+                .try_flatten()
+                .boxed(),
+            max_bytes,
+            has_ended: false,
+            buffer: RowBuffer::default(),
+        }
+    }
+}
+
+pub struct CallSplitter<'a> {
+    large_writer_permits: &'a Semaphore,
+    permit: Option<SemaphorePermit<'a>>,
+    batches: BoxStream<'a, Result<RecordBatch>>,
+    max_bytes: usize,
+    has_ended: bool,
+    buffer: RowBuffer,
+}
+
+impl CallSplitter<'_> {
+    /// The rows of the next call in a transaction that has inserted `inserted_row_count` rows.
+    pub async fn take_rows(&mut self, inserted_row_count: u64) -> Result<Option<Vec<RecordBatch>>> {
+        let buffer = &mut self.buffer;
+        while !self.has_ended && buffer.size_bytes <= self.max_bytes {
+            if buffer.size_bytes >= CALL_BYTES {
+                if self.permit.is_none() {
+                    self.permit = self.large_writer_permits.try_acquire().ok();
+                }
+                if self.permit.is_none() || buffer.size_bytes >= LARGE_CALL_BYTES {
+                    break;
+                }
+            }
+            match self.batches.try_next().await? {
+                Some(batch) => buffer.push(batch),
+                None => self.has_ended = true,
+            }
+        }
+        if buffer.batches.is_empty() {
+            return Ok(None);
+        }
+        let row_count = match inserted_row_count % ROW_GROUP_ROWS {
+            0 if self.has_ended || buffer.row_count < ROW_GROUP_ROWS => buffer.row_count,
+            0 => buffer.row_count - buffer.row_count % ROW_GROUP_ROWS,
+            filled_count => buffer.row_count.min(ROW_GROUP_ROWS - filled_count),
+        };
+        Ok(Some(buffer.take(row_count)))
     }
 }
 
@@ -94,8 +133,11 @@ impl RowBuffer {
     fn take(&mut self, row_count: u64) -> Vec<RecordBatch> {
         self.row_count -= row_count;
         let (mut taken, mut missing_count) = (Vec::new(), row_count as usize);
-        while let Some((batch, _)) = self.batches.front_mut() {
+        while let Some((batch, size_bytes)) = self.batches.front_mut() {
             if batch.num_rows() > missing_count {
+                let taken_bytes = *size_bytes / batch.num_rows() * missing_count;
+                *size_bytes -= taken_bytes;
+                self.size_bytes -= taken_bytes;
                 taken.extend((missing_count > 0).then(|| batch.slice(0, missing_count)));
                 *batch = batch.slice(missing_count, batch.num_rows() - missing_count);
                 break;

@@ -369,7 +369,7 @@ impl Sealer {
             return false;
         }
         let error = SequencerError::ResourceExhausted(format!(
-            "the transaction was rolled back: it blocked checkpoints until the WAL exceeded the WAL limit (--wal-limit {})",
+            "the transaction was rolled back: it blocked checkpoints until the WAL exceeded the WAL limit (--wal-limit {}). A load of any size avoids that if it is alone in its transaction and its table is new or partitioned (`pagelayer table partition`)",
             state.options.wal_limit
         ));
         state

@@ -26,6 +26,7 @@ use super::row_groups::RowGroupWriter;
 use super::seal::SealSignals;
 use super::session::SessionRegistry;
 use super::spool::SpoolSpace;
+use super::staging::StagingTables;
 use super::{Options, Outcome, Result, SequencerError};
 use crate::engine::{Engine, QueryRunner};
 use crate::store::Store;
@@ -63,6 +64,7 @@ pub struct State {
     pub transactions: ExplicitTransactions,
     pub sessions: SessionRegistry,
     pub partitions: Partitions,
+    pub staging_tables: StagingTables,
     pub seals: SealSignals,
     pub lifecycle: Lifecycle,
 }

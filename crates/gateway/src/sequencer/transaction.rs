@@ -243,6 +243,11 @@ impl Transaction {
                 "{inserted} was altered, replaced or dropped after this transaction began"
             )));
         }
+        if state.catalog.is_swapped_since(inserted, self.snapshot_time) {
+            return Err(SequencerError::Conflict(format!(
+                "a staged load into {inserted} committed after this transaction began"
+            )));
+        }
         let _gate = self.wait(cancellation, state.commit_gate.read()).await?;
         state.lifecycle.refusal.check()?;
 

@@ -12,12 +12,14 @@ use pagelayer_gateway::engine::*;
 use super::Database;
 use super::files::{Change, Row, Tables, Value};
 use super::rows::{convert_to_batch, convert_to_rows, create_id_batch};
+use super::staging::plan_staging_command;
 use super::statements::{Statement, create_name, matches_condition, parse_name_after};
 
 /// It reports a key, so that its ingests take the statement path. The key is not enforced, so a
 /// write that is applied twice shows as a duplicate row.
 pub const KEYED_TABLE: &str = "ledger";
 const MAX_SCAN_MS: u64 = 512;
+const MAX_STAGING_STEP_MS: u64 = 256;
 
 struct Transaction {
     database: Arc<Database>,
@@ -290,6 +292,30 @@ impl EngineConnection for ModelConnection {
 
     async fn resolve_table(&mut self, table: &TableReference) -> EngineResult<TableName> {
         Ok(create_name(&table.name))
+    }
+
+    async fn run_staging_command(
+        &mut self,
+        command: StagingCommand,
+        _: Option<SchemaRef>,
+    ) -> EngineResult<Option<u64>> {
+        self.database.begin_call().await?;
+        if let StagingCommand::Attach {
+            copied_row_count, ..
+        } = command
+        {
+            let mut events = self.database.history.lock();
+            events.attachment_count += 1;
+            events.rebuild_count += u64::from(copied_row_count > 0);
+        }
+        let Some((row_count, changes)) = plan_staging_command(&self.get_tables(), command) else {
+            return Ok(None);
+        };
+        self.database.random.sleep_up_to(MAX_STAGING_STEP_MS).await;
+        for change in changes {
+            self.make_change(change).await?;
+        }
+        Ok(Some(row_count))
     }
 
     async fn checkpoint(&mut self) -> EngineResult<CheckpointOutcome> {

@@ -3,6 +3,7 @@
 mod connection;
 pub mod files;
 pub mod rows;
+mod staging;
 mod statements;
 
 use std::path::PathBuf;
@@ -55,6 +56,7 @@ impl EngineHost for ModelHost {
         Ok(Arc::new(ModelEngine(Arc::new(Database {
             volume,
             random: self.random.clone(),
+            history: self.history.clone(),
             committed: Mutex::new(files.tables.clone()),
             files: tokio::sync::Mutex::new(files),
             blocking_transaction_count: AtomicUsize::new(0),
@@ -73,6 +75,7 @@ impl EngineHost for ModelHost {
 struct Database {
     volume: Volume,
     random: Random,
+    history: History,
     committed: Mutex<Tables>,
     /// Held during a commit or checkpoint.
     files: tokio::sync::Mutex<Files>,

@@ -79,6 +79,8 @@ pub async fn run_gateway(boot: Boot, history: History, slot: EngineSlot) -> anyh
     if boot.random.draw_bool(0.25) {
         sequencer_options.wal_limit.0 = 256;
     }
+    // The size of a load that has two batches, each with one row.
+    sequencer_options.staging_threshold.0 = boot.random.choose(&[1056, 1056, 8 << 20, 512 << 20]);
     let gateway = Gateway::new(GatewayContext {
         cluster: Cluster::connect(&boot.context),
         database_name: boot.context.config.database.clone(),

@@ -10,6 +10,7 @@ use pagelayer_client::{ClientError, Cluster, Lease, LeaseOptions, SnapshotPin, S
 use pagelayer_core::{
     Checksum, DatabaseId, FileId, PageKey, SnapshotId, SnapshotSelector, TableDigest, encoding,
 };
+use pagelayer_gateway::engine::STAGING_PREFIX;
 use pagelayer_rpc::protocol::metadata::GetLatest;
 use pagelayer_rpc::protocol::storage::ReadPriority;
 use tokio::time::sleep;
@@ -121,10 +122,11 @@ pub async fn read_snapshot(
         "P2: the pages of snapshot {snapshot_id} do not match its digest"
     );
     let files = Files::parse(&pages).with_context(|| format!("P2: snapshot {snapshot_id}"))?;
-    // The other tables are the sequencer's.
+    // The other tables are the sequencer's, like the staging tables.
     let tables = files
         .tables
         .iter()
+        .filter(|(name, _)| !name.starts_with(STAGING_PREFIX))
         .filter(|(_, rows)| rows.first().is_some_and(|row| row.len() == 1));
     let contents = tables.map(|(name, rows)| {
         let mut ids = read_ids(rows);

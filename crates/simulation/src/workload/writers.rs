@@ -15,6 +15,7 @@ use crate::world::Random;
 
 const TABLES: [&str; 4] = ["events", "events", "positions", KEYED_TABLE];
 const MAX_TRANSACTION_MS: u64 = 1500;
+const MAX_BULK_LOAD_ROWS: u64 = 32;
 const MAX_UPLOAD_STEP_MS: u64 = 512;
 /// Too large for the append path, and too large for a spool's memory.
 const BULK_LOAD_BYTES: [usize; 2] = [9 << 20, 17 << 20];
@@ -60,7 +61,9 @@ fn draw_operation(random: &Random, first_id: u64, inserted_rows: &[(String, u64)
             upload.duration = Duration::from_millis(random.draw_in(0..MAX_UPLOAD_STEP_MS));
             upload.padding_bytes = BULK_LOAD_BYTES[usize::from(random.draw_bool(0.1))];
             upload.is_aborted = random.draw_bool(0.25);
-            insert
+            // A staged append needs at least as many rows as its table has.
+            let ids = Vec::from_iter(first_id..first_id + random.draw_in(2..MAX_BULK_LOAD_ROWS));
+            Effect::Insert { table, ids }
         }
         _ => insert.clone(),
     };

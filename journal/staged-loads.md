@@ -1,0 +1,49 @@
+# Staged loads
+
+## Problem
+
+A spooled load was committed in one DuckDB transaction. A committed upsert keeps its share of the
+checkpoint lock until every older transaction has ended, so beside upserts DuckDB refused each
+checkpoint during that commit. In the mixed benchmark, 5 snapshots carried a WAL on tmpfs, and the next
+checkpoint took 5.6 s. With all replicas on one disk, the WAL reached `--wal-limit` and the load of 100
+million rows was cancelled.
+
+## Options
+
+DuckDB 2.0.1 cannot move row groups between tables, or a table between schemas. Rows that are committed
+to a table are visible to stock readers. So rows that are committed in steps must be in another table of
+the same schema, which then takes the target's place or joins its view.
+
+| Option | Result |
+| --- | --- |
+| **Staging table, then a rename or a new partition** | Chosen |
+| **For a plain table, copy its rows to the staging table too** | Chosen while the table has no more rows than the load, which at most doubles the work |
+| Staging table, then `INSERT ... SELECT` into the target | Not built. The last transaction is still proportional to the load |
+| Partition a large plain table by itself, and merge it back later | Not built. `CREATE INDEX` and `rowid` would fail after a load that works today, and readers would see a view |
+| Rebuild a keyed table | Not built. Each checkpoint would write the growing index, and foreign keys refer to the table |
+| Start in one transaction, and stage after the first refused checkpoint | Not built. That seal would wait for the rollback of up to 10 s of rows, whose pages were already uploaded |
+| Delay upserts during the commit | Not built. It is the stall that the gateway exists to avoid |
+
+## Decisions
+
+**A step holds the commit gate** instead of being an ordinary transaction. A seal waits only 750 ms for
+an ordinary one, so a slower step would still make DuckDB refuse the checkpoint. The price is that a seal
+waits for one step. Uploads are awaited outside the gate, one step behind.
+
+**The order of a plain table's rows.** Its existing rows are copied first, so that each writer's order
+holds. Rows that arrive later follow the load's, and are found by their position. Row ids would be
+wrong, because checkpoints change them. Positions are stable under inserts, with one exception: a
+rewrite of the table's last rows can commit after a concurrent insert. So the gateway forgets the
+table's tail whenever it counts the rows. Any other write starts the load again.
+
+**The definition.** The `CREATE TABLE` text of `duckdb_tables()` loses collations inside nested types,
+and DuckDB cannot always parse it (`CHECK (t.a > 0)` under another name). So the copy of a plain table
+comes from `CREATE TABLE AS ... LIMIT 0` and `ALTER`, and the two texts must then be equal. A table
+with any entry in `duckdb_dependencies()` is not rebuilt.
+
+**New tables.** The last transaction runs the original write without rows, and then replaces the empty
+table. `OR REPLACE` of a partitioned table, name conflicts and the name's spelling need no second
+implementation that way.
+
+**Open inserts** into the old table or the old newest partition conflict. That is tracked apart from
+redefinitions, because a long query that reads the table must not fail after an append.
