@@ -5,6 +5,7 @@ import json
 import shutil
 import signal
 import subprocess
+import urllib.parse
 import urllib.request
 from collections.abc import Iterator, Mapping
 from pathlib import Path
@@ -18,7 +19,7 @@ from harness import reaper
 from harness.commands import CommandError, run_cli, run_cli_json
 from harness.endpoints import Endpoints, Rows
 from harness.processes import ProcessGroup
-from harness.tools import get_binary_path, wait_until
+from harness.tools import get_binary_path, is_listening, wait_until
 
 CRASH_POINT_VARIABLE = "PAGELAYER_CRASH_POINT_DIR"
 START_TIMEOUT_SECONDS = 120
@@ -98,7 +99,11 @@ class Cluster(ProcessGroup):
         self, autocommit: bool = True, options: Mapping[str, str] | None = None
     ) -> flight_sql.Connection:
         """Connects with ADBC to the active gateway."""
-        return self.endpoints.connect_writer(self.get_active_gateway_index(), autocommit, options)
+        index = self.get_active_gateway_index()
+        # The lease names a restarted gateway before the new process has opened its ports.
+        uri = urllib.parse.urlsplit(self.endpoints.flight_uris[index])
+        wait_until(lambda: is_listening(uri.hostname or "", uri.port or 0), f"{uri.netloc} is open")
+        return self.endpoints.connect_writer(index, autocommit, options)
 
     def execute(self, *statements: str) -> Rows:
         """Runs each statement on the gateway, and returns the rows of the last."""

@@ -3,13 +3,12 @@
 import contextlib
 import json
 import secrets
-import socket
 import subprocess
 from collections.abc import Iterator
 
 from harness.membership import reserve_address
 from harness.processes import ProcessGroup
-from harness.tools import wait_until
+from harness.tools import is_listening, wait_until
 
 BUCKET_NAME = "backups"
 
@@ -30,12 +29,7 @@ def run_s3_server(weed_binary: str) -> Iterator[dict[str, str]]:
         command += [f"-s3.config={config_path}", "-s3.port.iceberg=0", "-master.telemetry=false"]
         command += ["-master.volumeSizeLimitMB=1024", "-volume.max=100"]
         group.spawn_process("weed", command + [f"-{flag}={port}" for flag, port in ports.items()])
-
-        def is_listening() -> bool:
-            with socket.socket() as probe:
-                return probe.connect_ex(("127.0.0.1", ports["s3.port"])) == 0
-
-        wait_until(is_listening, "the S3 port is open")
+        wait_until(lambda: is_listening("127.0.0.1", ports["s3.port"]), "the S3 port is open")
         master_address = f"127.0.0.1:{ports['master.port']}.{ports['master.port.grpc']}"
         subprocess.run(
             [weed_binary, "shell", f"-master={master_address}"],

@@ -3,6 +3,7 @@
 import contextlib
 import http.client
 import os
+import socket
 import subprocess
 import sys
 import time
@@ -37,6 +38,11 @@ def wait_until(
             raise TimeoutError(f"timed out after {timeout_seconds} s waiting until {description}")
         time.sleep(interval_seconds)
     return value
+
+
+def is_listening(host: str, port: int) -> bool:
+    with socket.socket() as probe:
+        return probe.connect_ex((host, port)) == 0
 
 
 def send_get_request(
