@@ -5,7 +5,6 @@ Run it as root: `python -m bench.takeover`. It prints one JSON line.
 
 import argparse
 import contextlib
-import dataclasses
 import json
 import re
 import statistics
@@ -34,8 +33,6 @@ from harness import Cluster
 # With 2,048 rows in each row group, this history has as many row groups as 40 GB.
 HISTORY_SECONDS = 80
 UPSERT_BATCH_ROW_COUNT = 5000
-# Longer than the lease, so that the standby takes over.
-RESTART_DELAY_SECONDS = 3
 SECONDS_BY_UNIT = {"s": 1, "ms": 1e-3, "µs": 1e-6}
 
 
@@ -88,8 +85,8 @@ def run_benchmark(cluster: Cluster, arguments: argparse.Namespace) -> dict[str, 
         reader_thread_count=2,
         is_long_lived=False,
         floor_directory=None,
+        start_time=start,
     )
-    options = dataclasses.replace(options, start_time=start)
     upsert_options = upserts.UpsertOptions(UPSERT_BATCH_ROW_COUNT, arguments.upsert_rows_per_second)
     tasks = [Task(upserts.run_gateway_upserts, (sink, upsert_options))]
     with ThreadPoolExecutor(2) as executor:
@@ -119,7 +116,7 @@ def kill_gateways(cluster: Cluster, arguments: argparse.Namespace, start: float)
         cluster.arm_crash_point(name, "seal.before_commit", "kill")
         cluster.wait_for_process_state(name, "exited")
         fault_times.append(time.time())
-        sleep_until(time.time() + RESTART_DELAY_SECONDS)
+        sleep_until(time.time() + arguments.restart_delay)
         cluster.restart_process(name)
     return fault_times
 
@@ -129,6 +126,7 @@ def main() -> int:
     add = parser.add_argument
     add("--count", type=int, default=3, help="intervals, each with one kill")
     add("--interval", type=float, default=32, help="seconds")
+    add("--restart-delay", type=float, default=3, help="seconds; with 0, no standby takes over")
     add("--delay-ms", type=float, default=5, help="added to each storage request")
     add("--link-megabytes-per-second", type=float, default=250, help="from all storage nodes")
     add("--stored-keys", type=int, default=480_000, help="idempotency keys in the database")
