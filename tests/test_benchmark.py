@@ -45,7 +45,7 @@ def test_two_hosts_drive_a_running_cluster(start_cluster, tmp_path):
     )
     cluster.seal()
 
-    common = [*SMALL_LOAD, *gateway, "--writer-hosts=2", f"--start-time={time.time() + 20}"]
+    common = [*SMALL_LOAD, *gateway, "--writer-hosts=2", f"--start-time={time.time() + 40}"]
     hosts = [
         start_benchmark(
             "host",
