@@ -250,9 +250,11 @@ impl Service {
             timers.check_repair_is_complete(state, delay)?;
             state.check_node_is_unused(node_id)?;
             // Only the node itself knows of the unsettled pages that it has yet to hand over.
+            // `page_count` also covers garbage that awaits freeing, and arrivals since the last pass.
             let report = (timers.get_heartbeat(node_id, node)).map(|heartbeat| &heartbeat.report);
             let is_empty = report.is_some_and(|report| {
-                report.surplus_page_count == 0
+                report.page_count == 0
+                    && report.surplus_page_count == 0
                     && report.missing_page_count.is_some()
                     && report.cluster_version >= state.cluster.placement_version
             });
