@@ -28,7 +28,7 @@ That design left three ways for `rollback()` to leave rows committed:
 | Tell users to turn the warning into an error | Shipped first. The default stayed wrong |
 | Refuse ADBC's user agent unless it echoes the header from `GetSqlInfo` | Covers 1, not 2 |
 | Send the first header in the trailers of that `DoGet` | Chosen for 1 and 2: trailers arrive only after the answer. The update is asynchronous, so the reply lists the same endpoint three times. A late update can then cause a refusal, never a commit |
-| Let the connection remember that it served the `DoGet` | Rejected: a paused gateway serves it after the client's timeout |
+| Let the connection remember that it served the `DoGet` | Rejected at first: a paused gateway serves it after the client's timeout. Added for calls without a deadline; see below |
 | For 3, refuse the first ingest on each new gRPC connection | Rejected: it fails autocommit clients after each failover, and after gRPC closes an idle connection |
 | Give each client an id in its header, and commit the id as an idempotency key in its first `BeginTransaction` | Chosen. The two clients' ingests are identical bytes, so only durable state can tell them apart. Later transactions need no commit, because `EndTransaction` announces `ended`, which is refused on a new connection |
 
@@ -36,12 +36,21 @@ A fourth way was found in review. A connection outlives its gateway's term, and 
 header. After a failover, a `BeginTransaction` that was forwarded, and a failback, it still said "no transaction", and the ingest
 committed. It now counts only in the epoch that recorded it.
 
+Three endpoints were expected to make a wrong refusal a one in a million event, but the delays are not independent: with 100
+runnable threads on 16 cores, one healthy connection was refused in five runs of the test suite. A `DoGet` without `grpc-timeout` can
+lose its answer only with its connection, or when a standby drops it at a failover. So the connection now remembers such a call,
+for that epoch. A client with a fetch timeout still depends on the header.
+
 A client with autocommit on that connects while no gateway answers looks like case 1, and is refused too.
 
 A proxy that answered each ingest with GOAWAY could not reproduce case 3 with the real driver: all 800 ingests failed in
 the client, which does not repeat a started stream. The test replays the stale header instead.
 
 The driver's main branch now sends `transaction_id` with an ingest. An id in the message always takes precedence.
+
+**Tickets.** A gateway that wakes after a pause answers `GetFlightInfo`, learns that it was replaced, and forwards the `DoGet`,
+which failed with `NOT_FOUND`: 12 of 96 runs of one test. Serving the `DoGet` from the old gateway's session would not cover a killed
+gateway. A catalog ticket now holds its command, and a statement's ticket its epoch: 0 of 240 runs.
 
 The same silent reconnect is why a SQL `BEGIN` must end in its own request.
 

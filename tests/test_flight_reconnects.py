@@ -178,9 +178,9 @@ def test_gateway_that_is_active_again_does_not_assume_autocommit(cluster):
     assert cluster.execute("FROM events") == [(2,)]
 
 
-def create_call_options(endpoints):
+def create_call_options(endpoints, timeout_seconds=None):
     header = (b"authorization", f"Bearer {endpoints.token}".encode())
-    return flight.FlightCallOptions(headers=[header])
+    return flight.FlightCallOptions(headers=[header], timeout=timeout_seconds)
 
 
 def describe_query(statement):
@@ -197,6 +197,26 @@ def test_pyarrow_client_writes_without_negotiation(shared_cluster, table_name):
         assert client.do_get(ticket, options).read_all().to_pylist() == [{"id": 7}]
         with pytest.raises(KeyError, match="can be fetched once"):
             client.do_get(ticket, options)
+
+
+@pytest.mark.parametrize("gateway_index", [0, 1])
+def test_driver_that_applies_its_first_header_late_is_served_if_it_got_the_answer(
+    shared_cluster, gateway_index
+):
+    endpoints = shared_cluster.endpoints
+    options = create_call_options(endpoints)
+    transaction_support = encode_command("CommandGetSqlInfo", encode_field(1, bytes([8])))
+    user_agent = [("grpc.primary_user_agent", "ADBC Flight SQL Driver")]
+    with flight.connect(endpoints.flight_uris[gateway_index], generic_options=user_agent) as client:
+        descriptor = flight.FlightDescriptor.for_command(transaction_support)
+        ticket = client.get_flight_info(descriptor, options).endpoints[0].ticket
+        # The gateway cannot know that a client with a deadline has waited for the answer.
+        client.do_get(ticket, create_call_options(endpoints, timeout_seconds=60)).read_all()
+        with pytest.raises(pa.ArrowException, match="open a new connection"):
+            client.get_flight_info(describe_query("SELECT 7 AS id"), options)
+        client.do_get(ticket, options).read_all()
+        info = client.get_flight_info(describe_query("SELECT 7 AS id"), options)
+        assert client.do_get(info.endpoints[0].ticket, options).read_all()["id"][0].as_py() == 7
 
 
 def test_failover_before_the_fetch_repeats_a_catalog_call_and_reports_a_query(cluster):

@@ -55,6 +55,8 @@ struct Call {
     idempotency_key: Option<String>,
     authorization: Authorization,
     is_adbc: bool,
+    /// Whether the client may give up on the reply and keep its connection.
+    has_deadline: bool,
 }
 
 impl Call {
@@ -82,9 +84,10 @@ impl Call {
                 authorization: Authorization::from_metadata(&metadata),
                 is_adbc: metadata.get("user-agent").is_some_and(|user_agent| {
                     user_agent
-                        .as_bytes()
-                        .starts_with(negotiation::USER_AGENT_PREFIX.as_bytes())
+                        .to_str()
+                        .is_ok_and(|text| text.contains(negotiation::DRIVER_NAME))
                 }),
+                has_deadline: metadata.contains_key("grpc-timeout"),
             },
             message,
         ))

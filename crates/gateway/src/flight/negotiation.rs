@@ -2,6 +2,8 @@
 //!
 //! If either call fails, the driver stays in autocommit mode whatever its caller asks for. So only
 //! the trailers of the `DoGet`, which arrive after the answer, give it its first [`ClientState`].
+//! The driver may apply them late, so the connection remembers that state too, if the `DoGet` has no
+//! deadline: its answer is then lost only with the connection.
 
 use arrow_flight::sql::{Command, CommandGetSqlInfo, SqlInfo};
 use arrow_flight::{FlightData, FlightInfo};
@@ -12,9 +14,9 @@ use super::ticket::Ticket;
 use super::transaction::{ClientId, ClientState};
 use super::{Call, ResponseStream, catalog, encode_rows, encode_schema};
 
-pub(super) const USER_AGENT_PREFIX: &str = "ADBC Flight SQL Driver";
+pub(super) const DRIVER_NAME: &str = "ADBC Flight SQL Driver";
 /// The driver fetches every endpoint in turn, and about 1 header update in 100 is overtaken by its
-/// next request. Each repetition makes it that much less likely that its first write is refused.
+/// next request. Each repetition makes it less likely that a client with a fetch timeout is refused.
 const ENDPOINT_COUNT: usize = 3;
 
 fn create_command() -> Command {
@@ -43,6 +45,10 @@ pub(super) async fn create_answer(
     client_id: ClientId,
 ) -> Result<ResponseStream<FlightData>, Status> {
     let rows = catalog::run_catalog_command(call, create_command()).await?;
+    if !call.has_deadline {
+        let epoch = call.sequencer.get_epoch();
+        call.session.set_negotiated_client(epoch, client_id);
+    }
     let state = ClientState::Connected(client_id);
     // tonic sends the metadata of a stream's final status as trailers.
     let trailers =

@@ -7,6 +7,7 @@ use pagelayer_core::Epoch;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
+use super::transaction::ClientId;
 use crate::sequencer::{Rows, Session, TransactionId};
 
 /// Beyond this many results that were not fetched, the oldest is dropped.
@@ -27,6 +28,8 @@ struct SessionState {
     pending_results: VecDeque<(ResultId, Rows)>,
     /// Valid only in its epoch: between two terms, the connection's requests are forwarded.
     open_transaction: Option<(Epoch, Option<TransactionId>)>,
+    /// Valid in its epoch only: a standby drops the reply of a gateway that was replaced.
+    negotiated_client: Option<(Epoch, ClientId)>,
 }
 
 impl FlightSession {
@@ -38,6 +41,15 @@ impl FlightSession {
 
     pub(super) fn set_open_transaction(&self, epoch: Epoch, transaction_id: Option<TransactionId>) {
         self.state.lock().open_transaction = Some((epoch, transaction_id));
+    }
+
+    pub(super) fn get_negotiated_client(&self, epoch: Epoch) -> Option<ClientId> {
+        let (recorded_epoch, client_id) = self.state.lock().negotiated_client?;
+        (recorded_epoch == epoch).then_some(client_id)
+    }
+
+    pub(super) fn set_negotiated_client(&self, epoch: Epoch, client_id: ClientId) {
+        self.state.lock().negotiated_client = Some((epoch, client_id));
     }
 
     /// Keeps `rows` for `DoGet`.

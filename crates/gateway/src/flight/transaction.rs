@@ -107,9 +107,17 @@ impl Authorization {
 }
 
 impl Call {
+    fn get_client_state(&self) -> Option<ClientState> {
+        self.authorization.state.or_else(|| {
+            let epoch = self.sequencer.get_epoch();
+            let client_id = self.session.get_negotiated_client(epoch);
+            client_id.map(ClientState::Connected)
+        })
+    }
+
     /// The transaction of a request whose message names none. `None` means autocommit.
     pub(super) fn get_implicit_transaction(&self) -> Result<Option<TransactionId>, Status> {
-        let Some(state) = self.authorization.state else {
+        let Some(state) = self.get_client_state() else {
             return match self.is_adbc {
                 true => Err(Status::aborted(
                     "no gateway answered while this ADBC connection was opened, or the token was not in its database options, so the driver has disabled transactions and would ignore rollback; the request had no effect: open a new connection",
@@ -135,7 +143,7 @@ impl Call {
     }
 
     pub(super) async fn begin_transaction(&self) -> Result<TransactionId, Status> {
-        if let Some(ClientState::Connected(id)) = self.authorization.state {
+        if let Some(ClientState::Connected(id)) = self.get_client_state() {
             self.sequencer.record_key(id.to_idempotency_key()).await?;
         }
         let transaction_id = self.sequencer.begin_transaction().await?;
