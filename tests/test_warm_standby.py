@@ -10,6 +10,7 @@ from harness import Cluster, wait_until
 
 BATCH_COUNT = 12
 BATCH_BYTES = 1 << 20
+FETCHED_PAGES = "pagelayer_gateway_standby_fetched_pages_total"
 RECOVERED_RECORDS = "pagelayer_log_recovered_records_total"
 
 
@@ -61,7 +62,7 @@ def test_takeover_reads_no_page_from_the_storage_nodes():
         append_batches(cluster)
         standby, snapshot_id = find_standby(cluster), cluster.seal()
         wait_for_metric(cluster, standby, "pagelayer_gateway_standby_snapshot_id", snapshot_id)
-        page_count = cluster.sum_metric("pagelayer_gateway_standby_fetched_pages_total", standby)
+        page_count = cluster.sum_metric(FETCHED_PAGES, standby)
         # The payloads alone have 48 pages.
         assert 0 < page_count < 24
 
@@ -92,3 +93,19 @@ def test_takeover_reads_only_the_records_above_the_standby_log_size(limit_bytes)
         else:
             assert storage_count == 0
         check_batches(cluster)
+
+
+def test_standby_fetches_the_wal_pages_that_the_log_names():
+    with start_cluster() as cluster:
+        cluster.execute("CREATE TABLE events (batch BIGINT PRIMARY KEY, payload BLOB)")
+        standby, snapshot_id = find_standby(cluster), cluster.seal()
+        wait_for_metric(cluster, standby, "pagelayer_gateway_standby_snapshot_id", snapshot_id)
+        page_count = cluster.sum_metric(FETCHED_PAGES, standby)
+        # With a primary key they take the statement path, so the WAL holds them.
+        with connect_writer(cluster) as writer:
+            payloads = [random.Random(index).randbytes(BATCH_BYTES) for index in range(BATCH_COUNT)]
+            writer.ingest("events", pa.table({"batch": range(BATCH_COUNT), "payload": payloads}))
+        wait_for_metric(cluster, standby, FETCHED_PAGES, page_count + 40)
+
+        fail_over(cluster, standby)
+        assert cluster.execute("FROM events ORDER BY batch") == list(enumerate(payloads))

@@ -5,9 +5,14 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures::TryStreamExt;
+use pagelayer_client::LogTail;
 use pagelayer_core::config::Settings;
 use pagelayer_core::{CommitSequence, SnapshotRecord, SnapshotSelector, TableDigest, Timestamp};
-use pagelayer_rpc::protocol::metadata::{AcquireGateway, Acquisition, CreateDatabase, GatewayInfo};
+use pagelayer_rpc::protocol::metadata::{
+    AcquireGateway, Acquisition, CreateDatabase, GatewayInfo, GetRecoveryState, LogSegment,
+    StartLogSegment,
+};
+use pagelayer_rpc::protocol::storage::AppendLog;
 use pagelayer_testing::TestCluster;
 use rand::rngs::SmallRng;
 use rand::{Rng, RngExt, SeedableRng};
@@ -44,6 +49,10 @@ impl Fixture {
     }
 
     async fn start_term(&self) -> (VolumeStore, TermSignal) {
+        self.start_term_with(LogTail::new(&self.cluster, 0)).await
+    }
+
+    async fn start_term_with(&self, log_tail: LogTail) -> (VolumeStore, TermSignal) {
         let request = AcquireGateway {
             database_id: self.database_id,
             gateway: GatewayInfo {
@@ -65,7 +74,7 @@ impl Fixture {
             &grant,
             path,
             cache,
-            pagelayer_client::LogTail::new(&self.cluster, 0),
+            log_tail,
             signal.clone(),
         );
         (store.await.unwrap(), signal)
@@ -366,4 +375,68 @@ async fn replaced_term_can_neither_append_nor_seal() {
             Ok(Vec::new())
         );
     }
+}
+
+/// Appends to the first `replica_count` replicas, as the segment's writer would.
+async fn append_to_replicas(
+    cluster: &Cluster,
+    segment: &LogSegment,
+    replica_count: usize,
+    position: CommitSequence,
+    payload: &str,
+) {
+    for &(node_id, boot_id) in &segment.replicas[..replica_count] {
+        let request = AppendLog {
+            segment: segment.header,
+            boot_id,
+            position,
+            records: vec![SequencerRecord::encode(payload.as_bytes()).0],
+        };
+        let reply = cluster.call_node(node_id, &request, Duration::from_secs(60));
+        reply.await.unwrap().unwrap();
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn takeover_ignores_a_copied_record_above_the_end_of_its_segment() {
+    let fixture = Fixture::start().await;
+    let (cluster, database_id) = (&fixture.cluster, fixture.database_id);
+    let (store, signal) = fixture.start_term().await;
+    signal.end("the test writes the log itself");
+    let state = cluster
+        .call(GetRecoveryState { database_id })
+        .await
+        .unwrap();
+    let segment = state.segments.last().unwrap();
+    let first_position = segment.header.first_position;
+    let second_position = first_position.next();
+    append_to_replicas(cluster, segment, 2, first_position, "first").await;
+    append_to_replicas(cluster, segment, 1, second_position, "unacknowledged").await;
+
+    let log_tail = LogTail::new(cluster, u64::MAX);
+    log_tail.trim(&state.segments, first_position);
+    let mut record_count = 0;
+    while record_count < 2 {
+        record_count += log_tail.extend(&state.segments).await.unwrap().len();
+    }
+
+    let request = StartLogSegment {
+        database_id,
+        epoch: store.epoch(),
+        previous_segment_id: Some(segment.header.segment_id),
+        first_position: second_position,
+        replicas: segment.replicas.clone(),
+    };
+    let next_segment = cluster.call(request).await.unwrap();
+    append_to_replicas(cluster, &next_segment, 2, second_position, "second").await;
+
+    let (store, _signal) = fixture.start_term_with(log_tail).await;
+    let records: Vec<_> = store.take_recovered_records().try_collect().await.unwrap();
+    assert_eq!(
+        records,
+        [
+            (first_position, "first".into()),
+            (second_position, "second".into())
+        ]
+    );
 }
