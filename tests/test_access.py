@@ -63,6 +63,7 @@ def test_flight_accepts_writers_on_each_gateway(shared_cluster, table_name, role
         "ATTACH ':memory:' AS scratch",
         "INSTALL '{directory}/private.duckdb_extension'",
         "SET threads = 1",
+        "SET fsync_mode = 'none'",
         "SET enable_external_access = true",
         "PRAGMA disable_checkpoint_on_shutdown",
         "CHECKPOINT",

@@ -1,12 +1,15 @@
 //! Merges DuckDB's small WAL writes, each of which would be a round trip to the gateway's FUSE
 //! server. DuckDB has no file system hook, so this replaces functions of the C library. The
-//! linker exports those that libduckdb imports. See journal/upserts.md.
+//! linker exports those that libduckdb imports, and binds a bundled DuckDB to them. Repeat the
+//! review in journal/upserts.md for each new version of DuckDB.
 //!
 //! Invariants:
 //! - Only the WAL files are opened with `O_APPEND`, and only writes to such files are deferred.
 //! - Deferred bytes reach their file in order, before it is synced, truncated or closed. A crash
 //!   loses only bytes that were not synced, as it would on a disk.
 //! - `fstat` counts the deferred bytes. DuckDB calls it for each entry, and rolls back to that size.
+//! - DuckDB reads or renames a WAL only while no writer has it open, and never duplicates the
+//!   descriptor. Its `lseek` may see an old offset, which `O_APPEND` writes ignore.
 
 use std::ffi::{c_int, c_void};
 use std::io;
