@@ -59,6 +59,24 @@ def test_each_format_creates_and_appends(shared_cluster, table_name, file_format
     assert shared_cluster.query(f"FROM {table_name}", shared_cluster.seal()) == ROWS * 2
 
 
+def test_batches_with_their_own_dictionaries_load_in_order(shared_cluster, table_name):
+    schema = pa.schema({"id": pa.int64(), "note": pa.dictionary(pa.int32(), pa.string())})
+    output, row_count = io.BytesIO(), 0
+    with pa.ipc.new_stream(output, schema) as writer:
+        # The reader needs several replies for these, and one reply holds only empty batches.
+        for length in [1000] * 400 + [0] * 3000 + [1000] * 400:
+            notes = pa.array([str(row_count // 1000)] * length, pa.string()).dictionary_encode()
+            ids = pa.array(range(row_count, row_count + length), pa.int64())
+            writer.write(pa.record_batch([ids, notes], schema))
+            row_count += length
+    status, reply = send(shared_cluster, "/v1/load", output.getvalue(), table=table_name)
+    assert (status, reply["row_count"]) == (200, row_count)
+    assert shared_cluster.execute(
+        f"SELECT count(*) FROM (SELECT *, row_number() OVER () - 1 AS row_index FROM {table_name})"
+        " WHERE id = row_index AND note = (id // 1000)::VARCHAR"
+    ) == [(row_count,)]
+
+
 def test_sql_with_parameters_and_both_result_formats(shared_cluster, table_name):
     send(shared_cluster, "/v1/sql", f"CREATE TABLE {table_name} (a DECIMAL(30, 10), b VARCHAR)")
     statement = f"INSERT INTO {table_name} VALUES (?, ?)"

@@ -93,7 +93,7 @@ impl Frame {
 /// Decodes the segments before the empty one. The batches share the segments' memory.
 ///
 /// Array contents are not validated again: only [`Frame::encode`] writes to the private socket.
-pub fn decode_frame<H: DeserializeOwned>(segments: Vec<Vec<u8>>) -> io::Result<(H, Vec<Rows>)> {
+pub fn decode_frame<H: DeserializeOwned>(segments: Vec<Buffer>) -> io::Result<(H, Vec<Rows>)> {
     let mut segments = segments.into_iter();
     let header =
         encoding::decode(&segments.next().unwrap_or_default()).map_err(io::Error::other)?;
@@ -101,8 +101,7 @@ pub fn decode_frame<H: DeserializeOwned>(segments: Vec<Vec<u8>>) -> io::Result<(
     Ok((header, streams.map_err(io::Error::other)?))
 }
 
-fn decode_stream(segment: Vec<u8>) -> Result<Rows, ArrowError> {
-    let mut buffer = Buffer::from_vec(segment);
+fn decode_stream(mut buffer: Buffer) -> Result<Rows, ArrowError> {
     // SAFETY: the peer encoded these bytes from valid arrays.
     let mut decoder = unsafe { StreamDecoder::new().with_skip_validation(true) };
     let mut batches = Vec::new();

@@ -72,7 +72,7 @@ pub enum Request {
     ListTables,
     /// For `CreateFromSchema`, the schema.
     Staging(StagingCommand),
-    /// Only for a process without a database. `FetchBatch` then returns the rows.
+    /// Only for a process without a database. `FetchBatch` then returns the rows in groups.
     ReadFile(Box<ReadFile>),
 }
 

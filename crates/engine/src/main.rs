@@ -14,6 +14,7 @@ mod normalize;
 mod output;
 mod partition;
 mod reopen;
+mod segments;
 mod server;
 mod session;
 mod staging;

@@ -1,7 +1,7 @@
 //! Accepts connections from the gateway, and serves each on its own thread.
 
 use std::collections::BTreeMap;
-use std::io::{self, BufReader, IoSlice, IoSliceMut, Read, Write};
+use std::io::{self, BufReader, IoSlice, IoSliceMut, Write};
 use std::mem::MaybeUninit;
 use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::net::UnixStream;
@@ -17,12 +17,14 @@ use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, recvmsg}
 use crate::database::Database;
 use crate::files::FileReader;
 use crate::interrupt::CallState;
+use crate::segments::SegmentPool;
 use crate::session::Session;
 
 /// DuckDB's parser and binder recurse. Only the pages that are touched take memory.
 const STACK_BYTES: usize = 256 << 20;
 
 static DATABASE: OnceLock<Database> = OnceLock::new();
+static SEGMENT_POOL: SegmentPool = SegmentPool::new();
 static CONNECTIONS: Mutex<BTreeMap<u64, Arc<CallState>>> = Mutex::new(BTreeMap::new());
 
 /// Returns when the gateway closes the control socket, as it does by exiting.
@@ -102,7 +104,8 @@ fn serve_connection(mut socket: &UnixStream, calls: &Arc<CallState>) -> io::Resu
     let mut reader = BufReader::new(socket);
     let mut state = ConnectionState::default();
     for call_number in 1.. {
-        let (request, mut streams): (Request, _) = decode_frame(read_segments(&mut reader)?)?;
+        let (request, mut streams): (Request, _) =
+            decode_frame(SEGMENT_POOL.read_segments(&mut reader)?)?;
         // An interrupt inside these could leave a transaction open, or invalidate the database.
         let is_interruptible = !matches!(
             request,
@@ -147,10 +150,7 @@ fn handle_request(
             return Ok((reply, vec![Rows::empty(reader.schema.clone())]));
         }
         Request::FetchBatch if let Some(reader) = &mut state.file_reader => {
-            return Ok((
-                Reply::Done,
-                Vec::from_iter(reader.read_batch()?.map(Rows::from)),
-            ));
+            return Ok((Reply::Done, Vec::from_iter(reader.read_rows()?)));
         }
         Request::Open {
             database_file,
@@ -184,33 +184,6 @@ fn handle_request(
         }
     }
     Ok((Reply::Done, Vec::new()))
-}
-
-fn read_segments(reader: &mut impl Read) -> io::Result<Vec<Vec<u8>>> {
-    let mut segments = Vec::new();
-    loop {
-        let mut length = [0; 8];
-        reader.read_exact(&mut length)?;
-        let mut segment = allocate_segment(u64::from_le_bytes(length) as usize);
-        if segment.is_empty() {
-            return Ok(segments);
-        }
-        reader.read_exact(&mut segment)?;
-        segments.push(segment);
-    }
-}
-
-/// Asks for huge pages: faulting small ones in takes longer than receiving the bytes.
-fn allocate_segment(length: usize) -> Vec<u8> {
-    const HUGE_PAGE_BYTES: usize = 2 << 20;
-    let mut segment = vec![0; length];
-    let start = segment.as_ptr().align_offset(HUGE_PAGE_BYTES).min(length);
-    let pages = &mut segment[start..length - (length - start) % HUGE_PAGE_BYTES];
-    if !pages.is_empty() {
-        // SAFETY: the range is inside `segment`, and this advice changes no contents.
-        unsafe { libc::madvise(pages.as_mut_ptr().cast(), pages.len(), libc::MADV_HUGEPAGE) };
-    }
-    segment
 }
 
 fn write_slices(writer: &mut impl Write, mut slices: &mut [IoSlice]) -> io::Result<()> {

@@ -19,6 +19,7 @@ use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
 use arrow::ipc::reader as ipc;
 use pagelayer_engine_protocol::files::FileFormat;
+use pagelayer_engine_protocol::frame::Rows;
 use pagelayer_engine_protocol::messages::ReadFile;
 use pagelayer_engine_protocol::types::*;
 
@@ -29,6 +30,10 @@ use crate::duckdb::{Connection, Instance};
 const ARROW_FILE_MAGIC: &[u8] = b"ARROW1";
 /// With the default of 10 MiB, all threads but one wait for the rows before theirs.
 const STREAMING_BUFFER_SIZE: &str = "384MiB";
+/// With one batch in each reply, the reader and the gateway mostly wait for each other.
+const REPLY_BYTES: usize = 4 << 20;
+/// Bounds the number of empty batches in a group.
+const MIN_BATCH_BYTES: usize = 4096;
 const NICE_INCREMENT: i32 = 5;
 
 static INSTANCE: OnceLock<Instance> = OnceLock::new();
@@ -38,7 +43,7 @@ type Batches = Box<dyn Iterator<Item = EngineResult<RecordBatch>>>;
 pub struct FileReader {
     pub schema: SchemaRef,
     pub header_line: Option<u64>,
-    batches: Batches,
+    groups: Box<dyn Iterator<Item = EngineResult<Vec<NumberedBatch>>>>,
     /// Errors must not show it: it means nothing to the client.
     directory: String,
 }
@@ -51,16 +56,19 @@ impl FileReader {
         Ok(Self {
             schema,
             header_line,
-            batches,
+            groups: Box::new(group_batches(batches, REPLY_BYTES)),
             directory,
         })
     }
 
-    pub fn read_batch(&mut self) -> EngineResult<Option<RecordBatch>> {
-        self.batches
-            .next()
-            .transpose()
-            .map_err(|error| shorten_error(error, &self.directory))
+    /// Returns `None` at the end of the file.
+    pub fn read_rows(&mut self) -> EngineResult<Option<Rows>> {
+        let group = self.groups.next().transpose();
+        let group = group.map_err(|error| shorten_error(error, &self.directory))?;
+        Ok(group.map(|group| Rows {
+            schema: self.schema.clone(),
+            batches: group.into_iter().map(|(batch, _)| batch).collect(),
+        }))
     }
 }
 
@@ -151,6 +159,33 @@ fn stream_query(connection: Connection, sql: &str) -> EngineResult<(SchemaRef, B
             .map(|batch| pack_booleans(batch?))
     });
     Ok((schema, Box::new(batches)))
+}
+
+/// A batch, and the number of rows before it.
+type NumberedBatch = (RecordBatch, usize);
+
+/// Ends each group with the batch that reaches `group_bytes`.
+fn group_batches(
+    batches: Batches,
+    group_bytes: usize,
+) -> impl Iterator<Item = EngineResult<Vec<NumberedBatch>>> {
+    let (mut batches, mut row_count) = (batches.fuse(), 0);
+    std::iter::from_fn(move || {
+        let (mut group, mut size_bytes) = (Vec::new(), 0);
+        while size_bytes < group_bytes
+            && let Some(batch) = batches.next()
+        {
+            let batch = match batch {
+                Ok(batch) => batch,
+                Err(error) => return Some(Err(error)),
+            };
+            let preceding_row_count = row_count;
+            row_count += batch.num_rows();
+            size_bytes += batch.get_array_memory_size().max(MIN_BATCH_BYTES);
+            group.push((batch, preceding_row_count));
+        }
+        (!group.is_empty()).then_some(Ok(group))
+    })
 }
 
 fn read_prefix(path: &Path, max_bytes: u64) -> EngineResult<Vec<u8>> {

@@ -15,10 +15,11 @@ use super::dates::{is_iso_date, parse_date, parse_time};
 use super::numbers::{is_non_finite, is_plain_integer, parse_number};
 use super::profile::{Example, Profile, is_null_marker};
 use super::text_sources::{SourceColumn, TextSource};
-use super::{Batches, stream_query};
+use super::{Batches, NumberedBatch, group_batches, stream_query};
 use crate::cast::{Caster, shorten};
 use crate::duckdb::Instance;
 
+/// The size of the batches that the threads process at the same time.
 const GROUP_BYTES: usize = 32 << 20;
 
 #[derive(Clone, Copy, PartialEq)]
@@ -236,7 +237,7 @@ pub fn read_text(
             RecordBatch::try_new(text_schema.clone(), arrays.collect::<EngineResult<_>>()?)?;
         caster.cast_batch(&definition, batch, preceding_row_count)
     };
-    let batches = group_batches(source_batches).flat_map(move |group| match group {
+    let batches = group_batches(source_batches, GROUP_BYTES).flat_map(move |group| match group {
         Ok(group) => group
             .into_par_iter()
             .map(|batch| convert_batch(&Caster(instance.connect()?), batch))
@@ -244,30 +245,6 @@ pub fn read_text(
         Err(error) => vec![Err(error)],
     });
     Ok((schema, Box::new(batches)))
-}
-
-/// A batch, and the number of rows before it.
-type NumberedBatch = (RecordBatch, usize);
-
-/// Collects the batches that the threads process at the same time.
-fn group_batches(batches: Batches) -> impl Iterator<Item = EngineResult<Vec<NumberedBatch>>> {
-    let (mut batches, mut row_count) = (batches.fuse(), 0);
-    std::iter::from_fn(move || {
-        let (mut group, mut size_bytes) = (Vec::new(), 0);
-        while size_bytes < GROUP_BYTES
-            && let Some(batch) = batches.next()
-        {
-            let batch = match batch {
-                Ok(batch) => batch,
-                Err(error) => return Some(Err(error)),
-            };
-            let preceding_row_count = row_count;
-            row_count += batch.num_rows();
-            size_bytes += batch.get_array_memory_size();
-            group.push((batch, preceding_row_count));
-        }
-        (!group.is_empty()).then_some(Ok(group))
-    })
 }
 
 /// The trimmed values of a text column, with their row numbers.
@@ -285,7 +262,7 @@ fn profile_columns(
     source: &TextSource,
     columns: &mut [Column],
 ) -> EngineResult<()> {
-    for group in group_batches(batches) {
+    for group in group_batches(batches, GROUP_BYTES) {
         let group = group?;
         for (index, _) in source
             .columns

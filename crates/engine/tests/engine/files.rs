@@ -242,3 +242,27 @@ async fn json_values_keep_their_text_and_structure() {
         "2027-01-25T13:05:00,12345678901234567.0123456789,[a,b],{x: 1},\"s\""
     );
 }
+
+#[tokio::test]
+async fn an_upload_is_deleted_after_its_load_or_its_failure() {
+    let mut loader = Loader::start("SELECT 1").await;
+    let chunks = (0..100).map(|id| Ok(format!("{id}\n").into()));
+    let error = EngineError::invalid("the connection broke");
+    let chunks = futures::stream::iter(chunks.chain([Err(error)]));
+    assert!(loader.readers.store_upload(chunks).await.is_err());
+    let options = TextOptions::default;
+    assert_eq!(
+        loader.load("new", b"id\n1\n", options()).await.unwrap(),
+        "1"
+    );
+    assert!(loader.load("new", b"PAR1\0", options()).await.is_err());
+
+    let directory = loader.fixture.get_path("uploads");
+    let wait_until_empty = async {
+        while directory.read_dir().unwrap().next().is_some() {
+            tokio::time::sleep(std::time::Duration::from_millis(10)).await;
+        }
+    };
+    let timeout = std::time::Duration::from_secs(60);
+    (tokio::time::timeout(timeout, wait_until_empty).await).expect("the uploads are deleted");
+}

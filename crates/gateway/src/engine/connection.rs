@@ -99,12 +99,12 @@ impl ProcessConnection {
         }
         let mut segments = Vec::new();
         loop {
-            let mut segment = vec![0; self.socket.read_u64_le().await? as usize];
+            let mut segment = vec![0_u8; self.socket.read_u64_le().await? as usize];
             if segment.is_empty() {
                 return decode_frame(segments);
             }
             self.socket.read_exact(&mut segment).await?;
-            segments.push(segment);
+            segments.push(segment.into());
         }
     }
 

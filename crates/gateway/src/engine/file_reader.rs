@@ -1,17 +1,18 @@
 //! Spools uploaded files to local disk, and has them parsed by engine processes without a database.
 
-use std::io;
+use std::fs::File;
+use std::io::{self, Write};
 
 use bytes::Bytes;
 use futures::stream::BoxStream;
-use futures::{Stream, StreamExt};
+use futures::{Stream, StreamExt, TryStreamExt};
 use pagelayer_engine_protocol::messages::{
     HOST_FAILURE_EXIT_STATUS, InstanceSettings, ReadFile, Reply, Request,
 };
 use parking_lot::Mutex;
 use tempfile::TempDir;
-use tokio::io::AsyncWriteExt;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::task::spawn_blocking;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::connection::{ProcessConnection, create_reply_error};
@@ -25,6 +26,8 @@ const PROCESS_MEMORY_LIMIT_BYTES: u64 = 2 << 30;
 const MAX_PROCESS_THREAD_COUNT: usize = 8;
 /// The size of the batches that are fetched while the caller processes earlier ones.
 const READ_AHEAD_BYTES: usize = 32 << 20;
+/// The most chunks of an upload that one blocking task writes.
+const MAX_WRITE_CHUNK_COUNT: usize = 16;
 const EXIT_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(2);
 const FILE_NAME: &str = "upload";
 
@@ -36,7 +39,20 @@ pub struct FileReaders {
 }
 
 /// A file that is deleted on drop.
-pub struct Upload(TempDir);
+pub struct Upload {
+    path: PathBuf,
+    directory: Option<TempDir>,
+}
+
+impl Drop for Upload {
+    /// Deleting takes up to 0.3 s for each GB, which must not block an async worker or the load.
+    fn drop(&mut self) {
+        let directory = self.directory.take();
+        if let Ok(runtime) = tokio::runtime::Handle::try_current() {
+            runtime.spawn_blocking(move || drop(directory));
+        }
+    }
+}
 
 pub struct FileRows {
     pub schema: SchemaRef,
@@ -85,23 +101,30 @@ impl FileReaders {
             )
         };
         let directory = TempDir::new_in(&self.settings.spill_directory).map_err(create_error)?;
-        let file = tokio::fs::File::create(directory.path().join(FILE_NAME))
-            .await
-            .map_err(create_error)?;
-        let mut writer = tokio::io::BufWriter::with_capacity(1 << 20, file);
-        let mut chunks = std::pin::pin!(chunks);
+        let upload = Upload {
+            path: directory.path().join(FILE_NAME),
+            directory: Some(directory),
+        };
+        let mut file = File::create(&upload.path).map_err(create_error)?;
+        let mut groups = std::pin::pin!(chunks.ready_chunks(MAX_WRITE_CHUNK_COUNT));
         let mut size_bytes = 0;
-        while let Some(chunk) = chunks.next().await.transpose()? {
-            size_bytes += chunk.len() as u64;
+        while let Some(group) = groups.next().await {
+            let chunks = group.into_iter().collect::<EngineResult<Vec<_>>>()?;
+            size_bytes += chunks.iter().map(Bytes::len).sum::<usize>() as u64;
             if size_bytes > MAX_FILE_BYTES {
                 return Err(EngineError::invalid(format!(
                     "the upload exceeds the limit of {MAX_FILE_BYTES} bytes"
                 )));
             }
-            writer.write_all(&chunk).await.map_err(create_error)?;
+            // Tokio's own files would copy each chunk first.
+            let write = spawn_blocking(move || {
+                chunks.iter().try_for_each(|chunk| file.write_all(chunk))?;
+                Ok(file)
+            });
+            let result = write.await.map_err(io::Error::other).flatten();
+            file = result.map_err(create_error)?;
         }
-        writer.flush().await.map_err(create_error)?;
-        Ok(Upload(directory))
+        Ok(upload)
     }
 
     /// Converts text to the types of `table`, or infers types without one.
@@ -121,7 +144,7 @@ impl FileReaders {
         let (process, connection) = self.take_process().await?;
         let request = ReadFile {
             settings: self.settings.clone(),
-            path: upload.0.path().join(FILE_NAME),
+            path: upload.path.clone(),
             format,
             options,
             table,
@@ -139,19 +162,20 @@ impl FileReaders {
         let (Reply::FileOpened { header_line }, [rows]) = (&reply, &streams[..]) else {
             return Err(create_reply_error(reply));
         };
-        let batches = futures::stream::try_unfold(reading, |mut reading| async move {
+        let replies = futures::stream::try_unfold(reading, |mut reading| async move {
             let connection = &mut reading.connection;
             let result = connection.call_for_batches(Request::FetchBatch, None).await;
-            let Some(batch) = convert_crash(&reading.process, result).await?.pop() else {
+            let batches = convert_crash(&reading.process, result).await?;
+            if batches.is_empty() {
                 reading.readers.idle_processes.lock().push(reading.process);
                 return Ok(None);
-            };
-            Ok(Some((batch, reading)))
+            }
+            EngineResult::Ok(Some((futures::stream::iter(batches).map(Ok), reading)))
         });
         Ok(FileRows {
             schema: rows.schema.clone(),
             header_line: *header_line,
-            batches: read_ahead(batches.boxed()),
+            batches: read_ahead(replies.try_flatten().boxed()),
         })
     }
 
