@@ -2,6 +2,7 @@
 
 import contextlib
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pyarrow as pa
@@ -253,6 +254,43 @@ def test_table_that_cannot_be_rebuilt_is_loaded_in_one_transaction(cluster):
         assert cluster.execute(SUM_LOADED) == [LOADED]
         assert (cluster.execute(DESCRIBE_EVENTS), count_staged_loads(cluster)) == (definition, 0)
     wait_for_cleanup(cluster)
+
+
+def test_load_into_a_larger_table_is_staged_after_the_wal_limit_cancels_it(start_cluster):
+    cluster = start_cluster(
+        "--gateway-arg=--staging-threshold=8KiB", "--gateway-arg=--wal-limit=1KiB"
+    )
+    cluster.execute("CREATE TABLE totals AS SELECT 0 AS total")
+
+    def run_cancelled_load():
+        """Barriers are granted in arrival order. If the load's request is the second, the load is
+        not staged, and its commit waits for the third. Any order must give the same rows."""
+        cluster.execute(f"CREATE OR REPLACE TABLE events (id) AS FROM range({-2 * ROW_COUNT}, 0)")
+        with (
+            cluster.connect_writer(autocommit=False) as first,
+            cluster.connect_writer(autocommit=False) as third,
+            first.cursor() as first_cursor,
+            third.cursor() as third_cursor,
+            ThreadPoolExecutor() as executor,
+        ):
+            first_cursor.execute("DELETE FROM events WHERE false")
+            load = executor.submit(cluster.ingest, "events", create_rows(4), "append")
+            time.sleep(1)
+            delete = executor.submit(third_cursor.execute, "DELETE FROM events WHERE false")
+            time.sleep(0.5)
+            first.rollback()
+            delete.result()
+            cluster.execute("UPDATE totals SET total = total + 1")
+            cluster.ingest("ticks", pa.table({"id": range(500)}))
+            cluster.seal()
+            with contextlib.suppress(Error):
+                third.rollback()
+        assert load.result() == ROW_COUNT
+        ids = [row[0] for row in cluster.query("SELECT id FROM events", cluster.seal())]
+        assert ids == list(range(-2 * ROW_COUNT, ROW_COUNT))
+        return count_staged_loads(cluster)
+
+    wait_until(run_cancelled_load, "a cancelled load is staged", 120)
 
 
 def test_failed_load_names_its_table_and_leaves_nothing(cluster):

@@ -14,10 +14,11 @@ use super::cancellation::Cancellation;
 use super::catalog::CatalogVersion;
 use super::footprint::{Footprint, TableSet};
 use super::keys::KeyClaim;
+use super::locks::LockOwner;
 use super::long_query::LongQuery;
 use super::operation::{Operation, Plan};
 use super::session::ConnectionLease;
-use super::staging::StagingSource;
+use super::staging::{DEFAULT_COPY_RATIO, MAX_COPY_RATIO, StagingSource};
 use super::state::State;
 use super::transaction::Transaction;
 use super::{Outcome, Result, SequencerError, Session};
@@ -89,10 +90,18 @@ impl State {
         request: &Request,
         first_plan: Option<(Plan, Option<CatalogVersion>)>,
     ) -> Result<Outcome> {
-        let mut long_query = None;
-        let result = self
-            .run_attempts(lease, request, first_plan, &mut long_query)
+        let (owner, mut long_query) = (self.locks.create_owner(), None);
+        let mut result = self
+            .run_attempts(lease, request, owner, first_plan, &mut long_query)
             .await;
+        if result
+            .as_ref()
+            .is_err_and(|error| *error == self.create_wal_limit_error())
+        {
+            let staged =
+                self.try_staged_load(lease, request, owner, long_query.as_ref(), MAX_COPY_RATIO);
+            result = staged.await.transpose().unwrap_or(result);
+        }
         if let Some(long_query) = long_query {
             long_query.finish(lease).await;
         }
@@ -104,6 +113,7 @@ impl State {
         self: &Arc<Self>,
         lease: &mut ConnectionLease,
         request: &Request,
+        owner: LockOwner,
         mut first_plan: Option<(Plan, Option<CatalogVersion>)>,
         long_query: &mut Option<LongQuery>,
     ) -> Result<Outcome> {
@@ -117,9 +127,9 @@ impl State {
             expected.writes_database = matches!(request.claim, Ok(Some(_)));
         }
         let mut attempts_left = MAX_ATTEMPTS + operations.len();
-        let owner = self.locks.create_owner();
-        if let Some(source) = StagingSource::from_loads(self, &request.operations) {
-            if let Some(outcome) = self.try_staged_load(lease, request, owner, source).await? {
+        if StagingSource::from_loads(self, &request.operations).is_some() {
+            let staged = self.try_staged_load(lease, request, owner, None, DEFAULT_COPY_RATIO);
+            if let Some(outcome) = staged.await? {
                 return Ok(outcome);
             }
             first_plan = None;
@@ -158,10 +168,14 @@ impl State {
                     else {
                         continue;
                     };
-                    if let Some(source) = StagingSource::from_query(self, lease, query).await?
-                        && let Some(outcome) =
-                            self.try_staged_load(lease, request, owner, source).await?
-                    {
+                    let staged = self.try_staged_load(
+                        lease,
+                        request,
+                        owner,
+                        Some(query),
+                        DEFAULT_COPY_RATIO,
+                    );
+                    if let Some(outcome) = staged.await? {
                         return Ok(outcome);
                     }
                     (operations, expected) = (vec![operation].into(), Footprint::default());

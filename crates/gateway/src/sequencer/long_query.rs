@@ -138,13 +138,17 @@ impl LongQuery {
         })
     }
 
+    pub fn has_result(&self) -> bool {
+        self.result.is_some()
+    }
+
     pub fn holds_barrier(&self) -> bool {
         !self.barriers.is_empty()
     }
 
     /// Call it once the transaction that writes the result has begun.
     pub fn check_definitions(&self, state: &State) -> Result<()> {
-        if self.result.is_some()
+        if self.has_result()
             && state
                 .catalog
                 .is_redefined_since(&self.used_tables, self.began_at)

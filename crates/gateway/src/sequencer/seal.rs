@@ -106,6 +106,13 @@ impl State {
         Ok(snapshot)
     }
 
+    pub fn create_wal_limit_error(&self) -> SequencerError {
+        SequencerError::ResourceExhausted(format!(
+            "the transaction was rolled back: it blocked checkpoints until the WAL exceeded the WAL limit (--wal-limit {}). A load of any size avoids that if it is alone in its transaction and its table is new or partitioned (`pagelayer table partition`)",
+            self.options.wal_limit
+        ))
+    }
+
     async fn wait_for_seal(&self, predicate: impl FnMut(&SealProgress) -> bool) -> SealProgress {
         let mut receiver = self.seals.progress.subscribe();
         *receiver
@@ -368,10 +375,7 @@ impl Sealer {
         if state.options.suspend_seals_at_wal_limit || !self.is_above_wal_limit() {
             return false;
         }
-        let error = SequencerError::ResourceExhausted(format!(
-            "the transaction was rolled back: it blocked checkpoints until the WAL exceeded the WAL limit (--wal-limit {}). A load of any size avoids that if it is alone in its transaction and its table is new or partitioned (`pagelayer table partition`)",
-            state.options.wal_limit
-        ));
+        let error = state.create_wal_limit_error();
         state
             .admission
             .cancel_blocker(error, CANCELLATION_TIMEOUT)

@@ -32,19 +32,32 @@ use super::{Outcome, Result, SequencerError};
 use crate::engine::{EngineResult, StagingCommand, TableName};
 use crate::store::Pending;
 
+/// The most rows that are copied from a plain table for each row of the load.
+pub const DEFAULT_COPY_RATIO: u64 = 1;
+/// The same, once the WAL limit has cancelled the load's single transaction.
+pub const MAX_COPY_RATIO: u64 = 10;
 const MAX_ATTEMPTS: usize = 3;
 /// The most rounds in which the rows that a plain table gained are copied outside its barrier.
 const MAX_CATCH_UP_ROUNDS: usize = 4;
 
 impl State {
-    /// Returns `None` if the write had no effect and must run in one transaction.
+    /// Writes the result of `long_query`, or else the loads of `request`. Returns `None` if that had
+    /// no effect, because the write is small or its table does not allow staging.
     pub async fn try_staged_load(
         self: &Arc<Self>,
         lease: &mut ConnectionLease,
         request: &Request,
         owner: LockOwner,
-        source: StagingSource<'_>,
+        long_query: Option<&LongQuery>,
+        copy_ratio: u64,
     ) -> Result<Option<Outcome>> {
+        let source = match long_query {
+            Some(query) => StagingSource::from_query(self, lease, query).await?,
+            None => StagingSource::from_loads(self, &request.operations),
+        };
+        let Some(source) = source else {
+            return Ok(None);
+        };
         let _retention = self.catalog.retain_change_times();
         for _ in 0..MAX_ATTEMPTS {
             let planned_at = self.catalog.get_time();
@@ -53,7 +66,7 @@ impl State {
             };
             // Concurrent loads into a plain table would make each other start again. The holder
             // of a barrier must not wait for a load that needs it.
-            let is_exclusive = !source.get_query().is_some_and(LongQuery::holds_barrier);
+            let is_exclusive = !long_query.is_some_and(LongQuery::holds_barrier);
             let staging = self.reserve_staging_table(&target.table, is_exclusive);
             let staging = request.cancellation.run(staging).await?;
             let mut load = StagedLoad {
@@ -64,6 +77,7 @@ impl State {
                 tables: TableSet::from_name(&target.table),
                 target,
                 staging: staging.name.clone(),
+                max_initial_row_count: source.count_rows() * copy_ratio,
                 planned_at,
                 prefix_counted_at: None,
                 copied_row_count: 0,
@@ -91,6 +105,8 @@ struct StagedLoad<'a> {
     target: Target,
     tables: TableSet,
     staging: TableName,
+    /// A plain table with more rows is not copied.
+    max_initial_row_count: u64,
     planned_at: WriteTime,
     /// When the target first had rows that the staging table needs.
     prefix_counted_at: Option<WriteTime>,
@@ -200,10 +216,10 @@ impl StagedLoad<'_> {
         }
     }
 
-    /// Returns false if the target cannot be copied, or has more rows than the load.
+    /// Returns false if the target cannot be copied, or has too many rows.
     async fn create_copy_of_target(&mut self, lease: &mut ConnectionLease) -> Result<bool> {
         let row_count = self.count_target_rows(lease, 1).await?;
-        let Some(row_count) = row_count.filter(|count| *count <= self.source.count_rows()) else {
+        let Some(row_count) = row_count.filter(|count| *count <= self.max_initial_row_count) else {
             return Ok(false);
         };
         let command = StagingCommand::CreateLike {

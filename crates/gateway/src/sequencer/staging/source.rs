@@ -47,13 +47,12 @@ impl<'a> StagingSource<'a> {
             .then_some(Self::Loads(loads))
     }
 
-    /// Call it once `query` has stored its result.
     pub async fn from_query(
         state: &State,
         lease: &mut ConnectionLease,
         query: &'a LongQuery,
     ) -> Result<Option<Self>> {
-        let Some(target) = &query.query.target else {
+        let (Some(target), true) = (&query.query.target, query.has_result()) else {
             return Ok(None);
         };
         let (table, path) = query.get_result();
@@ -124,7 +123,6 @@ impl<'a> StagingSource<'a> {
         ) else {
             return Ok(None);
         };
-        // It also refuses a protected table.
         let exists = lease.describe_table(&table.to_reference()).await?.is_some();
         let creates_table = plan.footprint.changes_catalog;
         if creates_table && exists && !replaces_table {
