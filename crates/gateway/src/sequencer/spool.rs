@@ -242,6 +242,18 @@ impl Spool {
     }
 }
 
+impl Drop for Spool {
+    fn drop(&mut self) {
+        // Closing an unlinked file frees its blocks, which takes about 0.3 s for each gigabyte.
+        if let Some(file) = self.file.lock().file.take()
+            && let Ok(runtime) = tokio::runtime::Handle::try_current()
+        {
+            let environment = self.space.environment.clone();
+            runtime.spawn(async move { environment.run_blocking(move || drop(file)).await });
+        }
+    }
+}
+
 fn convert_disk_error(error: io::Error) -> SequencerError {
     SequencerError::ResourceExhausted(format!(
         "spool file in the gateway's data directory: {error}"
