@@ -2,6 +2,7 @@
 
 import datetime
 import os
+import socket
 from concurrent.futures import ThreadPoolExecutor
 
 import pandas as pd
@@ -139,6 +140,24 @@ def test_writer_retries_an_error_that_a_standby_sends(cluster):
     with Writer(standby_uri, cluster.endpoints.token) as writer:
         writer.execute("UPDATE totals SET total = total + 1")
         assert writer.attempt_count > 1
+    assert cluster.execute("FROM totals") == [(1,)]
+
+
+def test_writer_stays_on_the_standby_that_reports_a_failover(cluster):
+    cluster.execute("CREATE TABLE totals AS SELECT 0 AS total")
+    standby_uri = cluster.endpoints.flight_uris[1 - cluster.get_active_gateway_index()]
+    with socket.create_server(("127.0.0.1", 0)) as silent_server:
+        uris = [standby_uri, f"grpc://127.0.0.1:{silent_server.getsockname()[1]}"]
+        with Writer(uris, cluster.endpoints.token) as writer:
+            assert writer.query("FROM totals").num_rows == 1
+            cluster.arm_crash_point(
+                cluster.get_active_gateway(), "commit.before_acknowledgment", "stop"
+            )
+            writer.execute("UPDATE totals SET total = total + 1")
+            assert writer.attempt_count > 1
+        silent_server.setblocking(False)
+        with pytest.raises(BlockingIOError):
+            silent_server.accept()
     assert cluster.execute("FROM totals") == [(1,)]
 
 

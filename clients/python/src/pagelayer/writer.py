@@ -21,6 +21,8 @@ MAXIMUM_MESSAGE_BYTES = 256 << 20
 # An ingest's timeout grows with its size, and doubles each time that it expires.
 INGEST_TIMEOUT_SECONDS = 3
 SLOW_INGEST_BYTES_PER_SECOND = 2 << 20
+# gRPC's default is 20 s.
+CONNECT_TIMEOUT_SECONDS = 3
 # Closing a connection calls its gateway.
 CLOSE_TIMEOUT_SECONDS = 0.25
 # Gateways remember a key for an hour, so a later retry could repeat its write.
@@ -29,6 +31,10 @@ MAXIMUM_RETRY_TIMEOUT_SECONDS = 1800
 OUTCOME_UNKNOWN_CODES = {"Canceled", "DeadlineExceeded", "Unavailable"}
 # The write had no effect, and may succeed later.
 REFUSAL_CODES = {"ResourceExhausted", "Aborted"}
+# A standby's reply at a failover. The next gateway in the list is then likely the dead one.
+FAILOVER_MESSAGE = "lost the active gateway"
+# A gateway that answers with an error gets this many attempts of a call before the others.
+MAXIMUM_ANSWERED_ATTEMPT_COUNT = 4
 
 Value = TypeVar("Value")
 
@@ -91,6 +97,7 @@ class Writer:
         self._options = {
             "adbc.flight.sql.authorization_header": f"Bearer {token}",
             "adbc.flight.sql.client_option.with_max_msg_size": str(MAXIMUM_MESSAGE_BYTES),
+            f"{TIMEOUT_OPTION_PREFIX}connect": str(CONNECT_TIMEOUT_SECONDS),
         }
         for name in ["query", "fetch", "update"]:
             self._options[TIMEOUT_OPTION_PREFIX + name] = str(call_timeout_seconds)
@@ -167,6 +174,7 @@ class Writer:
                 code = parse_grpc_code(error)
                 if code not in OUTCOME_UNKNOWN_CODES | REFUSAL_CODES:
                     raise
+                has_answered = code in REFUSAL_CODES or FAILOVER_MESSAGE in str(error)
                 is_outcome_unknown |= code in OUTCOME_UNKNOWN_CODES
                 self._timeout_count += code == "DeadlineExceeded"
                 deadline = deadline or time.monotonic() + self._retry_timeout_seconds
@@ -178,7 +186,8 @@ class Writer:
                         f"no answer from {self._uris} in {self.attempt_count} attempts: {error}"
                     )
                     raise OutcomeUnknownError(message) from error
-            self._uris = self._uris[1:] + self._uris[:1]
+            if not has_answered or self.attempt_count >= MAXIMUM_ANSWERED_ATTEMPT_COUNT:
+                self._uris = self._uris[1:] + self._uris[:1]
             time.sleep(min(0.02 * self.attempt_count, 0.5))
 
     def close(self) -> None:
