@@ -17,7 +17,6 @@ const MIN_POOLED_BYTES: usize = 16 << 20;
 const CAPACITY_STEP_BYTES: usize = 64 << 20;
 /// The first frame after this time frees a buffer. The gateway's watchdog sends several a second.
 const RETENTION: Duration = Duration::from_secs(2);
-const HUGE_PAGE_BYTES: usize = 2 << 20;
 
 pub struct SegmentPool {
     /// With the time at which each was filled.
@@ -49,7 +48,7 @@ impl SegmentPool {
         let is_pooled = length >= MIN_POOLED_BYTES;
         let mut bytes = match is_pooled {
             true => self.take_buffer(length),
-            false => allocate_buffer(length),
+            false => vec![0; length],
         };
         reader.read_exact(&mut bytes[..length])?;
         let buffer = Buffer::from_vec(bytes);
@@ -66,7 +65,7 @@ impl SegmentPool {
         entry
             .and_then(|(buffer, _)| buffer.into_vec().ok())
             .filter(|bytes| bytes.len() >= length)
-            .unwrap_or_else(|| allocate_buffer(length.next_multiple_of(CAPACITY_STEP_BYTES)))
+            .unwrap_or_else(|| vec![0; length.next_multiple_of(CAPACITY_STEP_BYTES)])
     }
 
     fn free_expired_buffers(&self, now: Instant) {
@@ -75,18 +74,6 @@ impl SegmentPool {
         let expired_buffers = Vec::from_iter(self.buffers.lock().extract_if(.., is_expired));
         drop(expired_buffers);
     }
-}
-
-/// Asks for huge pages, which take fewer page faults.
-fn allocate_buffer(length: usize) -> Vec<u8> {
-    let mut bytes = vec![0; length];
-    let start = bytes.as_ptr().align_offset(HUGE_PAGE_BYTES).min(length);
-    let pages = &mut bytes[start..length - (length - start) % HUGE_PAGE_BYTES];
-    if !pages.is_empty() {
-        // SAFETY: the range is inside `bytes`, and this advice changes no contents.
-        unsafe { libc::madvise(pages.as_mut_ptr().cast(), pages.len(), libc::MADV_HUGEPAGE) };
-    }
-    bytes
 }
 
 #[cfg(test)]
