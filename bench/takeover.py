@@ -114,8 +114,9 @@ def kill_gateways(cluster: Cluster, arguments: argparse.Namespace, start: float)
         sleep_until(start + (index + 0.3) * arguments.interval)
         name = cluster.get_active_gateway()
         cluster.arm_crash_point(name, "seal.before_commit", "kill")
-        cluster.wait_for_process_state(name, "exited")
+        # The exit is noticed after the gap has started.
         fault_times.append(time.time())
+        cluster.wait_for_process_state(name, "exited")
         sleep_until(time.time() + arguments.restart_delay)
         cluster.restart_process(name)
     return fault_times
