@@ -12,6 +12,7 @@ from harness import wait_until
 from harness.storage import restart_storage_node, wait_for_replication
 
 ROW_COUNT = 100_000
+HEADER_BYTES, BLOCK_BYTES = 3 * 4096, 256 * 1024
 SUMMARY_QUERY = "SELECT count(*), sum(value) FROM events"
 
 
@@ -111,10 +112,18 @@ def test_a_second_process_cannot_use_the_same_directory(shared_cluster):
 
 
 def flip_page_bytes(cluster, name):
-    """Damages the page in the middle of the node's largest segment."""
+    """Damages the node's copy of one block of the latest snapshot.
+
+    A segment also holds pages that no snapshot names. A block of random values is stored
+    uncompressed, and its first bytes, which include DuckDB's checksum, identify it.
+    """
     directory = Path(cluster.get_process(name)["data_dir"])
     path = max(directory.glob("pages-*"), key=lambda path: path.stat().st_size)
-    flip_byte(path, path.stat().st_size // 2)
+    segment, database = path.read_bytes(), cluster.endpoints.get_database_path().read_bytes()
+    block_offsets = range(HEADER_BYTES, len(database), BLOCK_BYTES)
+    prefixes = (database[offset : offset + 1024] for offset in block_offsets)
+    prefix = next(prefix for prefix in prefixes if segment.count(prefix) == 1)
+    flip_byte(path, segment.index(prefix) + len(prefix) // 2)
 
 
 def run_verify(cluster):
