@@ -67,6 +67,39 @@ times, on 16 cores of a shared VM. DuckDB alone takes 0.24 s.
 The last two are within the noise of whole loads. The first transfer to the engine took 0.24 s without huge pages and 0.12 to
 0.18 s with them. The gateway and the engines use 4.8 CPU seconds for a load, 15% of it in page faults.
 
-The roofline of this design is about 0.8 s. A load is atomic and a slow client must hold nothing in DuckDB, so the upload (0.1 s),
-the parse (0.15 s) and the insert (0.24 s) cannot overlap, each of the two transfers takes 0.07 s at 3 GB/s, and three replicas of
-the last row groups follow. Letting the engine read the upload itself would reach about 0.55 s, and give up the isolation above.
+## Larger Parquet files
+
+The files hold the benchmark's rows (1.1 MB, 109 MB and 1.1 GB), and 6,000,000 "trips": 105 MB from pyarrow with zstd, row groups of
+a million rows, NULLs and repeated strings. All are in tmpfs, on 16 cores of a shared VM whose other cores were busy.
+Stages are medians of six loads, from a temporary log of the engine's calls, without a staging table.
+
+| Stage, seconds | 109 MB before | 1.1 GB before | 1.1 GB after | Limit for 1.1 GB |
+| --- | --- | --- | --- | --- |
+| Upload | 0.15 | 1.46 | 1.07 | 0.75: one thread writes 1.5 GB/s to tmpfs (3.2 GB/s to a disk's page cache) |
+| Parse and spool | 0.41 | 2.66 | 2.07 | 1.1 to 1.5: measured with the batches dropped in the gateway |
+| Read the spool, transfer to the engine | 0.15 to 0.7 | 2.33 | 2.00 | 0.7: a socket moves 3 GB/s into resident memory |
+| DuckDB inserts, and pages go to three replicas | 0.41 | 2.53 | 2.58 | 1.6: DuckDB alone |
+| Close the spool, reply | 0.04 | 0.42 | 0.42 | |
+
+The replicas are not the limit. They are written during the insert, each storage node uses 1.9 CPU seconds for 1.1 GB, and the commit that
+waits for the last pages took 3 to 24 ms. The limit is that the stages run one after the other, and that each touches new memory:
+the gateway spends two thirds of its CPU time in the kernel. So the roofline of this design is the sum of the last column, about
+4.2 s or 2.6 times DuckDB, and about 0.6 s for 109 MB.
+
+| Change | By itself | Outcome |
+| --- | --- | --- |
+| Write the upload's chunks without two copies, and delete it in the background | Upload of 1.1 GB: 1.27 to 1.06 s. Deleting had blocked an async worker for 0.35 s before the commit | Kept |
+| 4 MiB of batches in a reply of the reader, instead of one batch | Parse and spool: 2.86 to 2.16 s, and 1.10 to 0.97 s for trips | Kept |
+| The engine reuses its receive buffer for 2 s | Transfer: 3.1 to 1.8 s in one session. Other sessions gave 2.3 to 2.7 s without and 1.8 to 2.0 s with it | Kept |
+| No huge pages for that buffer | 109 MB, 12 loads each: 0.84 to 1.79 s with them and 0.99 to 1.34 s without. Trips: 1.85 to 2.77 and 1.90 to 2.25 s | Kept, which reverts the last step above |
+| A streaming buffer of 128 MiB for Parquet | 0.1 s of 8 s with larger replies | Not kept |
+| Huge pages for all of `malloc`; calls of 256 MiB | Within the noise | Not kept |
+| Spools of up to 256 MiB in memory | Nothing for 109 MB; trips 2.8 to 4.6 s | Not kept |
+| No spool: the reader's batches go straight to the engine | 1.1 GB: 8.7 to 5.6 s. 109 MB: within the noise | Not kept, see below |
+
+Two guesses were wrong. Huge pages looked like a gain, but they caused most slow runs: the first transfer took 0.13 s or about 0.7 s.
+The likely cause is that the VM returns free huge pages to its host. And the reader looked slow, but without the spool it needs half the time.
+
+Skipping the spool is the largest gain left. The prototype could not retry a load, which reads its rows again, and did not know the row
+count that an idempotency key records. It also let a slow or corrupt file hold a transaction open. Streaming only into a staging table
+would avoid that last problem. Letting the engine read the upload itself would give up the isolation above.

@@ -40,3 +40,22 @@ upload. For 100,000 rows those are 12 ms for the copy, 5 ms for the transfer and
 | Reuse the prepare call's analysis | Not built. It would save 4 ms, and DDL between the two calls would make it stale |
 
 The buffer must count its bytes in `fstat` and not flush there, since DuckDB calls it more often than `write`.
+
+## Review of the buffer against DuckDB's source
+
+The source is that of `libduckdb-sys` 1.20001.0. The imports are from `nm`, for the shared library and for the bundled build.
+The review found no way to lose, reorder or misread a WAL byte.
+
+| Entry point | DuckDB's use | Why it is safe |
+| --- | --- | --- |
+| `write` | The only way that it writes a WAL, through a write-only `O_APPEND` descriptor | Replaced. The other users of `O_APPEND` (file logging, extension installs, the C API's files) are off or unused |
+| `fdatasync` (shared), `fsync` (bundled) | Each commit, and the checkpoint's marker before the new header | Both flush first. `fsync_mode = 'none'` would skip them: settings are locked, and a test checks this one |
+| `__fxstat` (shared), `fstat` (bundled) | The size, also to roll back | Both count the buffer. It does not call `statx`, and does not take a WAL's size from its path |
+| `ftruncate`, `close` | Rollback; the switch to and from the checkpoint's WAL | Both flush first |
+| `rename`, `unlink`, `read`, `pread` | Replay, and the end of a checkpoint | Only when no writer has the file open |
+| `lseek` | After a truncation | The buffer is empty then, and `O_APPEND` ignores the offset |
+| `pwrite`, `fallocate`, `mmap` | Not on a WAL's descriptor | A block can precede earlier WAL bytes that are not synced, as on a disk |
+| `dup`, `writev` | None | |
+
+In the bundled build the disassembly shows that `LocalFileSystem` calls the replacements. Binaries from the documented
+`cargo install` commands passed 173 write, failover and crash tests, and a history check with 39 faults.
