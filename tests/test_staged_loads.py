@@ -187,6 +187,40 @@ def test_load_meets_the_changes_to_its_table(cluster, layout):
     wait_for_cleanup(cluster)
 
 
+@pytest.mark.parametrize("layout", ["missing", "partitioned"])
+def test_ddl_without_an_effect_on_the_table_does_not_restart_a_load(cluster, layout):
+    cluster.execute(SETUPS[layout])
+    statement = "DROP TABLE IF EXISTS unknown; CREATE SCHEMA other; DROP SCHEMA other CASCADE"
+    if layout == "partitioned":
+        statement += "; CREATE TABLE IF NOT EXISTS events (id BIGINT)"
+    with run_load(cluster, "create_append") as load:
+        while not load.done():
+            cluster.execute(statement)
+    assert (load.result(), count_staged_loads(cluster)) == (ROW_COUNT, 1)
+    assert cluster.query(SUM_LOADED, cluster.seal()) == [LOADED]
+
+
+@pytest.mark.parametrize(
+    ("layout", "change"),
+    [("missing", CREATE_EVENTS), ("partitioned", "ALTER TABLE events RESET (partition_max_rows)")],
+    ids=["created", "unpartitioned"],
+)
+def test_load_follows_the_rows_of_a_table_that_was_redefined(cluster, layout, change):
+    cluster.execute(SETUPS[layout])
+    with run_load(cluster, "create_append") as load:
+        try:
+            cluster.execute(change)
+            old_ids = [-1, -2]
+        except Error:
+            # On a stalled host the load may create the table first.
+            if layout != "missing":
+                raise
+            old_ids = []
+    assert load.result() == ROW_COUNT
+    ids = [row[0] for row in cluster.execute("SELECT id FROM events")]
+    assert ids == [*old_ids, *range(ROW_COUNT)]
+
+
 def test_load_ends_when_its_schema_is_dropped(cluster):
     cluster.execute("CREATE SCHEMA old; CREATE TABLE old.events (id BIGINT)")
     with (

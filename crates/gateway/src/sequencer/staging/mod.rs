@@ -60,15 +60,20 @@ impl State {
         };
         let _retention = self.catalog.retain_change_times();
         for _ in 0..MAX_ATTEMPTS {
-            let planned_at = self.catalog.get_time();
-            let Some(target) = source.find_target(self, lease).await? else {
+            let Some(Target { table, .. }) = source.find_target(self, lease).await? else {
                 return Ok(None);
             };
             // Concurrent loads into a plain table would make each other start again. The holder
             // of a barrier must not wait for a load that needs it.
             let is_exclusive = !long_query.is_some_and(LongQuery::holds_barrier);
-            let staging = self.reserve_staging_table(&target.table, is_exclusive);
+            let staging = self.reserve_staging_table(&table, is_exclusive);
             let staging = request.cancellation.run(staging).await?;
+            // The previous load may have created the table.
+            let planned_at = self.catalog.get_time();
+            let target = source.find_target(self, lease).await?;
+            let Some(target) = target.filter(|target| target.table == table) else {
+                return Ok(None);
+            };
             let mut load = StagedLoad {
                 state: self,
                 request,
@@ -87,7 +92,7 @@ impl State {
                 Ok(Some(outcome)) => return Ok(Some(outcome)),
                 Err(error @ SequencerError::OutcomeUnknown(_)) => return Err(error),
                 Err(SequencerError::Conflict(_)) => {}
-                _ if load.check_target().is_err() => {}
+                _ if load.may_be_redefined() || load.check_copied_rows().is_err() => {}
                 result => return result.map_err(|error| load.hide_staging_name(error)),
             }
             request.cancellation.check()?;
@@ -144,18 +149,46 @@ impl StagedLoad<'_> {
         self.commit(lease).await
     }
 
-    /// Fails if the staging table no longer fits the target.
-    fn check_target(&self) -> Result<()> {
-        let (catalog, tables) = (&self.state.catalog, &self.tables);
-        let is_redefined =
-            !self.target.replaces_table && catalog.is_redefined_since(tables, self.planned_at);
-        let is_modified =
-            (self.prefix_counted_at).is_some_and(|time| catalog.is_modified_since(tables, time));
-        if is_redefined || is_modified {
-            let message = format!("{tables} was changed while a load into it was staged");
-            return Err(SequencerError::Conflict(message));
+    /// Also true after DDL without an effect, or whose tables are unknown.
+    fn may_be_redefined(&self) -> bool {
+        !self.target.replaces_table
+            && (self.state.catalog).is_redefined_since(&self.tables, self.planned_at)
+    }
+
+    /// Fails if the copied rows may no longer be the first rows of the target.
+    fn check_copied_rows(&self) -> Result<()> {
+        let is_modified = |time| self.state.catalog.is_modified_since(&self.tables, time);
+        match self.prefix_counted_at {
+            Some(time) if is_modified(time) || self.may_be_redefined() => {
+                Err(self.create_conflict())
+            }
+            _ => Ok(()),
         }
-        Ok(())
+    }
+
+    /// Fails unless a new table is still missing, and any other has no rows that need a copy.
+    /// `Attach` compares the definitions.
+    async fn check_redefined_target(&mut self, lease: &mut ConnectionLease) -> Result<()> {
+        let table = self.target.table.clone();
+        let is_unchanged = match self.target.creation {
+            Some(_) => lease.describe_table(&table.to_reference()).await?.is_none(),
+            None => {
+                lease
+                    .run_staging_command(StagingCommand::CountRows { table }, None)
+                    .await?
+                    == Some(0)
+            }
+        };
+        is_unchanged
+            .then_some(())
+            .ok_or_else(|| self.create_conflict())
+    }
+
+    fn create_conflict(&self) -> SequencerError {
+        SequencerError::Conflict(format!(
+            "{} was changed while a load into it was staged",
+            self.tables
+        ))
     }
 
     fn hide_staging_name(&self, error: SequencerError) -> SequencerError {
@@ -174,7 +207,7 @@ impl StagedLoad<'_> {
         let lock = cancellation.run(lock).await?;
         let gate = cancellation.run(state.commit_gate.read()).await?;
         state.check_writable()?;
-        self.check_target()?;
+        self.check_copied_rows()?;
         let step = state.start_engine_step();
         let value = call.await?;
         drop((step, gate, lock));
@@ -377,7 +410,10 @@ impl StagedLoad<'_> {
         transaction: &mut Transaction,
         lease: &mut ConnectionLease,
     ) -> Result<Option<u64>> {
-        self.check_target()?;
+        self.check_copied_rows()?;
+        if self.may_be_redefined() {
+            self.check_redefined_target(lease).await?;
+        }
         if let Some(query) = self.source.get_query() {
             query.check_definitions(self.state)?;
         }
