@@ -47,3 +47,32 @@ implementation that way.
 
 **Open inserts** into the old table or the old newest partition conflict. That is tracked apart from
 redefinitions, because a long query that reads the table must not fail after an append.
+
+**Redefinitions.** The first version started again whenever the catalog recorded a redefinition of the
+target. `DROP TABLE IF EXISTS` of a missing table counts as one of every table, so a job that repeated it
+sent a load back to one transaction. Now the last transaction checks the target itself. A load that has
+copied rows still starts again, because nothing cheap proves that those rows are unchanged.
+
+## Result
+
+The mixed benchmark, one run in each row, on 16 cores of a shared 32-core AMD EPYC VM. The rows are not
+an alternated comparison: the machine's other cores had the stated load averages.
+
+| | Load average | Load of 100 million rows, s | Snapshots with a WAL | Longest checkpoint, s | Longest seal interval, s | Acknowledgment p99, ms | Acknowledgment-to-visible p99, s |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| One transaction, tmpfs | 10 to 20 | 72 | 5 | 5.6 | 10.7 | 18 | 13.0 |
+| Staged, tmpfs | 34 to 40 | 81 | 0 | 2.9 | 10.7 | 17 | 13.3 |
+| Staged, tmpfs | 100 to 126 | 114 | 0 | 3.0 | 11.0 | 26 | 13.4 |
+| One transaction, disk, cores shared with other work | | Cancelled | | 14.4 | 26.1 | 99 | 25.2 |
+| Staged, disk, 4 minutes | 41 to 55 | 119 | 0 | 2.5 | 11.0 | 45 | 12.9 |
+
+The guess that the checkpoint after the load caused the miss of the 13 s target was wrong, or not the
+whole cause: that checkpoint is gone, and the miss is not. An ordinary seal takes 2.6 s from its cut to
+visibility at the median and 3.6 s at p90, of which the checkpoint of the 120 small tables is 1.8 and 2.4 s.
+A seal also waits for the step in progress, up to 0.6 s in that run and 1.1 s on the disk. Not starting a
+step just before a seal would remove that wait. It was not built.
+
+Alone, the steps cost nothing measurable. The commit of 30 million rows into a new table, three alternated
+runs, took 15.2, 15.1 and 14.5 s in one transaction and 13.2, 15.2 and 13.3 s staged, with 245 row groups each.
+
+With the check for updates and deletes of the copied rows removed, the simulation failed in 5 of 300 seeds.
