@@ -60,7 +60,9 @@ and a prefetch that starts beside the engine hides them behind the process's own
 
 The log is followed all the time, which reads each record once more from one replica: 13 MB/s at the target load. Fetching it only
 when a renewal is late was rejected on paper: that leaves about 1.1 s, less than the transfer took on separate machines, and
-does nothing for a SIGTERM.
+does nothing for a SIGTERM. On loopback (`bench.writes appends --duration 50`, 6,388 writes, alternated), acknowledgment p99 was
+27.3, 24.3 and 24.8 ms before, and 30.6, 27.6 and 23.0 ms after; p50 was 6.0 to 6.6 and 4.3 to 6.7 ms. The ranges overlap, but a
+cost of 3 ms at p99 is not excluded.
 
 A standby can copy a record that only one replica holds and that a recovery then discards. So each copy is labelled with its
 segment. With that check removed, 1,200 simulation seeds still passed: the case needs a second recovery before the next seal. A
