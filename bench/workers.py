@@ -98,7 +98,8 @@ def run_tasks(
                 next_progress_at = time.time() + 1
                 on_progress(period, records)
         for task, worker in zip(tasks, workers.values(), strict=True):
-            worker.join(5)
+            # A worker that has closed its pipe only has to exit, which is slow on a busy host.
+            worker.join(5 if open_pipes else EXIT_TIMEOUT_SECONDS)
             if worker.exitcode != 0:
                 records.append(Failure(f"{task.function.__name__}: exit code {worker.exitcode}"))
     finally:
