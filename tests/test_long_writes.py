@@ -132,8 +132,13 @@ def test_backlog_limit_slows_writers_and_loses_nothing(start_cluster):
     with ThreadPoolExecutor(len(table_names)) as executor:
         list(executor.map(ingest_batches, table_names))
     gateway = cluster.get_active_gateway()
+    # Each table's first batch creates it. Half the limit, 8 batches, may wait for the seal.
+    min_row_count = (11 * len(table_names) - 8) * batch.num_rows
     wait_until(
-        lambda: cluster.sum_metric("pagelayer_gateway_backlog_bytes", gateway) <= 8 << 20,
+        lambda: (
+            cluster.sum_metric("pagelayer_gateway_applied_rows_total", gateway) >= min_row_count
+            and cluster.sum_metric("pagelayer_gateway_backlog_bytes", gateway) <= 16 << 20
+        ),
         "the backlog is applied without a seal",
     )
     snapshot_id = cluster.seal()
