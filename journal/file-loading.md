@@ -72,6 +72,7 @@ The last two are within the noise of whole loads. The first transfer to the engi
 The files hold the benchmark's rows (1.1 MB, 109 MB and 1.1 GB), and 6,000,000 "trips": 105 MB from pyarrow with zstd, row groups of
 a million rows, NULLs and repeated strings. All are in tmpfs, on 16 cores of a shared VM whose other cores were busy.
 Stages are medians of six loads, from a temporary log of the engine's calls, without a staging table.
+"After" still has huge pages there.
 
 | Stage, seconds | 109 MB before | 1.1 GB before | 1.1 GB after | Limit for 1.1 GB |
 | --- | --- | --- | --- | --- |
@@ -96,6 +97,19 @@ the gateway spends two thirds of its CPU time in the kernel. So the roofline of 
 | Huge pages for all of `malloc`; calls of 256 MiB | Within the noise | Not kept |
 | Spools of up to 256 MiB in memory | Nothing for 109 MB; trips 2.8 to 4.6 s | Not kept |
 | No spool: the reader's batches go straight to the engine | 1.1 GB: 8.7 to 5.6 s. 109 MB: within the noise | Not kept, see below |
+
+All kept changes together, in three alternated rounds. Each round starts a cluster and loads each file twice into a new table.
+Both builds use a staging table for the last two files.
+
+| File | Before, s | After, s | DuckDB, median |
+| --- | --- | --- | --- |
+| 1.1 MB, the first load, which starts a reader | 0.16 to 0.20 | 0.15 to 0.21 | 0.02 |
+| 1.1 MB, the second load | 0.08 to 0.09 | 0.08 to 0.10 | 0.02 |
+| 109 MB | 1.05 to 2.00, median 1.56 | 1.08 to 1.27, median 1.15 | 0.22 |
+| Trips, 105 MB | 2.25 to 3.57, median 3.03 | 2.04 to 2.60, median 2.23 | 0.87 |
+| 1.1 GB | 8.98 to 11.98, median 9.65 | 6.47 to 7.83, median 7.01 | 1.63 |
+
+For 109 MB the best run is no faster: only the slow runs are gone.
 
 Two guesses were wrong. Huge pages looked like a gain, but they caused most slow runs: the first transfer took 0.13 s or about 0.7 s.
 The likely cause is that the VM returns free huge pages to its host. And the reader looked slow, but without the spool it needs half the time.
