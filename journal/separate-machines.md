@@ -66,3 +66,23 @@ DuckLake's first step lost 11 of its 120 readers, which started before the last 
 Two reports showed false violations. In the first fault run the ingest host's file was missing, so no row count matched
 a write. In the 59-host comparison the snapshot checks started at two snapshots of the run before; they now wait for the
 period to start.
+
+## The warm standby, on 16 machines
+
+3 metadata nodes, 2 gateways, 6 storage nodes, 3 query hosts, an ingest host and a host that checks snapshots. One gateway ran the build
+without the warm standby and the other the build with it, so takeovers alternated. Each was stopped at `seal.before_commit`.
+
+| Standby | Log, s | Engine, s | Sequencer, s | Write gaps, s |
+| --- | --- | --- | --- | --- |
+| Cold | 0.93, 1.30, 1.30, 2.57 | 0.25 to 0.33 | 0.49 to 0.73 | 3.34, 3.68, 3.57, 5.12 |
+| Warm | 0.03 to 0.05 | 0.12 to 0.20 | 0.12 to 0.17 | 3.20, 3.36, 3.39, 3.37 |
+
+The takeover fell by 1.2 to 3.2 s and the gap hardly at all: the bottleneck had moved to the Python writer's ingest timeout of 3 s.
+
+Three power losses then gave 5.96, 2.12 and 2.09 s, although a gateway was active after 2 s each time. In the first, the jobs had
+connected to the standby. It reported the lost gateway, and the writer moved on to the next address, which was the dead one. On one machine,
+with a paused gateway, that took 21.7 s in each of three runs: gRPC's connect timeout is 20 s. Staying on a gateway that answers gave 1.6 s. A connect
+timeout of 3 s took a new writer whose first address is silent from 20.1 to 3.1 s. With both, and the jobs on the standby again, the first
+power loss gave 2.19 s.
+
+A shorter ingest timeout was not tried: under overload, acknowledgments take seconds, and each expiry resends a batch.
