@@ -33,12 +33,13 @@ What the figures showed:
 
 ## Later comparisons
 
-Each line is three alternated runs of 90 s on an otherwise idle 32-core VM. docs/performance.md has those of 3b67ab5.
+Each line is three alternated runs of 90 s on an otherwise idle 32-core VM. docs/performance.md has those of 61f7d4b.
 
 | Commit | Refresh p99, ms: baseline; commit | Ratio to the floor | Acknowledgment-to-visible p99, s |
 | --- | --- | --- | --- |
 | 71f6739 | 199, 147, 219; 122, 122, 138 | 1.20, 1.25, 1.22; 1.05, 1.09, 1.03 | 21.5, 20.2, 21.3; 12.8, 12.9, 13.0 |
 | a93aa2d | 159, 147, 145; 124, 130, 133 | 1.03, 1.08, 1.15; 1.09, 1.07, 1.08 | 21.0, 19.7, 20.0; 12.5, 12.7, 12.5 |
+| 3b67ab5 | 177, 232, 136; 118, 136, 123 | 1.22, 1.23, 1.15; 1.03, 1.06, 1.08 | 20.9, 20.2, 19.4; 12.4, 12.6, 12.4 |
 
 On one machine the refresh p99 did not change between these commits: it was already within a tenth of the floor. The baseline's own
 ratio varies from 1.03 to 1.25 between series, so part of the difference in milliseconds is the lower CPU load, which helps the floor too.
