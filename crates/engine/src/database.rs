@@ -7,18 +7,13 @@
 use std::path::Path;
 
 use pagelayer_engine_protocol::messages::InstanceSettings;
-use pagelayer_engine_protocol::types::{
-    CATALOG_NAME_SEPARATOR, EngineError, EngineResult, quote_string,
-};
+use pagelayer_engine_protocol::types::{CATALOG_NAME_SEPARATOR, EngineResult, quote_string};
 
 use crate::checkpoint_threads::{CheckpointThreads, THREADS_SETTING};
-use crate::duckdb::{Connection, Instance};
+use crate::duckdb::{Connection, Instance, STREAMING_SETTING, convert_path};
 use crate::guard::{Guard, SESSION_SETTINGS};
 use crate::reopen::Reopener;
 use crate::vacuum::{VACUUM_SETTING, Vacuum};
-
-/// How far the threads of a query may run ahead of the caller that fetches its rows.
-pub const STREAMING_SETTING: &str = "max_streaming_buffer_size";
 
 pub struct Database {
     pub instance: Instance,
@@ -91,11 +86,6 @@ fn open_file(
     instance.attach(name, convert_path(database_file)?, &attach_options)?;
     lock_instance(&instance, &SESSION_SETTINGS)?;
     Ok(instance)
-}
-
-pub fn convert_path(path: &Path) -> EngineResult<&str> {
-    path.to_str()
-        .ok_or_else(|| EngineError::invalid(format!("path {} is not UTF-8", path.display())))
 }
 
 /// An instance without a database file, which exports Arrow without loss.

@@ -3,14 +3,11 @@
 //! It ends only by `_exit` or a signal, so DuckDB never runs its shutdown code against the volume.
 
 mod bulk_insert;
-mod cast;
 mod checkpoint_threads;
 mod database;
-mod duckdb;
 mod files;
 mod guard;
 mod interrupt;
-mod normalize;
 mod output;
 mod partition;
 mod reopen;
@@ -22,6 +19,7 @@ mod tables;
 mod vacuum;
 mod wal_buffer;
 
+use pagelayer_duckdb::{self as duckdb, cast};
 use pagelayer_engine_protocol::messages::{HOST_FAILURE_EXIT_STATUS, PROTOCOL_VERSION};
 
 fn main() {

@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, recvmsg};
 
 use crate::database::Database;
-use crate::files::FileReader;
+use crate::files::{FileReader, open_file};
 use crate::interrupt::CallState;
 use crate::segments::SegmentPool;
 use crate::session::Session;
@@ -143,7 +143,7 @@ fn handle_request(
     match request {
         Request::Ping => {}
         Request::ReadFile(request) => {
-            let reader = state.file_reader.insert(FileReader::open(*request)?);
+            let reader = state.file_reader.insert(open_file(*request)?);
             let reply = Reply::FileOpened {
                 header_line: reader.header_line,
             };

@@ -7,7 +7,7 @@
     reason = "a target calls only the parsers of an included module"
 )]
 
-#[path = "../../engine/src/files/dates.rs"]
+#[path = "../../loader/src/dates.rs"]
 mod dates;
 #[path = "../../client/src/duckdb_metadata.rs"]
 mod duckdb_metadata;
@@ -19,7 +19,7 @@ mod file_request;
 mod log_frame;
 #[path = "../../gateway/src/volume/record.rs"]
 mod log_record;
-#[path = "../../engine/src/files/numbers.rs"]
+#[path = "../../loader/src/numbers.rs"]
 mod numbers;
 #[path = "../../storage/src/pages/record.rs"]
 mod page_record;

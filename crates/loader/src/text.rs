@@ -16,8 +16,8 @@ use super::numbers::{is_non_finite, is_plain_integer, parse_number};
 use super::profile::{Example, Profile, is_null_marker};
 use super::text_sources::{SourceColumn, TextSource};
 use super::{Batches, NumberedBatch, group_batches, stream_query};
-use crate::cast::{Caster, shorten};
-use crate::duckdb::Instance;
+use pagelayer_duckdb::Instance;
+use pagelayer_duckdb::cast::{Caster, shorten};
 
 /// The size of the batches that the threads process at the same time.
 const GROUP_BYTES: usize = 32 << 20;

@@ -10,8 +10,8 @@ use serde_json::json;
 use super::csv_layout::{SAMPLE_BYTES, count_line_breaks, find_column, find_layout};
 use super::line_breaks::normalize_line_breaks;
 use super::{convert_io_error, read_prefix};
-use crate::database::convert_path;
-use crate::duckdb::Connection;
+use pagelayer_duckdb::Connection;
+use pagelayer_duckdb::convert_path;
 
 const MAX_ROW_BYTES: usize = 16 << 20;
 const MAX_COLUMN_COUNT: usize = 10_000;

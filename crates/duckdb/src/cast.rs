@@ -10,7 +10,7 @@ use pagelayer_engine_protocol::columns::{check_not_null, match_columns};
 use pagelayer_engine_protocol::types::*;
 use serde_json::Value;
 
-use crate::duckdb::{Connection, Input};
+use crate::{Connection, Input};
 
 const MAX_QUOTED_CHARACTER_COUNT: usize = 200;
 

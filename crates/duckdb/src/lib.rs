@@ -1,12 +1,12 @@
 //! A safe wrapper around the parts of DuckDB's C API, version 2, that the engine uses. All of the
-//! engine's calls into DuckDB are in this module.
+//! engine's calls into DuckDB are in this crate.
 
 /// Calls a C API function, whose last parameter receives the error, and returns an `EngineResult`.
 macro_rules! call {
     ($function:ident($($argument:expr),* $(,)?)) => {{
         let mut error_info = std::ptr::null_mut();
         let code = libduckdb_sys::v2::$function($($argument,)* &mut error_info);
-        $crate::duckdb::error::check_code(code, error_info)
+        $crate::error::check_code(code, error_info)
     }};
 }
 
@@ -18,14 +18,20 @@ macro_rules! get {
     }};
 }
 
+pub mod cast;
 mod catalog;
 mod connection;
 mod error;
 mod input;
 mod instance;
+mod normalize;
 mod result;
 mod scan;
 mod statement;
+
+use std::path::Path;
+
+use pagelayer_engine_protocol::types::{EngineError, EngineResult};
 
 pub use catalog::TypedName;
 pub use connection::{Connection, InterruptHandle, Parameters};
@@ -34,6 +40,14 @@ pub use instance::Instance;
 use libduckdb_sys::v2::{DUCKDB_V2_ERROR, duckdb_v2_str};
 pub use result::QueryResult;
 pub use statement::{Signature, Statement, StatementType, Token, TokenType};
+
+/// How far the threads of a query may run ahead of the caller that fetches its rows.
+pub const STREAMING_SETTING: &str = "max_streaming_buffer_size";
+
+pub fn convert_path(path: &Path) -> EngineResult<&str> {
+    path.to_str()
+        .ok_or_else(|| EngineError::invalid(format!("path {} is not UTF-8", path.display())))
+}
 
 /// A handle that is destroyed on drop.
 struct Owned<T> {

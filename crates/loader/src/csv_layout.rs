@@ -7,7 +7,7 @@ use pagelayer_engine_protocol::files::TextOptions;
 use pagelayer_engine_protocol::types::*;
 
 use super::profile::is_typed_value;
-use crate::cast::shorten;
+use pagelayer_duckdb::cast::shorten;
 
 pub const SAMPLE_BYTES: u64 = 1 << 20;
 const SAMPLE_ROW_COUNT: usize = 200;

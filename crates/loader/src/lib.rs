@@ -13,7 +13,6 @@ mod text_sources;
 use std::fs::File;
 use std::io::{BufReader, Read};
 use std::path::Path;
-use std::sync::OnceLock;
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
@@ -23,9 +22,9 @@ use pagelayer_engine_protocol::frame::Rows;
 use pagelayer_engine_protocol::messages::ReadFile;
 use pagelayer_engine_protocol::types::*;
 
-use crate::cast::pack_booleans;
-use crate::database::{STREAMING_SETTING, convert_path, create_memory_instance};
-use crate::duckdb::{Connection, Instance};
+use pagelayer_duckdb::cast::pack_booleans;
+use pagelayer_duckdb::{Connection, Instance};
+use pagelayer_duckdb::{STREAMING_SETTING, convert_path};
 
 const ARROW_FILE_MAGIC: &[u8] = b"ARROW1";
 /// With the default of 10 MiB, all threads but one wait for the rows before theirs.
@@ -34,9 +33,6 @@ const STREAMING_BUFFER_SIZE: &str = "384MiB";
 const REPLY_BYTES: usize = 4 << 20;
 /// Bounds the number of empty batches in a group.
 const MIN_BATCH_BYTES: usize = 4096;
-const NICE_INCREMENT: i32 = 5;
-
-static INSTANCE: OnceLock<Instance> = OnceLock::new();
 
 type Batches = Box<dyn Iterator<Item = EngineResult<RecordBatch>>>;
 
@@ -49,10 +45,10 @@ pub struct FileReader {
 }
 
 impl FileReader {
-    pub fn open(request: ReadFile) -> EngineResult<Self> {
+    pub fn open(instance: &'static Instance, request: ReadFile) -> EngineResult<Self> {
         let directory = convert_path(request.path.parent().unwrap_or(Path::new("/")))?.to_owned();
         let (schema, batches, header_line) =
-            open_file(request).map_err(|error| shorten_error(error, &directory))?;
+            open_file(instance, request).map_err(|error| shorten_error(error, &directory))?;
         Ok(Self {
             schema,
             header_line,
@@ -72,21 +68,10 @@ impl FileReader {
     }
 }
 
-fn open_file(request: ReadFile) -> EngineResult<(SchemaRef, Batches, Option<u64>)> {
-    let instance = match INSTANCE.get() {
-        Some(instance) => instance,
-        None => {
-            // Threads inherit the priority, so parsing yields the cores to acknowledgments.
-            let _ = rustix::process::nice(NICE_INCREMENT);
-            rayon::ThreadPoolBuilder::new()
-                .num_threads(request.settings.thread_count.unwrap_or(0))
-                .build_global()
-                .unwrap_or_else(|error| crate::exit_with_host_failure(&error));
-            let instance = create_memory_instance(&request.settings)
-                .unwrap_or_else(|error| crate::exit_with_host_failure(&error));
-            INSTANCE.get_or_init(|| instance)
-        }
-    };
+fn open_file(
+    instance: &'static Instance,
+    request: ReadFile,
+) -> EngineResult<(SchemaRef, Batches, Option<u64>)> {
     let path = decoding::decompress_file(&request.path)?;
     let prefix = read_prefix(&path, 8)?;
     if prefix.is_empty() {
