@@ -10,7 +10,7 @@ PEERS ?= duckdb-server ducklake
 # Each test worker runs a cluster of ten processes.
 TEST_WORKERS ?= $(shell n=$$(nproc); echo $$((n < 3 ? 3 : n > 8 ? 8 : n)))
 
-.PHONY: build dist fixtures test-browser test-deployment test test-rust test-python demo bench history simulate fuzz lint tools libduckdb check-prerequisites
+.PHONY: build dist fixtures test-browser test-deployment test test-rust test-python demo bench history differential simulate fuzz lint tools libduckdb check-prerequisites
 
 build: libduckdb
 	cargo build --release --locked
@@ -46,6 +46,9 @@ bench: build .venv/installed $(if $(filter ducklake,$(PEERS)),.tools/duckdb-2.0.
 
 history: build .venv/installed
 	$(VENV)/python -m tests.history $(ARGS)
+
+differential: build .venv/installed
+	$(VENV)/python -m tests.differential $(ARGS)
 
 simulate:
 	cargo run --release --locked -p pagelayer-simulation -- sweep $(ARGS)
