@@ -50,6 +50,7 @@ PERMITTED_METHODS = {"reader": READER_METHODS, "writer": READER_METHODS | WRITER
 GATEWAY_ROUTES = {
     "/v1/sql": "writer",
     "/v1/load": "writer",
+    "/v1/session": "writer",
     "/v1/snapshot": "writer",
     "/v1/files/{*path}": "reader",
 }

@@ -5,6 +5,7 @@ import socket
 import socketserver
 import struct
 import threading
+import time
 import urllib.parse
 
 import adbc_driver_manager
@@ -124,9 +125,9 @@ def encode_command(name, body=b""):
 class StaleDriver:
     """The ADBC driver when its requests overtake its header updates, as about 1 in 100 does."""
 
-    def __init__(self, uri, token):
+    def __init__(self, uri, token, session_id=7):
         self.client = flight.connect(uri)
-        header = f"Bearer {token};transaction=none:7"
+        header = f"Bearer {token};transaction=none;session={session_id}"
         self.options = flight.FlightCallOptions(headers=[(b"authorization", header.encode())])
 
     def begin_transaction(self):
@@ -188,6 +189,23 @@ def describe_query(statement):
     return flight.FlightDescriptor.for_command(command)
 
 
+class HeaderRecorder(flight.ClientMiddlewareFactory):
+    """Keeps the latest value of each header and trailer in a client's replies."""
+
+    def __init__(self):
+        self.headers = {}
+
+    def start_call(self, _info):
+        middleware = HeaderMiddleware()
+        middleware.headers = self.headers
+        return middleware
+
+
+class HeaderMiddleware(flight.ClientMiddleware):
+    def received_headers(self, headers):
+        self.headers.update(headers)
+
+
 def test_pyarrow_client_writes_without_negotiation(shared_cluster, table_name):
     options = create_call_options(shared_cluster.endpoints)
     with flight.connect(shared_cluster.endpoints.flight_uris[0]) as client:
@@ -200,21 +218,28 @@ def test_pyarrow_client_writes_without_negotiation(shared_cluster, table_name):
 
 
 @pytest.mark.parametrize("gateway_index", [0, 1])
-def test_driver_that_applies_its_first_header_late_is_served_if_it_got_the_answer(
+def test_driver_is_served_only_once_it_echoes_the_trailers_of_the_answer(
     shared_cluster, gateway_index
 ):
     endpoints = shared_cluster.endpoints
     options = create_call_options(endpoints)
     transaction_support = encode_command("CommandGetSqlInfo", encode_field(1, bytes([8])))
     user_agent = [("grpc.primary_user_agent", "ADBC Flight SQL Driver")]
-    with flight.connect(endpoints.flight_uris[gateway_index], generic_options=user_agent) as client:
+    recorder = HeaderRecorder()
+    with flight.connect(
+        endpoints.flight_uris[gateway_index], generic_options=user_agent, middleware=[recorder]
+    ) as client:
         descriptor = flight.FlightDescriptor.for_command(transaction_support)
-        ticket = client.get_flight_info(descriptor, options).endpoints[0].ticket
-        # The gateway cannot know that a client with a deadline has waited for the answer.
-        client.do_get(ticket, create_call_options(endpoints, timeout_seconds=60)).read_all()
+        started_at = time.monotonic()
+        for endpoint in client.get_flight_info(descriptor, options).endpoints:
+            client.do_get(endpoint.ticket, options).read_all()
+        # The driver has had this long to apply the first header.
+        assert time.monotonic() - started_at > 1
+        # A proxy may have received the answers and lost its client.
         with pytest.raises(pa.ArrowException, match="open a new connection"):
             client.get_flight_info(describe_query("SELECT 7 AS id"), options)
-        client.do_get(ticket, options).read_all()
+        header = recorder.headers["authorization"][-1]
+        options = flight.FlightCallOptions(headers=[(b"authorization", header.encode())])
         info = client.get_flight_info(describe_query("SELECT 7 AS id"), options)
         assert client.do_get(info.endpoints[0].ticket, options).read_all()["id"][0].as_py() == 7
 

@@ -1,10 +1,11 @@
 //! Token checks. Every request is checked, so a revocation also stops open connections.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use pagelayer_core::{Role, Token, TokenRecord};
 use parking_lot::RwLock;
+use tokio::sync::watch;
 
 use crate::RpcError;
 
@@ -17,7 +18,10 @@ pub struct Principal {
 
 /// The known tokens, by hash. Clones share them.
 #[derive(Clone, Default)]
-pub struct Authenticator(Arc<RwLock<BTreeMap<String, TokenRecord>>>);
+pub struct Authenticator {
+    tokens: Arc<RwLock<BTreeMap<String, TokenRecord>>>,
+    revoked_names: watch::Sender<BTreeSet<String>>,
+}
 
 impl Authenticator {
     pub fn new(records: &[TokenRecord]) -> Self {
@@ -28,13 +32,25 @@ impl Authenticator {
 
     /// Adds tokens and applies revocations. A revoked token never becomes valid again.
     pub fn update_tokens(&self, records: &[TokenRecord]) {
-        let mut tokens = self.0.write();
+        let mut tokens = self.tokens.write();
         for record in records {
             tokens
                 .entry(record.hash.clone())
                 .or_insert_with(|| record.clone())
                 .is_revoked |= record.is_revoked;
+            if record.is_revoked {
+                (self.revoked_names).send_if_modified(|names| names.insert(record.name.clone()));
+            }
         }
+    }
+
+    pub fn is_revoked(&self, token_name: &str) -> bool {
+        self.revoked_names.borrow().contains(token_name)
+    }
+
+    pub async fn wait_for_revocation(&self, token_name: &str) {
+        let mut names = self.revoked_names.subscribe();
+        drop(names.wait_for(|names| names.contains(token_name)).await);
     }
 
     pub fn authorize(&self, token: &Token, required_role: Role) -> Result<Principal, RpcError> {
@@ -62,7 +78,7 @@ impl Authenticator {
         token_hash: &str,
         required_role: Role,
     ) -> Result<Principal, RpcError> {
-        let reason = match self.0.read().get(token_hash) {
+        let reason = match self.tokens.read().get(token_hash) {
             None => "unknown token".to_owned(),
             Some(record) if record.is_revoked => format!("token {:?} is revoked", record.name),
             Some(record) if record.role < required_role => {

@@ -1,6 +1,7 @@
 """Writes that take effect exactly once, also across a gateway failover."""
 
 import contextlib
+import json
 import os
 import re
 import time
@@ -13,9 +14,11 @@ import adbc_driver_flightsql.dbapi as flight_sql
 import pyarrow as pa
 
 from pagelayer.batches import open_replayable
+from pagelayer.names import parse_table_name
 
 IDEMPOTENCY_KEY_OPTION = "adbc.flight.sql.rpc.call_header.idempotency-key"
 TIMEOUT_OPTION_PREFIX = "adbc.flight.sql.rpc.timeout_seconds."
+SESSION_OPTIONS_OPTION = "adbc.flight.sql.session.options"
 MAXIMUM_MESSAGE_BYTES = 256 << 20
 # ADBC sends no keepalive, so only a timeout ends a call whose gateway has lost power or hangs.
 # An ingest's timeout grows with its size, and doubles each time that it expires.
@@ -35,6 +38,11 @@ REFUSAL_CODES = {"ResourceExhausted", "Aborted"}
 FAILOVER_MESSAGE = "lost the active gateway"
 # A gateway that answers with an error gets this many attempts of a call before the others.
 MAXIMUM_ANSWERED_ATTEMPT_COUNT = 4
+SESSION_LOST_CODE = "FailedPrecondition"
+# A session with state needs its connection. It counts as lost after this long without a gateway.
+RECONNECT_TIMEOUT_SECONDS = 5
+# SQL without these words creates no session state, so the gateway is not asked whether it did.
+STATE_KEYWORDS = re.compile(r"\b(use|set|reset|pragma|prepare|temp|temporary)\b", re.IGNORECASE)
 
 Value = TypeVar("Value")
 
@@ -45,6 +53,23 @@ class OutcomeUnknownError(Exception):
     def __init__(self, message: str, idempotency_key: str | None = None) -> None:
         super().__init__(message)
         self.idempotency_key = idempotency_key
+
+
+class SessionLostError(Exception):
+    """The settings and temporary objects are gone. Every call fails until `Writer.close()`.
+
+    If `is_outcome_unknown`, the call may have taken effect: repeat it with `idempotency_key`, after
+    creating the state again. Otherwise it had no effect.
+    """
+
+    def __init__(self, cause: str, is_outcome_unknown: bool = False) -> None:
+        effect = "may have taken effect" if is_outcome_unknown else "had no effect"
+        super().__init__(
+            f"the session lost its settings and temporary objects, and the call {effect}: "
+            f"call close(), and create them again ({cause})"
+        )
+        self.is_outcome_unknown = is_outcome_unknown
+        self.idempotency_key: str | None = None
 
 
 def parse_grpc_code(error: flight_sql.Error) -> str | None:
@@ -61,6 +86,17 @@ def close_cursor(cursor: flight_sql.Cursor) -> None:
     except flight_sql.Error:
         # ADBC has released the statement. Its finalizer would try again, and print a traceback.
         cursor._closed = True
+
+
+def fetch_has_state(connection: flight_sql.Connection) -> bool:
+    try:
+        options = connection.adbc_connection.get_option(SESSION_OPTIONS_OPTION)
+    except flight_sql.Error as error:
+        # The call that created the state has succeeded, so the next one reports the loss.
+        if parse_grpc_code(error) == SESSION_LOST_CODE:
+            return True
+        raise
+    return bool(json.loads(options).get("has_state"))
 
 
 class Writer:
@@ -107,6 +143,8 @@ class Writer:
             ).read_text()
         self._connection: flight_sql.Connection | None = None
         self._shared_cursor: flight_sql.Cursor | None = None
+        self._has_state = False
+        self._session_loss_cause: str | None = None
         # The number of attempts that the last call made.
         self.attempt_count = 0
 
@@ -125,17 +163,29 @@ class Writer:
         schema_name: str | None = None,
         idempotency_key: str | None = None,
     ) -> None:
-        """Writes pandas, Polars or Arrow data of any size in one transaction."""
+        """Writes pandas, Polars or Arrow data of any size in one transaction.
+
+        `table_name` is read as in SQL: `sales.orders` names a schema, and `"v1.2"` only a table.
+        """
+        catalog, schema, table = parse_table_name(table_name)
+        if schema is not None and schema_name is not None:
+            raise ValueError(
+                f"table_name {table_name!r} names a schema, and so does schema_name: "
+                "put double quotes around a table name that contains a dot"
+            )
+        schema = schema or schema_name
 
         def send_stream(cursor: flight_sql.Cursor) -> None:
             first_timeout = INGEST_TIMEOUT_SECONDS + size_bytes / SLOW_INGEST_BYTES_PER_SECOND
             timeout = min(first_timeout * 2**self._timeout_count, self._call_timeout_seconds)
             cursor.adbc_statement.set_options(**{f"{TIMEOUT_OPTION_PREFIX}update": str(timeout)})
-            cursor.adbc_ingest(table_name, open_stream(), mode, db_schema_name=schema_name)
+            cursor.adbc_ingest(
+                table, open_stream(), mode, catalog_name=catalog, db_schema_name=schema
+            )
 
         with open_replayable(data) as (open_stream, size_bytes):
-            # A cursor would keep `schema_name` for later ingests.
-            self._write(send_stream, idempotency_key, is_cursor_shared=schema_name is None)
+            # A cursor would keep the schema for later ingests.
+            self._write(send_stream, idempotency_key, "", is_cursor_shared=schema is None)
 
     def execute(
         self,
@@ -145,7 +195,9 @@ class Writer:
         idempotency_key: str | None = None,
     ) -> None:
         """Runs one statement, or several separated by semicolons as one transaction."""
-        self._write(lambda cursor: cursor.execute(statement, parameters), idempotency_key)
+        self._write(
+            lambda cursor: cursor.execute(statement, parameters), idempotency_key, statement
+        )
 
     def query(self, statement: str, parameters: Sequence[Any] | None = None) -> pa.Table:
         """Reads on the gateway, which sees every acknowledged write, sealed or not."""
@@ -154,13 +206,21 @@ class Writer:
             cursor.execute(statement, parameters)
             return cursor.fetch_arrow_table()
 
-        return self._write(fetch_rows, None)
+        return self._write(fetch_rows, None, statement)
 
     def call_with_retries(
-        self, call: Callable[[flight_sql.Cursor], Value], is_cursor_shared: bool = False
+        self,
+        call: Callable[[flight_sql.Cursor], Value],
+        is_cursor_shared: bool = False,
+        may_create_state: bool = True,
     ) -> Value:
-        """Repeats `call` with a cursor until a gateway answers. `call` must be idempotent."""
-        deadline, is_outcome_unknown, self.attempt_count = None, False, 0
+        """Repeats `call` with a cursor until a gateway answers. `call` must be idempotent.
+
+        A session with state is never replaced: its retries use its own connection.
+        """
+        if self._session_loss_cause is not None:
+            raise SessionLostError(self._session_loss_cause)
+        failed_at, is_outcome_unknown, self.attempt_count = None, False, 0
         self._timeout_count = 0
         while True:
             self.attempt_count += 1
@@ -169,29 +229,49 @@ class Writer:
                     self._connection = flight_sql.connect(
                         self._uris[0], db_kwargs=self._options, autocommit=True
                     )
-                return self._call_with_cursor(self._connection, call, is_cursor_shared)
+                value = self._call_with_cursor(self._connection, call, is_cursor_shared)
+                if may_create_state and not self._has_state:
+                    self._has_state = fetch_has_state(self._connection)
+                return value
             except flight_sql.Error as error:
                 code = parse_grpc_code(error)
-                if code not in OUTCOME_UNKNOWN_CODES | REFUSAL_CODES:
-                    raise
+                is_retryable = code in OUTCOME_UNKNOWN_CODES | REFUSAL_CODES
                 has_answered = code in REFUSAL_CODES or FAILOVER_MESSAGE in str(error)
                 is_outcome_unknown |= code in OUTCOME_UNKNOWN_CODES
                 self._timeout_count += code == "DeadlineExceeded"
-                deadline = deadline or time.monotonic() + self._retry_timeout_seconds
-                self.close()
-                if time.monotonic() >= deadline:
-                    if not is_outcome_unknown:
-                        raise
+                failed_at = failed_at or time.monotonic()
+                timeout = self._retry_timeout_seconds
+                if self._has_state and code == "Unavailable":
+                    timeout = min(timeout, RECONNECT_TIMEOUT_SECONDS)
+                has_timed_out = time.monotonic() - failed_at >= timeout
+                # The driver cannot use a connection after a failed commit.
+                is_unusable = self._is_in_transaction() or (
+                    has_timed_out and code in OUTCOME_UNKNOWN_CODES
+                )
+                if code == SESSION_LOST_CODE or (self._has_state and is_unusable):
+                    self.close()
+                    self._session_loss_cause = str(error)
+                    raise SessionLostError(str(error), is_outcome_unknown) from error
+                # A failed call must not leave state to the next one.
+                if not self._has_state and (is_retryable or is_unusable or may_create_state):
+                    self.close()
+                # After a revocation, no retry can tell whether the earlier attempt committed.
+                if is_outcome_unknown and (
+                    code == "Unauthenticated" or (is_retryable and has_timed_out)
+                ):
                     message = (
                         f"no answer from {self._uris} in {self.attempt_count} attempts: {error}"
                     )
                     raise OutcomeUnknownError(message) from error
+                if has_timed_out or not is_retryable:
+                    raise
             if not has_answered or self.attempt_count >= MAXIMUM_ANSWERED_ATTEMPT_COUNT:
                 self._uris = self._uris[1:] + self._uris[:1]
             time.sleep(min(0.02 * self.attempt_count, 0.5))
 
     def close(self) -> None:
-        """A later call connects again."""
+        """Ends the session. A later call opens a new one, without settings or temporary objects."""
+        self._has_state, self._session_loss_cause = False, None
         connection, self._connection = self._connection, None
         cursor, self._shared_cursor = self._shared_cursor, None
         if cursor is not None:
@@ -201,6 +281,12 @@ class Writer:
                 timeout_option = {f"{TIMEOUT_OPTION_PREFIX}update": str(CLOSE_TIMEOUT_SECONDS)}
                 connection.adbc_connection.set_options(**timeout_option)
                 connection.close()
+
+    def _is_in_transaction(self) -> bool:
+        return (
+            self._connection is not None
+            and self._connection.adbc_connection.get_option("adbc.connection.autocommit") != "true"
+        )
 
     def _call_with_cursor(
         self,
@@ -222,6 +308,7 @@ class Writer:
         self,
         call: Callable[[flight_sql.Cursor], Value],
         idempotency_key: str | None,
+        statement: str,
         is_cursor_shared: bool = False,
     ) -> Value:
         key = idempotency_key or str(uuid.uuid4())
@@ -233,7 +320,8 @@ class Writer:
             return call(cursor)
 
         try:
-            return self.call_with_retries(call_with_key, is_cursor_shared)
-        except OutcomeUnknownError as error:
+            may_create_state = STATE_KEYWORDS.search(statement) is not None
+            return self.call_with_retries(call_with_key, is_cursor_shared, may_create_state)
+        except (OutcomeUnknownError, SessionLostError) as error:
             error.idempotency_key = key
             raise

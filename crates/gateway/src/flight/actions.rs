@@ -1,4 +1,4 @@
-//! `DoAction`: prepared statements and transactions.
+//! `DoAction`: prepared statements, transactions and sessions.
 
 use arrow_flight::Action;
 use arrow_flight::sql::{
@@ -18,15 +18,38 @@ const CREATE_PREPARED_STATEMENT: &str = "CreatePreparedStatement";
 const CLOSE_PREPARED_STATEMENT: &str = "ClosePreparedStatement";
 const BEGIN_TRANSACTION: &str = "BeginTransaction";
 const END_TRANSACTION: &str = "EndTransaction";
-pub(super) const ACTION_NAMES: [&str; 4] = [
+const CLOSE_SESSION: &str = "CloseSession";
+const GET_SESSION_OPTIONS: &str = "GetSessionOptions";
+pub(super) const ACTION_NAMES: [&str; 6] = [
     CREATE_PREPARED_STATEMENT,
     CLOSE_PREPARED_STATEMENT,
     BEGIN_TRANSACTION,
     END_TRANSACTION,
+    CLOSE_SESSION,
+    GET_SESSION_OPTIONS,
 ];
 
 /// Returns the body of the action's result, if it has one.
 pub(super) async fn run_action(
+    call: &Call,
+    action: &Action,
+) -> Result<Response<Option<Bytes>>, Status> {
+    match action.r#type.as_str() {
+        // A handle holds its whole statement, so there is nothing to free.
+        CLOSE_PREPARED_STATEMENT => Ok(Response::new(None)),
+        CLOSE_SESSION => Ok(call.close_session().await),
+        name => {
+            call.client.session.engine.check_usable()?;
+            let mut response = run_session_action(call, action).await?;
+            if name != END_TRANSACTION {
+                call.offer_cookie(&mut response);
+            }
+            Ok(response)
+        }
+    }
+}
+
+async fn run_session_action(
     call: &Call,
     action: &Action,
 ) -> Result<Response<Option<Bytes>>, Status> {
@@ -46,15 +69,13 @@ pub(super) async fn run_action(
                 parameter_schema: encode_schema(&description.parameter_schema)?,
             }))
         }
-        // A handle holds its whole statement, so there is nothing to free.
-        CLOSE_PREPARED_STATEMENT => Ok(Response::new(None)),
+        GET_SESSION_OPTIONS => Ok(call.get_session_options()),
         BEGIN_TRANSACTION => {
             let transaction_id = call.begin_transaction().await?;
             let result = ActionBeginTransactionResult {
                 transaction_id: encode_transaction_id(transaction_id),
             };
-            call.authorization
-                .announce_state(encode_result(&result), ClientState::Open(transaction_id))
+            Ok(call.announce_state(encode_result(&result), ClientState::Open(transaction_id)))
         }
         END_TRANSACTION => end_transaction(call, &decode_body(action)?).await,
         name => Err(Status::unimplemented(format!(
@@ -69,27 +90,36 @@ async fn end_transaction(
 ) -> Result<Response<Option<Bytes>>, Status> {
     let transaction_id = decode_transaction_id(Some(&request.transaction_id))?
         .ok_or_else(|| Status::invalid_argument("transaction_id is empty"))?;
-    let commit_sequence = match request.action() {
-        EndTransaction::Commit => {
-            call.sequencer
-                .commit_transaction(transaction_id, call.idempotency_key.clone())
-                .await?
-        }
-        EndTransaction::Rollback => call
-            .sequencer
-            .rollback_transaction(transaction_id)
-            .await
-            .map(|()| None)?,
+    let is_commit = match request.action() {
+        EndTransaction::Commit => true,
+        EndTransaction::Rollback => false,
         EndTransaction::Unspecified => {
             return Err(Status::invalid_argument(
                 "EndTransaction needs the action commit or rollback",
             ));
         }
     };
-    call.session
-        .set_open_transaction(call.sequencer.get_epoch(), None);
-    call.authorization
-        .announce_state(create_response(None, commit_sequence), ClientState::Ended)
+    let (transaction_id, _owner) = call.take_transaction(transaction_id);
+    let commit_sequence = if is_commit {
+        let key = call.idempotency_key.clone();
+        let result = call.sequencer.commit_transaction(transaction_id, key).await;
+        result.map_err(|error| describe_failed_commit(call, error.into()))?
+    } else {
+        call.sequencer.rollback_transaction(transaction_id).await?;
+        None
+    };
+    Ok(call.announce_state(create_response(None, commit_sequence), ClientState::Ended))
+}
+
+fn describe_failed_commit(call: &Call, status: Status) -> Status {
+    if !call.is_adbc {
+        return status;
+    }
+    let message = format!(
+        "{}; the ADBC driver cannot use this connection after a failed commit: open a new connection",
+        status.message()
+    );
+    Status::new(status.code(), message)
 }
 
 fn decode_body<M: ProstMessageExt>(action: &Action) -> Result<M, Status> {

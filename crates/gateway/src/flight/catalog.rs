@@ -225,8 +225,7 @@ async fn list_foreign_keys(
 fn create_context(call: &Call) -> RequestContext {
     RequestContext {
         idempotency_key: None,
-        session: call.session.engine_session.clone(),
-        transaction_id: call.get_implicit_transaction().unwrap_or_default(),
+        ..(call.create_context(None)).unwrap_or_else(|_| call.client.create_context(None))
     }
 }
 

@@ -12,8 +12,6 @@ mod ticket;
 mod transaction;
 mod upload;
 
-use std::sync::Arc;
-
 use arrow::datatypes::SchemaRef;
 use arrow_flight::encode::{DictionaryHandling, FlightDataEncoderBuilder};
 use arrow_flight::error::FlightError;
@@ -31,7 +29,7 @@ use prost::Message;
 use tonic::{Request, Response, Status, Streaming};
 
 pub use self::session::FlightSession;
-pub use self::transaction::Authorization;
+use crate::frontend::Client;
 use crate::sequencer::{RequestContext, Rows, Sequencer, SequencerError, TransactionId};
 
 /// The largest gRPC message, and so the largest record batch.
@@ -41,7 +39,7 @@ const MAX_ECHOED_COMMAND_BYTES: usize = 64 * 1024;
 
 type ResponseStream<T> = BoxStream<'static, Result<T, Status>>;
 
-/// The service. Each request needs a [`Sequencer`] and an `Arc<FlightSession>` in its extensions.
+/// The service. Each request needs a [`Sequencer`] and a [`Client`] in its extensions.
 pub fn create_router() -> axum::Router {
     axum::Router::new().fallback_service(
         FlightServiceServer::new(Service).max_decoding_message_size(MAX_MESSAGE_BYTES),
@@ -51,16 +49,20 @@ pub fn create_router() -> axum::Router {
 /// What every handler needs from a request besides its message.
 struct Call {
     sequencer: Sequencer,
-    session: Arc<FlightSession>,
+    client: Client,
     idempotency_key: Option<String>,
-    authorization: Authorization,
     is_adbc: bool,
-    /// Whether the client may give up on the reply and keep its connection.
-    has_deadline: bool,
 }
 
 impl Call {
     fn split_request<T>(request: Request<T>) -> Result<(Self, T), Status> {
+        let (call, message) = Self::split_unchecked_request(request)?;
+        call.client.session.engine.check_usable()?;
+        Ok((call, message))
+    }
+
+    /// Accepts a request whose session is lost.
+    fn split_unchecked_request<T>(request: Request<T>) -> Result<(Self, T), Status> {
         let (metadata, mut extensions, message) = request.into_parts();
         // ADBC appends to a cursor's earlier values each time that the option is set.
         let idempotency_key = metadata
@@ -72,22 +74,20 @@ impl Call {
         let idempotency_key = idempotency_key.map_err(|_| {
             Status::invalid_argument("the idempotency-key header must be printable ASCII")
         })?;
-        let (sequencer, session) = extensions
+        let (sequencer, client) = extensions
             .remove()
             .zip(extensions.remove())
             .ok_or_else(|| Status::internal("the request has no sequencer"))?;
         Ok((
             Self {
                 sequencer,
-                session,
+                client,
                 idempotency_key,
-                authorization: Authorization::from_metadata(&metadata),
                 is_adbc: metadata.get("user-agent").is_some_and(|user_agent| {
                     user_agent
                         .to_str()
                         .is_ok_and(|text| text.contains(negotiation::DRIVER_NAME))
                 }),
-                has_deadline: metadata.contains_key("grpc-timeout"),
             },
             message,
         ))
@@ -97,14 +97,19 @@ impl Call {
         &self,
         transaction_id: Option<TransactionId>,
     ) -> Result<RequestContext, Status> {
-        Ok(RequestContext {
-            session: self.session.engine_session.clone(),
-            transaction_id: match transaction_id {
-                None => self.get_implicit_transaction()?,
-                transaction_id => transaction_id,
-            },
-            idempotency_key: self.idempotency_key.clone(),
-        })
+        let mut context = self.client.create_context(self.idempotency_key.clone());
+        let transaction_id = match transaction_id {
+            None => self.get_implicit_transaction()?,
+            transaction_id => transaction_id,
+        };
+        if let Some(transaction_id) = transaction_id {
+            let (transaction_id, owner) = self.find_transaction(transaction_id);
+            context.transaction_id = Some(transaction_id);
+            if let (Some(owner), None) = (owner, self.client.handle) {
+                context.session = owner.engine.clone();
+            }
+        }
+        Ok(context)
     }
 }
 
@@ -114,6 +119,7 @@ impl From<SequencerError> for Status {
             SequencerError::OutcomeUnknown(_) => tonic::Code::Unavailable,
             SequencerError::Conflict(_) => tonic::Code::Aborted,
             SequencerError::Invalid(_) => tonic::Code::InvalidArgument,
+            SequencerError::SessionLost => tonic::Code::FailedPrecondition,
             SequencerError::Denied(_) => tonic::Code::PermissionDenied,
             SequencerError::ResourceExhausted(_) => tonic::Code::ResourceExhausted,
             SequencerError::Cancelled(_) => tonic::Code::Cancelled,
@@ -173,14 +179,15 @@ impl FlightService for Service {
     type DoActionStream = ResponseStream<arrow_flight::Result>;
     type ListActionsStream = ResponseStream<ActionType>;
 
-    /// Has nothing to negotiate: every call carries its token.
+    /// Only opens a session: every call carries its token.
     async fn handshake(
         &self,
-        _: Request<Streaming<HandshakeRequest>>,
+        request: Request<Streaming<HandshakeRequest>>,
     ) -> Result<Response<Self::HandshakeStream>, Status> {
-        Ok(Response::new(
-            stream::iter([Ok(HandshakeResponse::default())]).boxed(),
-        ))
+        let (call, _) = Call::split_request(request)?;
+        let mut response = Response::new(stream::iter([Ok(HandshakeResponse::default())]).boxed());
+        call.offer_cookie(&mut response);
+        Ok(response)
     }
 
     async fn list_flights(
@@ -258,7 +265,7 @@ impl FlightService for Service {
         &self,
         request: Request<Action>,
     ) -> Result<Response<Self::DoActionStream>, Status> {
-        let (call, action) = Call::split_request(request)?;
+        let (call, action) = Call::split_unchecked_request(request)?;
         let response = actions::run_action(&call, &action).await?;
         Ok(response
             .map(|body| stream::iter(body.map(|body| Ok(arrow_flight::Result { body }))).boxed()))

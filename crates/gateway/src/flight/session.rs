@@ -1,69 +1,137 @@
-//! The state of one client connection. Stock clients send no session cookie, so a connection is a
-//! session.
+//! A session's pending results, and the actions on a session.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
 
-use pagelayer_core::Epoch;
+use axum::http::header;
+use bytes::Bytes;
 use parking_lot::Mutex;
+use prost::Message;
 use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
+use tonic::Response;
 
-use super::transaction::ClientId;
-use crate::sequencer::{Rows, Session, TransactionId};
+use super::Call;
+use super::transaction::ClientState;
+use crate::frontend::{ConnectionId, SessionHandle, SessionId, SessionKey};
+use crate::sequencer::Rows;
 
 /// Beyond this many results that were not fetched, the oldest is dropped.
 pub(super) const MAX_PENDING_RESULT_COUNT: usize = 64;
+/// The same limit for all clients of one token that send no session id.
+const MAX_ANONYMOUS_RESULT_COUNT: usize = 1024;
+pub(super) const RESULT_TIMEOUT: Duration = Duration::from_secs(600);
+const CLOSE_STATUS_CLOSED: i32 = 1;
 
-/// Random, so that a ticket from before a reconnect never names another result.
+/// Random, so that a ticket from an earlier term never names another result.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct ResultId(pub u64);
 
 #[derive(Default)]
 pub struct FlightSession {
-    pub(super) engine_session: Session,
-    state: Mutex<SessionState>,
-}
-
-#[derive(Default)]
-struct SessionState {
-    pending_results: VecDeque<(ResultId, Rows)>,
-    /// Valid only in its epoch: between two terms, the connection's requests are forwarded.
-    open_transaction: Option<(Epoch, Option<TransactionId>)>,
-    /// Valid in its epoch only: a standby drops the reply of a gateway that was replaced.
-    negotiated_client: Option<(Epoch, ClientId)>,
+    pending_results: Mutex<VecDeque<(ResultId, Instant, Rows)>>,
+    /// The reply to the last `BeginTransaction` or `EndTransaction`, and the connection that carried it.
+    pub(super) last_announcement: Mutex<Option<(ClientState, ConnectionId)>>,
 }
 
 impl FlightSession {
-    /// Returns `None` until this connection has begun or ended a transaction in `epoch`.
-    pub(super) fn get_open_transaction(&self, epoch: Epoch) -> Option<Option<TransactionId>> {
-        let (recorded_epoch, transaction_id) = self.state.lock().open_transaction?;
-        (recorded_epoch == epoch).then_some(transaction_id)
+    pub fn remove_expired_results(&self) {
+        let mut results = self.pending_results.lock();
+        results.retain(|(_, stored_at, _)| stored_at.elapsed() < RESULT_TIMEOUT);
     }
 
-    pub(super) fn set_open_transaction(&self, epoch: Epoch, transaction_id: Option<TransactionId>) {
-        self.state.lock().open_transaction = Some((epoch, transaction_id));
+    fn take_result(&self, result_id: ResultId) -> Option<Rows> {
+        let mut results = self.pending_results.lock();
+        let index = results.iter().position(|(id, ..)| *id == result_id)?;
+        results.remove(index).map(|(.., rows)| rows)
     }
+}
 
-    pub(super) fn get_negotiated_client(&self, epoch: Epoch) -> Option<ClientId> {
-        let (recorded_epoch, client_id) = self.state.lock().negotiated_client?;
-        (recorded_epoch == epoch).then_some(client_id)
-    }
+/// These three messages are from Flight.proto. arrow-flight does not define them.
+#[derive(Message)]
+struct CloseSessionResult {
+    #[prost(int32, tag = "1")]
+    status: i32,
+}
 
-    pub(super) fn set_negotiated_client(&self, epoch: Epoch, client_id: ClientId) {
-        self.state.lock().negotiated_client = Some((epoch, client_id));
-    }
+#[derive(Message)]
+struct GetSessionOptionsResult {
+    #[prost(btree_map = "string, message", tag = "1")]
+    session_options: BTreeMap<String, SessionOptionValue>,
+}
 
+#[derive(PartialEq, Message)]
+struct SessionOptionValue {
+    #[prost(bool, optional, tag = "2")]
+    bool_value: Option<bool>,
+}
+
+impl Call {
     /// Keeps `rows` for `DoGet`.
     pub(super) fn store_result(&self, result_id: ResultId, rows: Rows) {
-        let results = &mut self.state.lock().pending_results;
-        results.push_back((result_id, rows));
-        if results.len() > MAX_PENDING_RESULT_COUNT {
+        let (client, token_name) = (&self.client, &self.client.principal.token_name);
+        let (session, max_count) = match client.handle {
+            Some(_) => (client.session.clone(), MAX_PENDING_RESULT_COUNT),
+            None => (
+                (client.sessions).get_or_insert(token_name, SessionKey::Anonymous, Arc::default),
+                MAX_ANONYMOUS_RESULT_COUNT,
+            ),
+        };
+        let mut results = session.flight.pending_results.lock();
+        results.push_back((result_id, Instant::now(), rows));
+        if results.len() > max_count {
             results.pop_front();
         }
     }
 
     pub(super) fn take_result(&self, result_id: ResultId) -> Option<Rows> {
-        let results = &mut self.state.lock().pending_results;
-        let index = results.iter().position(|(id, _)| *id == result_id)?;
-        results.remove(index).map(|(_, rows)| rows)
+        let (client, token_name) = (&self.client, &self.client.principal.token_name);
+        client.session.flight.take_result(result_id).or_else(|| {
+            let session = client.sessions.get(token_name, SessionKey::Anonymous)?;
+            session.flight.take_result(result_id)
+        })
     }
+
+    /// Gives a client without a session the cookie of a new one. Only short calls may do so: the
+    /// reply to a long one could replace the cookie of a session that has state by then.
+    pub(super) fn offer_cookie<T>(&self, response: &mut Response<T>) {
+        if self.client.handle.is_none() && !self.is_adbc {
+            let handle = SessionHandle {
+                id: SessionId(self.sequencer.generate_id()),
+                has_state: false,
+            };
+            set_cookie(response, Some(handle));
+        }
+    }
+
+    pub(super) async fn close_session(&self) -> Response<Option<Bytes>> {
+        let announcement = *self.client.session.flight.last_announcement.lock();
+        if let Some((ClientState::Open(transaction_id), _)) = announcement {
+            let (transaction_id, _) = self.take_transaction(transaction_id);
+            // It fails only when the term ends, which rolls back too.
+            drop(self.sequencer.rollback_transaction(transaction_id).await);
+        }
+        self.client.close_session();
+        let result = CloseSessionResult {
+            status: CLOSE_STATUS_CLOSED,
+        };
+        let mut response = Response::new(Some(result.encode_to_vec().into()));
+        set_cookie(&mut response, None);
+        response
+    }
+
+    /// The option `has_state` tells a client whether a new session can replace this one.
+    pub(super) fn get_session_options(&self) -> Response<Option<Bytes>> {
+        let bool_value = Some(self.client.session.engine.has_state());
+        let result = GetSessionOptionsResult {
+            session_options: [("has_state".to_owned(), SessionOptionValue { bool_value })].into(),
+        };
+        Response::new(Some(result.encode_to_vec().into()))
+    }
+}
+
+fn set_cookie<T>(response: &mut Response<T>, handle: Option<SessionHandle>) {
+    let cookie = SessionHandle::create_cookie(handle);
+    (response.metadata_mut().as_mut()).insert(header::SET_COOKIE, cookie);
 }

@@ -167,7 +167,7 @@ pub(super) async fn get_flight_info(
             .map_or_else(|| Schema::empty().into(), |rows| rows.schema.clone()),
     )?;
     if let Some(rows) = rows {
-        call.session.store_result(result_id, rows);
+        call.store_result(result_id, rows);
         info.endpoint.push(ticket.to_endpoint());
     }
     Ok(create_response(info, commit_sequence))

@@ -8,11 +8,11 @@ use pagelayer_core::encoding::StoredFormat;
 use serde::{Deserialize, Serialize};
 use tonic::Status;
 
-use super::session::{MAX_PENDING_RESULT_COUNT, ResultId};
-use super::transaction::ClientId;
+use super::session::{MAX_PENDING_RESULT_COUNT, RESULT_TIMEOUT, ResultId};
 use super::{
     Call, ResponseStream, catalog, create_invalid_status, decode_command, encode_rows, negotiation,
 };
+use crate::frontend::SessionId;
 
 const TICKET_FORMAT: StoredFormat = StoredFormat {
     name: "the ticket",
@@ -21,7 +21,10 @@ const TICKET_FORMAT: StoredFormat = StoredFormat {
 
 #[derive(Serialize, Deserialize)]
 pub(super) enum Ticket {
-    Negotiation(ClientId),
+    Negotiation {
+        session_id: SessionId,
+        endpoint_index: usize,
+    },
     /// A catalog command changes nothing, so it runs again if its rows are gone.
     Catalog {
         result_id: ResultId,
@@ -47,15 +50,17 @@ impl Ticket {
         call: &Call,
     ) -> Result<ResponseStream<arrow_flight::FlightData>, Status> {
         let rows = match self {
-            Self::Negotiation(client_id) => {
-                return negotiation::create_answer(call, client_id).await;
+            Self::Negotiation {
+                session_id,
+                endpoint_index,
+            } => {
+                return negotiation::create_answer(call, session_id, endpoint_index).await;
             }
-            Self::Catalog { result_id, command } => match call.session.take_result(result_id) {
+            Self::Catalog { result_id, command } => match call.take_result(result_id) {
                 Some(rows) => rows,
                 None => catalog::run_catalog_command(call, decode_command(&command)?).await?,
             },
             Self::Statement { result_id, epoch } => call
-                .session
                 .take_result(result_id)
                 .ok_or_else(|| create_lost_result_status(epoch, call.sequencer.get_epoch()))?,
         };
@@ -66,7 +71,7 @@ impl Ticket {
 fn create_lost_result_status(statement_epoch: Epoch, current_epoch: Epoch) -> Status {
     if statement_epoch == current_epoch {
         Status::not_found(format!(
-            "the statement has run, but its rows are gone: a result can be fetched once, on the connection that ran it, while it is among the last {MAX_PENDING_RESULT_COUNT}"
+            "the statement has run, but its rows are gone: a result can be fetched once, in the session that ran it, within {RESULT_TIMEOUT:?}, while it is among the last {MAX_PENDING_RESULT_COUNT}"
         ))
     } else {
         Status::unavailable(

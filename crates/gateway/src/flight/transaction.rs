@@ -3,44 +3,38 @@
 //! The ADBC driver sends no transaction id with a bulk ingest, and a stale one with a statement that
 //! it prepared before the last commit. Three sources supply the id, since none suffices alone:
 //!
-//! 1. The connection remembers its open transaction for one term, but gRPC reconnects silently.
+//! 1. The session remembers its last begin or end for one term. After a reconnect, the driver may
+//!    have missed that reply, or the gateway a later request.
 //! 2. The driver replaces its `authorization` header with the one in a response, so responses append
 //!    a [`ClientState`] to it. After a streaming call the driver does so on another goroutine, so
 //!    its next request may still carry the previous state.
-//! 3. A client's first `BeginTransaction` durably records its id, so every later gateway knows that
+//! 3. A client's first `BeginTransaction` durably records its session id, so every later gateway knows that
 //!    its [`ClientState::Connected`] is stale.
 //!
 //! A request commits by itself only if these show that its client is in autocommit mode. Otherwise
 //! it is refused. See journal/flight-transactions.md.
 
 use std::fmt;
+use std::sync::Arc;
 
+use axum::http::header;
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
 use tonic::metadata::MetadataMap;
 use tonic::{Response, Status};
 
-use super::{Call, create_invalid_status};
+use super::Call;
+use crate::frontend::{ClientSession, SessionHandle, SessionId, SessionKey};
 use crate::sequencer::TransactionId;
 
-const HEADER_NAME: &str = "authorization";
-const SEPARATOR: &str = ";transaction=";
-
-/// Names one ADBC connection, across its gRPC connections.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct ClientId(pub u64);
-
-impl ClientId {
-    /// A header cannot hold a line feed, so no client's idempotency key equals this one.
-    fn to_idempotency_key(self) -> String {
-        format!("\nbegin {}", self.0)
-    }
+/// A header cannot hold a line feed, so no client's idempotency key equals this one.
+fn format_begin_key(session_id: SessionId) -> String {
+    format!("\nbegin {}", session_id.0)
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum ClientState {
     /// The client has learned that transactions are supported, and has begun none.
-    Connected(ClientId),
+    Connected,
     Open(TransactionId),
     /// With autocommit off, the driver begins the next transaction at once.
     Ended,
@@ -48,9 +42,9 @@ pub(super) enum ClientState {
 
 impl ClientState {
     fn parse(text: &str) -> Option<Self> {
-        Some(match text.split_once(':') {
-            Some(("none", id)) => Self::Connected(ClientId(id.parse().ok()?)),
-            None if text == "ended" => Self::Ended,
+        Some(match text {
+            "none" => Self::Connected,
+            "ended" => Self::Ended,
             _ => Self::Open(TransactionId(text.parse().ok()?)),
         })
     }
@@ -59,65 +53,47 @@ impl ClientState {
 impl fmt::Display for ClientState {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
-            Self::Connected(id) => write!(formatter, "none:{}", id.0),
+            Self::Connected => formatter.write_str("none"),
             Self::Open(id) => write!(formatter, "{}", id.0),
             Self::Ended => formatter.write_str("ended"),
         }
     }
 }
 
-pub struct Authorization {
-    pub credentials: String,
+impl Call {
     /// `None` unless the client echoes a header that a gateway announced.
-    state: Option<ClientState>,
-}
-
-impl Authorization {
-    pub fn parse(header: &str) -> Self {
-        let (credentials, state) = header.split_once(SEPARATOR).unwrap_or((header, ""));
-        Self {
-            credentials: credentials.to_owned(),
-            state: ClientState::parse(state),
-        }
+    fn get_client_state(&self) -> Option<(ClientState, SessionHandle)> {
+        let authorization = &self.client.authorization;
+        ClientState::parse(&authorization.transaction).zip(authorization.session)
     }
 
-    /// With OAuth, the echoed header follows the token's own.
-    pub(super) fn from_metadata(metadata: &MetadataMap) -> Self {
-        let header = metadata.get_all(HEADER_NAME).iter().next_back();
-        Self::parse(header.and_then(|value| value.to_str().ok()).unwrap_or(""))
-    }
-
-    /// The header that makes the client send `state` with its later requests.
-    pub(super) fn create_announcement(&self, state: ClientState) -> Result<MetadataMap, Status> {
-        let header = format!("{}{SEPARATOR}{state}", self.credentials);
-        let mut metadata = MetadataMap::new();
-        metadata.insert(HEADER_NAME, header.parse().map_err(create_invalid_status)?);
-        Ok(metadata)
+    /// Adds the header that makes the client send `state` and `handle` with its later requests.
+    pub(super) fn write_announcement(
+        &self,
+        metadata: &mut MetadataMap,
+        state: ClientState,
+        handle: SessionHandle,
+    ) {
+        let value = (self.client.authorization).create_header(&state.to_string(), handle);
+        metadata.as_mut().insert(header::AUTHORIZATION, value);
     }
 
     pub(super) fn announce_state<T>(
         &self,
         mut response: Response<T>,
         state: ClientState,
-    ) -> Result<Response<T>, Status> {
-        let headers = self.create_announcement(state)?.into_headers();
-        response.metadata_mut().as_mut().extend(headers);
-        Ok(response)
-    }
-}
-
-impl Call {
-    fn get_client_state(&self) -> Option<ClientState> {
-        self.authorization.state.or_else(|| {
-            let epoch = self.sequencer.get_epoch();
-            let client_id = self.session.get_negotiated_client(epoch);
-            client_id.map(ClientState::Connected)
-        })
+    ) -> Response<T> {
+        if let Some((_, handle)) = self.get_client_state() {
+            let announcement = Some((state, self.client.connection_id));
+            *self.client.session.flight.last_announcement.lock() = announcement;
+            self.write_announcement(response.metadata_mut(), state, handle);
+        }
+        response
     }
 
     /// The transaction of a request whose message names none. `None` means autocommit.
     pub(super) fn get_implicit_transaction(&self) -> Result<Option<TransactionId>, Status> {
-        let Some(state) = self.get_client_state() else {
+        let Some((state, handle)) = self.get_client_state() else {
             return match self.is_adbc {
                 true => Err(Status::aborted(
                     "no gateway answered while this ADBC connection was opened, or the token was not in its database options, so the driver has disabled transactions and would ignore rollback; the request had no effect: open a new connection",
@@ -125,31 +101,62 @@ impl Call {
                 false => Ok(None),
             };
         };
-        if let Some(transaction_id) = self
-            .session
-            .get_open_transaction(self.sequencer.get_epoch())
-        {
-            return Ok(transaction_id);
+        let announcement = *self.client.session.flight.last_announcement.lock();
+        match announcement {
+            Some((_, connection_id)) if connection_id != self.client.connection_id => {}
+            Some((ClientState::Open(transaction_id), _)) => return Ok(Some(transaction_id)),
+            Some(_) => return Ok(None),
+            None => {}
         }
         match state {
             ClientState::Open(transaction_id) => Ok(Some(transaction_id)),
-            ClientState::Connected(id) if !self.sequencer.has_key(&id.to_idempotency_key()) => {
+            ClientState::Connected
+                if announcement.is_none()
+                    && !self.sequencer.has_key(&format_begin_key(handle.id)) =>
+            {
                 Ok(None)
             }
-            ClientState::Connected(_) | ClientState::Ended => Err(Status::aborted(
+            ClientState::Connected | ClientState::Ended => Err(Status::aborted(
                 "this connection has used transactions and was interrupted, so its open transaction is unknown; the request had no effect: roll back and start again, or open a new connection if autocommit is on",
             )),
         }
     }
 
     pub(super) async fn begin_transaction(&self) -> Result<TransactionId, Status> {
-        if let Some(ClientState::Connected(id)) = self.get_client_state() {
-            self.sequencer.record_key(id.to_idempotency_key()).await?;
+        if let Some((ClientState::Connected, handle)) = self.get_client_state() {
+            self.sequencer
+                .record_key(format_begin_key(handle.id))
+                .await?;
         }
         let transaction_id = self.sequencer.begin_transaction().await?;
-        self.session
-            .set_open_transaction(self.sequencer.get_epoch(), Some(transaction_id));
+        let (client, key) = (&self.client, SessionKey::Transaction(transaction_id.0));
+        (client.sessions)
+            .get_or_insert(&client.principal.token_name, key, || client.session.clone());
         Ok(transaction_id)
+    }
+
+    /// Returns the id for the sequencer, and the session that began the transaction. Another token's
+    /// id is replaced by an unused one, so that it behaves like a transaction that has ended.
+    pub(super) fn find_transaction(
+        &self,
+        transaction_id: TransactionId,
+    ) -> (TransactionId, Option<Arc<ClientSession>>) {
+        let key = SessionKey::Transaction(transaction_id.0);
+        match (self.client.sessions).get(&self.client.principal.token_name, key) {
+            Some(owner) => (transaction_id, Some(owner)),
+            None => (TransactionId(self.sequencer.generate_id()), None),
+        }
+    }
+
+    /// Like `find_transaction`, and unregisters it. Keep the session until the transaction has ended.
+    pub(super) fn take_transaction(
+        &self,
+        transaction_id: TransactionId,
+    ) -> (TransactionId, Option<Arc<ClientSession>>) {
+        let transaction = self.find_transaction(transaction_id);
+        let key = SessionKey::Transaction(transaction_id.0);
+        (self.client.sessions).remove(&self.client.principal.token_name, key);
+        transaction
     }
 }
 

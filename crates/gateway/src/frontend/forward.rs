@@ -22,7 +22,8 @@ pub(super) enum ForwardError {
     OutcomeUnknown(String),
 }
 
-/// One connection to the active gateway for each client connection, so that sessions stay apart.
+/// One connection to the active gateway for each client connection, so that a slow client uses up
+/// only its own flow-control window.
 #[derive(Default)]
 pub(super) struct Upstream(Mutex<Option<(String, SendRequest<Body>)>>);
 

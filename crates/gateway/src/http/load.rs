@@ -14,9 +14,9 @@ use pagelayer_core::CommitSequence;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
-use super::{HttpError, create_request_context};
+use super::HttpError;
 use crate::engine::*;
-use crate::sequencer::{IngestMode, IngestTarget, Sequencer, SequencerError};
+use crate::sequencer::{IngestMode, IngestTarget, RequestContext, Sequencer, SequencerError};
 
 /// An upload that sends nothing for this long is abandoned, which frees its disk space.
 const UPLOAD_IDLE_TIMEOUT: Duration = Duration::from_secs(600);
@@ -72,7 +72,7 @@ pub(super) async fn load_file(
     pairs: Result<Query<Vec<(String, String)>>, QueryRejection>,
     parameters: Result<Query<LoadParameters>, QueryRejection>,
     options: Result<Query<TextOptions>, QueryRejection>,
-    headers: HeaderMap,
+    (context, headers): (RequestContext, HeaderMap),
     body: Body,
 ) -> Result<Json<LoadReply>, HttpError> {
     if let Some((name, _)) = pairs?
@@ -93,7 +93,6 @@ pub(super) async fn load_file(
         }),
         Query(mut options),
     ) = (parameters?, options?);
-    let context = create_request_context(&headers)?;
     let content_type = headers
         .get(header::CONTENT_TYPE)
         .and_then(|value| value.to_str().ok())

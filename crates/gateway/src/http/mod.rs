@@ -1,5 +1,5 @@
 //! The HTTP endpoint: SQL, file loads, and waiting for a snapshot. The front end has authenticated
-//! each request and added the active [`Sequencer`].
+//! each request and added the active [`Sequencer`] and the [`Client`].
 
 mod load;
 mod sql;
@@ -8,10 +8,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::extract::rejection::QueryRejection;
-use axum::extract::{DefaultBodyLimit, Query};
-use axum::http::{HeaderMap, StatusCode};
+use axum::extract::{DefaultBodyLimit, FromRequestParts, Query};
+use axum::http::StatusCode;
+use axum::http::request::Parts;
 use axum::response::{IntoResponse, Response};
-use axum::routing::{get, post};
+use axum::routing::{delete, get, post};
 use axum::{Extension, Json};
 pub use load::{LoadMode, LoadParameters, LoadReply};
 use pagelayer_core::CommitSequence;
@@ -19,6 +20,7 @@ use pagelayer_rpc::http::IDEMPOTENCY_KEY_HEADER;
 use serde::{Deserialize, Serialize};
 
 use crate::engine::{EngineError, FileReaders};
+use crate::frontend::{Client, SESSION_HEADER};
 use crate::sequencer::{RequestContext, Sequencer, SequencerError};
 
 const MAX_SQL_BYTES: usize = 64 << 20;
@@ -31,11 +33,12 @@ pub fn create_router(file_readers: Arc<FileReaders>) -> axum::Router {
             post(sql::execute_sql).layer(DefaultBodyLimit::max(MAX_SQL_BYTES)),
         )
         .route("/v1/load", post(load::load_file).put(load::load_file))
+        .route("/v1/session", delete(close_session))
         .route("/v1/snapshot", get(wait_for_snapshot))
         .fallback(async || {
             HttpError(
                 StatusCode::NOT_FOUND,
-                "the endpoints are POST /v1/sql, POST /v1/load and GET /v1/snapshot".to_owned(),
+                "the endpoints are POST /v1/sql, POST /v1/load, DELETE /v1/session and GET /v1/snapshot".to_owned(),
             )
         })
         .with_state(file_readers)
@@ -47,7 +50,7 @@ pub struct ErrorReply {
     pub error: String,
 }
 
-struct HttpError(StatusCode, String);
+pub struct HttpError(StatusCode, String);
 
 impl HttpError {
     fn invalid(message: impl ToString) -> Self {
@@ -67,6 +70,7 @@ impl From<SequencerError> for HttpError {
             SequencerError::OutcomeUnknown(_) => StatusCode::SERVICE_UNAVAILABLE,
             SequencerError::Conflict(_) => StatusCode::CONFLICT,
             SequencerError::Invalid(_) | SequencerError::Cancelled(_) => StatusCode::BAD_REQUEST,
+            SequencerError::SessionLost => StatusCode::GONE,
             SequencerError::Denied(_) => StatusCode::FORBIDDEN,
             SequencerError::ResourceExhausted(_) => StatusCode::TOO_MANY_REQUESTS,
         };
@@ -86,19 +90,36 @@ impl From<QueryRejection> for HttpError {
     }
 }
 
-/// Each request has a session of its own.
-fn create_request_context(headers: &HeaderMap) -> Result<RequestContext, HttpError> {
-    let key = headers
-        .get(IDEMPOTENCY_KEY_HEADER)
-        .map(|value| value.to_str().map(str::to_owned))
-        .transpose();
-    let idempotency_key = key.map_err(|_| {
-        HttpError::invalid(format!("{IDEMPOTENCY_KEY_HEADER} must be printable ASCII"))
-    })?;
-    Ok(RequestContext {
-        idempotency_key,
-        ..RequestContext::default()
-    })
+impl<S: Sync> FromRequestParts<S> for RequestContext {
+    type Rejection = HttpError;
+
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, HttpError> {
+        let key = (parts.headers.get(IDEMPOTENCY_KEY_HEADER))
+            .map(|value| value.to_str().map(str::to_owned))
+            .transpose();
+        let idempotency_key = key.map_err(|_| {
+            HttpError::invalid(format!("{IDEMPOTENCY_KEY_HEADER} must be printable ASCII"))
+        })?;
+        let client: &Client = parts.extensions.get().expect("the front end adds it");
+        // A load looks up its table's column types outside any session.
+        if client.handle.is_some() && parts.uri.path() != "/v1/sql" {
+            return Err(HttpError::invalid(format!(
+                "only /v1/sql accepts the header {SESSION_HEADER}: qualify the table with its schema"
+            )));
+        }
+        client.session.engine.check_usable()?;
+        Ok(client.create_context(idempotency_key))
+    }
+}
+
+async fn close_session(Extension(client): Extension<Client>) -> Result<StatusCode, HttpError> {
+    if client.handle.is_none() {
+        return Err(HttpError::invalid(format!(
+            "the header {SESSION_HEADER} is missing"
+        )));
+    }
+    client.close_session();
+    Ok(StatusCode::NO_CONTENT)
 }
 
 #[derive(Deserialize)]

@@ -16,8 +16,8 @@ use pagelayer_rpc::http::COMMIT_SEQUENCE_HEADER;
 use serde::Deserialize;
 use serde_json::{Value, json};
 
-use super::{HttpError, create_request_context};
-use crate::sequencer::{Outcome, Rows, Sequencer, SequencerError};
+use super::HttpError;
+use crate::sequencer::{Outcome, RequestContext, Rows, Sequencer, SequencerError};
 
 const ARROW_STREAM_TYPE: &str = "application/vnd.apache.arrow.stream";
 const JSON_TYPE: &str = "application/json";
@@ -33,6 +33,7 @@ struct JsonRequest {
 
 pub(super) async fn execute_sql(
     Extension(sequencer): Extension<Sequencer>,
+    context: RequestContext,
     headers: HeaderMap,
     body: Result<String, StringRejection>,
 ) -> Result<Response, HttpError> {
@@ -48,9 +49,7 @@ pub(super) async fn execute_sql(
     } else {
         (body, Vec::new())
     };
-    let mut outcome = sequencer
-        .execute(&create_request_context(&headers)?, &sql, parameters)
-        .await?;
+    let mut outcome = sequencer.execute(&context, &sql, parameters).await?;
     let commit_sequence = outcome.commit_sequence;
     let (content_type, body) = match outcome
         .rows

@@ -6,6 +6,7 @@ use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
 use futures::stream::BoxStream;
 use pagelayer_core::CommitSequence;
+use pagelayer_rpc::Principal;
 
 use super::{Result, Session};
 
@@ -18,6 +19,8 @@ pub struct TransactionId(pub u64);
 
 #[derive(Clone, Default)]
 pub struct RequestContext {
+    /// `None` for a request that the gateway makes itself.
+    pub principal: Option<Principal>,
     pub session: Session,
     pub transaction_id: Option<TransactionId>,
     /// Makes a retry of an autocommit write or of a commit safe. Other requests ignore it.

@@ -17,6 +17,11 @@ pub enum SequencerError {
     /// The request had no effect, and a retry fails too.
     #[error("{0}")]
     Invalid(String),
+    /// The request had no effect, and every later request of its session fails too.
+    #[error(
+        "the session has lost its settings and temporary objects: the gateway failed over, --session-idle-timeout passed, it was closed, or the script that creates them was skipped as a duplicate; this request had no effect: open a new connection or session, and create them again"
+    )]
+    SessionLost,
     /// The request had no effect, because writers may not do this.
     #[error("{0}")]
     Denied(String),

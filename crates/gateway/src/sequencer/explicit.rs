@@ -407,7 +407,7 @@ impl State {
             _ => ("--session-idle-timeout", self.options.session_idle_timeout),
         };
         let reason = if entry.session.as_ref().is_some_and(WeakSession::is_closed) {
-            "its client disconnected".to_owned()
+            "its session was closed".to_owned()
         } else if entry.last_used_at.elapsed() >= timeout {
             format!("it was idle for {option} ({timeout:?})")
         } else {

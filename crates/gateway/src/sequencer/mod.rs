@@ -36,6 +36,7 @@ mod script;
 mod seal;
 mod seal_deadline;
 mod session;
+mod session_scope;
 mod spool;
 mod staging;
 mod state;
@@ -207,10 +208,6 @@ impl Sequencer {
         .await
     }
 
-    pub fn create_session(&self) -> Session {
-        Session::default()
-    }
-
     pub fn get_epoch(&self) -> Epoch {
         self.0.store.epoch()
     }
@@ -294,7 +291,7 @@ impl Sequencer {
         let (context, sql) = (context.clone(), sql.to_owned());
         let execution = self.0.run_request(async move |state, cancellation| {
             state
-                .execute(&context, &sql, parameters, &cancellation)
+                .execute_in_session(&context, &sql, parameters, &cancellation)
                 .await
         });
         self.run_confirmed("execute", execution).await
@@ -308,6 +305,9 @@ impl Sequencer {
         schema: SchemaRef,
         batches: BatchStream,
     ) -> Result<Outcome> {
+        if target.is_temporary && !context.session.is_persistent() {
+            return Err(session_scope::create_missing_session_error());
+        }
         let ingest = self.0.ingest(context, target, schema, batches);
         let outcome = self.run_confirmed("ingest", ingest).await?;
         if let (Some(row_count), false) = (outcome.row_count, outcome.is_duplicate) {

@@ -4,7 +4,6 @@
 use std::ops::{Deref, DerefMut};
 use std::sync::{Arc, Weak};
 
-use pagelayer_core::Epoch;
 use parking_lot::Mutex;
 use tokio::sync::OwnedMutexGuard;
 use tokio::time::Instant;
@@ -16,12 +15,14 @@ use crate::engine::EngineConnection;
 
 const MAX_STATEFUL_SESSIONS: usize = 1024;
 
-/// One client connection. Dropping the last clone frees its state and rolls back its transactions.
+/// Valid in one term. Dropping the last clone frees its state and rolls back its transactions. The
+/// default value is not persistent: no later request can name it.
 #[derive(Clone, Default)]
 pub struct Session(Arc<SessionInner>);
 
 #[derive(Default)]
 struct SessionInner {
+    is_persistent: bool,
     status: Mutex<SessionStatus>,
     /// Empty after the state was lost.
     connection: Arc<tokio::sync::Mutex<Option<Connection>>>,
@@ -29,8 +30,9 @@ struct SessionInner {
 
 #[derive(Default)]
 struct SessionStatus {
-    /// The term in which the session got state, and its last use.
-    state: Option<(Epoch, Instant)>,
+    /// Set when the session gets state, and never cleared.
+    last_used_at: Option<Instant>,
+    is_closed: bool,
     /// Whether an explicit transaction holds the connection.
     is_in_transaction: bool,
 }
@@ -39,13 +41,43 @@ pub struct WeakSession(Weak<SessionInner>);
 
 impl WeakSession {
     pub fn is_closed(&self) -> bool {
-        self.0.strong_count() == 0
+        (self.0.upgrade()).is_none_or(|session| session.status.lock().is_closed)
     }
 }
 
 impl Session {
-    pub(super) fn has_state(&self) -> bool {
-        self.0.status.lock().state.is_some()
+    pub fn create_persistent() -> Self {
+        Self(Arc::new(SessionInner {
+            is_persistent: true,
+            ..SessionInner::default()
+        }))
+    }
+
+    pub fn is_persistent(&self) -> bool {
+        self.0.is_persistent
+    }
+
+    /// Whether a request may have another effect in this session than in a new one.
+    pub fn has_state(&self) -> bool {
+        let status = self.0.status.lock();
+        status.last_used_at.is_some() || status.is_closed
+    }
+
+    /// Frees its state, rolls back its transactions, and makes every later request fail.
+    pub fn close(&self) {
+        self.0.status.lock().is_closed = true;
+    }
+
+    /// Fails for good once the session is closed or has lost its state: an unqualified name might
+    /// now resolve to another table.
+    pub fn check_usable(&self) -> Result<()> {
+        let status = self.0.status.lock();
+        let is_lost = status.last_used_at.is_some()
+            && (self.0.connection.try_lock()).is_ok_and(|slot| slot.is_none());
+        match status.is_closed || is_lost {
+            true => Err(SequencerError::SessionLost),
+            false => Ok(()),
+        }
     }
 
     pub(super) fn downgrade(&self) -> WeakSession {
@@ -72,21 +104,10 @@ impl State {
                 ));
             }
             let mut slot = session.0.connection.clone().lock_owned().await;
-            let mut status = session.0.status.lock();
-            match (status.state, slot.take()) {
-                (Some((epoch, _)), Some(connection)) if epoch == self.store.epoch() => {
-                    (lease.connection, lease.slot) = (Some(connection), Some(slot));
-                    return Ok(lease);
-                }
-                (None, _) => {}
-                // An unqualified name might now resolve to another table, so the client must know.
-                (Some(_), _) => {
-                    status.state = None;
-                    return Err(SequencerError::Conflict(
-                        "the session lost its temporary objects and settings in a gateway failover or after --session-idle-timeout: create them again".to_owned(),
-                    ));
-                }
-            }
+            let connection = slot.take().filter(|_| !lease.session.is_closed());
+            lease.connection = Some(connection.ok_or(SequencerError::SessionLost)?);
+            lease.slot = Some(slot);
+            return Ok(lease);
         }
         lease.connection = Some(self.connections.acquire().await?);
         Ok(lease)
@@ -97,15 +118,13 @@ impl State {
         if lease.slot.is_some() {
             return Ok(());
         }
-        let session = lease.session.0.upgrade();
-        let session =
-            session.ok_or_else(|| SequencerError::Cancelled("the session is closed".to_owned()))?;
+        let session = (lease.session.0.upgrade()).ok_or(SequencerError::SessionLost)?;
         let slot = session
             .connection
             .clone()
             .try_lock_owned()
             .ok()
-            .filter(|slot| slot.is_none());
+            .filter(|_| session.status.lock().last_used_at.is_none());
         let slot = slot.ok_or_else(|| {
             SequencerError::Conflict(
                 "a concurrent request created state in the same session".to_owned(),
@@ -119,7 +138,7 @@ impl State {
             )));
         }
         sessions.push(Arc::downgrade(&session));
-        session.status.lock().state = Some((self.store.epoch(), Instant::now()));
+        session.status.lock().last_used_at = Some(Instant::now());
         lease.slot = Some(slot);
         Ok(())
     }
@@ -136,16 +155,16 @@ impl State {
         }
     }
 
-    /// Closes the connections of idle sessions, or of all sessions.
+    /// Closes the connections of idle and closed sessions, or of all sessions.
     pub fn close_sessions(&self, closes_all: bool) {
         self.sessions.0.lock().retain(|session| {
             let Some(session) = session.upgrade() else {
                 return false;
             };
-            let Some((_, last_used_at)) = session.status.lock().state else {
-                return false;
-            };
-            if (closes_all || last_used_at.elapsed() >= self.options.session_idle_timeout)
+            let status = session.status.lock();
+            let timeout = self.options.session_idle_timeout;
+            let is_idle = (status.last_used_at).is_some_and(|time| time.elapsed() >= timeout);
+            if (closes_all || is_idle || status.is_closed)
                 && let Ok(mut slot) = session.connection.try_lock()
             {
                 *slot = None;
@@ -182,7 +201,7 @@ impl Drop for ConnectionLease {
         if let (Some(_), Some(session)) = (&self.slot, self.session.0.upgrade()) {
             let mut status = session.status.lock();
             status.is_in_transaction = false;
-            status.state = status.state.map(|(epoch, _)| (epoch, Instant::now()));
+            status.last_used_at = Some(Instant::now());
         }
     }
 }

@@ -1,0 +1,172 @@
+//! The session of a request. See journal/sessions.md.
+//!
+//! - I16: session state belongs to a session id and a token. A registry serves one term.
+//! - A session that is not in the registry starts again if it had no state, and is lost otherwise.
+//!   Two records tell which. The client's [`SessionHandle`] never expires, but the client may update
+//!   it late. An idempotency key expires, but is committed before the reply that reports the state.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use axum::http::{HeaderMap, header};
+use pagelayer_rpc::Principal;
+
+use super::Protocol;
+use super::registry::{SessionId, SessionKey, SessionRegistry};
+use super::session_header::{Authorization, SESSION_HEADER, SessionHandle};
+use crate::flight::FlightSession;
+use crate::sequencer::{RequestContext, Result, Sequencer, SequencerError, Session};
+
+pub type Sessions = SessionRegistry<ClientSession>;
+
+/// The default value lasts for one request or one transaction.
+#[derive(Default)]
+pub struct ClientSession {
+    pub engine: Session,
+    pub flight: FlightSession,
+    is_state_recorded: AtomicBool,
+}
+
+/// Distinguishes the TCP connections of one process. Nothing belongs to one.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct ConnectionId(pub u64);
+
+/// The sender of a request.
+#[derive(Clone)]
+pub struct Client {
+    pub principal: Principal,
+    pub connection_id: ConnectionId,
+    pub authorization: Authorization,
+    /// `None` if the request names no session.
+    pub handle: Option<SessionHandle>,
+    pub session: Arc<ClientSession>,
+    pub sessions: Arc<Sessions>,
+}
+
+impl Client {
+    pub(super) fn identify(
+        protocol: Protocol,
+        headers: &HeaderMap,
+        principal: Principal,
+        connection_id: ConnectionId,
+        sessions: Arc<Sessions>,
+        sequencer: &Sequencer,
+    ) -> Result<Self> {
+        let authorization = Authorization::from_last_header(headers);
+        let session_header = headers.get(SESSION_HEADER);
+        let is_new = session_header.is_some_and(|value| value == "new");
+        let handle = match (protocol, session_header) {
+            (Protocol::Flight, None) => {
+                (authorization.session).or_else(|| SessionHandle::from_cookies(headers))
+            }
+            (Protocol::Flight, Some(_)) => {
+                return Err(SequencerError::Invalid(format!(
+                    "the header {SESSION_HEADER} is for HTTP: a Flight SQL session uses cookies"
+                )));
+            }
+            (Protocol::Http, None) => None,
+            // The client need not read the header of any later reply.
+            (Protocol::Http, Some(_)) if is_new => Some(SessionHandle {
+                id: SessionId(sequencer.generate_id()),
+                has_state: true,
+            }),
+            (Protocol::Http, Some(value)) => {
+                let handle = value.to_str().ok().and_then(SessionHandle::parse);
+                Some(handle.filter(|handle| handle.has_state).ok_or_else(|| {
+                    SequencerError::Invalid(format!(
+                        "the header {SESSION_HEADER} is {value:?}: expected \"new\", or its value in an earlier reply"
+                    ))
+                })?)
+            }
+        };
+        let session = handle.map_or_else(Arc::default, |handle| {
+            let token_name = &principal.token_name;
+            sessions.get_or_insert(token_name, SessionKey::Id(handle.id), || {
+                let engine = Session::create_persistent();
+                let is_recorded = sequencer.has_key(&format_state_key(token_name, handle.id));
+                if is_recorded || (handle.has_state && !is_new) {
+                    engine.close();
+                }
+                Arc::new(ClientSession {
+                    engine,
+                    ..ClientSession::default()
+                })
+            })
+        });
+        Ok(Self {
+            principal,
+            connection_id,
+            authorization,
+            handle,
+            session,
+            sessions,
+        })
+    }
+
+    pub fn create_context(&self, idempotency_key: Option<String>) -> RequestContext {
+        RequestContext {
+            principal: Some(self.principal.clone()),
+            session: self.session.engine.clone(),
+            transaction_id: None,
+            idempotency_key,
+        }
+    }
+
+    /// Frees the session's state and results, and rolls its transactions back.
+    pub fn close_session(&self) {
+        self.session.engine.close();
+        if let Some(handle) = self.handle {
+            let key = SessionKey::Id(handle.id);
+            self.sessions.remove(&self.principal.token_name, key);
+        }
+    }
+
+    /// Adds the session's handle to the headers of a reply, if the client's copy is outdated.
+    pub(super) async fn announce_session(
+        &self,
+        protocol: Protocol,
+        sequencer: &Sequencer,
+        headers: &mut HeaderMap,
+    ) -> Result<()> {
+        let Some(handle) = self.handle else {
+            return Ok(());
+        };
+        if let Protocol::Http = protocol {
+            headers.insert(SESSION_HEADER, handle.to_header());
+            return Ok(());
+        }
+        let is_closing = headers.contains_key(header::SET_COOKIE);
+        if handle.has_state || is_closing || !self.session.engine.has_state() {
+            return Ok(());
+        }
+        if !self.session.is_state_recorded.load(Ordering::SeqCst) {
+            let key = format_state_key(&self.principal.token_name, handle.id);
+            sequencer.record_key(key).await.map_err(|error| {
+                self.session.engine.close();
+                SequencerError::OutcomeUnknown(format!(
+                    "the request has run, but its session could not be recorded: {error}"
+                ))
+            })?;
+            self.session.is_state_recorded.store(true, Ordering::SeqCst);
+        }
+        let handle = SessionHandle {
+            has_state: true,
+            ..handle
+        };
+        if self.authorization.session.is_some() {
+            let authorization = (headers.get(header::AUTHORIZATION))
+                .map_or_else(|| self.authorization.clone(), Authorization::parse);
+            let value = authorization.create_header(&authorization.transaction, handle);
+            headers.insert(header::AUTHORIZATION, value);
+        } else {
+            let cookie = SessionHandle::create_cookie(Some(handle));
+            headers.insert(header::SET_COOKIE, cookie);
+        }
+        Ok(())
+    }
+}
+
+/// A header cannot hold a line feed, so no client's idempotency key equals this one.
+fn format_state_key(token_name: &str, id: SessionId) -> String {
+    format!("\nstate {} {token_name}", id.0)
+}
