@@ -20,7 +20,10 @@ pub use layers::{
     SupersededPages, VersionScan, diff_page_tables, write_difference_layer, write_layer,
 };
 pub use lease::{Lease, LeaseCredentials, LeaseOptions, SnapshotPin};
-pub use log::{LogTail, LogWriter, RecoveredLog, Verdict, decide_segment_end, recover_log};
+pub use log::{
+    LogTail, LogWriter, RecoveredLog, SegmentHealth, Verdict, close_log, decide_segment_end,
+    inspect_log, recover_log, stream_log_records,
+};
 pub use pagelayer_index::IndexEntry;
 pub use pages::{PageWriter, Upload, UploadFeed};
 pub use verification::{CopyCounts, Verification, verify_database};

@@ -35,6 +35,10 @@ pub enum FileName {
     Index(SegmentNumber),
     Log(SegmentId, CommitSequence, Salt),
     Fence(SegmentId, Epoch),
+    /// The directory was created empty, and does not have its `Inherited` files yet.
+    New,
+    /// The log segment was open when the directory was created, and has not been copied yet.
+    Inherited(SegmentId),
 }
 
 impl fmt::Display for FileName {
@@ -48,6 +52,8 @@ impl fmt::Display for FileName {
                 write!(formatter, "log-{id}-{position}-{:016x}", salt.0)
             }
             Self::Fence(id, epoch) => write!(formatter, "fence-{id}-{epoch}"),
+            Self::New => write!(formatter, "new"),
+            Self::Inherited(id) => write!(formatter, "inherited-{id}"),
         }
     }
 }
@@ -63,6 +69,8 @@ impl FileName {
                 Self::Log(id.parse().ok()?, position.parse().ok()?, parse_salt(salt)?)
             }
             ["fence", id, epoch] => Self::Fence(id.parse().ok()?, epoch.parse().ok()?),
+            ["new"] => Self::New,
+            ["inherited", id] => Self::Inherited(id.parse().ok()?),
             _ => return None,
         };
         (parsed.to_string() == name).then_some(parsed)
@@ -99,7 +107,7 @@ impl Directory {
     pub fn claim(&self, cluster_id: &str, node_name: &str) -> anyhow::Result<Vec<FileName>> {
         let cluster_id = cluster_id.replace(['/', '+'], "_");
         let names = self.disk.list()?;
-        let files: Vec<_> = names
+        let mut files: Vec<_> = names
             .iter()
             .filter_map(|name| FileName::parse(name))
             .collect();
@@ -120,9 +128,12 @@ impl Directory {
             ),
             None => {
                 ensure!(
-                    files.is_empty(),
+                    files.iter().all(|file| *file == FileName::New),
                     "the data directory has data files but no `{IDENTITY_PREFIX}...` file: restore that file or empty the directory"
                 );
+                self.disk.open(&FileName::New.to_string())?;
+                self.disk.sync_directory()?;
+                files = vec![FileName::New];
                 self.disk.open(&format!(
                     "{IDENTITY_PREFIX}{DIRECTORY_FORMAT_VERSION}+{cluster_id}+{node_name}"
                 ))?;

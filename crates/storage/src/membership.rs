@@ -103,7 +103,8 @@ async fn create_report(service: &Service) -> StorageReport {
         page_count: usage.page_count,
         used_bytes: usage.allocated_bytes + log_bytes,
         available_bytes,
-        missing_page_count: status.missing_page_count,
+        missing_page_count: (status.missing_page_count.zip(status.missing_segment_count))
+            .map(|(page_count, segment_count)| page_count + segment_count),
         surplus_page_count: status.surplus_page_count,
         cluster_version: status.counted_version,
     }

@@ -14,7 +14,7 @@ use crate::directory::Directory;
 use crate::log::LogStore;
 use crate::options::{NodeOptions, Options};
 use crate::pages::PageStore;
-use crate::reconciliation::run_reconciliation;
+use crate::reconciliation::{inherit_open_segments, run_reconciliation};
 use crate::service::Service;
 use crate::{maintenance, membership};
 
@@ -75,7 +75,11 @@ pub async fn start(
 ) -> anyhow::Result<StorageNode> {
     let mut node = open(context.clone(), disk, options.clone()).await?;
     let (service, cluster) = (node.service.clone(), Cluster::connect(&context));
+    let is_new_disk = service.log.start_joining();
     let membership = async move {
+        if is_new_disk && let Err(error) = inherit_open_segments(&service, &cluster).await {
+            return anyhow::Error::new(error).context("cannot initialize the data directory");
+        }
         let node_id = match membership::register_node(&service, &cluster, &options).await {
             Ok(node_id) => node_id,
             Err(error) => return error,

@@ -5,9 +5,9 @@ use std::sync::Arc;
 use pagelayer_core::disk::Disk;
 use pagelayer_core::{BootId, EncodedPage, Environment, PageId, PageRef};
 use pagelayer_rpc::protocol::storage::{
-    AppendLog, CheckPages, CopyState, FenceLog, GetPages, GetUnpopularPage, MAX_READ_BYTES,
-    MAX_REQUEST_PAGE_COUNT, PutPages, ReadLog, ReadPriority, RepairLog, StorageError,
-    UnpopularPageReply, VerifyPages,
+    AppendLog, CheckPages, CopyState, FenceLog, GetPages, GetUnpopularPage, InspectLog,
+    MAX_READ_BYTES, MAX_REQUEST_PAGE_COUNT, PutPages, ReadLog, ReadPriority, RepairLog,
+    StorageError, UnpopularPageReply, VerifyPages,
 };
 use pagelayer_rpc::{Authenticator, Router};
 use parking_lot::Mutex;
@@ -35,6 +35,8 @@ pub struct ReconciliationStatus {
     pub adopted_version: Option<u64>,
     pub unsettled_pages: PageSet,
     pub missing_page_count: Option<u64>,
+    /// The log segments that the node has lost and not yet regained. `None` before the first pass.
+    pub missing_segment_count: Option<u64>,
     pub surplus_page_count: u64,
     /// The cluster view that the two counts are based on.
     pub counted_version: u64,
@@ -95,6 +97,9 @@ impl Service {
             })
             .add_route(self, |service, request: FenceLog| async move {
                 service.log.fence(request).await
+            })
+            .add_route(self, |service, request: InspectLog| async move {
+                service.log.inspect(request)
             })
             .add_route(self, |service, request: ReadLog| async move {
                 Ok(service.log.read(request).await)

@@ -105,6 +105,18 @@ fn format_database(report: &DatabaseReport) -> String {
             format_snapshot_ids(verification.unreadable_snapshot_ids.iter())
         );
     }
+    if verification.invalid_log_copy_count > 0 {
+        text += &format!(
+            "  {} copies of log segments are incomplete, or on a node that did not answer\n",
+            verification.invalid_log_copy_count
+        );
+    }
+    if verification.lost_log_segment_count > 0 {
+        text += &format!(
+            "  {} log segments may have lost acknowledged writes: see `pagelayer status`\n",
+            verification.lost_log_segment_count
+        );
+    }
     for (name, counts) in &verification.invalid_copies {
         text += &format!(
             "  {name}: {} copies missing, {} damaged, {} unchecked because the node did not answer\n",

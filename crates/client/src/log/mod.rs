@@ -1,11 +1,12 @@
 //! The replicated log of a database: one writer for each epoch, and recovery between epochs.
 //!
 //! `machine`, `backoff`, `buffer`, `placement` and `evidence` make the protocol's decisions without I/O;
-//! `writer`, `recovery`, `reader` and `tail` send the requests.
+//! `writer`, `recovery`, `reader`, `tail` and `health` send the requests.
 
 mod backoff;
 mod buffer;
 mod evidence;
+mod health;
 mod machine;
 mod placement;
 mod reader;
@@ -18,7 +19,9 @@ mod writer;
 use std::time::Duration;
 
 pub use evidence::{Verdict, decide_segment_end};
-pub use recovery::{RecoveredLog, recover_log};
+pub use health::{SegmentHealth, inspect_log};
+pub use reader::stream_log_records;
+pub use recovery::{RecoveredLog, close_log, recover_log};
 pub use tail::LogTail;
 pub use writer::LogWriter;
 

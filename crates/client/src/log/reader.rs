@@ -203,6 +203,15 @@ impl SegmentReader {
     }
 }
 
+/// Streams the records in `range`, which the contiguous `segments` must cover.
+pub fn stream_log_records(
+    cluster: &Cluster,
+    segments: Vec<LogSegment>,
+    range: Range<CommitSequence>,
+) -> BoxStream<'static, Result<(CommitSequence, Bytes)>> {
+    SegmentReader::new(cluster, Vec::new()).stream_records(segments, range)
+}
+
 /// Returns the one of the contiguous `segments` that holds `position`, or else will.
 pub(super) fn find_segment(
     segments: &[LogSegment],

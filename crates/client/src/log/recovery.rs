@@ -13,7 +13,7 @@ use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::{self, BoxStream, FuturesUnordered};
 use pagelayer_core::{CommitSequence, DatabaseId, Epoch, NodeId};
-use pagelayer_rpc::protocol::metadata::{GatewayGrant, LogSegment};
+use pagelayer_rpc::protocol::metadata::{CloseLogSegment, GatewayGrant, LogSegment};
 use pagelayer_rpc::protocol::storage::{FenceLog, RepairLog, ReplicaState, StorageError};
 use tokio::time::{Instant, sleep};
 
@@ -108,6 +108,24 @@ pub async fn recover_log(
         segments: grant.segments.clone(),
         end_position,
     })
+}
+
+/// Like [`recover_log`], but starts no segment.
+pub async fn close_log(
+    cluster: &Cluster,
+    database_id: DatabaseId,
+    grant: &GatewayGrant,
+) -> Result<()> {
+    let Some(segment) = (grant.segments.last()).filter(|last| last.end_position.is_none()) else {
+        return Ok(());
+    };
+    let request = CloseLogSegment {
+        database_id,
+        epoch: grant.epoch,
+        segment_id: segment.header.segment_id,
+        end_position: recover_segment(cluster, segment, grant.epoch).await?,
+    };
+    cluster.call(request).await
 }
 
 /// Returns the segment's end once two or more nodes hold all of it.

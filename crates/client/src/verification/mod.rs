@@ -1,5 +1,5 @@
 //! Checks the retained snapshots of a database against their digests, and every copy of their pages
-//! and layer chunks against its checksum.
+//! and layer chunks against its checksum. Also checks that each log replica has its records.
 //!
 //! One scan of the index serves all snapshots, and a page that several of them share is read once
 //! on each replica. The storage nodes hash their own copies, so no page crosses the network.
@@ -7,6 +7,7 @@
 mod copies;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use futures::TryStreamExt;
 use futures::future::join_all;
@@ -14,13 +15,19 @@ use pagelayer_core::{
     DatabaseId, PageId, SnapshotId, SnapshotRecord, SnapshotSelector, TableDigest,
 };
 use pagelayer_index::list_visible_pages;
-use pagelayer_rpc::protocol::metadata::ListSnapshots;
+use pagelayer_rpc::protocol::metadata::{ListLogs, ListSnapshots};
 use serde::Serialize;
 
 use self::copies::CopyChecker;
 pub use self::copies::CopyCounts;
 use crate::compaction::get_database_roots;
-use crate::{ClientError, Cluster, LayerItem, Lease, Result, SnapshotPin, SnapshotReader};
+use crate::{
+    ClientError, Cluster, LayerItem, Lease, Result, SnapshotPin, SnapshotReader, inspect_log,
+};
+
+const LOG_ATTEMPT_COUNT: u32 = 4;
+const LOG_RETRY_DELAY: Duration = Duration::from_millis(500);
+const LOG_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
 pub struct Verification {
@@ -36,6 +43,10 @@ pub struct Verification {
     pub unreadable_snapshot_ids: BTreeSet<SnapshotId>,
     /// By storage node name; only nodes with a copy that is not valid.
     pub invalid_copies: BTreeMap<String, CopyCounts>,
+    /// The copies of log segments that lack records, or whose node did not answer.
+    pub invalid_log_copy_count: u64,
+    /// The log segments whose acknowledged records may be on no node.
+    pub lost_log_segment_count: u64,
 }
 
 impl Verification {
@@ -43,6 +54,8 @@ impl Verification {
         self.digest_mismatch_snapshot_ids.is_empty()
             && self.unreadable_page_count == 0
             && self.invalid_copies.is_empty()
+            && self.invalid_log_copy_count == 0
+            && self.lost_log_segment_count == 0
     }
 }
 
@@ -81,6 +94,7 @@ pub async fn verify_database(
     pins.iter().try_for_each(SnapshotPin::check)?;
 
     verification.snapshot_count = records.len() as u64;
+    check_log(cluster, database_id, &mut verification).await?;
     let mut digest = TableDigest::default();
     for (record, change) in records.iter().zip(digest_changes) {
         digest.0 = digest.0.wrapping_add(change.0);
@@ -89,6 +103,30 @@ pub async fn verify_database(
         }
     }
     Ok(verification)
+}
+
+/// A replica may be catching up, and a seal may trim a segment, so a failed check is repeated.
+async fn check_log(
+    cluster: &Cluster,
+    database_id: DatabaseId,
+    verification: &mut Verification,
+) -> Result<()> {
+    for _ in 0..LOG_ATTEMPT_COUNT {
+        let mut logs = cluster.call(ListLogs).await?.into_iter();
+        let log = logs.find(|log| log.database_id == database_id);
+        let segments = log.map(|log| log.segments).unwrap_or_default();
+        let segments = inspect_log(cluster, &segments, LOG_TIMEOUT).await;
+        verification.invalid_log_copy_count = (segments.iter())
+            .map(|health| (health.incomplete_nodes.len() + health.unchecked_nodes.len()) as u64)
+            .sum();
+        verification.lost_log_segment_count =
+            segments.iter().filter(|health| health.is_lost).count() as u64;
+        if verification.invalid_log_copy_count + verification.lost_log_segment_count == 0 {
+            break;
+        }
+        tokio::time::sleep(LOG_RETRY_DELAY).await;
+    }
+    Ok(())
 }
 
 /// Returns the snapshots, oldest first, without those that were deleted before their pin.

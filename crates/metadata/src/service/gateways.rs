@@ -106,6 +106,21 @@ impl Service {
         .await
     }
 
+    pub(super) async fn list_logs(&self, _: ListLogs) -> MetadataResult<Vec<DatabaseLog>> {
+        self.read_with_timers(|state, timers| {
+            let logs = state.databases.iter().map(|(id, database)| DatabaseLog {
+                database_id: *id,
+                database_name: database.name.clone(),
+                lineage: database.lineage,
+                latest_snapshot_id: database.latest_id,
+                segments: database.segments.clone(),
+                active_gateway: timers.find_active_gateway(database).cloned(),
+            });
+            Ok(logs.collect())
+        })
+        .await
+    }
+
     pub(super) async fn get_active_gateway(
         &self,
         request: GetActiveGateway,

@@ -197,7 +197,7 @@ impl State {
             let mut replicas = (database.segments.iter()).flat_map(|segment| &segment.replicas);
             if replicas.any(|(id, _)| *id == node_id) {
                 return Err(MetadataError::Conflict(format!(
-                    "the node holds log segments of database {:?} until that database's gateway has sealed",
+                    "the node holds log segments of database {:?} until they are sealed or copied to another node",
                     database.name
                 )));
             }

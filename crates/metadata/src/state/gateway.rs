@@ -174,6 +174,47 @@ impl State {
         Ok(segment)
     }
 
+    pub(super) fn close_log_segment(&mut self, request: &CloseLogSegment) -> MetadataResult<()> {
+        let database = self.get_database_in_epoch(request.database_id, request.epoch)?;
+        let file_position = database.recovery_point.file_position;
+        let is_open = |segment: &&mut LogSegment| {
+            segment.header.segment_id == request.segment_id && segment.end_position.is_none()
+        };
+        let Some(segment) = database.segments.last_mut().filter(is_open) else {
+            return Ok(());
+        };
+        let min_position = segment.header.first_position.max(file_position);
+        if request.end_position < min_position {
+            return Err(MetadataError::Invalid(format!(
+                "end_position is {}, expected at least {min_position}",
+                request.end_position
+            )));
+        }
+        segment.end_position = Some(request.end_position);
+        database.trim_log();
+        Ok(())
+    }
+
+    pub(super) fn move_log_replica(&mut self, request: &MoveLogReplica) -> MetadataResult<()> {
+        let (target_id, _) = request.target;
+        let is_new_node = self.cluster.view.storage_nodes.contains_key(&target_id)
+            && (request.expected_replicas.iter()).all(|(node_id, _)| *node_id != target_id);
+        let segments = &mut self.get_database_mut(request.database_id)?.segments;
+        let replica = (segments.iter_mut())
+            .filter(|segment| {
+                segment.header.segment_id == request.segment_id
+                    && segment.end_position.is_some()
+                    && segment.replicas == request.expected_replicas
+            })
+            .flat_map(|segment| &mut segment.replicas)
+            .find(|(node_id, _)| is_new_node && *node_id == request.source_node_id);
+        let replica = replica.ok_or_else(|| {
+            MetadataError::Conflict(format!("the log no longer matches {request:?}"))
+        })?;
+        *replica = request.target;
+        Ok(())
+    }
+
     pub(super) fn commit_seal(&mut self, request: CommitSeal) -> MetadataResult<()> {
         let database = self.get_database_in_epoch(request.database_id, request.epoch)?;
         let (old_point, new_point) = (database.recovery_point, request.recovery_point);

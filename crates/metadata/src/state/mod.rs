@@ -108,6 +108,8 @@ pub enum Command {
     ReleaseLease(ReleaseLease),
     RevokeLease(RevokeLease),
     ExpireLeases(Vec<LeaseId>),
+    CloseLogSegment(CloseLogSegment),
+    MoveLogReplica(MoveLogReplica),
 }
 
 /// The encoded result of a command. Its type depends on the command.
@@ -153,6 +155,8 @@ impl State {
             } => encode(self.acquire_gateway(request, replaced_epoch, lease_duration)),
             Command::ReleaseGateway(request) => encode(self.release_gateway(&request)),
             Command::StartLogSegment(request) => encode(self.start_log_segment(request)),
+            Command::CloseLogSegment(request) => encode(self.close_log_segment(&request)),
+            Command::MoveLogReplica(request) => encode(self.move_log_replica(&request)),
             Command::CommitSeal(request) => encode(self.commit_seal(*request)),
             Command::CommitReplacement(request) => {
                 encode(self.commit_replacement(*request, lineage))

@@ -140,13 +140,21 @@ pub struct FenceLog {
 }
 define_request!(FenceLog => Result<ReplicaState, StorageError>, "storage.fence_log", Administrator, Control);
 
+/// Like [`FenceLog`], but changes nothing: a live writer may still extend the segment.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct InspectLog {
+    pub segment: SegmentHeader,
+}
+define_request!(InspectLog => Result<ReplicaState, StorageError>, "storage.inspect_log", Reader, Control);
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReplicaState {
     /// The node's current boot id.
     pub boot_id: BootId,
     /// The end (exclusive) of the contiguous, durable records.
     pub end_position: CommitSequence,
-    /// The replica has lost records from `end_position` on. Its records are valid, but it is no
+    /// The replica may have lost records from `end_position` on: a frame is unreadable, or the disk
+    /// is newer than the segment and has not caught up. Its records are valid, but it is no
     /// evidence that a record is absent: it counts as the one rolled-back disk that I8 allows.
     pub is_damaged: bool,
 }
@@ -162,7 +170,7 @@ pub struct ReadLog {
 }
 define_request!(ReadLog => Result<Vec<Bytes>, StorageError>, "storage.read_log", Administrator, Log);
 
-/// Like [`AppendLog`], for re-replicating a fenced or closed segment: no fence or boot id applies.
+/// Like [`AppendLog`], for re-replicating a segment: no fence or boot id applies.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RepairLog {
     pub segment: SegmentHeader,

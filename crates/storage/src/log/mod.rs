@@ -1,6 +1,7 @@
 //! The node's replicas of log segments.
 //!
 //! - A writer's append is accepted only under the node's current boot id (I8).
+//! - A new disk is no evidence about a segment that was open before it, until it has caught up (I8).
 //! - A segment that Raft has dropped is refused for good, since its fence is deleted with it (I6).
 
 mod frame;
@@ -14,7 +15,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use pagelayer_core::{BootId, CommitSequence, Epoch, SegmentId};
 use pagelayer_rpc::protocol::storage::{
-    AppendLog, FenceLog, ReadLog, RepairLog, ReplicaState, SegmentHeader, StorageError,
+    AppendLog, FenceLog, InspectLog, ReadLog, RepairLog, ReplicaState, SegmentHeader, StorageError,
 };
 use parking_lot::Mutex;
 
@@ -40,6 +41,20 @@ struct Segments {
     /// Every segment below `next_id` that is not in `listed_ids` has been trimmed.
     next_id: SegmentId,
     listed_ids: BTreeSet<SegmentId>,
+    /// The open segments of which the node's previous disk may have held records.
+    inherited_ids: BTreeSet<SegmentId>,
+    is_new_disk: bool,
+    /// While set, every segment counts as inherited.
+    is_joining: bool,
+}
+
+impl Segments {
+    fn check_listed(&self, segment_id: SegmentId) -> Result<(), StorageError> {
+        if segment_id < self.next_id && !self.listed_ids.contains(&segment_id) {
+            return Err(StorageError::Trimmed(segment_id));
+        }
+        Ok(())
+    }
 }
 
 pub struct LogStore {
@@ -53,8 +68,11 @@ impl LogStore {
     pub fn open(directory: Directory, files: &[FileName], boot_id: BootId) -> io::Result<Self> {
         let mut segments = Segments::default();
         for file in files {
-            if let FileName::Fence(segment_id, epoch) = *file {
-                segments.unused_fences.insert(segment_id, epoch);
+            match *file {
+                FileName::Fence(id, epoch) => drop(segments.unused_fences.insert(id, epoch)),
+                FileName::Inherited(id) => drop(segments.inherited_ids.insert(id)),
+                FileName::New => segments.is_new_disk = true,
+                _ => {}
             }
         }
         for file in files {
@@ -93,12 +111,66 @@ impl LogStore {
     pub async fn fence(&self, request: FenceLog) -> Result<ReplicaState, StorageError> {
         let replica = self.get_or_create_replica(&request.segment)?;
         replica.fence(request.fencing_epoch).await;
-        let state = replica.lock_state();
+        let segment = request.segment;
+        self.inspect(InspectLog { segment })
+    }
+
+    pub fn inspect(
+        &self,
+        InspectLog { segment }: InspectLog,
+    ) -> Result<ReplicaState, StorageError> {
+        let segments = self.segments.lock();
+        segments.check_listed(segment.segment_id)?;
+        let replica = segments.replicas.get(&segment.segment_id);
+        let state = replica.map(|replica| replica.lock_state());
         Ok(ReplicaState {
             boot_id: self.boot_id,
-            end_position: state.durable_end(),
-            is_damaged: state.is_damaged(),
+            end_position: (state.as_ref())
+                .map_or(segment.first_position, |state| state.durable_end()),
+            is_damaged: segments.is_joining
+                || segments.inherited_ids.contains(&segment.segment_id)
+                || state.is_some_and(|state| state.is_damaged()),
         })
+    }
+
+    /// Returns whether the disk is new. If so, call [`Self::finish_joining`] before registering.
+    pub fn start_joining(&self) -> bool {
+        let mut segments = self.segments.lock();
+        segments.is_joining = segments.is_new_disk;
+        segments.is_joining
+    }
+
+    /// Durably marks `open_ids` as inherited.
+    pub async fn finish_joining(&self, open_ids: BTreeSet<SegmentId>) -> io::Result<()> {
+        self.segments.lock().inherited_ids.extend(&open_ids);
+        let directory = self.directory.clone();
+        let write_files = move || {
+            for segment_id in open_ids {
+                (directory.disk).open(&FileName::Inherited(segment_id).to_string())?;
+            }
+            directory.disk.sync_directory()?;
+            directory.remove_if_present(FileName::New)?;
+            directory.disk.sync_directory()
+        };
+        self.directory.environment.run_blocking(write_files).await?;
+        self.segments.lock().is_joining = false;
+        Ok(())
+    }
+
+    pub fn list_inherited(&self) -> BTreeSet<SegmentId> {
+        self.segments.lock().inherited_ids.clone()
+    }
+
+    /// Records that the node holds every acknowledged record of the segment, or needs none.
+    pub async fn clear_inherited(&self, segment_id: SegmentId) -> io::Result<()> {
+        let directory = self.directory.clone();
+        let remove_file = move || {
+            directory.remove_if_present(FileName::Inherited(segment_id))?;
+            directory.disk.sync_directory()
+        };
+        self.directory.environment.run_blocking(remove_file).await?;
+        self.segments.lock().inherited_ids.remove(&segment_id);
+        Ok(())
     }
 
     pub async fn read(&self, request: ReadLog) -> Vec<Bytes> {
@@ -181,9 +253,7 @@ impl LogStore {
             ..
         } = *header;
         let segments = &mut *self.segments.lock();
-        if segment_id < segments.next_id && !segments.listed_ids.contains(&segment_id) {
-            return Err(StorageError::Trimmed(segment_id));
-        }
+        segments.check_listed(segment_id)?;
         let replica = segments.replicas.entry(segment_id).or_insert_with(|| {
             let replica = Replica::new(self.directory.clone(), segment_id, first_position);
             replica.lock_state().fencing_epoch = segments.unused_fences.remove(&segment_id);

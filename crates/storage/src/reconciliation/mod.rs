@@ -3,6 +3,7 @@
 mod compaction;
 mod ledger;
 mod log;
+mod log_relocation;
 mod pages;
 mod peers;
 mod transfer;
@@ -17,6 +18,7 @@ use pagelayer_rpc::protocol::metadata::{GetLiveRoots, LiveRoots};
 use tokio::sync::watch;
 use tokio_util::task::AbortOnDropHandle;
 
+pub use self::log::inherit_open_segments;
 use self::pages::PageReconciler;
 use self::peers::Peers;
 use crate::rate_limiter::RateLimiter;
@@ -40,6 +42,12 @@ pub async fn run_reconciliation(
     let _tasks = [
         tokio::spawn(reconciler.run(roots.clone())),
         tokio::spawn(log::run_trimming(service.clone(), roots.clone())),
+        tokio::spawn(log_relocation::run_relocation(
+            service.clone(),
+            peers.clone(),
+            limiter.clone(),
+            roots.clone(),
+        )),
         tokio::spawn(log::run_repair(service, peers, limiter, roots.clone())),
         tokio::spawn(compaction::run_compaction(cluster.clone(), node_id, roots)),
     ]

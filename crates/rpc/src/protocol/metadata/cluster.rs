@@ -71,7 +71,8 @@ pub struct StorageReport {
     pub page_count: u64,
     pub used_bytes: u64,
     pub available_bytes: u64,
-    /// Live pages that are assigned to the node and missing from it. `None` before its first pass.
+    /// Live pages and log segments that are assigned to the node and missing from it. `None` before
+    /// its first pass.
     pub missing_page_count: Option<u64>,
     /// Pages that the node holds outside its placement groups.
     pub surplus_page_count: u64,

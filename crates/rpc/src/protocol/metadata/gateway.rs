@@ -121,6 +121,43 @@ pub struct StartLogSegment {
 }
 define_metadata_request!(StartLogSegment => LogSegment, "start_log_segment", Administrator);
 
+/// Ends the open segment without opening another, for a database that has no gateway.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CloseLogSegment {
+    pub database_id: DatabaseId,
+    pub epoch: Epoch,
+    pub segment_id: SegmentId,
+    pub end_position: CommitSequence,
+}
+define_metadata_request!(CloseLogSegment => (), "close_log_segment", Administrator);
+
+/// Moves a replica of a closed segment to a node that holds all of its records.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct MoveLogReplica {
+    pub database_id: DatabaseId,
+    pub segment_id: SegmentId,
+    /// The move fails with `Conflict` unless these are still the segment's replicas.
+    pub expected_replicas: Vec<(NodeId, BootId)>,
+    pub source_node_id: NodeId,
+    pub target: (NodeId, BootId),
+}
+define_metadata_request!(MoveLogReplica => (), "move_log_replica", Administrator);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DatabaseLog {
+    pub database_id: DatabaseId,
+    pub database_name: String,
+    pub lineage: u64,
+    pub latest_snapshot_id: Option<SnapshotId>,
+    pub segments: Vec<LogSegment>,
+    pub active_gateway: Option<GatewayInfo>,
+}
+
+/// Returns the log of every database.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListLogs;
+define_metadata_request!(ListLogs => Vec<DatabaseLog>, "list_logs", Reader);
+
 /// A snapshot and its difference from the previous one.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct NewSnapshot {

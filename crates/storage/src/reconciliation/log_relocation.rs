@@ -1,0 +1,129 @@
+//! Moves log replicas off nodes that are draining or lost, also for a database without a gateway.
+//!
+//! The node that will take a replica closes the segment if no gateway does, copies it, and only then
+//! names itself in Raft.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use pagelayer_client::{ClientError, Cluster, close_log};
+use pagelayer_core::{DatabaseId, NodeId};
+use pagelayer_rpc::protocol::metadata::{
+    AcquireGateway, Acquisition, ClusterView, GatewayInfo, GetActiveGateway, LogSegment,
+    MoveLogReplica, ReleaseGateway, StorageNodeState,
+};
+use tokio::time::{sleep, timeout};
+
+use super::log::{list_segments, repair_segment};
+use super::peers::Peers;
+use super::{RootsReceiver, wait_for_roots};
+use crate::rate_limiter::RateLimiter;
+use crate::service::Service;
+
+/// The lease is not renewed, so a gateway that starts meanwhile takes over.
+const CLOSE_TIMEOUT: Duration = Duration::from_secs(30);
+const RETRY_DELAY: Duration = Duration::from_secs(5);
+
+pub async fn run_relocation(
+    service: Arc<Service>,
+    peers: Arc<Peers>,
+    limiter: Arc<RateLimiter>,
+    mut receiver: RootsReceiver,
+) {
+    while let Some(roots) = wait_for_roots(&mut receiver).await {
+        let mut has_failed = false;
+        for segment in list_segments(&roots) {
+            if let Err(error) = relocate_replica(&service, &peers, &limiter, segment).await {
+                let segment_id = segment.header.segment_id;
+                tracing::warn!(%segment_id, %error, "cannot move a log replica to this node");
+                has_failed = true;
+            }
+        }
+        if has_failed {
+            sleep(RETRY_DELAY).await;
+        }
+    }
+}
+
+async fn relocate_replica(
+    service: &Service,
+    peers: &Peers,
+    limiter: &RateLimiter,
+    segment: &LogSegment,
+) -> Result<(), ClientError> {
+    let (cluster, header) = (&peers.cluster, segment.header);
+    let view = cluster.view();
+    let Some((source_node_id, _)) =
+        plan_move(&view, segment).filter(|(_, target_id)| *target_id == peers.local_id)
+    else {
+        return Ok(());
+    };
+    let Some(end_position) = segment.end_position else {
+        let node_name = &view.storage_nodes[&peers.local_id].name;
+        return close_unowned_log(cluster, header.database_id, node_name).await;
+    };
+    let extent = service.log.list_segments().remove(&header.segment_id);
+    let position = extent.map_or(header.first_position, |extent| extent.durable_end);
+    if !repair_segment(service, peers, limiter, segment, position..end_position).await {
+        return Err(ClientError::Unavailable(format!(
+            "no reachable node holds the records up to position {end_position}"
+        )));
+    }
+    let request = MoveLogReplica {
+        database_id: header.database_id,
+        segment_id: header.segment_id,
+        expected_replicas: segment.replicas.clone(),
+        source_node_id,
+        target: (peers.local_id, service.boot_id),
+    };
+    cluster.call(request).await
+}
+
+/// Returns a replica whose node is draining or lost, and the node that should replace it.
+fn plan_move(view: &ClusterView, segment: &LogSegment) -> Option<(NodeId, NodeId)> {
+    let replicas = (segment.replicas.iter())
+        .filter_map(|(node_id, _)| view.storage_nodes.get_key_value(node_id));
+    // A node that is down loses its placement groups after the re-replication delay.
+    let (source_id, _) = replicas.clone().find(|(node_id, node)| {
+        node.state == StorageNodeState::Draining
+            || !(node.is_up || view.placement.iter().any(|group| group.contains(node_id)))
+    })?;
+    let (target_id, _) = view.storage_nodes.iter().find(|(_, target)| {
+        target.is_up
+            && target.state == StorageNodeState::Active
+            && (replicas.clone())
+                .all(|(id, node)| id == source_id || node.failure_domain != target.failure_domain)
+    })?;
+    Some((*source_id, *target_id))
+}
+
+/// Does nothing if the database has a gateway, which starts its next segment on other nodes.
+async fn close_unowned_log(
+    cluster: &Cluster,
+    database_id: DatabaseId,
+    node_name: &str,
+) -> Result<(), ClientError> {
+    if (cluster.call(GetActiveGateway { database_id }).await?).is_some() {
+        return Ok(());
+    }
+    let request = AcquireGateway {
+        database_id,
+        // No gateway can have this name, so the request replaces no live lease.
+        gateway: GatewayInfo {
+            name: format!("log repair on {node_name}"),
+            rpc_address: String::new(),
+            flight_uri: String::new(),
+            http_uri: String::new(),
+        },
+        request_id: cluster.context().environment.random_u64(),
+    };
+    let Acquisition::Granted(grant) = cluster.call(request).await? else {
+        return Ok(());
+    };
+    let result = timeout(CLOSE_TIMEOUT, close_log(cluster, database_id, &grant)).await;
+    let epoch = grant.epoch;
+    cluster.call(ReleaseGateway { database_id, epoch }).await?;
+    result.map_err(|_| {
+        ClientError::Unavailable(format!("the log was not closed within {CLOSE_TIMEOUT:?}"))
+    })?
+}
