@@ -8,6 +8,7 @@ mod gateway_connection;
 mod monitoring;
 mod output;
 mod pin_report;
+mod problems;
 mod roles;
 mod status_report;
 mod transfer;

@@ -10,6 +10,7 @@ use pagelayer_rpc::protocol::metadata::{
 use serde::Serialize;
 
 use crate::pin_report::{PinReport, collect_pins};
+use crate::problems::{Problem, collect_problems};
 
 /// `status` must answer while storage nodes are down. `lease list` waits longer.
 const PIN_MEASUREMENT_TIMEOUT: Duration = Duration::from_millis(500);
@@ -17,6 +18,7 @@ const PIN_MEASUREMENT_TIMEOUT: Duration = Duration::from_millis(500);
 #[derive(Serialize)]
 pub struct StatusReport {
     pub database: String,
+    pub problems: Vec<Problem>,
     pub latest_snapshot_id: Option<SnapshotId>,
     pub sealed_at: Option<String>,
     pub seal_age_seconds: Option<f64>,
@@ -27,7 +29,7 @@ pub struct StatusReport {
     pub active_gateway: Option<String>,
     /// Whether the active gateway took no writes at its last report, up to 2 s ago.
     pub is_gateway_recovering: bool,
-    /// The page copies that are missing, or on nodes that are down.
+    /// The copies of pages and log segments that are missing, or on nodes that are down.
     pub under_replicated_page_count: u64,
     pub metadata_leader: String,
     pub databases: Vec<String>,
@@ -70,7 +72,8 @@ pub async fn collect_status(
     database_name: &str,
 ) -> anyhow::Result<StatusReport> {
     let database_id = cluster.find_database(database_name).await?;
-    let pins = collect_pins(cluster, database_id, PIN_MEASUREMENT_TIMEOUT).await?;
+    let pins = collect_pins(cluster, database_id, PIN_MEASUREMENT_TIMEOUT);
+    let (pins, problems) = tokio::try_join!(pins, collect_problems(cluster))?;
     let status = cluster.call(GetStatus).await?;
     let database = status
         .databases
@@ -92,6 +95,7 @@ pub async fn collect_status(
     });
     Ok(StatusReport {
         database: database.name.clone(),
+        problems,
         latest_snapshot_id: latest.map(|record| record.id),
         sealed_at: latest.map(|record| record.sealed_at.to_string()),
         seal_age_seconds: latest.map(|record| now.duration_since(record.sealed_at).as_secs_f64()),

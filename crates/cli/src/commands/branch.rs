@@ -1,20 +1,26 @@
 //! `pagelayer restore` and `pagelayer clone`.
 
+use std::path::PathBuf;
+
 use anyhow::anyhow;
 use pagelayer_client::SnapshotReader;
-use pagelayer_core::{SnapshotSelector, validate_database_name};
-use pagelayer_rpc::protocol::gateway::{ReplaceDatabase, ReplacementSource};
+use pagelayer_core::{Epoch, SnapshotRecord, SnapshotSelector, validate_database_name};
+use pagelayer_rpc::protocol::gateway::ReplacementSource;
 use pagelayer_rpc::protocol::metadata::CloneDatabase;
 
+use super::recover::HaltedDatabase;
 use super::seal::print_snapshot;
 use crate::context::CommandContext;
-use crate::transfer::importer::REPLACEMENT_TIMEOUT;
+use crate::transfer::replacement::Replacement;
 use crate::transfer::with_pinned_snapshot;
 
 #[derive(clap::Args)]
 pub struct RestoreOptions {
     /// An id, a tag, an RFC 3339 time or `latest`.
     snapshot: SnapshotSelector,
+    /// Where the unsealed writes are saved if the gateway is halted and cannot seal them.
+    #[arg(long, value_name = "DIR", default_value = "pagelayer-unsealed")]
+    output_dir: PathBuf,
 }
 
 #[derive(clap::Args)]
@@ -29,15 +35,38 @@ pub async fn restore_snapshot(
     context: &CommandContext,
     options: RestoreOptions,
 ) -> anyhow::Result<()> {
-    let database_id = context.find_database().await?;
     let restore = async |reader: &SnapshotReader, _: &_| {
-        let source = ReplacementSource::Restore(reader.record().id);
-        let request = ReplaceDatabase { source };
-        let call = (context.cluster).call_gateway(database_id, request, REPLACEMENT_TIMEOUT);
-        Ok(call.await?)
+        let error = match commit_restore(context, reader.record(), None).await {
+            Ok(record) => return Ok(record),
+            Err(error) => error,
+        };
+        // A halted gateway cannot seal the unsealed writes first, so they are saved instead.
+        let halted = HaltedDatabase::find(context).await?.ok_or(error)?;
+        let saved = halted
+            .save_writes(&options.output_dir, Some(reader.record()))
+            .await?;
+        eprintln!("{}", saved.format_text());
+        commit_restore(context, reader.record(), Some(halted.halt.epoch)).await
     };
     let record = with_pinned_snapshot(context, "restore", options.snapshot, restore).await?;
     print_snapshot(context, &record)
+}
+
+/// The caller has pinned `source`.
+pub async fn commit_restore(
+    context: &CommandContext,
+    source: &SnapshotRecord,
+    halt_epoch: Option<Epoch>,
+) -> anyhow::Result<SnapshotRecord> {
+    let replacement = Replacement {
+        cluster: &context.cluster,
+        database_id: context.find_database().await?,
+        source: ReplacementSource::Restore(source.id),
+        digest: source.digest,
+        base_snapshot_id: None,
+        halt_epoch,
+    };
+    replacement.commit().await
 }
 
 pub async fn clone_snapshot(context: &CommandContext, options: CloneOptions) -> anyhow::Result<()> {

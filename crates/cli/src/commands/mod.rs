@@ -8,6 +8,7 @@ pub mod init;
 mod lease;
 mod load;
 mod node;
+mod recover;
 mod seal;
 mod snapshot;
 mod sql;
@@ -50,6 +51,8 @@ pub enum ClientCommand {
     Verify,
     /// Publish a new snapshot with the contents of an earlier one, and continue writing from there.
     Restore(branch::RestoreOptions),
+    /// Save the writes that have halted the gateway as files, and resume without them.
+    Recover(recover::Options),
     /// Create a writable database from a snapshot, without copying pages.
     Clone(branch::CloneOptions),
     /// Create, list or revoke tokens.
@@ -67,6 +70,7 @@ pub async fn run(context: &CommandContext, command: ClientCommand) -> anyhow::Re
         ClientCommand::Snapshot(command) => snapshot::run(context, command).await,
         ClientCommand::Backup(command) => backup::run(context, command).await,
         ClientCommand::Restore(options) => branch::restore_snapshot(context, options).await,
+        ClientCommand::Recover(options) => recover::run(context, options).await,
         ClientCommand::Clone(options) => branch::clone_snapshot(context, options).await,
         ClientCommand::Load(options) => load::run(context, options).await,
         ClientCommand::Lease(command) => lease::run(context, command).await,

@@ -6,6 +6,7 @@ use super::table::{PartitioningHint, create_hints, format_hints, try_list_tables
 use crate::context::CommandContext;
 use crate::output::format_table;
 use crate::pin_report::format_pins;
+use crate::problems::format_problems;
 use crate::status_report::{NodeReport, StatusReport, collect_status};
 
 #[derive(serde::Serialize)]
@@ -68,7 +69,7 @@ fn format_status(report: &StatusReport) -> String {
         report.nodes.iter().map(format_node),
     );
     let summary = format_table(["database", &report.database], summary);
-    [summary, nodes, format_pins(&report.pins)].join("\n")
+    format_problems(&report.problems) + &[summary, nodes, format_pins(&report.pins)].join("\n")
 }
 
 fn format_node(node: &NodeReport) -> [String; 5] {

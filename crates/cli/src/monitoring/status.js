@@ -55,6 +55,7 @@ function renderTable(id, headings, rows) {
 function listProblems(status) {
   const unhealthyNodes = status.nodes.filter((node) => UNHEALTHY_STATES.includes(node.state));
   return [
+    ...status.problems.map((problem) => `${problem.message}. ${problem.remedy}`),
     !status.active_gateway && "No gateway is active.",
     status.active_gateway && !status.nodes.some((node) => node.state === "standby") && "No gateway stands by.",
     status.is_gateway_recovering && `${status.active_gateway} is recovering, so writes wait.`,

@@ -16,11 +16,12 @@ use pagelayer_core::{
     Checksum, DatabaseId, FileSizes, Geometry, LayerRef, PageKey, SnapshotId, SnapshotRecord,
     TableDigest,
 };
-use pagelayer_rpc::protocol::gateway::{CheckImport, ReplaceDatabase, ReplacementSource};
-use pagelayer_rpc::protocol::metadata::{GetLatest, ListSnapshots, WatchDatabase};
-use tokio::time::{Instant, sleep};
+use pagelayer_rpc::protocol::gateway::{CheckImport, ReplacementSource};
+use pagelayer_rpc::protocol::metadata::GetLatest;
+use tokio::time::Instant;
 
 use super::Progress;
+use super::replacement::Replacement;
 use super::resume_state::{ResumeState, StateFile};
 use crate::context::CommandContext;
 
@@ -28,7 +29,6 @@ use crate::context::CommandContext;
 const MIN_PART_BYTES: u64 = 32 * 1024 * 1024;
 const MIN_PART_DURATION: Duration = Duration::from_secs(5);
 const CHECK_TIMEOUT: Duration = Duration::from_secs(60);
-pub const REPLACEMENT_TIMEOUT: Duration = Duration::from_secs(1800);
 const THIRD_COPY_TIMEOUT: Duration = Duration::from_secs(2);
 /// The snapshot id in the entries of an uploaded page table. The gateway assigns the real one.
 const STAGING_ID: SnapshotId = SnapshotId(0);
@@ -181,18 +181,17 @@ impl Import<'_> {
             geometry: self.source.geometry,
             file_sizes: self.source.file_sizes,
         };
-        let request = ReplaceDatabase { source };
-        let result = (self.cluster)
-            .call_gateway(self.database_id, request, REPLACEMENT_TIMEOUT)
-            .await;
+        let replacement = Replacement {
+            cluster: self.cluster,
+            database_id: self.database_id,
+            source,
+            digest,
+            base_snapshot_id: Some(self.state.base_snapshot_id),
+            halt_epoch: None,
+        };
+        let result = replacement.commit().await;
         environment.crash_point("import.after_commit").await;
-        match result {
-            // The database is not empty if an earlier request committed and its reply was lost.
-            Err(error @ ClientError::Rejected(_)) => {
-                Ok(self.find_committed_snapshot(digest).await?.ok_or(error)?)
-            }
-            result => Ok(result?),
-        }
+        result
     }
 
     /// Returns the layer that lists the pages after the saved parts.
@@ -247,28 +246,5 @@ impl Import<'_> {
             }
         }
         Ok((writer.finish(STAGING_ID, STAGING_ID).await?, digest))
-    }
-
-    async fn find_committed_snapshot(
-        &self,
-        digest: TableDigest,
-    ) -> anyhow::Result<Option<SnapshotRecord>> {
-        let database_id = self.database_id;
-        let request = WatchDatabase {
-            database_id,
-            known_version: None,
-            max_wait: Duration::ZERO,
-        };
-        let is_imported = |record: &SnapshotRecord| {
-            record.id > self.state.base_snapshot_id && record.digest == digest
-        };
-        loop {
-            let staged = self.cluster.call(request.clone()).await?.staged;
-            if !staged.iter().any(|(record, _)| is_imported(record)) {
-                let listing = self.cluster.call(ListSnapshots { database_id }).await?;
-                return Ok(listing.snapshots.into_iter().find(is_imported));
-            }
-            sleep(Duration::from_millis(100)).await;
-        }
     }
 }

@@ -3,6 +3,7 @@
 pub mod checked_record;
 pub mod duckdb_file;
 pub mod importer;
+pub mod replacement;
 mod resume_state;
 
 use std::io::IsTerminal;

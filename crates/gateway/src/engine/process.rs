@@ -174,7 +174,7 @@ impl EngineLauncher for ProcessLauncher {
             process.lower_priority();
         }
         if let Err(error) = process.open_connection().await?.call(request, &[]).await {
-            return Err(EngineError::fatal(format!(
+            return Err(EngineError::invalid(format!(
                 "the engine cannot open the database: {error}"
             )));
         }

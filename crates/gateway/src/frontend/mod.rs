@@ -58,6 +58,7 @@ impl Protocol {
         let code = match status {
             StatusCode::UNAUTHORIZED => tonic::Code::Unauthenticated,
             StatusCode::FORBIDDEN => tonic::Code::PermissionDenied,
+            StatusCode::INTERNAL_SERVER_ERROR => tonic::Code::Internal,
             _ => tonic::Code::Unavailable,
         };
         match self {
@@ -222,6 +223,9 @@ async fn handle_request(State(connection): State<Arc<Connection>>, request: Requ
                             .create_error_response(StatusCode::SERVICE_UNAVAILABLE, message);
                     }
                 }
+            }
+            GatewayState::Halted { message } => {
+                return protocol.create_error_response(StatusCode::INTERNAL_SERVER_ERROR, message);
             }
             GatewayState::Standby { .. } | GatewayState::Starting => {
                 "this gateway is starting or was replaced".to_owned()

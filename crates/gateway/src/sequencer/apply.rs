@@ -108,9 +108,7 @@ impl State {
                     tracing::warn!(%error, attempt, "retrying acknowledged appends");
                     tokio::time::sleep(RETRY_DELAY).await;
                 }
-                Err(error) => {
-                    return Err(self.fail(format!("cannot apply acknowledged appends: {error}")));
-                }
+                Err(error) => return Err(self.reject_appends(&work, &error)),
             }
         }
         for (table, position) in &progress {

@@ -61,6 +61,8 @@ pub use self::options::Options;
 pub(crate) use self::protected::PROTECTED_TABLES;
 use self::protected::ProtectedTables;
 pub(crate) use self::record::get_batch_bytes;
+pub(crate) use self::recovery::parse_append;
+pub use self::recovery::{DiscardedAppends, Rejection};
 use self::seal::Sealer;
 use self::seal_deadline::SealDeadline;
 pub use self::session::Session;
@@ -83,6 +85,7 @@ pub struct SequencerContext {
     pub seal_interval: Duration,
     pub publication_delay: Duration,
     pub options: Options,
+    pub discarded_appends: Vec<DiscardedAppends>,
 }
 
 /// Its tasks run until [`Sequencer::stop`] or a failure.
@@ -102,6 +105,7 @@ impl Sequencer {
             seal_interval,
             publication_delay,
             options,
+            discarded_appends,
         } = context;
         let connections = ConnectionPool::new(engine.clone());
         let mut connection = connections.acquire().await?;
@@ -113,6 +117,7 @@ impl Sequencer {
             &mut *connection,
             &protected,
             &backlog,
+            &discarded_appends,
         )
         .await?;
         connections.release(connection);
@@ -162,7 +167,7 @@ impl Sequencer {
         drop(self.0.run_task(async move {
             service
                 .await
-                .map_err(|error| state.fail(format!("{name} failed: {error}")))
+                .map_err(|error| state.reject_files(name, &error))
         }));
     }
 

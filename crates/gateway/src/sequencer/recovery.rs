@@ -5,19 +5,88 @@
 
 use std::collections::BTreeMap;
 
+use bytes::Bytes;
 use futures::TryStreamExt;
+use pagelayer_core::encoding::DecodeError;
 use pagelayer_core::{Checksum, CommitSequence, Environment};
+use pagelayer_rpc::protocol::gateway::{AppendRange, HaltCause};
 
 use super::backlog::{Backlog, PendingAppend};
 use super::keys::CommittedKey;
 use super::protected::ProtectedTables;
 use super::record::RecordHeader;
-use super::{Result, SequencerError};
+use super::state::State;
+use super::{Result, Sequencer, SequencerError};
 use crate::engine::{EngineConnection, TableName};
 use crate::store::{SequencerRecord, Store};
 
 /// The commit sequence in a key's row until the number is known.
 pub const UNKNOWN_SEQUENCE: CommitSequence = CommitSequence(0);
+
+/// Appends that an operator has saved, and that recovery leaves out.
+#[derive(Clone, Debug)]
+pub struct DiscardedAppends {
+    pub range: AppendRange,
+    /// Exclusive.
+    pub end_position: CommitSequence,
+}
+
+/// A failure of work that the next term must repeat.
+#[derive(Clone, Debug)]
+pub struct Rejection {
+    pub cause: HaltCause,
+    pub error: String,
+}
+
+impl State {
+    /// Ends the sequencer because the transaction that applies `work` has failed.
+    pub fn reject_appends(
+        &self,
+        work: &[(TableName, Vec<PendingAppend>)],
+        error: &SequencerError,
+    ) -> SequencerError {
+        let ranges = work.iter().map(|(table, appends)| AppendRange {
+            schema: table.schema.clone(),
+            table: table.name.clone(),
+            first_position: appends[0].position,
+        });
+        self.record_rejection(HaltCause::Apply(ranges.collect()), error.to_string());
+        self.fail(format!("cannot apply acknowledged appends: {error}"))
+    }
+
+    /// Ends the sequencer because one of its background services has failed.
+    pub fn reject_files(&self, service_name: &str, error: &SequencerError) -> SequencerError {
+        let reason = format!("{service_name} failed: {error}");
+        self.record_rejection(HaltCause::Replay, reason.clone());
+        self.fail(reason)
+    }
+
+    /// Only the first failure is a cause; later ones follow from it.
+    fn record_rejection(&self, cause: HaltCause, error: String) {
+        if self.lifecycle.failure.check().is_ok() {
+            (self.lifecycle.rejection).get_or_init(|| Rejection { cause, error });
+        }
+    }
+}
+
+impl Sequencer {
+    pub fn get_rejection(&self) -> Option<Rejection> {
+        self.0.lifecycle.rejection.get().cloned()
+    }
+}
+
+/// Returns the table, row count and Arrow IPC stream of an append, or `None` for a commit record.
+pub fn parse_append(record: &Bytes) -> Result<Option<(TableName, u64, Bytes)>, DecodeError> {
+    Ok(match RecordHeader::decode(record)? {
+        (
+            RecordHeader::Append {
+                table, row_count, ..
+            },
+            body,
+        ) => Some((table, row_count, body)),
+        (RecordHeader::Commit { .. }, _) => None,
+    })
+}
 
 pub struct Recovered {
     pub has_protected_tables: bool,
@@ -33,6 +102,7 @@ pub async fn recover(
     connection: &mut dyn EngineConnection,
     protected: &ProtectedTables,
     backlog: &Backlog,
+    discarded: &[DiscardedAppends],
 ) -> Result<Recovered> {
     let has_protected_tables = protected.check_exist(connection).await?;
     let mut progress = BTreeMap::new();
@@ -46,8 +116,10 @@ pub async fn recover(
         let rows = protected.read_keys(connection).await?;
         Ok(environment.run_blocking(|| index_keys(rows)).await)
     };
-    let (mut keys, (logged_keys, mut last_commit_sequence)) =
-        futures::try_join!(load_keys, replay_records(store, &progress, backlog))?;
+    let (mut keys, (logged_keys, mut last_commit_sequence)) = futures::try_join!(
+        load_keys,
+        replay_records(store, &progress, backlog, discarded)
+    )?;
     let unsequenced = keys
         .values()
         .filter(|key| key.commit_sequence == UNKNOWN_SEQUENCE);
@@ -99,6 +171,7 @@ async fn replay_records(
     store: &dyn Store,
     progress: &BTreeMap<TableName, CommitSequence>,
     backlog: &Backlog,
+    discarded: &[DiscardedAppends],
 ) -> Result<(Vec<CommittedKey>, CommitSequence)> {
     let mut keys = Vec::new();
     let mut last_commit_sequence = CommitSequence(0);
@@ -114,6 +187,12 @@ async fn replay_records(
                 row_count,
                 key,
             } => {
+                if discarded.iter().any(|appends| {
+                    position < appends.end_position
+                        && appends.range.contains(&table.schema, &table.name, position)
+                }) {
+                    continue;
+                }
                 if progress
                     .get(&table)
                     .is_none_or(|applied| position > *applied)

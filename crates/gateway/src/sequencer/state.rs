@@ -76,6 +76,7 @@ pub struct Lifecycle {
     /// Set, also by a failure, when nothing more may commit.
     pub refusal: Cancellation,
     pub tasks: TaskTracker,
+    pub rejection: std::sync::OnceLock<super::Rejection>,
     /// The start times of the engine calls that every writer or seal depends on, oldest first.
     engine_steps: Mutex<BTreeMap<u64, Instant>>,
 }

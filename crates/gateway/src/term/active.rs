@@ -15,14 +15,15 @@ use pagelayer_core::{DatabaseId, Epoch};
 use pagelayer_rpc::protocol::metadata::{GatewayGrant, ReleaseGateway};
 use tokio::time::{Instant, timeout};
 
-use super::{Gateway, GatewayState, watchdog};
+use super::{Gateway, GatewayState, halt, watchdog};
+use crate::engine::Engine;
 use crate::sequencer::{Sequencer, SequencerContext};
 use crate::term_signal::TermSignal;
 use crate::volume::VolumeStore;
 
 /// A start may take this many stall timeouts. It doubles after each failed start, so that a long
 /// replay completes in the end, while a gateway without a route to storage still gives way.
-const START_TIMEOUT_FACTOR: u32 = 2;
+pub(super) const START_TIMEOUT_FACTOR: u32 = 2;
 /// How long a handover waits for the writes in progress.
 const DRAIN_TIMEOUT: Duration = Duration::from_millis(500);
 const TEARDOWN_STEP_TIMEOUT: Duration = Duration::from_secs(2);
@@ -32,13 +33,14 @@ pub(super) struct ActiveTerm {
     pub signal: TermSignal,
     pub store: Arc<VolumeStore>,
     pub sequencer: Sequencer,
+    pub engine: Arc<dyn Engine>,
     /// Set once an import or restore has stopped the writes.
     pub is_replacing: AtomicBool,
 }
 
 pub(super) enum TermOutcome {
     FailedToStart,
-    /// By an import or restore.
+    /// By an import, a restore or `recover`.
     Replaced,
     Ended,
 }
@@ -54,16 +56,7 @@ impl Gateway {
         let context = &self.0.context;
         let shutdown = &self.cluster().context().shutdown;
         let (epoch, started_at) = (grant.epoch, Instant::now());
-        let signal = TermSignal::default();
-        self.0.state.send_replace(GatewayState::Starting);
-        tracing::info!(%epoch, "acquired the gateway lease");
-        metrics::counter!("pagelayer_gateway_terms_total").increment(1);
-        signal.spawn(watchdog::renew_lease(
-            self.cluster().clone(),
-            database_id,
-            epoch,
-            grant.lease_duration,
-        ));
+        let signal = self.begin_term(database_id, &grant);
 
         let start_timeout = context
             .term_options
@@ -80,13 +73,19 @@ impl Gateway {
                 .await
                 .map_err(|_| format!("recovery did not complete within {start_timeout:?}"))?
                 .ok_or("the gateway is shutting down")?
-                .map_err(|error| format!("{error:#}"))
+                .map_err(|error| {
+                    if signal.check_active().is_ok() {
+                        self.0.failures.lock().record_failed_start(&error);
+                    }
+                    format!("{error:#}")
+                })
         };
         let term = signal.run(start).await.ok();
         if let Some(term) = &term {
             tracing::info!(%epoch, start_duration = ?started_at.elapsed(), "active");
             metrics::histogram!("pagelayer_gateway_recovery_seconds").record(started_at.elapsed());
             self.serve_term(term).await;
+            self.record_rejection(term).await;
         }
 
         let reason = signal.end("the gateway is shutting down");
@@ -102,6 +101,21 @@ impl Gateway {
             Some(term) if term.is_replacing.load(Ordering::Relaxed) => TermOutcome::Replaced,
             Some(_) => TermOutcome::Ended,
         }
+    }
+
+    /// Renews the lease until the returned signal ends.
+    pub(super) fn begin_term(&self, database_id: DatabaseId, grant: &GatewayGrant) -> TermSignal {
+        let signal = TermSignal::default();
+        self.0.state.send_replace(GatewayState::Starting);
+        tracing::info!(epoch = %grant.epoch, "acquired the gateway lease");
+        metrics::counter!("pagelayer_gateway_terms_total").increment(1);
+        signal.spawn(watchdog::renew_lease(
+            self.cluster().clone(),
+            database_id,
+            grant.epoch,
+            grant.lease_duration,
+        ));
+        signal
     }
 
     async fn start_term(
@@ -127,7 +141,11 @@ impl Gateway {
             log_tail,
             signal.clone(),
         );
-        let store = Arc::new(store.await?);
+        let store = tokio::select! {
+            biased;
+            store = store => Arc::new(store?),
+            error = halt::wait_for_lost_log(self.cluster(), &grant.segments) => return Err(error.into()),
+        };
         let log_duration = started_at.elapsed();
 
         let engine = context
@@ -144,10 +162,13 @@ impl Gateway {
             .crash_point("failover.after_engine_start")
             .await;
 
+        let discarded_appends = self.0.failures.lock().list_discarded_appends();
+        let has_discarded_appends = !discarded_appends.is_empty();
         let sequencer = Sequencer::start(SequencerContext {
             environment: process.environment.clone(),
             store: store.clone(),
-            engine,
+            engine: engine.clone(),
+            discarded_appends,
             query_runner: context.host.create_query_runner(store.volume().clone()),
             spool_disk: context.spool_disk.clone(),
             seal_interval: process.config.settings.seal_interval,
@@ -157,11 +178,18 @@ impl Gateway {
         let sequencer = sequencer.await.context("sequencer start")?;
         tracing::info!(?log_duration, ?engine_duration, sequencer_duration = ?started_at.elapsed() - log_duration - engine_duration, "recovered");
         signal.spawn(watchdog::watch_sequencer(sequencer.clone(), stall_timeout));
+        if has_discarded_appends {
+            // Only this process knows of the decision, until a seal moves the recovery point.
+            let sequencer = sequencer.clone();
+            // A failure of the sequencer reaches the watchdog.
+            tokio::spawn(async move { sequencer.seal().await });
+        }
         Ok(Arc::new(ActiveTerm {
             database_id,
             signal: signal.clone(),
             store,
             sequencer,
+            engine,
             is_replacing: AtomicBool::new(false),
         }))
     }
@@ -191,7 +219,7 @@ impl Gateway {
         }
     }
 
-    async fn release_lease(&self, database_id: DatabaseId, epoch: Epoch) {
+    pub(super) async fn release_lease(&self, database_id: DatabaseId, epoch: Epoch) {
         let request = ReleaseGateway { database_id, epoch };
         if let Err(error) = self
             .cluster()

@@ -4,6 +4,7 @@
 //! Raft refuse a replaced epoch (I6). So a gateway that cannot reach Raft keeps serving.
 
 mod active;
+mod halt;
 mod host;
 mod query_runner;
 mod replacement;
@@ -13,13 +14,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use active::{ActiveTerm, TermOutcome};
+use halt::{FailureHistory, HaltedTerm};
 pub use host::{EngineHost, LocalHost};
 use pagelayer_client::{ClientError, Cluster, LogTail, PageCache};
 use pagelayer_core::disk::Disk;
 use pagelayer_core::{DatabaseId, SnapshotRecord};
 use pagelayer_rpc::Router;
 use pagelayer_rpc::protocol::gateway::{
-    CheckImport, GatewayError, ListTables, ReplaceDatabase, Seal, WatchUploads,
+    CheckImport, DiscardAppends, GatewayError, GetHalt, ListTables, ReplaceDatabase, Seal,
+    WatchUploads,
 };
 use pagelayer_rpc::protocol::metadata::{
     AcquireGateway, Acquisition, CreateDatabase, GatewayGrant, GatewayInfo,
@@ -43,8 +46,16 @@ const MAX_REACQUISITION_DELAY: Duration = Duration::from_secs(4);
 #[derive(Clone)]
 pub enum GatewayState {
     Starting,
-    Standby { holder: GatewayInfo },
-    Active { sequencer: Sequencer },
+    Standby {
+        holder: GatewayInfo,
+    },
+    Active {
+        sequencer: Sequencer,
+    },
+    /// Every request fails with `message`.
+    Halted {
+        message: String,
+    },
 }
 
 #[derive(Clone, Debug, clap::Args)]
@@ -78,6 +89,8 @@ struct Shared {
     cache: PageCache,
     state: watch::Sender<GatewayState>,
     active_term: Mutex<Option<Arc<ActiveTerm>>>,
+    halted_term: Mutex<Option<Arc<HaltedTerm>>>,
+    failures: Mutex<FailureHistory>,
 }
 
 #[derive(Clone)]
@@ -90,6 +103,8 @@ impl Gateway {
             context,
             state: watch::Sender::new(GatewayState::Starting),
             active_term: Mutex::new(None),
+            halted_term: Mutex::new(None),
+            failures: Mutex::default(),
         }))
     }
 
@@ -115,10 +130,19 @@ impl Gateway {
                 gateway.get_active_term()?.check_empty().await
             })
             .add_route(self, |gateway, request: ReplaceDatabase| async move {
-                gateway
-                    .get_active_term()?
-                    .replace_database(gateway.cluster(), request.source)
-                    .await
+                match gateway.get_halted_term() {
+                    Some(term) => term.replace_database(gateway.cluster(), request).await,
+                    None => {
+                        let term = gateway.get_active_term()?;
+                        term.replace_database(gateway.cluster(), request).await
+                    }
+                }
+            })
+            .add_route(self, |gateway, _: GetHalt| async move {
+                Ok(gateway.get_halted_term().map(|term| term.halt.clone()))
+            })
+            .add_route(self, |gateway, request: DiscardAppends| async move {
+                gateway.discard_appends(request.halt_epoch)
             });
         router
     }
@@ -136,10 +160,12 @@ impl Gateway {
             .await
         {
             let (grant, log_tail) = result?;
-            let delay = match self
-                .run_term(database_id, grant, log_tail, failed_start_count)
-                .await
-            {
+            let rejection = self.0.failures.lock().find_halt_cause(&grant);
+            let outcome = match rejection {
+                Some(rejection) => self.run_halted_term(database_id, grant, rejection).await,
+                None => (self.run_term(database_id, grant, log_tail, failed_start_count)).await,
+            };
+            let delay = match outcome {
                 TermOutcome::Replaced => {
                     failed_start_count = 0;
                     Duration::ZERO
@@ -231,7 +257,14 @@ impl Gateway {
         });
     }
 
+    fn get_halted_term(&self) -> Option<Arc<HaltedTerm>> {
+        self.0.halted_term.lock().clone()
+    }
+
     fn get_active_term(&self) -> Result<Arc<ActiveTerm>, GatewayError> {
+        if let Some(term) = self.get_halted_term() {
+            return Err(GatewayError::Rejected(term.describe_refusal()));
+        }
         self.0.active_term.lock().clone().ok_or_else(|| {
             GatewayError::NotActive(format!(
                 "{} is starting or standing by",

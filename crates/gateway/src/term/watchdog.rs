@@ -11,13 +11,22 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::engine::Engine;
 use crate::sequencer::Sequencer;
-use crate::store::Store;
+use crate::store::{Store, TermEnded};
 use crate::volume::VolumeStore;
 
 const RENEWALS_PER_LEASE: u32 = 8;
 const CHECK_INTERVAL: Duration = Duration::from_millis(250);
 /// An engine that answers pings may be in a long checkpoint, so it gets this many stall timeouts.
 const ENGINE_WORK_TIMEOUT_FACTOR: u32 = 60;
+
+const ENGINE_EXITED: &str = "the engine exited";
+const SEQUENCER_FAILED: &str = "the sequencer failed";
+
+/// Whether the term was still active when its engine failed. Otherwise the engine's errors follow
+/// from the term's end, which fails every file operation.
+pub(super) fn is_engine_failure(reason: &TermEnded) -> bool {
+    reason.0.starts_with(ENGINE_EXITED) || reason.0.starts_with(SEQUENCER_FAILED)
+}
 
 pub(super) async fn renew_lease(
     cluster: Cluster,
@@ -55,7 +64,7 @@ pub(super) async fn watch_engine(
     };
     Err(tokio::select! {
         biased;
-        error = engine.wait_for_exit() => format!("the engine exited: {error}"),
+        error = engine.wait_for_exit() => format!("{ENGINE_EXITED}: {error}"),
         reason = ping => reason,
     })
 }
@@ -98,7 +107,7 @@ pub(super) async fn watch_sequencer(
     };
     Err(tokio::select! {
         biased;
-        error = sequencer.wait_for_failure() => format!("the sequencer failed: {error}"),
+        error = sequencer.wait_for_failure() => format!("{SEQUENCER_FAILED}: {error}"),
         () = stall => format!("the engine completed no work for {work_timeout:?}"),
     })
 }

@@ -22,6 +22,7 @@ mod standby;
 mod start_pages;
 #[cfg(test)]
 mod tests;
+pub mod unsealed;
 mod upload;
 mod volume_store;
 

@@ -1,7 +1,8 @@
 //! Internal requests to a gateway. Writes use Flight SQL and HTTP.
 
 use pagelayer_core::{
-    Epoch, FileSizes, Geometry, LayerRef, PageId, PageRef, SnapshotId, SnapshotRecord, TableSummary,
+    CommitSequence, Epoch, FileSizes, Geometry, LayerRef, PageId, PageRef, SnapshotId,
+    SnapshotRecord, TableSummary,
 };
 use serde::{Deserialize, Serialize};
 
@@ -56,5 +57,57 @@ define_request!(CheckImport => Result<(), GatewayError>, "gateway.check_import",
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReplaceDatabase {
     pub source: ReplacementSource,
+    /// The request is refused unless the database has this lineage. Each replacement changes it,
+    /// so a retry never commits a second time.
+    pub expected_lineage: u64,
+    /// The epoch of the [`Halt`] whose unsealed writes the caller has saved. A halted gateway cannot
+    /// seal them first, so it refuses any other value.
+    pub halt_epoch: Option<Epoch>,
 }
 define_request!(ReplaceDatabase => Result<SnapshotRecord, GatewayError>, "gateway.replace_database", Administrator, Control);
+
+/// The logged appends to one table, from `first_position` on.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AppendRange {
+    pub schema: String,
+    pub table: String,
+    pub first_position: CommitSequence,
+}
+
+impl AppendRange {
+    pub fn contains(&self, schema: &str, table: &str, position: CommitSequence) -> bool {
+        self.schema == schema && self.table == table && position >= self.first_position
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum HaltCause {
+    /// The engine cannot open, or cannot seal, the files that the log describes.
+    Replay,
+    /// The engine cannot apply these appends, which share one transaction.
+    Apply(Vec<AppendRange>),
+    /// Acknowledged records may be on no storage node.
+    LostLog,
+}
+
+/// The state of a gateway that holds the lease without an engine, because every term would fail.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Halt {
+    pub epoch: Epoch,
+    pub cause: HaltCause,
+    /// Names the log records and the error.
+    pub message: String,
+    /// The end (exclusive) of the log, or of what remains of it.
+    pub end_position: CommitSequence,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetHalt;
+define_request!(GetHalt => Result<Option<Halt>, GatewayError>, "gateway.get_halt", Reader, Control);
+
+/// Makes a gateway with [`HaltCause::Apply`] start a term without those appends, and seal.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DiscardAppends {
+    pub halt_epoch: Epoch,
+}
+define_request!(DiscardAppends => Result<(), GatewayError>, "gateway.discard_appends", Administrator, Control);
