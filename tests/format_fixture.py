@@ -35,13 +35,21 @@ def create_fixture(directory):
         cluster.ingest("events", pa.table({"id": [3]}))
         cluster.ingest("readings", pa.table({"id": [2]}))
         version = cluster.run_cli("--version").stdout.split()[1]
-        cluster.kill_all()
-
         path = directory / f"{version}.tar.gz"
-        node_names = cluster.get_process_names("metadata") + cluster.get_process_names("storage")
-        command = ["tar", "-czf", path, "--numeric-owner", "-C", cluster.data_directory]
-        subprocess.run([*command, "config", "backups", *node_names], check=True)
+        archive_killed_cluster(cluster, path, "backups")
     return path
+
+
+def archive_killed_cluster(cluster, path, *extra_names):
+    cluster.kill_all()
+    node_names = cluster.get_process_names("metadata") + cluster.get_process_names("storage")
+    command = ["tar", "-czf", path, "--numeric-owner", "-C", cluster.data_directory]
+    subprocess.run([*command, "config", *extra_names, *node_names], check=True)
+
+
+def extract_archive(path, directory):
+    directory.mkdir(exist_ok=True)
+    subprocess.run(["tar", "-xzf", path, "-C", directory], check=True)
 
 
 if __name__ == "__main__":

@@ -103,9 +103,11 @@ def test_restore_completes_when_the_gateway_is_killed(cluster, crash_point):
     cluster.execute("INSERT INTO events VALUES (2)")
     gateway = cluster.get_active_gateway()
     trigger = cluster.arm_crash_point(gateway, f"replacement.{crash_point}", "kill")
-    cluster.run_cli("restore", first_id)
+    restored_id = cluster.run_cli_json("restore", first_id)["snapshot_id"]
     assert not trigger.exists()
     assert cluster.query("FROM events") == cluster.execute("FROM events") == [(1,)]
+    # A second commit would have put the restored rows there.
+    assert cluster.query("FROM events", restored_id - 1) == [(1,), (2,)]
 
 
 def test_clone_is_independent_of_its_parent(start_cluster):

@@ -2,24 +2,18 @@
 
 import contextlib
 import re
-import subprocess
 
 import blake3
 import pytest
 
 from harness import Cluster
 from harness.commands import run_cli
-from tests.format_fixture import FIXTURE_DIRECTORY, create_fixture
+from tests.format_fixture import FIXTURE_DIRECTORY, create_fixture, extract_archive
 
 
 @pytest.fixture(scope="module")
 def current_archive(tmp_path_factory):
     return create_fixture(tmp_path_factory.mktemp("fixture"))
-
-
-def extract_archive(path, directory):
-    directory.mkdir(exist_ok=True)
-    subprocess.run(["tar", "-xzf", path, "-C", directory], check=True)
 
 
 @pytest.mark.parametrize("name", ["current", *sorted(p.name for p in FIXTURE_DIRECTORY.glob("*"))])

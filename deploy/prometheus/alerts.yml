@@ -27,6 +27,21 @@ groups:
           summary: No gateway accepts writes
           runbook: No active gateway
 
+      - alert: PagelayerGatewayHalted
+        expr: pagelayer_gateway_halted == 1
+        labels: {severity: critical}
+        annotations:
+          summary: The gateway on {{ $labels.instance }} cannot recover its log, and refuses writes until an administrator acts
+          runbook: The gateway is halted
+
+      - alert: PagelayerLogNotRepaired
+        expr: pagelayer_storage_missing_log_segments > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: The storage node on {{ $labels.instance }} cannot regain its copy of unsealed writes
+          runbook: The log is under-replicated or lost
+
       # An idle database makes no snapshots, so the age of the latest one is not a fault by itself.
       - alert: PagelayerWritesNotSealed
         expr: >-

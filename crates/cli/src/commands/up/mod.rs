@@ -146,13 +146,12 @@ async fn wait_until_ready(layout: &ClusterLayout) -> anyhow::Result<()> {
         }
         tokio::time::sleep(POLL_INTERVAL).await;
     }
-    cluster
-        .call_gateway(
-            cluster.find_database(&layout.database).await?,
-            Seal,
-            SEAL_TIMEOUT,
-        )
-        .await?;
+    let database_id = cluster.find_database(&layout.database).await?;
+    match cluster.call_gateway(database_id, Seal, SEAL_TIMEOUT).await {
+        // The gateway is halted. Readers and `recover` need the cluster to stay up.
+        Err(pagelayer_client::ClientError::Rejected(reason)) => eprintln!("warning: {reason}"),
+        result => drop(result?),
+    }
     for mount_point in &layout.mounts {
         while tokio::fs::read_link(mount_point.join(&layout.database).join("latest"))
             .await
