@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::anyhow;
-use pagelayer_client::SnapshotReader;
+use pagelayer_client::{ClientError, SnapshotReader};
 use pagelayer_core::{Epoch, SnapshotRecord, SnapshotSelector, validate_database_name};
 use pagelayer_rpc::protocol::gateway::ReplacementSource;
 use pagelayer_rpc::protocol::metadata::CloneDatabase;
@@ -37,8 +37,8 @@ pub async fn restore_snapshot(
 ) -> anyhow::Result<()> {
     let restore = async |reader: &SnapshotReader, _: &_| {
         let error = match commit_restore(context, reader.record(), None).await {
-            Ok(record) => return Ok(record),
-            Err(error) => error,
+            Err(error) if matches!(error.downcast_ref(), Some(ClientError::Rejected(_))) => error,
+            result => return result,
         };
         // A halted gateway cannot seal the unsealed writes first, so they are saved instead.
         let halted = HaltedDatabase::find(context).await?.ok_or(error)?;

@@ -10,7 +10,9 @@ use pagelayer_core::disk::create_private_directory;
 use pagelayer_core::{DatabaseId, FileId, SnapshotId, SnapshotRecord, SnapshotSelector};
 use pagelayer_gateway::volume::unsealed::{UnsealedWriteSaver, UnsealedWrites};
 use pagelayer_rpc::protocol::gateway::{DiscardAppends, GetHalt, Halt, HaltCause, Seal};
-use pagelayer_rpc::protocol::metadata::{GetRecoveryState, ListSnapshots, RecoveryState};
+use pagelayer_rpc::protocol::metadata::{
+    GetRecoveryState, GetStatus, ListSnapshots, RecoveryState,
+};
 use serde::Serialize;
 
 use super::branch::commit_restore;
@@ -56,6 +58,15 @@ pub struct HaltedDatabase<'a> {
 
 pub async fn run(context: &CommandContext, options: Options) -> anyhow::Result<()> {
     let (cluster, database_id) = (&context.cluster, context.find_database().await?);
+    let databases = cluster.call(GetStatus).await?.databases;
+    let name = &context.database_name;
+    ensure!(
+        (databases.iter()).any(|database| {
+            database.name == *name
+                && (database.active_gateway.is_some() || !database.gateways.is_empty())
+        }),
+        "database {name} has no gateway: start one, and repeat the command"
+    );
     // Shows whether the gateway works, and waits while its terms fail.
     match cluster.call_gateway(database_id, Seal, SEAL_TIMEOUT).await {
         Ok(record) => bail!(
@@ -63,7 +74,7 @@ pub async fn run(context: &CommandContext, options: Options) -> anyhow::Result<(
             record.id
         ),
         Err(ClientError::Rejected(_)) => {}
-        Err(error) => return Err(error).context("recover needs a running gateway process"),
+        Err(error) => return Err(error).context("no gateway has either sealed or halted"),
     }
     let halted = HaltedDatabase::find(context).await?;
     let halted = halted.context("nothing to recover: the gateway is not halted")?;

@@ -2,7 +2,7 @@ use bytes::Bytes;
 use pagelayer_core::CommitSequence;
 use pagelayer_core::disk::Disk;
 use pagelayer_rpc::protocol::metadata::{LogSegment, StartLogSegment};
-use pagelayer_rpc::protocol::storage::{AppendLog, FenceLog, ReadLog, StorageError};
+use pagelayer_rpc::protocol::storage::{AppendLog, FenceLog, InspectLog, ReadLog, StorageError};
 use pagelayer_testing::{MemoryDisk, get_storage_name, wait_until};
 
 use crate::{CALL_TIMEOUT, Fixture};
@@ -157,4 +157,50 @@ async fn the_scrubber_repairs_a_corrupt_frame_of_an_open_segment() {
     fixture.corrupt_log_file(1);
     tokio::time::sleep(std::time::Duration::from_secs(60)).await;
     assert_eq!(fixture.read_records(&segment, 1).await, create_records());
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_open_segment_is_completed_on_a_lagging_replica() {
+    let fixture = Fixture::start(3).await;
+    let segment = fixture.start_segment(None, 1).await;
+    for index in 0..2 {
+        fixture.append_records(&segment, index).await.unwrap();
+    }
+    wait_until("the replica is complete", async || {
+        fixture.read_records(&segment, 2).await == create_records()
+    })
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_new_disk_is_no_evidence_until_it_has_caught_up_also_after_a_restart() {
+    let mut fixture = Fixture::start(3).await;
+    let segment = fixture.start_segment(None, 1).await;
+    for index in 0..2 {
+        fixture.append_records(&segment, index).await.unwrap();
+    }
+    fixture.cluster.stop_storage_node(1);
+    (fixture
+        .cluster
+        .replace_storage_disk(0, MemoryDisk::default()))
+    .await;
+    let inspect_first_node = async |fixture: &Fixture| {
+        let request = InspectLog {
+            segment: segment.header,
+        };
+        let call = (fixture.client).call_node(segment.replicas[0].0, &request, CALL_TIMEOUT);
+        call.await.unwrap().unwrap()
+    };
+    for _ in 0..2 {
+        tokio::time::sleep(std::time::Duration::from_secs(10)).await;
+        assert!(inspect_first_node(&fixture).await.is_damaged);
+        fixture.cluster.stop_storage_node(0);
+        fixture.cluster.start_storage_node(0).await;
+    }
+    fixture.cluster.start_storage_node(1).await;
+    wait_until("the new disk has caught up", async || {
+        !inspect_first_node(&fixture).await.is_damaged
+    })
+    .await;
+    assert_eq!(fixture.read_records(&segment, 0).await, create_records());
 }
