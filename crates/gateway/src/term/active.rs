@@ -40,7 +40,7 @@ pub(super) struct ActiveTerm {
 
 pub(super) enum TermOutcome {
     FailedToStart,
-    /// By an import, a restore or `recover`.
+    /// By an import, a restore, `recover` or a halt. The next term starts at once.
     Replaced,
     Ended,
 }
@@ -95,8 +95,15 @@ impl Gateway {
                 run_teardown_step("stop the sequencer", term.sequencer.stop()).await;
             }
         };
-        tokio::join!(biased; context.host.stop_engine(), self.release_lease(database_id, epoch), stop_sequencer);
+        let is_halting = self.0.failures.lock().is_halt_due() && !shutdown.is_cancelled();
+        let release_lease = async {
+            if !is_halting {
+                self.release_lease(database_id, epoch).await;
+            }
+        };
+        tokio::join!(biased; context.host.stop_engine(), release_lease, stop_sequencer);
         match term {
+            _ if is_halting => TermOutcome::Replaced,
             None => TermOutcome::FailedToStart,
             Some(term) if term.is_replacing.load(Ordering::Relaxed) => TermOutcome::Replaced,
             Some(_) => TermOutcome::Ended,

@@ -52,7 +52,11 @@ impl FailureHistory {
                 ..Self::default()
             };
         }
-        self.last_rejection.clone().filter(|rejection| {
+        self.last_rejection.clone().filter(|_| self.is_halt_due())
+    }
+
+    pub fn is_halt_due(&self) -> bool {
+        self.last_rejection.as_ref().is_some_and(|rejection| {
             rejection.cause == HaltCause::LostLog
                 || self.rejection_count >= MAX_REJECTION_COUNT
                 || self.crash_count >= MAX_CRASH_COUNT
@@ -271,6 +275,8 @@ impl Gateway {
         }
         let mut failures = self.0.failures.lock();
         failures.clear_rejections();
+        // Another rejection halts at once: a standby would start again without these ranges.
+        failures.rejection_count = MAX_REJECTION_COUNT - 1;
         let discarded = ranges.iter().map(|range| DiscardedAppends {
             range: range.clone(),
             end_position: term.halt.end_position,
