@@ -44,7 +44,7 @@ Two wrong guesses:
 - Every engine error looked like a rejection. But the end of a term fails all file operations, so an outage of storage also produces engine errors.
   Only a failure that ended the term counts.
 - Letting the standby try after every failure looked harmless. With bad appends in three tables, `recover` needed five runs, because the
-  two gateways alternated and each knew only its own discarded ranges. A gateway now keeps the lease from its last failure until the halt ends.
+  two gateways alternated and each knew only its own discarded ranges. A gateway now keeps the lease from its last failure until the halt ends, and the same case takes three runs.
 
 ## Data of 0.1.0
 
