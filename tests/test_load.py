@@ -3,6 +3,8 @@
 import gzip
 from concurrent.futures import ThreadPoolExecutor
 
+import duckdb
+import pytest
 from harness import wait_until
 
 
@@ -32,6 +34,54 @@ def test_a_failed_command_continues_without_duplicates(shared_cluster, table_nam
     assert "1.csv: already loaded" in result.stdout
     rows = shared_cluster.execute(f"SELECT day::VARCHAR FROM {table_name}")
     assert rows == [("2027-01-08",), ("2027-02-01",)]
+
+
+@pytest.mark.parametrize("later_contents", [b"PAR1\x15 cut off", b"id\n1.5\n", b"other\n1\n"])
+def test_replace_keeps_the_table_if_a_later_file_fails(
+    shared_cluster, table_name, tmp_path, later_contents
+):
+    shared_cluster.execute(f"CREATE TABLE {table_name} AS SELECT 'old' AS name")
+    (tmp_path / "a.csv").write_text("id\n1\n")
+    (tmp_path / "b é;.data").write_bytes(later_contents)
+    arguments = ["load", table_name, tmp_path / "*", "--mode", "replace"]
+    result = shared_cluster.run_cli(*arguments, check=False)
+    assert (result.returncode, "b é;.data: " in result.stderr) == (1, True), result.stderr
+    assert shared_cluster.execute(f"FROM {table_name}") == [("old",)]
+
+
+@pytest.mark.parametrize("file_format", ["parquet", "csv", "json"])
+def test_hive_partitions_become_columns(shared_cluster, table_name, tmp_path, file_format):
+    query = """FROM (VALUES (1, DATE '2026-03-01', 'a/b c''d'), (2, DATE '2026-03-02', NULL))
+        AS source(id, day, region)"""
+    with duckdb.connect(config={"threads": 1}) as connection:
+        options = f"FORMAT {file_format}, PARTITION_BY (day, region)"
+        connection.execute(f"COPY ({query}) TO '{tmp_path}/hive' ({options})")
+        expected = connection.execute(query).fetchall()
+    pattern = tmp_path / "hive/*/*/*"
+    for mode, copy_count in [("create", 1), ("append", 2), ("replace", 1)]:
+        shared_cluster.run_cli("load", table_name, pattern, "--mode", mode)
+        rows = shared_cluster.execute(f"FROM {table_name} ORDER BY id")
+        assert rows == sorted(expected * copy_count)
+
+    shared_cluster.execute(f"CREATE OR REPLACE TABLE {table_name} (id INTEGER, day INTEGER)")
+    error = shared_cluster.run_cli("load", table_name, pattern, check=False).stderr
+    assert 'in a directory name: column "day"' in error
+
+
+def test_a_table_name_follows_the_rules_of_sql(shared_cluster, table_name, tmp_path):
+    schema = f"{table_name}_schema"
+    shared_cluster.execute(f"CREATE SCHEMA {schema}; CREATE TABLE {schema}.events (id INTEGER)")
+    [(database,)] = shared_cluster.execute("SELECT current_database()")
+    path = tmp_path / "a.csv"
+    path.write_text("id\n1\n")
+    for name in [f"{schema}.events", f'"{database}"."{schema}".EVENTS', f'{schema}."a.""b"']:
+        shared_cluster.run_cli("load", name, path)
+    assert shared_cluster.execute(f"FROM {schema}.events") == [(1,), (1,)]
+    assert shared_cluster.execute(f'FROM {schema}."a.""b"') == [(1,)]
+    for arguments in [["a..b"], ['"a'], ['a"b"'], ["a.b.c.d"], ["a.b", "--schema", schema]]:
+        error = shared_cluster.run_cli("load", *arguments, path, check=False).stderr
+        assert "expected NAME, or SCHEMA.NAME" in error
+    assert shared_cluster.run_cli("load", "missing.events", path, check=False).returncode == 1
 
 
 def test_each_file_loads_once_across_a_failover(start_cluster, tmp_path):

@@ -1,5 +1,7 @@
 //! How an uploaded file is to be read.
 
+use std::path::PathBuf;
+
 use serde::{Deserialize, Serialize};
 
 /// The largest upload, also after decompression.
@@ -33,6 +35,23 @@ pub enum DateOrder {
     Ymd,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
+#[serde(rename_all = "lowercase")]
+pub enum Quote {
+    /// Double quotes enclose fields, as in RFC 4180.
+    Double,
+    /// Quotes are ordinary characters.
+    None,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct UploadedFile {
+    /// Alone in a subdirectory of the spill directory. The reader may change it and add files.
+    pub path: PathBuf,
+    /// Where the client read it, or empty. Only its extension and Hive partitions have an effect.
+    pub client_path: String,
+}
+
 /// The options for CSV and JSON. Each one settles something that is otherwise derived from the
 /// file, and is needed only when an error asks for it.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, clap::Args)]
@@ -44,6 +63,9 @@ pub struct TextOptions {
     /// Field separator: one character, or `tab` [default: comma, semicolon, tab or |, from the file].
     #[arg(long, value_name = "CHARACTER")]
     pub delimiter: Option<String>,
+    /// What encloses a field [default: double, unless that would merge lines that look like rows].
+    #[arg(long, value_name = "STYLE")]
+    pub quote: Option<Quote>,
     /// Line number of the column names, or 0 if there are none [default: from the file].
     #[arg(long, value_name = "NUMBER")]
     pub header_line: Option<u64>,

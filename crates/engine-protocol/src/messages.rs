@@ -6,7 +6,7 @@ use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
 
-use crate::files::{FileFormat, TextOptions};
+use crate::files::{FileFormat, TextOptions, UploadedFile};
 use crate::types::*;
 
 /// The gateway passes this as the engine's only argument.
@@ -79,8 +79,8 @@ pub enum Request {
 #[derive(Debug, Serialize, Deserialize)]
 pub struct ReadFile {
     pub settings: InstanceSettings,
-    /// Alone in a subdirectory of the spill directory. The reader may change it and add files.
-    pub path: PathBuf,
+    /// Not empty. The rows of the later files are converted to the columns of the first.
+    pub files: Vec<UploadedFile>,
     /// `None` derives it from the file's first bytes.
     pub format: Option<FileFormat>,
     pub options: TextOptions,

@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 
-use pagelayer_engine_protocol::files::TextOptions;
+use pagelayer_engine_protocol::files::{Quote, TextOptions};
 use pagelayer_engine_protocol::types::*;
 
 use super::profile::is_typed_value;
@@ -46,16 +46,21 @@ pub fn count_line_breaks(text: &[u8]) -> u64 {
     (0..text.len()).filter(|&index| is_break(index)).count() as u64
 }
 
-pub fn create_csv_reader<R: std::io::Read>(input: R, delimiter: u8) -> csv::Reader<R> {
+pub fn create_csv_reader<R: std::io::Read>(
+    input: R,
+    delimiter: u8,
+    has_quotes: bool,
+) -> csv::Reader<R> {
     csv::ReaderBuilder::new()
         .delimiter(delimiter)
+        .quoting(has_quotes)
         .has_headers(false)
         .flexible(true)
         .from_reader(input)
 }
 
-fn parse_rows(sample: &[u8], delimiter: u8) -> Vec<Row> {
-    let mut reader = create_csv_reader(sample, delimiter);
+fn parse_rows(sample: &[u8], delimiter: u8, has_quotes: bool) -> Vec<Row> {
+    let mut reader = create_csv_reader(sample, delimiter, has_quotes);
     let (mut rows, mut record) = (Vec::<Row>::new(), csv::ByteRecord::new());
     let (mut line, mut previous_start) = (1, 0);
     let is_break = |byte: &&u8| matches!(byte, b'\r' | b'\n');
@@ -144,10 +149,12 @@ pub fn find_layout(
         row.cells.iter().filter(is_known).count()
     };
     // `max_by_key` returns the last of equal elements.
-    let candidates = delimiters
-        .into_iter()
-        .rev()
-        .map(|delimiter| (delimiter, parse_rows(sample, delimiter)));
+    let candidates = delimiters.into_iter().rev().map(|delimiter| {
+        (
+            delimiter,
+            parse_rows(sample, delimiter, options.quote != Some(Quote::None)),
+        )
+    });
     let (delimiter, rows) = candidates
         .max_by_key(|(_, rows)| {
             let (width, row_count) = find_usual_width(rows);
@@ -248,7 +255,8 @@ fn find_header_by_names(rows: &[Row], count_known_names: impl Fn(&Row) -> usize)
     (2 * best_count > filled_count && !follows_data).then_some(index)
 }
 
-/// The first row that is about as full as the rows of data.
+/// The first row that is about as full as the rows of data. It must not have a cell that is a
+/// number, date, time or boolean, or that its column repeats.
 fn find_header_by_shape(rows: &[Row], usual_width: usize) -> EngineResult<usize> {
     let max_filled_count = rows
         .iter()
@@ -259,9 +267,12 @@ fn find_header_by_shape(rows: &[Row], usual_width: usize) -> EngineResult<usize>
     let is_header = |row: &Row| 2 * row.count_filled_cells() > max_filled_count;
     let index = rows.iter().position(is_header).unwrap_or(0);
     let row = &rows[index];
-    // Years and dates are common as the names of some columns, but not of the first.
-    let typed_count = row.cells.iter().filter(|cell| is_typed_value(cell)).count();
-    if is_typed_value(&row.cells[0]) || (typed_count > 0 && index > 0) {
+    let is_data = |(column_index, cell): (usize, &String)| {
+        let is_repeated = |row: &Row| row.cells.get(column_index) == Some(cell);
+        is_typed_value(cell)
+            || (!cell.trim().is_empty() && rows[index + 1..].iter().any(is_repeated))
+    };
+    if row.cells.iter().enumerate().any(is_data) {
         return Err(EngineError::invalid(format!(
             "line {} looks like data, not column names: {}; set the option `header_line` to the line of the names, or to 0 if there are none",
             row.line,

@@ -4,8 +4,10 @@
 mod csv_layout;
 mod dates;
 mod decoding;
+mod hive;
 mod line_breaks;
 mod numbers;
+mod precision;
 mod profile;
 mod text;
 mod text_sources;
@@ -13,17 +15,18 @@ mod text_sources;
 use std::fs::File;
 use std::io::{BufReader, Read};
 use std::path::Path;
+use std::rc::Rc;
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
 use arrow::ipc::reader as ipc;
-use pagelayer_engine_protocol::files::FileFormat;
+use pagelayer_engine_protocol::files::{FileFormat, UploadedFile};
 use pagelayer_engine_protocol::frame::Rows;
 use pagelayer_engine_protocol::messages::ReadFile;
 use pagelayer_engine_protocol::types::*;
 
-use pagelayer_duckdb::cast::pack_booleans;
-use pagelayer_duckdb::{Connection, Instance};
+use pagelayer_duckdb::cast::{Caster, pack_booleans};
+use pagelayer_duckdb::{Connection, Input, Instance};
 use pagelayer_duckdb::{STREAMING_SETTING, convert_path};
 
 const ARROW_FILE_MAGIC: &[u8] = b"ARROW1";
@@ -36,43 +39,126 @@ const MIN_BATCH_BYTES: usize = 4096;
 
 type Batches = Box<dyn Iterator<Item = EngineResult<RecordBatch>>>;
 
+struct FileRows {
+    schema: SchemaRef,
+    header_line: Option<u64>,
+    batches: Batches,
+}
+
 pub struct FileReader {
     pub schema: SchemaRef,
     pub header_line: Option<u64>,
     groups: Box<dyn Iterator<Item = EngineResult<Vec<NumberedBatch>>>>,
-    /// Errors must not show it: it means nothing to the client.
-    directory: String,
 }
 
 impl FileReader {
     pub fn open(instance: &'static Instance, request: ReadFile) -> EngineResult<Self> {
-        let directory = convert_path(request.path.parent().unwrap_or(Path::new("/")))?.to_owned();
-        let (schema, batches, header_line) =
-            open_file(instance, request).map_err(|error| shorten_error(error, &directory))?;
+        let rows = match &request.files[..] {
+            [file] => open_file(instance, file, &request, false)?,
+            _ => concatenate_files(instance, request)?,
+        };
         Ok(Self {
-            schema,
-            header_line,
-            groups: Box::new(group_batches(batches, REPLY_BYTES)),
-            directory,
+            schema: rows.schema,
+            header_line: rows.header_line,
+            groups: Box::new(group_batches(rows.batches, REPLY_BYTES)),
         })
     }
 
-    /// Returns `None` at the end of the file.
+    /// Returns `None` at the end of the last file.
     pub fn read_rows(&mut self) -> EngineResult<Option<Rows>> {
-        let group = self.groups.next().transpose();
-        let group = group.map_err(|error| shorten_error(error, &self.directory))?;
-        Ok(group.map(|group| Rows {
+        Ok(self.groups.next().transpose()?.map(|group| Rows {
             schema: self.schema.clone(),
             batches: group.into_iter().map(|(batch, _)| batch).collect(),
         }))
     }
 }
 
+/// Casts the rows of all files to the columns of the table, or else of the first file.
+fn concatenate_files(instance: &'static Instance, mut request: ReadFile) -> EngineResult<FileRows> {
+    let mut files = std::mem::take(&mut request.files).into_iter();
+    let first_file = files
+        .next()
+        .ok_or_else(|| EngineError::invalid("the request has no file"))?;
+    let first_rows = open_file(instance, &first_file, &request, true)?;
+    let caster = Rc::new(Caster(instance.connect()?));
+    let table = match &request.table {
+        Some(table) => table.clone(),
+        None => describe_schema(&caster.0, &first_rows.schema)?,
+    };
+    request.table = Some(table.clone());
+    let (schema, header_line) = (caster.get_schema(&table)?, first_rows.header_line);
+    let later_files = files.map(move |file| (open_file(instance, &file, &request, true), file));
+    let all_files = std::iter::once((Ok(first_rows), first_file)).chain(later_files);
+    let batches = all_files.flat_map(move |(rows, file)| {
+        let (caster, table, mut row_count) = (caster.clone(), table.clone(), 0);
+        let batches = rows.map_or_else(
+            |error| Box::new([Err(error)].into_iter()) as Batches,
+            |rows| rows.batches,
+        );
+        batches.map(move |batch| {
+            let batch = batch?;
+            let preceding_row_count = row_count;
+            row_count += batch.num_rows();
+            (caster.cast_batch(&table, batch, preceding_row_count))
+                .map_err(|error| explain_error(error, &file, true))
+        })
+    });
+    Ok(FileRows {
+        schema,
+        header_line,
+        batches: Box::new(batches),
+    })
+}
+
+fn describe_schema(connection: &Connection, schema: &SchemaRef) -> EngineResult<TableDefinition> {
+    let input = Input::register(Rows::empty(schema.clone()))?;
+    let sql = format!("SELECT column_type FROM (DESCRIBE FROM {})", input.to_sql());
+    let types = connection
+        .query_text(&sql, &[])?
+        .into_iter()
+        .flatten()
+        .flatten();
+    let columns = (schema.fields().iter().zip(types))
+        .map(|(field, duckdb_type)| create_column(field.name(), duckdb_type));
+    Ok(create_input_table(columns.collect()))
+}
+
+fn create_column(name: &str, duckdb_type: String) -> ColumnDescription {
+    ColumnDescription {
+        name: name.to_owned(),
+        duckdb_type,
+        is_nullable: true,
+        default_expression: None,
+    }
+}
+
+fn create_input_table(columns: Vec<ColumnDescription>) -> TableDefinition {
+    TableDefinition::new(TableName::new("", "main", "input"), columns)
+}
+
 fn open_file(
     instance: &'static Instance,
-    request: ReadFile,
-) -> EngineResult<(SchemaRef, Batches, Option<u64>)> {
-    let path = decoding::decompress_file(&request.path)?;
+    file: &UploadedFile,
+    request: &ReadFile,
+    errors_name_file: bool,
+) -> EngineResult<FileRows> {
+    let (table, options) = (request.table.as_ref(), &request.options);
+    let rows = read_contents(instance, file, request).and_then(|rows| {
+        hive::add_partition_columns(instance, rows, &file.client_path, table, options)
+    });
+    let file = file.clone();
+    let explain = move |error| explain_error(error, &file, errors_name_file);
+    let rows = rows.map_err(&explain)?;
+    let batches = Box::new(rows.batches.map(move |batch| batch.map_err(&explain)));
+    Ok(FileRows { batches, ..rows })
+}
+
+fn read_contents(
+    instance: &'static Instance,
+    file: &UploadedFile,
+    request: &ReadFile,
+) -> EngineResult<FileRows> {
+    let path = decoding::decompress_file(&file.path)?;
     let prefix = read_prefix(&path, 8)?;
     if prefix.is_empty() {
         return Err(EngineError::invalid("the file is empty"));
@@ -87,34 +173,48 @@ fn open_file(
         _ if prefix.starts_with(&[0xff; 4]) || prefix == b"ARROW1\0\0" => Some(FileFormat::Arrow),
         _ => None,
     };
+    // Malformed JSON could otherwise pass for CSV.
+    let has_json_extension = Path::new(&file.client_path)
+        .extension()
+        .is_some_and(|extension| {
+            ["json", "jsonl", "ndjson"]
+                .iter()
+                .any(|name| extension.eq_ignore_ascii_case(name))
+        });
+    let convert_rows = |(schema, batches)| FileRows {
+        schema,
+        header_line: None,
+        batches,
+    };
     match request.format.or(binary_format) {
-        Some(FileFormat::Arrow) => read_arrow(&path, prefix.starts_with(ARROW_FILE_MAGIC))
-            .map(|(schema, batches)| (schema, batches, None)),
+        Some(FileFormat::Arrow) => {
+            read_arrow(&path, prefix.starts_with(ARROW_FILE_MAGIC)).map(convert_rows)
+        }
         Some(FileFormat::Parquet) => {
             let sql = format!(
                 "FROM read_parquet({}, hive_partitioning = false)",
                 quote_string(convert_path(&path)?)
             );
-            let (schema, batches) = stream_query(instance.connect()?, &sql)?;
-            Ok((schema, batches, None))
+            stream_query(instance.connect()?, &sql).map(convert_rows)
         }
         format => {
             let path = decoding::decode_file(&path, request.options.encoding.as_deref())?;
             let is_json = match format {
                 Some(format) => format == FileFormat::Json,
-                None => matches!(
-                    read_prefix(&path, 4096)?.trim_ascii_start().first(),
-                    Some(b'{' | b'[')
-                ),
+                None => {
+                    has_json_extension
+                        || matches!(
+                            read_prefix(&path, 4096)?.trim_ascii_start().first(),
+                            Some(b'{' | b'[')
+                        )
+                }
             };
             let table = request.table.as_ref();
             let source = match is_json {
                 true => text_sources::describe_json(&instance.connect()?, &path, table)?,
                 false => text_sources::describe_csv(&path, table, &request.options)?,
             };
-            let header_line = source.header_line;
-            let (schema, batches) = text::read_text(instance, source, table, &request.options)?;
-            Ok((schema, batches, header_line))
+            text::read_text(instance, source, table, &request.options)
         }
     }
 }
@@ -191,8 +291,9 @@ fn convert_io_error(error: std::io::Error) -> EngineError {
     }
 }
 
-/// Drops the advice about DuckDB's own options, which clients cannot set.
-fn shorten_error(error: EngineError, directory: &str) -> EngineError {
+/// Drops the advice about DuckDB's own options, which clients cannot set, and the upload's directory.
+fn explain_error(error: EngineError, file: &UploadedFile, names_file: bool) -> EngineError {
+    let directory = file.path.parent().unwrap_or(&file.path).display();
     let is_advice = |line: &&str| {
         ["Possible ", "LINE ", "Try ", "  file = "]
             .iter()
@@ -209,6 +310,14 @@ fn shorten_error(error: EngineError, directory: &str) -> EngineError {
         message.push_str(
             " (if the file is not UTF-8, set the option `encoding`, such as windows-1252)",
         );
+    }
+    if message.contains("unterminated quote") {
+        message.push_str(
+            " (if quotes are ordinary characters in this file, set the option `quote` to none)",
+        );
+    }
+    if names_file {
+        message = format!("{}: {message}", file.client_path);
     }
     let kind = if error.kind == EngineErrorKind::ResourceExhausted {
         error.kind

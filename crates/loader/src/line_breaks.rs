@@ -13,12 +13,16 @@ use super::csv_layout::{count_line_breaks, create_csv_reader};
 const BUFFER_BYTES: usize = 1 << 20;
 
 /// Returns a file with the same fields on the same lines, and one kind of line break between rows.
-pub fn normalize_line_breaks(path: &Path, delimiter: u8) -> EngineResult<PathBuf> {
+pub fn normalize_line_breaks(
+    path: &Path,
+    delimiter: u8,
+    has_quotes: bool,
+) -> EngineResult<PathBuf> {
     if !has_irregular_lines(path).map_err(convert_io_error)? {
         return Ok(path.to_owned());
     }
     let output_path = path.with_file_name("normalized");
-    rewrite_rows(path, &output_path, delimiter).map_err(convert_io_error)?;
+    rewrite_rows(path, &output_path, delimiter, has_quotes).map_err(convert_io_error)?;
     Ok(output_path)
 }
 
@@ -45,10 +49,15 @@ fn has_irregular_lines(path: &Path) -> io::Result<bool> {
     Ok(false)
 }
 
-fn rewrite_rows(path: &Path, output_path: &Path, delimiter: u8) -> io::Result<()> {
+fn rewrite_rows(
+    path: &Path,
+    output_path: &Path,
+    delimiter: u8,
+    has_quotes: bool,
+) -> io::Result<()> {
     // The parser finds where each row ends, and the row's bytes are copied from `input`.
     let (mut parser, mut input) = (
-        create_csv_reader(open_file(path)?, delimiter),
+        create_csv_reader(open_file(path)?, delimiter, has_quotes),
         open_file(path)?,
     );
     let mut output = BufWriter::with_capacity(BUFFER_BYTES, File::create(output_path)?);

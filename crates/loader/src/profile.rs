@@ -4,6 +4,7 @@ use pagelayer_engine_protocol::files::{DateOrder, DecimalSeparator};
 
 use super::dates::{DATE_ORDERS, is_canonical_date, is_iso_date, parse_date, parse_time};
 use super::numbers::{is_non_finite, is_plain_integer, parse_number};
+use super::precision::fits_float;
 
 /// Longer integers may not fit a BIGINT.
 const MAX_INTEGER_DIGIT_COUNT: usize = 18;
@@ -20,11 +21,17 @@ pub fn is_null_marker(text: &str) -> bool {
             .any(|marker| text.eq_ignore_ascii_case(marker))
 }
 
+fn is_boolean(text: &str) -> bool {
+    text.eq_ignore_ascii_case("true") || text.eq_ignore_ascii_case("false")
+}
+
 pub fn is_typed_value(text: &str) -> bool {
     let text = text.trim();
     [DecimalSeparator::Point, DecimalSeparator::Comma]
         .into_iter()
         .any(|separator| parse_number(text, separator).is_some())
+        || is_boolean(text)
+        || parse_time(text).is_some()
         || parse_date(text).is_some_and(|date| {
             DATE_ORDERS
                 .into_iter()
@@ -56,11 +63,17 @@ pub struct Profile {
     /// By decimal separator.
     has_fraction: [bool; 2],
     max_digit_count: usize,
+    fits_double: bool,
+    has_plain_integer: bool,
+    /// Whether an ambiguous number ends in 0.
+    has_trailing_zero: bool,
+
     /// The orders in which every date is valid.
     pub date_orders: Vec<DateOrder>,
     pub ambiguous_date: Option<Example>,
     has_time: bool,
     has_zone: bool,
+    has_local_value: bool,
     has_nanoseconds: bool,
 }
 
@@ -80,10 +93,14 @@ impl Profile {
             ambiguous_number: None,
             has_fraction: [false; 2],
             max_digit_count: 0,
+            fits_double: true,
+            has_plain_integer: false,
+            has_trailing_zero: false,
             date_orders: DATE_ORDERS.to_vec(),
             ambiguous_date: None,
             has_time: false,
             has_zone: false,
+            has_local_value: false,
             has_nanoseconds: false,
         }
     }
@@ -102,7 +119,7 @@ impl Profile {
             return;
         }
         self.has_values = true;
-        self.is_boolean &= text.eq_ignore_ascii_case("true") || text.eq_ignore_ascii_case("false");
+        self.is_boolean &= is_boolean(text);
         self.is_time = self.is_time
             && parse_time(text).is_some_and(|time| time.zone.is_none() && time.seconds.len() <= 10);
         if self.is_number || self.non_numbers.len() == 1 {
@@ -112,7 +129,9 @@ impl Profile {
     }
 
     fn add_number(&mut self, text: &str, row_number: usize) -> bool {
+        self.fits_double &= self.has_fixed_type || fits_float(text, true);
         if is_plain_integer(text) {
+            self.has_plain_integer = true;
             self.number_count += 1;
             self.max_digit_count = self.max_digit_count.max(text.len());
             return true;
@@ -138,6 +157,10 @@ impl Profile {
             ),
         };
         self.number_count += 1;
+        self.has_trailing_zero |= with_point.is_some()
+            && with_comma.is_some()
+            && example.is_some()
+            && text.ends_with('0');
         if let Some(example @ None) = example {
             *example = Some(Example {
                 row_number,
@@ -173,12 +196,14 @@ impl Profile {
             return true;
         }
         if is_canonical_date(text) {
+            self.has_local_value = true;
             self.has_time |= text.len() > "2024-12-31".len();
             return true;
         }
         let Some(date) = parse_date(text) else {
             return false;
         };
+        self.has_local_value |= date.time.as_ref().is_none_or(|time| time.zone.is_none());
         if let Some(time) = &date.time {
             self.has_time = true;
             self.has_zone |= time.zone.is_some();
@@ -216,6 +241,11 @@ impl Profile {
         self.non_numbers.first().filter(|_| is_outlier)
     }
 
+    /// No number format writes both 800 and 12.500, unless the point groups digits.
+    pub fn suggests_digit_groups(&self) -> bool {
+        self.has_plain_integer && self.has_trailing_zero
+    }
+
     /// Whether a new column holds numbers. Values with both separators stay text.
     pub fn holds_numbers(&self) -> bool {
         self.is_number
@@ -240,12 +270,18 @@ impl Profile {
             }
             _ if self.holds_numbers()
                 && has_fraction
+                && self.fits_double
                 && self.max_digit_count <= MAX_DOUBLE_DIGIT_COUNT =>
             {
                 "DOUBLE"
             }
             Self { is_time: true, .. } => "TIME",
             Self { is_date: false, .. }
+            | Self {
+                has_zone: true,
+                has_local_value: true,
+                ..
+            }
             | Self {
                 has_zone: true,
                 has_nanoseconds: true,

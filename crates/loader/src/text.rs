@@ -5,7 +5,7 @@
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, RecordBatch, StringBuilder};
-use arrow::datatypes::{Schema, SchemaRef};
+use arrow::datatypes::Schema;
 use pagelayer_engine_protocol::files::{DateOrder, DecimalSeparator, TextOptions};
 use pagelayer_engine_protocol::types::*;
 use rayon::prelude::*;
@@ -13,37 +13,18 @@ use rayon::prelude::*;
 use super::csv_layout::find_column;
 use super::dates::{is_iso_date, parse_date, parse_time};
 use super::numbers::{is_non_finite, is_plain_integer, parse_number};
+use super::precision::{Category, find_imprecise_leaf, fits_float, replace_leaf_types};
 use super::profile::{Example, Profile, is_null_marker};
 use super::text_sources::{SourceColumn, TextSource};
-use super::{Batches, NumberedBatch, group_batches, stream_query};
-use pagelayer_duckdb::Instance;
+use super::{
+    Batches, FileRows, NumberedBatch, create_column, create_input_table, group_batches,
+    stream_query,
+};
 use pagelayer_duckdb::cast::{Caster, shorten};
+use pagelayer_duckdb::{Input, Instance};
 
 /// The size of the batches that the threads process at the same time.
 const GROUP_BYTES: usize = 32 << 20;
-
-#[derive(Clone, Copy, PartialEq)]
-enum Category {
-    Text,
-    Integer,
-    Fraction,
-    Date,
-    Time,
-    /// DuckDB reads its text without help.
-    Other,
-}
-
-fn categorize(duckdb_type: &str) -> Category {
-    match duckdb_type.split('(').next().unwrap_or_default() {
-        _ if duckdb_type.ends_with(']') => Category::Other,
-        "VARCHAR" | "BLOB" | "ENUM" | "JSON" => Category::Text,
-        "FLOAT" | "DOUBLE" | "DECIMAL" => Category::Fraction,
-        name if name.ends_with("INT") || name.ends_with("INTEGER") => Category::Integer,
-        name if name == "DATE" || name.starts_with("TIMESTAMP") => Category::Date,
-        name if name.starts_with("TIME") => Category::Time,
-        _ => Category::Other,
-    }
-}
 
 struct Column {
     source_index: usize,
@@ -51,6 +32,7 @@ struct Column {
     target: ColumnDescription,
     /// Whether the source is text. Other JSON values are cast as they are.
     is_text: bool,
+    is_json_text: bool,
     profile: Profile,
     separator: DecimalSeparator,
     date_order: DateOrder,
@@ -64,28 +46,24 @@ impl Column {
         is_json: bool,
     ) -> EngineResult<Self> {
         let is_text = source.duckdb_type == "VARCHAR";
-        let mut target = ColumnDescription {
-            name: source.name.clone(),
-            duckdb_type: if is_text {
-                String::new()
-            } else {
-                source.duckdb_type.clone()
-            },
-            is_nullable: true,
-            default_expression: None,
-        };
-        let mut profile = Profile::new(is_text && !is_json, is_text, false);
-        if let Some(table) = table {
-            target = find_column(table, &source.name)
+        let mut target = match table {
+            Some(table) => find_column(table, &source.name)
                 .ok_or_else(|| create_unknown_column_error(table, &source.name))?
-                .clone();
-            let category = categorize(&target.duckdb_type);
-            profile = Profile::new(
-                !is_json && matches!(category, Category::Integer | Category::Fraction),
-                category == Category::Date,
-                true,
-            );
-        }
+                .clone(),
+            None => create_column(
+                &source.name,
+                source.inferred_type.clone().unwrap_or_default(),
+            ),
+        };
+        let profile = match Category::from_type(&target.duckdb_type) {
+            _ if target.duckdb_type.is_empty() => Profile::new(!is_json, true, false),
+            _ if !is_text => Profile::new(false, false, true),
+            // In JSON, only a string can be 12.000 here: DuckDB prints that number as 12.0.
+            category if is_json => {
+                Profile::new(category == Category::Integer, category.has_date(), true)
+            }
+            category => Profile::new(category.is_number(), category.has_date(), true),
+        };
         if target.duckdb_type.contains("UNION(") {
             // The writer's engine casts it: Arrow cannot carry a NULL union.
             target.duckdb_type.clone_from(&source.duckdb_type);
@@ -94,6 +72,7 @@ impl Column {
             source_index,
             target,
             is_text,
+            is_json_text: source.duckdb_type == "JSON",
             profile,
             separator: DecimalSeparator::Point,
             date_order: DateOrder::Ymd,
@@ -119,14 +98,14 @@ impl Column {
         output: &mut String,
     ) -> Result<(), &'static str> {
         match category {
-            Category::Integer | Category::Fraction if is_plain_integer(text) => {
-                output.push_str(text)
-            }
-            Category::Integer | Category::Fraction => match parse_number(text, self.separator) {
-                _ if is_json && text.contains(',') => return Err("is not a JSON number"),
-                Some(number) if category == Category::Integer && !number.is_exact_integer() => {
-                    return Err("is not an exact integer");
+            _ if category.is_number() && is_plain_integer(text) => {
+                output.push_str(text);
+                if category == Category::Integer {
+                    return Ok(());
                 }
+            }
+            _ if category.is_number() => match parse_number(text, self.separator) {
+                _ if is_json && text.contains(',') => return Err("is not a JSON number"),
                 Some(number) => number.write_to(output),
                 None if is_non_finite(text) => output.push_str(text),
                 None if self.separator == DecimalSeparator::Comma => {
@@ -134,26 +113,60 @@ impl Column {
                 }
                 None => return Err("is not a number"),
             },
-            Category::Date if is_iso_date(text) || is_non_finite(text) => output.push_str(text),
-            Category::Date if text.len() == 8 && text.bytes().all(|byte| byte.is_ascii_digit()) => {
+            _ if category.has_date() && (is_iso_date(text) || is_non_finite(text)) => {
+                output.push_str(text)
+            }
+            _ if category.has_date()
+                && text.len() == 8
+                && text.bytes().all(|byte| byte.is_ascii_digit()) =>
+            {
                 output.push_str(&[&text[..4], &text[4..6], &text[6..]].join("-"));
             }
-            Category::Date => parse_date(text)
+            _ if category.has_date() => parse_date(text)
                 .and_then(|date| date.write_to(self.date_order, output))
                 .ok_or("is not a date like the column's other values, or like 2024-12-31")?,
-            Category::Time if let Some(time) = parse_time(text) => time.write_to(output),
+            Category::Time { .. } if let Some(time) = parse_time(text) => time.write_to(output),
             _ => output.push_str(text),
+        }
+        category.check_precision(output)
+    }
+
+    /// DuckDB splits the lists, structs and maps, but leaves the values in them as text.
+    fn check_nested_values(&self, caster: &Caster, array: &ArrayRef) -> EngineResult<()> {
+        let (text_type, categories) = replace_leaf_types(&self.target.duckdb_type);
+        let input = Input::register(RecordBatch::try_from_iter([("c0", array.clone())])?.into())?;
+        let cast = if self.is_json_text { "::JSON" } else { "" };
+        let sql = format!(
+            "SELECT TRY_CAST(c0{cast} AS {text_type}) FROM {}",
+            input.to_sql()
+        );
+        for batch in caster.0.query(&sql)?.batches {
+            if let Some((text, problem)) =
+                find_imprecise_leaf(batch.column(0), &mut categories.iter())
+            {
+                let (name, value) = (
+                    quote_identifier(&self.target.name),
+                    quote_string(&shorten(&text)),
+                );
+                return Err(EngineError::invalid(format!(
+                    "column {name}: the nested value {value} {problem}"
+                )));
+            }
         }
         Ok(())
     }
 
     fn rewrite_array(
         &self,
+        caster: &Caster,
         array: &ArrayRef,
         source: &TextSource,
         preceding_row_count: usize,
     ) -> EngineResult<ArrayRef> {
-        let category = categorize(&self.target.duckdb_type);
+        let category = Category::from_type(&self.target.duckdb_type);
+        if category == Category::Nested {
+            self.check_nested_values(caster, array)?;
+        }
         if !self.is_text || (category == Category::Text && !source.is_padded) {
             return Ok(array.clone());
         }
@@ -191,7 +204,7 @@ pub fn read_text(
     source: TextSource,
     table: Option<&TableDefinition>,
     options: &TextOptions,
-) -> EngineResult<(SchemaRef, Batches)> {
+) -> EngineResult<FileRows> {
     let named_columns = source
         .columns
         .iter()
@@ -204,16 +217,18 @@ pub fn read_text(
         stream_query(instance.connect()?, &source.query)?.1,
         &source,
         &mut columns,
+        table.is_none(),
     )?;
-    settle_columns(&mut columns, source.delimiter, options)?;
+    // The delimiter of a single column is not known.
+    let delimiter = source.delimiter.filter(|_| source.columns.len() > 1);
+    settle_columns(&mut columns, delimiter, options)?;
 
-    let definition = TableDefinition::new(
-        table.map_or_else(
-            || TableName::new("", "main", "input"),
-            |table| table.name.clone(),
-        ),
-        columns.iter().map(|column| column.target.clone()).collect(),
-    );
+    let mut definition =
+        create_input_table(columns.iter().map(|column| column.target.clone()).collect());
+    if let Some(table) = table {
+        definition.name = table.name.clone();
+    }
+    let header_line = source.header_line;
     let caster = Caster(instance.connect()?);
     let schema = caster.get_schema(&definition)?;
     let (source_schema, source_batches) = stream_query(instance.connect()?, &source.query)?;
@@ -228,6 +243,7 @@ pub fn read_text(
     let convert_batch = move |caster: &Caster, (batch, preceding_row_count): NumberedBatch| {
         let arrays = columns.iter().map(|column| {
             column.rewrite_array(
+                caster,
                 batch.column(column.source_index),
                 &source,
                 preceding_row_count,
@@ -244,23 +260,44 @@ pub fn read_text(
             .collect(),
         Err(error) => vec![Err(error)],
     });
-    Ok((schema, Box::new(batches)))
+    Ok(FileRows {
+        schema,
+        header_line,
+        batches: Box::new(batches),
+    })
 }
 
-/// The trimmed values of a text column, with their row numbers.
 fn get_values(group: &[NumberedBatch], column_index: usize) -> impl Iterator<Item = (&str, usize)> {
+    get_untrimmed_values(group, column_index).map(|(text, row_number)| (text.trim(), row_number))
+}
+
+/// The values of a text column, with their row numbers.
+fn get_untrimmed_values(
+    group: &[NumberedBatch],
+    column_index: usize,
+) -> impl Iterator<Item = (&str, usize)> {
     group.iter().flat_map(move |(batch, preceding_row_count)| {
         let values = batch.column(column_index).as_string::<i32>().iter();
         values
             .zip(preceding_row_count + 1..)
-            .filter_map(|(text, row_number)| Some((text?.trim(), row_number)))
+            .filter_map(|(text, row_number)| Some((text?, row_number)))
     })
+}
+
+/// Whether `text` has the delimiters of one whole row for each line break, as the text between two
+/// stray quotes in one column has.
+fn is_merged_rows(text: &str, delimiter: u8, column_count: usize) -> bool {
+    let delimiter_count = text.bytes().filter(|byte| *byte == delimiter).count();
+    delimiter_count > 0
+        && delimiter_count.is_multiple_of(column_count - 1)
+        && text.contains(['\r', '\n'])
 }
 
 fn profile_columns(
     batches: Batches,
     source: &TextSource,
     columns: &mut [Column],
+    is_new_table: bool,
 ) -> EngineResult<()> {
     for group in group_batches(batches, GROUP_BYTES) {
         let group = group?;
@@ -279,6 +316,21 @@ fn profile_columns(
                     quote_string(&shorten(text)),
                     source.header_line.unwrap_or(0)
                 )));
+            }
+        }
+        for column in columns.iter_mut() {
+            let index = column.source_index;
+            if let Some((text, row_number)) = source.merged_row_delimiter.and_then(|delimiter| {
+                get_untrimmed_values(&group, index)
+                    .find(|(text, _)| is_merged_rows(text, delimiter, source.columns.len()))
+            }) {
+                return Err(column.create_error(text, row_number, "is in quotes, but its lines look like rows: set the option `quote` to none if they are, or to double"));
+            }
+            if is_new_table
+                && column.target.duckdb_type == "DOUBLE"
+                && get_values(&group, index).any(|(text, _)| !fits_float(text, true))
+            {
+                "VARCHAR".clone_into(&mut column.target.duckdb_type);
             }
         }
         let open_columns = columns
@@ -320,22 +372,28 @@ fn settle_columns(
                 "is the column's only value that is not a number: correct it, remove its row if that holds totals or units, or create the table first",
             ));
         }
-        let is_integer = categorize(&column.target.duckdb_type) == Category::Integer;
+        let is_integer = Category::from_type(&column.target.duckdb_type) == Category::Integer;
         column.separator = match (options.decimal, &profile.ambiguous_number) {
             _ if !profile.holds_numbers() => DecimalSeparator::Point,
             (Some(separator), _) => separator,
             _ if profile.point_example.is_some() => DecimalSeparator::Point,
             _ if profile.comma_example.is_some() => DecimalSeparator::Comma,
             (None, None) => DecimalSeparator::Point,
-            _ if file_has_point && !file_has_comma => DecimalSeparator::Point,
+            _ if file_has_point && !file_has_comma && !profile.suggests_digit_groups() => {
+                DecimalSeparator::Point
+            }
             _ if file_has_comma && !file_has_point && delimiter != Some(b',') => {
                 DecimalSeparator::Comma
             }
-            // Spreadsheets separate fields with semicolons where the comma is the decimal separator.
+            // Where commas separate fields, 1.234 is a fraction and 1,234 is an integer, if the
+            // column's type and its other values agree.
             (None, Some(example))
                 if !file_has_comma
-                    && delimiter != Some(b';')
-                    && (is_integer || example.text.contains('.')) =>
+                    && delimiter == Some(b',')
+                    && match example.text.contains('.') {
+                        true => !is_integer && !profile.suggests_digit_groups(),
+                        false => is_integer,
+                    } =>
             {
                 DecimalSeparator::Point
             }

@@ -3,19 +3,24 @@
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
-use pagelayer_engine_protocol::files::TextOptions;
+use pagelayer_engine_protocol::files::{Quote, TextOptions};
 use pagelayer_engine_protocol::types::*;
 use serde_json::json;
 
 use super::csv_layout::{SAMPLE_BYTES, count_line_breaks, find_column, find_layout};
 use super::line_breaks::normalize_line_breaks;
+use super::precision::{Category, replace_leaf_types};
 use super::{convert_io_error, read_prefix};
 use pagelayer_duckdb::Connection;
 use pagelayer_duckdb::convert_path;
 
 const MAX_ROW_BYTES: usize = 16 << 20;
 const MAX_COLUMN_COUNT: usize = 10_000;
+/// The column `json` with each number as a string. The appended 0 makes the last match reach the
+/// end, so that no match starts inside a string.
+const QUOTE_NUMBERS_SQL: &str = r#"regexp_replace(json || '0', '((?:"(?:[^"\\]|\\.)*"|[^"0-9-]|-[IiNn])*)(-?[0-9][-+.0-9eE]*)', '\1"\2"', 'g')[:-4]"#;
 
+#[derive(Default)]
 pub struct TextSource {
     /// Selects one column for each of `columns`.
     pub query: String,
@@ -24,12 +29,26 @@ pub struct TextSource {
     pub delimiter: Option<u8>,
     pub header_line: Option<u64>,
     pub is_padded: bool,
+    /// The delimiter, if files that use it often have no quoting, and no option decides.
+    pub merged_row_delimiter: Option<u8>,
 }
 
 pub struct SourceColumn {
     pub name: String,
     /// The type in which the query returns it.
     pub duckdb_type: String,
+    /// The type of a new column, if the JSON syntax of its values decides that.
+    pub inferred_type: Option<String>,
+}
+
+impl SourceColumn {
+    pub fn new_text(name: String) -> Self {
+        Self {
+            name,
+            duckdb_type: "VARCHAR".to_owned(),
+            inferred_type: None,
+        }
+    }
 }
 
 fn check_column_count(column_count: usize) -> EngineResult<()> {
@@ -65,7 +84,9 @@ pub fn describe_csv(
     } else {
         count_line_breaks(&sample) + 1
     };
-    let path = &normalize_line_breaks(path, layout.delimiter)?;
+    let has_quotes = options.quote != Some(Quote::None);
+    let quote = if has_quotes { "\"" } else { "" };
+    let path = &normalize_line_breaks(path, layout.delimiter, has_quotes)?;
 
     let column_indexes = 0..layout.column_names.len();
     let types: Vec<_> = column_indexes
@@ -76,7 +97,7 @@ pub fn describe_csv(
         .map(|index| format!("regexp_matches(c{index}, '\\S')"))
         .collect();
     let query = format!(
-        "FROM read_csv({}, auto_detect = false, header = false, skip = {skipped_line_count}, delim = {}, quote = '\"', escape = '\"',
+        "FROM read_csv({}, auto_detect = false, header = false, skip = {skipped_line_count}, delim = {}, quote = '{quote}', escape = '{quote}',
             compression = 'none', hive_partitioning = false, max_line_size = {MAX_ROW_BYTES}, buffer_size = {}, columns = {{{}}})
          WHERE {}",
         quote_string(convert_path(path)?),
@@ -85,16 +106,15 @@ pub fn describe_csv(
         types.join(", "),
         fields.join(" OR ")
     );
-    let columns = layout.column_names.into_iter().map(|name| SourceColumn {
-        name,
-        duckdb_type: "VARCHAR".to_owned(),
-    });
+    let columns = layout.column_names.into_iter().map(SourceColumn::new_text);
     Ok(TextSource {
         query,
         columns: columns.collect(),
         delimiter: Some(layout.delimiter),
         header_line: layout.header_line,
         is_padded: layout.is_padded,
+        merged_row_delimiter: Some(layout.delimiter)
+            .filter(|delimiter| options.quote.is_none() && !b",;".contains(delimiter)),
     })
 }
 
@@ -118,68 +138,98 @@ pub fn describe_json(
         "{}, format = '{format}', compression = 'uncompressed', hive_partitioning = false, maximum_object_size = {MAX_ROW_BYTES}",
         quote_string(convert_path(path)?)
     );
-    let (columns, query) = match table {
-        Some(table) => select_json_text(connection, &arguments, table)?,
-        None => select_inferred_json(connection, &arguments)?,
-    };
-    check_column_count(columns.len())?;
-    if columns.is_empty() {
+    let keys = find_json_keys(connection, &arguments)?;
+    if keys.is_empty() {
         return Err(EngineError::invalid(
             "the file has no JSON object with a key",
         ));
     }
+    let (columns, query) = match table {
+        Some(table) => select_json_text(&arguments, keys, table),
+        None => select_inferred_json(connection, &arguments)?,
+    };
     Ok(TextSource {
         query,
         columns,
-        delimiter: None,
-        header_line: None,
-        is_padded: false,
+        ..TextSource::default()
     })
+}
+
+/// DuckDB would drop the values of a repeated key, and of keys that differ only in case.
+fn find_json_keys(connection: &Connection, arguments: &str) -> EngineResult<Vec<String>> {
+    let sql = format!(
+        "SELECT DISTINCT unnest(CASE
+             WHEN NOT json ^@ '{{' THEN error('expected a JSON object, found ' || left(json, 100))
+             WHEN list_unique(keys) < len(keys) THEN error('a key appears more than once in ' || left(json, 100))
+             ELSE keys END)
+         FROM (SELECT json, json_keys(json) AS keys FROM read_json_objects({arguments}))
+         LIMIT {}",
+        MAX_COLUMN_COUNT + 1
+    );
+    let mut keys = Vec::from_iter(
+        connection
+            .query_text(&sql, &[])?
+            .into_iter()
+            .flatten()
+            .flatten(),
+    );
+    check_column_count(keys.len())?;
+    keys.sort_by_cached_key(|key| (key.to_ascii_lowercase(), key.clone()));
+    if keys.first().is_some_and(String::is_empty) {
+        return Err(EngineError::invalid(
+            "a JSON key is empty, so it cannot name a column",
+        ));
+    }
+    match keys
+        .windows(2)
+        .find(|pair| pair[0].eq_ignore_ascii_case(&pair[1]))
+    {
+        Some(pair) => Err(EngineError::invalid(format!(
+            "the JSON keys {} and {} differ only in case, so they name the same column: use one spelling",
+            json!(pair[0]),
+            json!(pair[1])
+        ))),
+        None => Ok(keys),
+    }
 }
 
 /// Selects each key as text, so that the table's types and not DuckDB's guesses interpret it.
 fn select_json_text(
-    connection: &Connection,
     arguments: &str,
+    keys: Vec<String>,
     table: &TableDefinition,
-) -> EngineResult<(Vec<SourceColumn>, String)> {
-    let sql = format!(
-        "SELECT DISTINCT unnest(if(json ^@ '{{', json_keys(json), error('expected a JSON object, found ' || left(json, 100))))
-         FROM read_json_objects({arguments}) LIMIT {}",
-        MAX_COLUMN_COUNT + 1
-    );
+) -> (Vec<SourceColumn>, String) {
     let (mut columns, mut expressions, mut structure) =
         (Vec::new(), Vec::new(), serde_json::Map::new());
-    for name in connection
-        .query_text(&sql, &[])?
-        .into_iter()
-        .flatten()
-        .flatten()
-    {
+    for name in keys {
         let target_type = find_column(table, &name).map_or("", |column| &column.duckdb_type);
         let is_nested = target_type.ends_with(']')
             || ["JSON", "VARIANT", "STRUCT(", "MAP("]
                 .iter()
                 .any(|prefix| target_type.starts_with(prefix));
         let duckdb_type = if is_nested { "JSON" } else { "VARCHAR" };
-        let mut object = "fields".to_owned();
-        if target_type.starts_with("DECIMAL") && !is_nested {
-            // DuckDB reads a JSON number as a DOUBLE, which loses digits. A string keeps them.
-            let pattern = format!(
-                r"({}\s*:\s*)(-?[0-9][-+.0-9eE]*)",
-                regex::escape(&json!(name).to_string())
-            );
-            let member = quote_string(&json!({ &name: duckdb_type }).to_string());
-            object = format!(
-                r#"json_transform(regexp_replace(json, {}, '\1"\2"', 'g'), {member})"#,
-                quote_string(&pattern)
-            );
-        }
-        expressions.push(format!("struct_extract({object}, {})", quote_string(&name)));
+        let key = quote_string(&name);
+        let value = format!("struct_extract(fields, {key})");
+        // DuckDB reads a number with a fraction as a DOUBLE, which has 15 reliable digits and no
+        // trailing zeros.
+        let needs_original_text = match Category::from_type(target_type) {
+            Category::Text if !is_nested => {
+                format!("regexp_matches({value}, '^-?[0-9]+[.e][-0-9e]+$')")
+            }
+            _ if target_type.contains("DECIMAL(") && !target_type.contains("JSON") => {
+                "regexp_matches(json, '[0-9.]{17}')".to_owned()
+            }
+            _ => "false".to_owned(),
+        };
+        let member = quote_string(&json!({ &name: duckdb_type }).to_string());
+        expressions.push(format!(
+            "if({needs_original_text}, struct_extract(json_transform({QUOTE_NUMBERS_SQL}, {member}), {key}), {value})"
+        ));
         structure.insert(name.clone(), duckdb_type.into());
         columns.push(SourceColumn {
             name,
             duckdb_type: duckdb_type.to_owned(),
+            inferred_type: None,
         });
     }
     let query = format!(
@@ -187,7 +237,7 @@ fn select_json_text(
         expressions.join(", "),
         quote_string(&json!(structure).to_string())
     );
-    Ok((columns, query))
+    (columns, query)
 }
 
 fn select_inferred_json(
@@ -200,27 +250,37 @@ fn select_inferred_json(
     );
     let (mut columns, mut types) = (Vec::new(), Vec::new());
     for row in connection.query_text(&sql, &[])? {
-        let [name, mut duckdb_type] = [0, 1].map(|index| row[index].clone().unwrap_or_default());
-        // Dates are inferred from the text by the same rules as in CSV.
-        if ["DATE", "TIME", "UUID"]
-            .iter()
-            .any(|prefix| duckdb_type.starts_with(prefix))
-            && !duckdb_type.ends_with(']')
-        {
-            duckdb_type = "VARCHAR".to_owned();
-        }
+        let [name, inferred_type] = [0, 1].map(|index| row[index].clone().unwrap_or_default());
+        let column = match Category::from_type(&inferred_type) {
+            // Read as text, which shows whether the type would lose precision.
+            Category::Float { .. } | Category::Nested => SourceColumn {
+                name,
+                duckdb_type: replace_leaf_types(&inferred_type).0,
+                inferred_type: Some(inferred_type),
+            },
+            // Dates are inferred from the text by the same rules as in CSV.
+            Category::Date | Category::Timestamp { .. } | Category::Time { .. } => {
+                SourceColumn::new_text(name)
+            }
+            _ if inferred_type == "VARCHAR" || inferred_type == "UUID" => {
+                SourceColumn::new_text(name)
+            }
+            _ => SourceColumn {
+                name,
+                duckdb_type: inferred_type.clone(),
+                inferred_type: Some(inferred_type),
+            },
+        };
         types.push(format!(
             "{}: {}",
-            quote_string(&name),
-            quote_string(&duckdb_type)
+            quote_string(&column.name),
+            quote_string(&column.duckdb_type)
         ));
-        columns.push(SourceColumn { name, duckdb_type });
+        columns.push(column);
     }
-    Ok((
-        columns,
-        format!(
-            "FROM read_json({arguments}, records = true, columns = {{{}}})",
-            types.join(", ")
-        ),
-    ))
+    let query = format!(
+        "FROM read_json({arguments}, records = true, columns = {{{}}})",
+        types.join(", ")
+    );
+    Ok((columns, query))
 }

@@ -7,10 +7,9 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, anyhow, ensure};
-use axum::body::Body;
-use axum::http::Request;
-use clap::ValueEnum;
-use futures::TryStreamExt;
+use axum::body::{Body, Bytes};
+use axum::http::{Request, header};
+use futures::{StreamExt, TryStreamExt, stream};
 use pagelayer_core::{Checksum, CommitSequence};
 use pagelayer_gateway::engine::{FileFormat, TextOptions};
 use pagelayer_gateway::http::{LoadMode, LoadParameters, LoadReply, SnapshotReply};
@@ -30,7 +29,7 @@ const UPLOAD_CHUNK_BYTES: usize = 1 << 20;
 
 #[derive(clap::Args)]
 pub struct Options {
-    /// The table's name, without quotes.
+    /// NAME or SCHEMA.NAME. As in SQL, a name that contains a dot needs double quotes.
     table: String,
     /// Paths, glob patterns, or `-` for standard input. The files load in this order.
     #[arg(required = true, value_name = "FILE")]
@@ -38,7 +37,7 @@ pub struct Options {
     /// The table's schema [default: main].
     #[arg(long, value_name = "NAME")]
     schema: Option<String>,
-    /// What the first file does to the table. The other files append.
+    /// What the first file does to the table. The other files append; with `replace`, in the same commit.
     #[arg(long, value_enum, default_value_t)]
     mode: LoadMode,
     /// File format [default: from the file's contents].
@@ -166,7 +165,14 @@ async fn load_inputs(
     let mut report = Report::default();
     let mut occurrence_counts = BTreeMap::<_, u64>::new();
     let mut loaded_bytes = 0;
-    for (index, input) in inputs.iter().enumerate() {
+    // The old rows must stay if any file fails, so a replacement is one request.
+    let group_size = if options.mode == LoadMode::Replace {
+        inputs.len()
+    } else {
+        1
+    };
+    for (index, group) in inputs.chunks(group_size).enumerate() {
+        let input = &group[0];
         let parameters = LoadParameters {
             table: options.table.clone(),
             schema: options.schema.clone(),
@@ -175,7 +181,8 @@ async fn load_inputs(
             } else {
                 LoadMode::Append
             },
-            format: options.format.or(find_json_format(&input.path)),
+            format: options.format,
+            path: Some(input.path.display().to_string()),
         };
         let uri = format!(
             "/v1/load?{}&{}",
@@ -189,15 +196,19 @@ async fn load_inputs(
         let file_key = format!("{command_key}:{path_checksum}:{occurrence_count}");
         let attempt = async |connection: GatewayConnection| {
             progress.set_bytes(loaded_bytes);
-            let request = create_request(&uri, &file_key, input, progress.clone()).await;
+            let request = create_request(&uri, &file_key, group, progress.clone()).await;
             connection
                 .call_json(request.map_err(AttemptError::Final)?)
                 .await
         };
-        let path = input.path.display().to_string();
+        let path = match group.len() - 1 {
+            0 => input.path.display().to_string(),
+            count => format!("{} and {count} more", input.path.display()),
+        };
         let reply: LoadReply = run_with_retries(context, |gateway| &gateway.http_uri, Some(command_key), attempt)
             .await
             .map_err(|error| match index {
+                0 if group.len() > 1 => error,
                 0 => error.context(path.clone()),
                 _ => anyhow!(
                     "{path}: {error:#}\nThe {index} file(s) before it are loaded. To skip them, repeat the command with --idempotency-key {command_key}"
@@ -215,30 +226,46 @@ async fn load_inputs(
     Ok(report)
 }
 
-/// Malformed JSON could otherwise pass for CSV.
-fn find_json_format(path: &Path) -> Option<FileFormat> {
-    FileFormat::from_str(path.extension()?.to_str()?, true)
-        .ok()
-        .filter(|format| *format == FileFormat::Json)
-}
-
+/// The body is the only file of `inputs`, or a form with all of them.
 async fn create_request(
     uri: &str,
     idempotency_key: &str,
-    input: &Input,
+    inputs: &[Input],
     progress: Arc<Progress>,
 ) -> anyhow::Result<Request<Body>> {
-    let file = tokio::fs::File::open(
+    let request = Request::post(uri).header(IDEMPOTENCY_KEY_HEADER, idempotency_key);
+    let get_path = |input: &Input| {
         input
             .copy
             .as_ref()
-            .map_or(&*input.path, NamedTempFile::path),
-    )
-    .await?;
-    let chunks = ReaderStream::with_capacity(file, UPLOAD_CHUNK_BYTES)
-        .inspect_ok(move |chunk| progress.add_bytes(chunk.len() as u64));
-    Ok(Request::post(uri)
-        .header(IDEMPOTENCY_KEY_HEADER, idempotency_key)
+            .map_or(&*input.path, NamedTempFile::path)
+            .to_owned()
+    };
+    let read_chunks = move |file| {
+        let progress = progress.clone();
+        ReaderStream::with_capacity(file, UPLOAD_CHUNK_BYTES)
+            .inspect_ok(move |chunk| progress.add_bytes(chunk.len() as u64))
+    };
+    if let [input] = inputs {
+        let file = tokio::fs::File::open(get_path(input)).await?;
+        return Ok(request.body(Body::from_stream(read_chunks(file)))?);
+    }
+    let boundary = generate_idempotency_key();
+    let create_text = |text: String| stream::iter([io::Result::Ok(Bytes::from(text))]);
+    let parts = inputs.iter().map(|input| {
+        let name = input.path.display().to_string().replace('"', "%22").replace('\\', "%5C").replace(char::is_control, "?");
+        let head = format!("--{boundary}\r\nContent-Disposition: form-data; name=\"file\"; filename=\"{name}\"\r\n\r\n");
+        let contents = stream::once(tokio::fs::File::open(get_path(input))).map_ok(read_chunks.clone());
+        create_text(head).chain(contents.try_flatten()).chain(create_text("\r\n".to_owned()))
+    });
+    let chunks = stream::iter(Vec::from_iter(parts))
+        .flatten()
+        .chain(create_text(format!("--{boundary}--\r\n")));
+    Ok(request
+        .header(
+            header::CONTENT_TYPE,
+            format!("multipart/form-data; boundary={boundary}"),
+        )
         .body(Body::from_stream(chunks))?)
 }
 

@@ -37,11 +37,19 @@ impl Loader {
         let table = self.fixture.connection.describe_table(&reference).await?;
         let upload = self
             .readers
-            .store_upload(futures::stream::iter([Ok(contents.to_vec().into())]))
+            .store_upload(
+                String::new(),
+                futures::stream::iter([Ok(contents.to_vec().into())]),
+            )
             .await?;
         let rows = self
             .readers
-            .read_upload(upload, None, options, table.map(|table| table.definition))
+            .read_uploads(
+                vec![upload],
+                None,
+                options,
+                table.map(|table| table.definition),
+            )
             .await?;
         let connection = &mut self.fixture.connection;
         connection
@@ -164,6 +172,7 @@ async fn an_ambiguous_or_wrong_file_fails_with_its_cause() {
     let options = TextOptions {
         encoding: Some("windows-1252".to_owned()),
         delimiter: Some("~".to_owned()),
+        quote: None,
         header_line: Some(0),
         decimal: Some(DecimalSeparator::Comma),
         date_order: Some(DateOrder::Mdy),
@@ -243,13 +252,286 @@ async fn json_values_keep_their_text_and_structure() {
     );
 }
 
+impl Loader {
+    /// Each case has a column type (none for a new table), a file, and the column `v` as text or a
+    /// part of the error.
+    async fn check_cases(&mut self, cases: &[(&str, &str, Result<&str, &str>)]) {
+        let mut failures = Vec::new();
+        for (duckdb_type, file, expected) in cases {
+            let table_name = if duckdb_type.is_empty() { "new" } else { "t" };
+            if !duckdb_type.is_empty() {
+                let sql = format!("CREATE OR REPLACE TABLE t (id INTEGER, v {duckdb_type})");
+                self.fixture.run(&sql).await.unwrap();
+            }
+            let actual = match self
+                .load(table_name, file.as_bytes(), TextOptions::default())
+                .await
+            {
+                Ok(_) => {
+                    self.fixture
+                        .run(&format!("SELECT v::VARCHAR FROM {table_name}"))
+                        .await
+                }
+                error => error,
+            };
+            match (&actual, expected) {
+                (Ok(rows), Ok(expected)) if rows == expected => {}
+                (Err(error), Err(expected)) if error.message.contains(expected) => {}
+                _ => failures.push(format!("{duckdb_type}: {file:?}: {actual:?}")),
+            }
+        }
+        assert!(failures.is_empty(), "{failures:#?}");
+    }
+}
+
+#[tokio::test]
+async fn a_value_is_stored_exactly_or_refused_in_each_format_and_nesting() {
+    let mut loader = Loader::start("").await;
+    for (duckdb_type, value, expected) in [
+        ("TIMESTAMP", "2027-01-05T13:05:00+02:00", Err("UTC offset")),
+        ("TIMESTAMP", "2027-01-05 13:05:00-00:30", Err("UTC offset")),
+        (
+            "TIMESTAMP_NS",
+            "2027-01-05 13:05:00 Europe/Berlin",
+            Err("UTC offset"),
+        ),
+        (
+            "TIMESTAMP",
+            "2027-01-05T13:05:00.120000000Z",
+            Ok("2027-01-05 13:05:00.12"),
+        ),
+        (
+            "TIMESTAMP",
+            "2027-01-05 13:05:00+00:00",
+            Ok("2027-01-05 13:05:00"),
+        ),
+        (
+            "TIMESTAMP",
+            "2027-01-05 13:05:00.1234567",
+            Err("fractional seconds"),
+        ),
+        (
+            "TIMESTAMP_S",
+            "2027-01-05 13:05:00.6",
+            Err("fractional seconds"),
+        ),
+        (
+            "TIMESTAMPTZ",
+            "2027-01-05T13:05:00+02:00",
+            Ok("2027-01-05 11:05:00+00"),
+        ),
+        ("DATE", "2027-01-05 13:05:00", Err("time of day")),
+        ("DATE", "2027-01-05T00:00:00+02:00", Err("UTC offset")),
+        ("DATE", "2027-01-05 00:00:00.000", Ok("2027-01-05")),
+        ("DATE", "infinity", Ok("infinity")),
+        ("TIME", "13:05:00+02", Err("UTC offset")),
+        ("TIME", "2027-01-05 13:05:00", Err("has a date")),
+        ("TIMETZ", "13:05:00+02", Ok("13:05:00+02")),
+        ("INTEGER", "1.5", Err("not an exact integer")),
+        (
+            "HUGEINT",
+            "92612999897543581074711582",
+            Ok("92612999897543581074711582"),
+        ),
+        ("DECIMAL(9, 2)", "1.0051", Err("decimal places")),
+        ("DECIMAL(9, 2)", "1e-7", Err("decimal places")),
+        ("DECIMAL(9, 2)", "1.5000", Ok("1.50")),
+        ("DECIMAL(9, 2)", "0.30000000000000004", Ok("0.30")),
+        (
+            "DECIMAL(30, 10)",
+            "12345678901234567.0123456789",
+            Ok("12345678901234567.0123456789"),
+        ),
+        ("DOUBLE", "9007199254740993", Err("floating-point")),
+        ("DOUBLE", "9007199254740992", Ok("9007199254740992.0")),
+        ("FLOAT", "16777217", Err("floating-point")),
+        ("FLOAT", "1e40", Err("floating-point")),
+    ] {
+        let is_number = value.parse::<f64>().is_ok_and(f64::is_finite);
+        let json = if is_number {
+            value.to_owned()
+        } else {
+            format!("\"{value}\"")
+        };
+        let files = [format!("id,v\n1,{value}\n"), format!("{{\"v\": {json}}}")];
+        loader
+            .check_cases(
+                &files
+                    .each_ref()
+                    .map(|file| (duckdb_type, &**file, expected)),
+            )
+            .await;
+
+        let nested_type =
+            format!("STRUCT(\"A, B\" ENUM('x', 'it''s'), m MAP(VARCHAR, {duckdb_type}[]))");
+        let sql = format!("CREATE OR REPLACE TABLE t (v {nested_type})");
+        loader.fixture.run(&sql).await.unwrap();
+        for file in [
+            format!(r#"{{"v": {{"A, B": "x", "m": {{"k": [null, {json}]}}}}}}"#),
+            format!("v\n\"{{'A, B': x, 'm': {{k=[NULL, '{value}']}}}}\"\n"),
+        ] {
+            let actual = loader
+                .load("t", file.as_bytes(), TextOptions::default())
+                .await;
+            match expected {
+                Ok(expected) => {
+                    actual.unwrap();
+                    let rows = loader
+                        .fixture
+                        .run("SELECT v.m['k'][2]::VARCHAR FROM t")
+                        .await;
+                    assert_eq!(rows.unwrap(), expected, "{file}");
+                }
+                Err(expected) => {
+                    let message = actual.expect_err(&file).message;
+                    assert!(message.contains(expected), "{file}: {message}");
+                }
+            }
+        }
+    }
+}
+
+#[tokio::test]
+async fn json_keys_and_numbers_are_kept_or_refused() {
+    let mut loader = Loader::start("").await;
+    loader
+        .check_cases(&[
+            (
+                "",
+                "{\"v\": 1}\n{\"V\": 2}",
+                Err("\"V\" and \"v\" differ only in case"),
+            ),
+            (
+                "INTEGER",
+                "{\"v\": 1}\n{\"V\": 2}",
+                Err("differ only in case"),
+            ),
+            (
+                "",
+                "{\"v\": {\"x\": 1}}\n{\"v\": {\"X\": 2}}",
+                Err("Duplicate name"),
+            ),
+            ("", r#"{"v": 1, "v": 2}"#, Err("more than once")),
+            ("INTEGER", r#"{"v": 1, "v": 2}"#, Err("more than once")),
+            ("", r#"{"v": 1, "": 2}"#, Err("key is empty")),
+            (
+                "",
+                r#"[{"v": 92612999897543581074711582}, {"v": 1}]"#,
+                Ok("92612999897543581074711582;1"),
+            ),
+            (
+                "",
+                r#"[{"v": 9007199254740993}, {"v": 0.5}]"#,
+                Ok("9007199254740993;0.5"),
+            ),
+            (
+                "",
+                r#"[{"v": 18446744073709551615}, {"v": -1}]"#,
+                Ok("18446744073709551615;-1"),
+            ),
+            (
+                "",
+                r#"[{"v": 1e300}, {"v": 1.125}, {"v": NaN}, {"v": 2}]"#,
+                Ok("1e+300;1.125;nan;2.0"),
+            ),
+            (
+                "",
+                r#"{"v": [92612999897543581074711582]}"#,
+                Err("floating-point"),
+            ),
+            (
+                "",
+                r#"{"v": {"a": [1.5], "b": true, "c": null, "d": [1, "x"], "e": "2027-01-05"}}"#,
+                Ok("{'a': [1.5], 'b': true, 'c': NULL, 'd': [1, '\"x\"'], 'e': 2027-01-05}"),
+            ),
+            (
+                "",
+                r#"{"v": ["2027-01-05T13:05:00+02:00"]}"#,
+                Ok("['2027-01-05 11:05:00+00']"),
+            ),
+            (
+                "",
+                r#"[{"v": "2027-01-05T13:05:00+02:00"}, {"v": "2027-01-05 13:05:00"}]"#,
+                Ok("2027-01-05T13:05:00+02:00;2027-01-05 13:05:00"),
+            ),
+            (
+                "VARCHAR",
+                r#"[{"v": 1.10, "id": -1}, {"v": "1.50"}, {"v": "a \" 1.0"}]"#,
+                Ok("1.10;1.50;a \" 1.0"),
+            ),
+            ("INTEGER", r#"{"v": 12.000}"#, Ok("12")),
+            ("INTEGER", r#"{"v": "12.000"}"#, Err("`decimal`")),
+        ])
+        .await;
+}
+
+#[tokio::test]
+async fn an_undecided_separator_header_or_quote_is_refused() {
+    let mut loader = Loader::start("").await;
+    let stray_quotes = "id\tv\n1\t\"Fragile\n2\tpipe\n3\ttube 6\"\n";
+    loader
+        .check_cases(&[
+            ("INTEGER", "id\tv\n1\t12.000\n", Err("`decimal`")),
+            ("INTEGER", "id,v\n1,12.000\n", Err("`decimal`")),
+            ("INTEGER", "id\tv\n1\t12,000\n", Err("`decimal`")),
+            ("INTEGER", "id,v\n1,\"12,000\"\n", Ok("12000")),
+            (
+                "INTEGER",
+                "id\tv\n1\t12.000\n2\t1.000.000\n",
+                Ok("12000;1000000"),
+            ),
+            ("", "id|v\n1|1.234\n", Err("`decimal`")),
+            ("", "v\n1.234\n", Err("`decimal`")),
+            ("", "id,v\n1,12.500\n2,800\n", Err("`decimal`")),
+            ("", "id,v\n1,12.500\n2,1.125\n", Ok("12.5;1.125")),
+            (
+                "",
+                "id,v\n1,9007199254740993\n2,0.5\n",
+                Ok("9007199254740993;0.5"),
+            ),
+            (
+                "",
+                "A-1,Acme,2027-01-04\nA-2,Baltic,2027-01-13\n",
+                Err("`header_line`"),
+            ),
+            ("", "Acme,true\nBaltic,false\n", Err("`header_line`")),
+            ("", "Acme,open\nBaltic,open\n", Err("`header_line`")),
+            ("", stray_quotes, Err("`quote`")),
+            ("VARCHAR", &stray_quotes.replace('\t', "|"), Err("`quote`")),
+            ("", "id\tv\n1\t\"Best\" brand\n", Err("`quote`")),
+            (
+                "",
+                "id\tv\n1\t\"two\nlines\"\n2\t6\" pipe\n",
+                Ok("two\nlines;6\" pipe"),
+            ),
+        ])
+        .await;
+    for (quote, expected) in [
+        (Quote::None, "1,\"Fragile;2,pipe;3,tube 6\""),
+        (Quote::Double, "1,Fragile\n2\tpipe\n3\ttube 6"),
+    ] {
+        let options = TextOptions {
+            quote: Some(quote),
+            ..TextOptions::default()
+        };
+        let rows = loader.load("new", stray_quotes.as_bytes(), options).await;
+        assert_eq!(rows.unwrap(), expected);
+    }
+}
+
 #[tokio::test]
 async fn an_upload_is_deleted_after_its_load_or_its_failure() {
     let mut loader = Loader::start("SELECT 1").await;
     let chunks = (0..100).map(|id| Ok(format!("{id}\n").into()));
     let error = EngineError::invalid("the connection broke");
     let chunks = futures::stream::iter(chunks.chain([Err(error)]));
-    assert!(loader.readers.store_upload(chunks).await.is_err());
+    assert!(
+        loader
+            .readers
+            .store_upload(String::new(), chunks)
+            .await
+            .is_err()
+    );
     let options = TextOptions::default;
     assert_eq!(
         loader.load("new", b"id\n1\n", options()).await.unwrap(),

@@ -40,7 +40,7 @@ pub struct FileReaders {
 
 /// A file that is deleted on drop.
 pub struct Upload {
-    path: PathBuf,
+    file: UploadedFile,
     directory: Option<TempDir>,
 }
 
@@ -68,7 +68,7 @@ struct Reading {
     connection: ProcessConnection,
     /// Killed on drop, unless the file was read to its end.
     process: EngineProcess,
-    _upload: Upload,
+    _uploads: Vec<Upload>,
     _permit: OwnedSemaphorePermit,
 }
 
@@ -92,6 +92,7 @@ impl FileReaders {
 
     pub async fn store_upload(
         &self,
+        client_path: String,
         chunks: impl Stream<Item = EngineResult<Bytes>>,
     ) -> EngineResult<Upload> {
         let create_error = |error: io::Error| {
@@ -102,10 +103,13 @@ impl FileReaders {
         };
         let directory = TempDir::new_in(&self.settings.spill_directory).map_err(create_error)?;
         let upload = Upload {
-            path: directory.path().join(FILE_NAME),
+            file: UploadedFile {
+                path: directory.path().join(FILE_NAME),
+                client_path,
+            },
             directory: Some(directory),
         };
-        let mut file = File::create(&upload.path).map_err(create_error)?;
+        let mut file = File::create(&upload.file.path).map_err(create_error)?;
         let mut groups = std::pin::pin!(chunks.ready_chunks(MAX_WRITE_CHUNK_COUNT));
         let mut size_bytes = 0;
         while let Some(group) = groups.next().await {
@@ -128,9 +132,9 @@ impl FileReaders {
     }
 
     /// Converts text to the types of `table`, or infers types without one.
-    pub async fn read_upload(
+    pub async fn read_uploads(
         self: &Arc<Self>,
-        upload: Upload,
+        uploads: Vec<Upload>,
         format: Option<FileFormat>,
         options: TextOptions,
         table: Option<TableDefinition>,
@@ -144,7 +148,7 @@ impl FileReaders {
         let (process, connection) = self.take_process().await?;
         let request = ReadFile {
             settings: self.settings.clone(),
-            path: upload.path.clone(),
+            files: uploads.iter().map(|upload| upload.file.clone()).collect(),
             format,
             options,
             table,
@@ -153,7 +157,7 @@ impl FileReaders {
             readers: self.clone(),
             connection,
             process,
-            _upload: upload,
+            _uploads: uploads,
             _permit: permit,
         };
         let request = Request::ReadFile(Box::new(request));

@@ -39,18 +39,23 @@ pub enum LoadMode {
 /// The query string. The fields of [`TextOptions`] follow it there.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct LoadParameters {
+    /// `NAME`, `SCHEMA.NAME` or `DATABASE.SCHEMA.NAME`. Double quotes escape, as in SQL.
     pub table: String,
     pub schema: Option<String>,
     #[serde(default)]
     pub mode: LoadMode,
     pub format: Option<FileFormat>,
+    /// Where the client read the file. The parts of a form have their own.
+    pub path: Option<String>,
 }
 
-const PARAMETER_NAMES: [&str; 9] = [
+const PARAMETER_NAMES: [&str; 11] = [
     "table",
     "schema",
     "mode",
     "format",
+    "path",
+    "quote",
     "encoding",
     "delimiter",
     "header_line",
@@ -90,19 +95,20 @@ pub(super) async fn load_file(
             schema,
             mode,
             format,
+            path,
         }),
         Query(mut options),
     ) = (parameters?, options?);
+    let reference = parse_table_reference(&table, schema)?;
     let content_type = headers
         .get(header::CONTENT_TYPE)
         .and_then(|value| value.to_str().ok())
-        .unwrap_or_default()
-        .to_ascii_lowercase();
-    if content_type.starts_with("multipart/") {
-        return Err(HttpError::invalid(
-            "send the file itself as the body (curl --data-binary @FILE), not a form",
-        ));
-    }
+        .unwrap_or_default();
+    let boundary = (content_type.to_ascii_lowercase().starts_with("multipart/"))
+        .then(|| multer::parse_boundary(content_type))
+        .transpose()
+        .map_err(HttpError::invalid)?;
+    let content_type = content_type.to_ascii_lowercase();
     let charset = content_type
         .split(';')
         .find_map(|parameter| parameter.trim().strip_prefix("charset="));
@@ -114,20 +120,25 @@ pub(super) async fn load_file(
         .then_some(FileFormat::Csv));
 
     let started_at = Instant::now();
-    let upload = file_readers.store_upload(read_chunks(body)).await?;
-    let uploaded_after = started_at.elapsed();
-    let reference = TableReference {
-        catalog: None,
-        schema,
-        name: table,
+    let chunks = read_chunks(body);
+    let uploads = match boundary {
+        Some(boundary) => {
+            store_parts(&file_readers, multer::Multipart::new(chunks, boundary)).await?
+        }
+        None => vec![
+            file_readers
+                .store_upload(path.unwrap_or_default(), chunks)
+                .await?,
+        ],
     };
+    let uploaded_after = started_at.elapsed();
     let description = match mode {
         LoadMode::CreateAppend | LoadMode::Append => sequencer.describe_table(&reference).await?,
         LoadMode::Create | LoadMode::Replace => None,
     };
     let definition = description.map(|description| description.definition.clone());
     let rows = file_readers
-        .read_upload(upload, format, options, definition)
+        .read_uploads(uploads, format, options, definition)
         .await?;
     let opened_after = started_at.elapsed();
     let mode = match mode {
@@ -137,7 +148,7 @@ pub(super) async fn load_file(
         LoadMode::Replace => IngestMode::Replace,
     };
     let target = IngestTarget {
-        catalog: None,
+        catalog: reference.catalog,
         schema: reference.schema,
         table: reference.name,
         is_temporary: false,
@@ -158,6 +169,61 @@ pub(super) async fn load_file(
         is_duplicate: outcome.is_duplicate,
         header_line: rows.header_line,
     }))
+}
+
+async fn store_parts(
+    file_readers: &FileReaders,
+    mut form: multer::Multipart<'_>,
+) -> Result<Vec<Upload>, HttpError> {
+    let mut uploads = Vec::new();
+    while let Some(part) = form.next_field().await.map_err(HttpError::invalid)? {
+        let path = part.file_name().map(str::to_owned).ok_or_else(|| {
+            HttpError::invalid(
+                "each part of a form must be a file: put the options in the query string",
+            )
+        })?;
+        uploads.push(
+            file_readers
+                .store_upload(path, part.map_err(EngineError::invalid))
+                .await?,
+        );
+    }
+    Ok(uploads)
+}
+
+/// Splits `table` at the dots outside double quotes.
+fn parse_table_reference(table: &str, schema: Option<String>) -> Result<TableReference, HttpError> {
+    let mut is_quoted = false;
+    let parts = table.split(|character| {
+        is_quoted ^= character == '"';
+        character == '.' && !is_quoted
+    });
+    let names = parts.map(|part| {
+        let name = match part.trim().strip_prefix('"') {
+            Some(rest) => rest
+                .strip_suffix('"')
+                .filter(|name| !name.replace("\"\"", "").contains('"'))?,
+            None => Some(part.trim()).filter(|name| !name.contains('"'))?,
+        };
+        (!name.is_empty()).then(|| name.replace("\"\"", "\""))
+    });
+    let (catalog, schema, name) = match (names.collect::<Option<Vec<_>>>().as_deref(), schema) {
+        (Some([name]), schema) => (None, schema, name.clone()),
+        (Some([schema, name]), None) => (None, Some(schema.clone()), name.clone()),
+        (Some([catalog, schema, name]), None) => {
+            (Some(catalog.clone()), Some(schema.clone()), name.clone())
+        }
+        _ => {
+            return Err(HttpError::invalid(format!(
+                "table is {table:?}: expected NAME, or SCHEMA.NAME without the option `schema`; put a name that has a dot or a quote in double quotes, as in SQL"
+            )));
+        }
+    };
+    Ok(TableReference {
+        catalog,
+        schema,
+        name,
+    })
 }
 
 fn read_chunks(body: Body) -> impl Stream<Item = EngineResult<Bytes>> {
