@@ -29,6 +29,29 @@ A CSV and a JSON Lines sample were rewritten in 75 and 49 ways, and loaded into 
 The Arrow type tests found three more: dense unions were refused, `arrow.json` text was stored without validation, and a
 value that did not fit a keyed table was reported as "source column c1".
 
+## Lossy conversions
+
+Version 0.1.0 stored a wrong value without an error in ten known ways. Most had one cause: DuckDB's casts from text are lenient.
+They drop an offset or a zone name for `TIMESTAMP`, drop the time for `DATE`, round `1.005` to `1.01` and `[1.5]` to `[2]`, and read
+`1e400` as infinity. `precision.rs` now checks each value against its column's type before the cast.
+
+| Problem | Choice | Not chosen |
+| --- | --- | --- |
+| An offset for `TIMESTAMP` | An error, unless it is UTC | Converting to UTC: the column may hold local times |
+| Values inside lists, structs and maps | DuckDB casts to the same type with `VARCHAR` leaves, and the same check runs on those | Comparing `to_json` of the result with the input, which needs a second set of rules |
+| Long JSON numbers | DuckDB keeps the text of long integers, so inferred `DOUBLE` columns are read as text and checked. For fractions, one regular expression turns numbers into strings, only in the rows that need it | Parsing with `serde_json`, which refuses the `NaN` that Python writes |
+| JSON keys that differ in case | An error | Merging them: JSON keys are case-sensitive, and one object may have both |
+| `12.000` | The guess "point, unless the delimiter is a semicolon" now applies only between commas, and only if the type and the other values agree | Refusing `1.234` between commas too, which would refuse ordinary files |
+| No header | Any typed or repeated cell in the first row asks for `header_line`. `country,2023,2024` now needs it too | Testing only the first cell, as before. A file of distinct texts remains undecidable |
+| Stray quotes | With tabs or bars, a quoted field that has a line break and the delimiters of whole rows asks for `quote` | No quoting for TSV: spreadsheets do quote it |
+| `replace` with several files | One multipart request, whose files the reader concatenates, so it is an ordinary ingest | A scratch table and a rename, which a crash leaves behind; an open transaction during uploads |
+
+Parquet and Arrow values have types, and keep the casts of DuckDB's `INSERT`. The aim of a smaller loader was missed: the checks, Hive
+partitions and multi-file loads added more code than the removed guesses had.
+
+The variants were run again for CSV (75), TSV (73), JSON (52) and JSON Lines (51). No value was misread in an existing or a new table.
+In a new table, three variants of each format differ as they should: another column order, an extra column, and `1.0` as `DOUBLE`.
+
 ## Speed
 
 2,000,000 rows, seconds, single runs on a machine at load 35 to 60. DuckDB alone took 0.3, 2.4 and 2.2.
