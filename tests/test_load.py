@@ -5,6 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import duckdb
 import pytest
+
 from harness import wait_until
 
 
