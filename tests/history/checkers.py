@@ -13,7 +13,7 @@ from bench.freight.report import (
     split_writes,
 )
 from bench.workers import Failure
-from tests.history import writers
+from tests.history import sessions, writers
 from tests.history.records import (
     Archival,
     Commit,
@@ -262,6 +262,7 @@ CHECKERS = {
     "P3": check_monotonic_latest,
     "P4": check_leases,
     "P5": check_fencing,
+    "I16": sessions.check_sessions,
     "recovery": check_recovery,
     "availability": check_read_availability,
 }

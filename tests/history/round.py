@@ -16,7 +16,7 @@ from bench.freight.systems import GatewaySink, create_execute
 from bench.freight.workload import Workload
 from bench.workers import Failure, Task, run_tasks
 from harness import Cluster, wait_until
-from tests.history import isolation, operations, readers, writers
+from tests.history import isolation, operations, readers, sessions, writers
 from tests.history.checkers import find_violations
 from tests.history.faults import QUERY_MOUNT_NAMES, FaultInjector
 from tests.history.maintenance import INITIAL_STORAGE_NODE_COUNT, MaintenanceRunner
@@ -55,6 +55,7 @@ def create_tasks(cluster, workload):
     tasks = [
         Task(writers.run_mover, (endpoints, writers.get_mover_index(workload))),
         Task(writers.run_rebuilder, (endpoints,)),
+        Task(sessions.run_session_jobs, (endpoints, workload.seed)),
         Task(readers.poll_command, (config_path, "status", 0.3)),
         Task(readers.poll_command, (config_path, "list", 1)),
         Task(readers.poll_command, (config_path, "seal", 7)),
@@ -81,7 +82,7 @@ def create_tables(cluster, workload):
     clients.create_tables(GatewaySink(cluster.endpoints), workload)
     for index in writers.get_model_job_indexes(workload):
         cluster.execute(*operations.format_setup(f"model_{index}"))
-    cluster.execute(*writers.QUEUE_SETUP)
+    cluster.execute(*writers.QUEUE_SETUP, *sessions.SETUP)
     model_tables = [f"model_{index}_log" for index in writers.get_model_job_indexes(workload)]
     for table_name in [workload.jobs[1].table_name, "archive", *model_tables[:2]]:
         cluster.run_cli("table", "partition", table_name, "--max-rows", PARTITION_ROW_COUNT)
@@ -100,6 +101,8 @@ def audit_final_state(emit, cluster, injector, workload):
         emit(SnapshotRead(snapshot_id, QUERY_MOUNT_NAMES[mount_index], states, defects))
         for archival in readers.read_archivals(execute):
             emit(archival)
+        for row in sessions.read_session_rows(execute):
+            emit(row)
 
     wait_until(injector.is_cluster_healthy, "`status` reports every node healthy", 90, 0.5)
     # The first pass finds corrupt copies that nothing has read yet, which starts their repair.
