@@ -1,5 +1,7 @@
 # Transactions over Flight SQL with the stock ADBC driver
 
+sessions.md has since moved what a connection remembers here to a session id.
+
 **Problem.** With autocommit off, ADBC 1.13 sends `CommandStatementIngest` without a transaction id. A test that ingested
 and rolled back found both rows committed. A cursor also reuses a prepared statement after `commit()`, and the handle then
 names the ended transaction.
