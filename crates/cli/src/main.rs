@@ -9,6 +9,7 @@ mod monitoring;
 mod output;
 mod pin_report;
 mod problems;
+mod reader_versions;
 mod roles;
 mod status_report;
 mod transfer;

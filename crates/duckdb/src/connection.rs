@@ -25,6 +25,7 @@ unsafe impl Sync for SharedHandle {}
 pub struct Connection {
     shared: Arc<SharedHandle>,
     catalog: String,
+    converts_results: bool,
     not_sync: PhantomData<std::cell::Cell<()>>,
 }
 
@@ -49,10 +50,15 @@ pub struct Parameters {
 }
 
 impl Connection {
-    pub(super) fn new(handle: Owned<_duckdb_v2_connection>, catalog: String) -> Self {
+    pub(super) fn new(
+        handle: Owned<_duckdb_v2_connection>,
+        catalog: String,
+        converts_results: bool,
+    ) -> Self {
         Self {
             shared: Arc::new(SharedHandle(handle)),
             catalog,
+            converts_results,
             not_sync: PhantomData,
         }
     }
@@ -114,7 +120,7 @@ impl Connection {
             ))?;
             Owned::new(handle, duckdb_v2_arrow_result_destroy)
         };
-        Ok(QueryResult::new(handle))
+        Ok(QueryResult::new(handle, self.converts_results))
     }
 
     /// Runs the statements of `sql`, and returns the changed row count of the last.

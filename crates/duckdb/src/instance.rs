@@ -9,6 +9,7 @@ use super::{Connection, Owned, scan};
 pub struct Instance {
     handle: duckdb_v2_instance_handle,
     catalog: String,
+    converts_results: bool,
 }
 
 // SAFETY: DuckDB synchronizes the calls on an instance.
@@ -35,6 +36,7 @@ impl Instance {
         let instance = Self {
             handle,
             catalog: String::new(),
+            converts_results: false,
         };
         scan::register_functions(&instance.connect()?)?;
         Ok(instance)
@@ -44,6 +46,14 @@ impl Instance {
     pub fn attach(&mut self, name: &str, path: &str, options: &[(&str, &str)]) -> EngineResult<()> {
         name.clone_into(&mut self.catalog);
         self.attach_default(path, options)
+    }
+
+    /// Gives the results of later connections the types of [`pagelayer_values::export`].
+    pub fn enable_result_conversion(&mut self) -> EngineResult<()> {
+        self.connect()?
+            .run("SET GLOBAL arrow_lossless_conversion = true")?;
+        self.converts_results = true;
+        Ok(())
     }
 
     /// No connection may have a transaction.
@@ -90,6 +100,10 @@ impl Instance {
                 duckdb_v2_connection_destroy,
             )
         };
-        Ok(Connection::new(handle, self.catalog.clone()))
+        Ok(Connection::new(
+            handle,
+            self.catalog.clone(),
+            self.converts_results,
+        ))
     }
 }

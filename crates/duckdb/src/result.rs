@@ -8,21 +8,25 @@ use arrow::ffi::{FFI_ArrowArray, FFI_ArrowSchema, from_ffi_and_data_type};
 use libduckdb_sys::v2::*;
 use pagelayer_engine_protocol::frame::Rows;
 use pagelayer_engine_protocol::types::EngineResult;
+use pagelayer_values::export;
 
 use super::Owned;
 
 pub struct QueryResult {
     handle: Owned<_duckdb_v2_arrow_result>,
-    schema: Option<SchemaRef>,
+    converts_types: bool,
+    /// The schema that DuckDB exports, and the schema of the returned batches.
+    schemas: Option<[SchemaRef; 2]>,
     /// Fetched early, because some statements have a schema only once they run.
     first_array: Option<FFI_ArrowArray>,
 }
 
 impl QueryResult {
-    pub(super) fn new(handle: Owned<_duckdb_v2_arrow_result>) -> Self {
+    pub(super) fn new(handle: Owned<_duckdb_v2_arrow_result>, converts_types: bool) -> Self {
         Self {
             handle,
-            schema: None,
+            converts_types,
+            schemas: None,
             first_array: None,
         }
     }
@@ -35,8 +39,12 @@ impl QueryResult {
 
     /// Runs the statement up to its first batch.
     pub fn get_schema(&mut self) -> EngineResult<SchemaRef> {
-        if let Some(schema) = &self.schema {
-            return Ok(schema.clone());
+        self.get_schemas().map(|[_, schema]| schema)
+    }
+
+    fn get_schemas(&mut self) -> EngineResult<[SchemaRef; 2]> {
+        if let Some(schemas) = &self.schemas {
+            return Ok(schemas.clone());
         }
         self.first_array = Some(self.fetch_array()?);
         let mut schema = FFI_ArrowSchema::empty();
@@ -47,10 +55,12 @@ impl QueryResult {
                 (&raw mut schema).cast()
             ))?
         };
-        Ok(self
-            .schema
-            .insert(Arc::new(Schema::try_from(&schema)?))
-            .clone())
+        let schema = Arc::new(Schema::try_from(&schema)?);
+        let target = match self.converts_types {
+            true => export::convert_schema(&schema),
+            false => schema.clone(),
+        };
+        Ok(self.schemas.insert([schema, target]).clone())
     }
 
     fn fetch_array(&self) -> EngineResult<FFI_ArrowArray> {
@@ -66,7 +76,7 @@ impl QueryResult {
     }
 
     pub fn fetch_batch(&mut self) -> EngineResult<Option<RecordBatch>> {
-        let schema = self.get_schema()?;
+        let [schema, target] = self.get_schemas()?;
         let array = match self.first_array.take() {
             Some(array) => array,
             None => self.fetch_array()?,
@@ -80,9 +90,11 @@ impl QueryResult {
         data.align_buffers();
         let options = RecordBatchOptions::new().with_row_count(Some(data.len()));
         let (_, columns, _) = StructArray::from(data).into_parts();
-        Ok(Some(RecordBatch::try_new_with_options(
-            schema, columns, &options,
-        )?))
+        let batch = RecordBatch::try_new_with_options(schema, columns, &options)?;
+        Ok(Some(match self.converts_types {
+            true => export::convert_batch(&batch, target)?,
+            false => batch,
+        }))
     }
 
     pub fn collect_rows(mut self) -> EngineResult<Rows> {

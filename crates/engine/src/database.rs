@@ -84,6 +84,7 @@ fn open_file(
     let name = convert_path(Path::new(database_file.file_stem().unwrap_or_default()))?;
     let name = name.rsplit(CATALOG_NAME_SEPARATOR).next().unwrap_or(name);
     instance.attach(name, convert_path(database_file)?, &attach_options)?;
+    instance.enable_result_conversion()?;
     lock_instance(&instance, &SESSION_SETTINGS)?;
     Ok(instance)
 }

@@ -10,15 +10,16 @@ use anyhow::{Context, bail, ensure};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use pagelayer_client::ClientError;
-use pagelayer_core::{Checksum, FileId, FileSizes, Geometry, PageKey};
+use pagelayer_core::{Checksum, FileId, FileSizes, PageKey};
 use rustix::fs::{FlockOperation, fcntl_lock};
 use rustix::io::Errno;
 
 use super::seal::print_snapshot;
 use super::table::{create_hints, format_hints, list_tables};
 use crate::context::CommandContext;
-use crate::transfer::duckdb_file::check_database_file;
+use crate::transfer::duckdb_file::{BlockLayout, check_database_file};
 use crate::transfer::importer::{ImportSource, ResumeOptions, SourcePages, import_database};
+use crate::transfer::unusable_objects::report_unusable_objects;
 
 const CONCURRENT_READ_COUNT: usize = 16;
 
@@ -36,7 +37,7 @@ pub async fn run(context: &CommandContext, options: Options) -> anyhow::Result<(
     let source = ImportSource {
         name: files.path.display().to_string(),
         fingerprint: files.fingerprint.clone(),
-        geometry: files.geometry,
+        geometry: files.layout.geometry,
         file_sizes: files.sizes,
         expected_digest: None,
     };
@@ -57,6 +58,7 @@ pub async fn run(context: &CommandContext, options: Options) -> anyhow::Result<(
             "note: the catalog's name is now {new_name}; views and queries that name {old_name} will fail"
         );
     }
+    report_unusable_objects(context).await;
     // The import has succeeded, also if the gateway does not answer.
     let tables = list_tables(context).await.unwrap_or_default();
     eprint!("{}", format_hints(&create_hints(context, tables)));
@@ -75,7 +77,7 @@ struct SourceFiles {
     path: PathBuf,
     files: [Option<File>; 4],
     sizes: FileSizes,
-    geometry: Geometry,
+    layout: BlockLayout,
     fingerprint: String,
 }
 
@@ -90,7 +92,7 @@ impl SourceFiles {
             }
             result => result.context("cannot lock the file")?,
         }
-        let geometry = check_database_file(&database_file, database_file.metadata()?.len())?;
+        let layout = check_database_file(&database_file, database_file.metadata()?.len())?;
         let mut files = [Some(database_file), None, None, None];
         for file in &FileId::ALL[1..] {
             let wal_path = get_file_path(&path, *file);
@@ -113,13 +115,13 @@ impl SourceFiles {
             path,
             files,
             sizes,
-            geometry,
+            layout,
             fingerprint,
         })
     }
 
     fn stream_pages(self: Arc<Self>, after_key: Option<PageKey>) -> SourcePages {
-        let (geometry, sizes) = (self.geometry, self.sizes);
+        let (geometry, sizes) = (self.layout.geometry, self.sizes);
         let keys = FileId::ALL.into_iter().flat_map(move |file| {
             let page_count = geometry.page_count(file, sizes[file].unwrap_or(0));
             (0..page_count).map(move |page_number| PageKey { file, page_number })
@@ -146,9 +148,10 @@ impl SourceFiles {
     }
 
     fn read_page(&self, key: PageKey) -> anyhow::Result<(PageKey, Bytes, Checksum)> {
-        let offset = self.geometry.page_offset(key);
+        let geometry = self.layout.geometry;
+        let offset = geometry.page_offset(key);
         let remaining_bytes = self.sizes[key.file].unwrap_or(0) - offset;
-        let mut page = vec![0; self.geometry.page_bytes(key).min(remaining_bytes as usize)];
+        let mut page = vec![0; geometry.page_bytes(key).min(remaining_bytes as usize)];
         let file = self.files[key.file as usize].as_ref();
         file.expect("only existing files have pages")
             .read_exact_at(&mut page, offset)
@@ -156,6 +159,11 @@ impl SourceFiles {
                 let path = get_file_path(&self.path, key.file);
                 format!("cannot read {} at offset {offset}", path.display())
             })?;
+        if key.file == FileId::Database {
+            let has_wal = self.sizes.total_bytes() > self.sizes[key.file].unwrap_or(0);
+            (self.layout.check_page(key, &page, has_wal))
+                .map_err(|error| ClientError::Rejected(error.to_string()))?;
+        }
         let checksum = Checksum::compute(&page);
         Ok((key, page.into(), checksum))
     }

@@ -11,7 +11,7 @@ mod node;
 mod recover;
 mod seal;
 mod snapshot;
-mod sql;
+pub mod sql;
 mod status;
 mod table;
 mod token;

@@ -2,17 +2,17 @@
 
 use anyhow::anyhow;
 use arrow::array::RecordBatch;
-use arrow::json::writer::{JsonArray, WriterBuilder};
-use arrow::util::display::FormatOptions;
-use arrow::util::pretty::pretty_format_batches_with_options;
 use arrow_flight::FlightDescriptor;
 use arrow_flight::decode::FlightRecordBatchStream;
 use arrow_flight::error::FlightError;
 use arrow_flight::flight_service_client::FlightServiceClient;
 use arrow_flight::sql::{CommandStatementQuery, ProstMessageExt};
 use axum::body::Body;
+use comfy_table::LineStyle;
+use comfy_table::presets::ASCII_FULL_CONDENSED;
 use futures::TryStreamExt;
 use pagelayer_rpc::http::COMMIT_SEQUENCE_HEADER;
+use pagelayer_values::{json, text};
 use prost::Message;
 use tonic::{Code, Status};
 
@@ -43,11 +43,34 @@ pub async fn run(context: &CommandContext, options: Options) -> anyhow::Result<(
         options.statement
     };
     let result = execute_with_retries(context, &sql, options.idempotency_key.as_deref()).await?;
-    print_line(&if context.is_json {
-        format_json(&result)?
+    let output = if context.is_json {
+        format_json(&result)
     } else {
-        format_text(&result)?
-    })
+        format_text(&result)
+    };
+    print_line(&output.map_err(|error| match result.commit_sequence {
+        Some(sequence) => error.context(format!(
+            "the write committed at sequence {sequence}, but its rows cannot be printed"
+        )),
+        None => error,
+    })?)
+}
+
+impl StatementResult {
+    /// The rows as text, with `NULL` for a missing value.
+    pub fn format_rows(&self) -> anyhow::Result<Vec<Vec<String>>> {
+        let mut rows = Vec::new();
+        for batch in &self.batches {
+            text::check_schema(batch.schema_ref())?;
+            for row_index in 0..batch.num_rows() {
+                let cells = text::format_row(batch, row_index)?.into_iter();
+                rows.push(Vec::from_iter(
+                    cells.map(|cell| cell.unwrap_or_else(|| "NULL".to_owned())),
+                ));
+            }
+        }
+        Ok(rows)
+    }
 }
 
 pub async fn execute_with_retries(
@@ -124,35 +147,33 @@ fn classify_error(status: Status) -> AttemptError {
 }
 
 fn format_json(result: &StatementResult) -> anyhow::Result<String> {
-    let mut writer = WriterBuilder::new()
-        .with_explicit_nulls(true)
-        .build::<_, JsonArray>(Vec::new());
-    result
-        .batches
-        .iter()
-        .try_for_each(|batch| writer.write(batch))?;
-    writer.finish()?;
     // The rows stay text, so that wide integers and decimals keep every digit.
-    let rows = String::from_utf8(writer.into_inner())?;
+    let mut chunks = Vec::new();
+    for batch in &result.batches {
+        json::check_schema(batch.schema_ref())?;
+        if batch.num_rows() > 0 {
+            chunks.push(json::format_rows(batch)?);
+        }
+    }
+    let rows = chunks.join(",");
     let (row_count, commit_sequence) = (
         serde_json::json!(result.row_count),
         serde_json::json!(result.commit_sequence),
     );
     Ok(format!(
-        r#"{{"rows":{rows},"row_count":{row_count},"commit_sequence":{commit_sequence}}}"#
+        r#"{{"rows":[{rows}],"row_count":{row_count},"commit_sequence":{commit_sequence}}}"#
     ))
 }
 
 fn format_text(result: &StatementResult) -> anyhow::Result<String> {
     let mut lines = Vec::new();
-    if !result.batches.is_empty() {
-        lines.push(
-            pretty_format_batches_with_options(
-                &result.batches,
-                &FormatOptions::new().with_null("NULL"),
-            )?
-            .to_string(),
-        );
+    if let Some(batch) = result.batches.first() {
+        let mut table = comfy_table::Table::new();
+        table
+            .load_style(ASCII_FULL_CONDENSED.header_separator(LineStyle::new('+', '-', '+', '+')))
+            .set_header(batch.schema_ref().fields().iter().map(|field| field.name()))
+            .add_rows(result.format_rows()?);
+        lines.push(table.to_string());
     }
     if let Some(commit_sequence) = result.commit_sequence {
         let changed_rows = result

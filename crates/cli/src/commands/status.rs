@@ -7,26 +7,33 @@ use crate::context::CommandContext;
 use crate::output::format_table;
 use crate::pin_report::format_pins;
 use crate::problems::format_problems;
+use crate::reader_versions::{ReaderVersions, collect_reader_versions, format_reader_versions};
 use crate::status_report::{NodeReport, StatusReport, collect_status};
 
 #[derive(serde::Serialize)]
 struct Report {
     #[serde(flatten)]
     status: StatusReport,
+    oldest_duckdb_versions: ReaderVersions,
     partitioning_hints: Vec<PartitioningHint>,
 }
 
 pub async fn run(context: &CommandContext) -> anyhow::Result<()> {
-    let (status, tables) = tokio::join!(
+    let (status, oldest_duckdb_versions, tables) = tokio::join!(
         collect_status(&context.cluster, &context.database_name),
+        collect_reader_versions(&context.cluster),
         try_list_tables(context)
     );
     let report = Report {
         status: status?,
+        oldest_duckdb_versions,
         partitioning_hints: create_hints(context, tables.unwrap_or_default()),
     };
     context.print_report(&report, || {
-        format_status(&report.status) + "\n" + &format_hints(&report.partitioning_hints)
+        format_status(&report.status)
+            + "\n"
+            + &format_reader_versions(&report.oldest_duckdb_versions)
+            + &format_hints(&report.partitioning_hints)
     })
 }
 

@@ -33,6 +33,7 @@ pub struct EngineOptions {
     #[arg(long, value_name = "COUNT")]
     pub engine_threads: Option<usize>,
     /// The oldest DuckDB release that can read a new database, such as v1.5.0 [default: v2.0.0].
+    /// DuckDB 1.5 cannot open a database of the default version, which triggers need.
     /// An existing or imported database keeps its version.
     #[arg(long, value_name = "VERSION")]
     pub storage_version: Option<String>,

@@ -22,7 +22,9 @@ type TableFilter = [Option<String>; 3];
 
 pub(super) async fn run_catalog_command(call: &Call, command: Command) -> Result<Rows, Status> {
     let batch = match command {
-        Command::CommandGetSqlInfo(command) => command.into_builder(&create_sql_info()?).build()?,
+        Command::CommandGetSqlInfo(command) => {
+            command.into_builder(&create_sql_info(call)?).build()?
+        }
         Command::CommandGetXdbcTypeInfo(command) => command
             .into_builder(&XdbcTypeInfoDataBuilder::new().build()?)
             .build()?,
@@ -104,7 +106,7 @@ pub(super) async fn run_catalog_command(call: &Call, command: Command) -> Result
     })
 }
 
-fn create_sql_info() -> Result<SqlInfoData, Status> {
+fn create_sql_info(call: &Call) -> Result<SqlInfoData, Status> {
     let mut builder = SqlInfoDataBuilder::new();
     builder.append(SqlInfo::FlightSqlServerName, "pagelayer");
     builder.append(SqlInfo::FlightSqlServerVersion, env!("CARGO_PKG_VERSION"));
@@ -118,6 +120,11 @@ fn create_sql_info() -> Result<SqlInfoData, Status> {
     );
     builder.append(SqlInfo::FlightSqlServerBulkIngestion, true);
     builder.append(SqlInfo::FlightSqlServerIngestTransactionsSupported, true);
+    // The answer of the JDBC driver's `supportsTransactions`.
+    builder.append(
+        SqlInfo::SqlTransactionsSupported,
+        call.java_client.is_none(),
+    );
     builder.append(SqlInfo::SqlDdlCatalog, false);
     builder.append(SqlInfo::SqlDdlSchema, true);
     builder.append(SqlInfo::SqlDdlTable, true);

@@ -5,6 +5,7 @@
 
 mod actions;
 mod catalog;
+mod jdbc;
 mod negotiation;
 mod session;
 mod statement;
@@ -48,6 +49,7 @@ pub fn create_router() -> axum::Router {
 
 /// What every handler needs from a request besides its message.
 struct Call {
+    java_client: Option<jdbc::JavaClient>,
     sequencer: Sequencer,
     client: Client,
     idempotency_key: Option<String>,
@@ -80,6 +82,7 @@ impl Call {
             .ok_or_else(|| Status::internal("the request has no sequencer"))?;
         Ok((
             Self {
+                java_client: jdbc::JavaClient::from_metadata(&metadata),
                 sequencer,
                 client,
                 idempotency_key,

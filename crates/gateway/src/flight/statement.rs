@@ -15,7 +15,7 @@ use super::session::ResultId;
 use super::ticket::Ticket;
 use super::transaction::decode_transaction_id;
 use super::{
-    Call, catalog, create_invalid_status, create_response, decode_command, encode_schema,
+    Call, catalog, create_invalid_status, create_response, decode_command, encode_schema, jdbc,
     negotiation,
 };
 use crate::sequencer::{Description, Outcome, TransactionId};
@@ -79,7 +79,16 @@ impl Statement {
         Ok(())
     }
 
+    /// Describes a statement that the client prepares.
     pub async fn describe(&self, call: &Call) -> Result<Description, Status> {
+        let description = self.analyze(call).await?;
+        match call.java_client {
+            Some(client) => client.adapt_description(description, self.transaction_id.is_some()),
+            None => Ok(description),
+        }
+    }
+
+    async fn analyze(&self, call: &Call) -> Result<Description, Status> {
         Ok(call
             .sequencer
             .describe(
@@ -102,14 +111,19 @@ impl Statement {
                 .map_err(create_invalid_status)?,
             (None, None) => Vec::new(),
         };
-        Ok(call
+        let context = call.create_context(self.transaction_id.map(TransactionId))?;
+        let parameters = match call.java_client {
+            Some(_) => jdbc::narrow_integers(parameters).map_err(create_invalid_status)?,
+            None => parameters,
+        };
+        let mut outcome = call
             .sequencer
-            .execute(
-                &call.create_context(self.transaction_id.map(TransactionId))?,
-                &self.sql,
-                parameters,
-            )
-            .await?)
+            .execute(&context, &self.sql, parameters)
+            .await?;
+        if call.java_client.is_some() {
+            outcome.rows = outcome.rows.map(jdbc::adapt_rows);
+        }
+        Ok(outcome)
     }
 }
 
@@ -175,7 +189,7 @@ pub(super) async fn get_flight_info(
 
 pub(super) async fn get_result_schema(call: &Call, command: Command) -> Result<SchemaRef, Status> {
     match get_query_statement(call, &command)? {
-        Some(statement) => Ok(statement.describe(call).await?.result_schema),
+        Some(statement) => Ok(statement.analyze(call).await?.result_schema),
         None => Ok(catalog::run_catalog_command(call, command).await?.schema),
     }
 }

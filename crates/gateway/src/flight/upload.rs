@@ -82,8 +82,12 @@ pub(super) async fn handle_upload(
             )));
         }
     };
+    // After a count of -1, the JDBC driver runs the statement again to get its rows.
+    let unknown_count = if call.java_client.is_some() { 0 } else { -1 };
     let result = DoPutUpdateResult {
-        record_count: outcome.row_count.map_or(-1, |count| count as i64),
+        record_count: outcome
+            .row_count
+            .map_or(unknown_count, |count| count as i64),
     };
     Ok(create_response(
         result.encode_to_vec().into(),

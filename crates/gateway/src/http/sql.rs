@@ -2,10 +2,13 @@
 
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, BooleanArray, Int64Array, NullArray, RecordBatch, StringArray};
+use arrow::array::{
+    ArrayRef, BooleanArray, Decimal128Array, Float64Array, Int64Array, NullArray, RecordBatch,
+    StringArray,
+};
+use arrow::datatypes::{Field, Schema};
 use arrow::error::ArrowError;
 use arrow::ipc::writer::StreamWriter;
-use arrow::json::writer::{JsonArray, WriterBuilder};
 use axum::Extension;
 use axum::body::Body;
 use axum::extract::rejection::StringRejection;
@@ -13,6 +16,7 @@ use axum::http::{HeaderMap, HeaderName, HeaderValue, header};
 use axum::response::Response;
 use futures::{StreamExt, TryStreamExt, stream};
 use pagelayer_rpc::http::COMMIT_SEQUENCE_HEADER;
+use pagelayer_values::json::{check_schema, format_rows};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
@@ -21,6 +25,8 @@ use crate::sequencer::{Outcome, RequestContext, Rows, Sequencer, SequencerError}
 
 const ARROW_STREAM_TYPE: &str = "application/vnd.apache.arrow.stream";
 const JSON_TYPE: &str = "application/json";
+/// A number with at most this many digits converts between DECIMAL and DOUBLE without loss.
+const MAX_EXACT_DIGIT_COUNT: usize = f64::DIGITS as usize;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -82,27 +88,57 @@ fn parse_json_request(body: &str) -> Result<(String, Vec<RecordBatch>), HttpErro
     if request.parameters.is_empty() {
         return Ok((request.sql, Vec::new()));
     }
-    let columns = request
-        .parameters
-        .iter()
-        .enumerate()
-        .map(|(index, raw_value)| {
-            let column: ArrayRef = match serde_json::from_str(raw_value.get()) {
-                Ok(Value::Null) => Arc::new(NullArray::new(1)),
-                Ok(Value::Bool(value)) => Arc::new(BooleanArray::from(vec![value])),
-                Ok(Value::Number(number)) if let Some(value) = number.as_i64() => {
-                    Arc::new(Int64Array::from(vec![value]))
-                }
-                Ok(Value::String(text)) => Arc::new(StringArray::from(vec![text])),
-                // DuckDB casts the text to the parameter's type.
-                _ => Arc::new(StringArray::from(vec![raw_value.get()])),
-            };
-            (index.to_string(), column)
-        });
-    Ok((
-        request.sql,
-        vec![RecordBatch::try_from_iter(columns).map_err(HttpError::invalid)?],
-    ))
+    let (fields, columns): (Vec<_>, Vec<_>) = (request.parameters.iter().enumerate())
+        .map(|(index, raw_value)| convert_parameter(index, raw_value.get()))
+        .collect::<Result<_, _>>()?;
+    let batch = RecordBatch::try_new(Arc::new(Schema::new(fields)), columns);
+    Ok((request.sql, vec![batch.map_err(HttpError::invalid)?]))
+}
+
+fn convert_parameter(index: usize, json_text: &str) -> Result<(Field, ArrayRef), HttpError> {
+    let value = serde_json::from_str(json_text)
+        .map_err(|error| HttpError::invalid(format!("parameter {}: {error}", index + 1)));
+    let is_nested = json_text.starts_with(['[', '{']);
+    let column: ArrayRef = match value {
+        _ if is_nested => Arc::new(StringArray::from(vec![json_text])),
+        _ if json_text.starts_with(|first: char| first == '-' || first.is_ascii_digit()) => {
+            convert_number(json_text)
+        }
+        Ok(Value::Bool(value)) => Arc::new(BooleanArray::from(vec![value])),
+        Ok(Value::String(text)) => Arc::new(StringArray::from(vec![text])),
+        Ok(_) => Arc::new(NullArray::new(1)),
+        Err(error) => return Err(error),
+    };
+    let mut field = Field::new(index.to_string(), column.data_type().clone(), true);
+    // DuckDB's cast from VARCHAR to a nested type would not decode JSON's escapes.
+    if is_nested {
+        let metadata = field.metadata_mut();
+        metadata.insert("ARROW:extension:name".to_owned(), "arrow.json".to_owned());
+    }
+    Ok((field, column))
+}
+
+/// Gives a number the type of the same SQL literal. A longer number stays text, which DuckDB casts
+/// to the parameter's type without an intermediate rounding.
+fn convert_number(text: &str) -> ArrayRef {
+    if let Ok(integer) = text.parse::<i64>() {
+        return Arc::new(Int64Array::from(vec![integer]));
+    }
+    let mantissa = text.split(['e', 'E']).next().unwrap_or(text);
+    let digit_count = mantissa.bytes().filter(u8::is_ascii_digit).count();
+    if digit_count <= MAX_EXACT_DIGIT_COUNT {
+        if let Some((integer, fraction)) = text.split_once('.')
+            && let Ok(digits) = format!("{integer}{fraction}").parse::<i128>()
+            && let Ok(decimal) = Decimal128Array::from(vec![digits])
+                .with_precision_and_scale(digit_count as u8, fraction.len() as i8)
+        {
+            return Arc::new(decimal);
+        }
+        if let Some(double) = text.parse::<f64>().ok().filter(|value| value.is_finite()) {
+            return Arc::new(Float64Array::from(vec![double]));
+        }
+    }
+    Arc::new(StringArray::from(vec![text]))
 }
 
 fn encode_arrow(rows: Rows) -> Result<Body, ArrowError> {
@@ -125,17 +161,6 @@ fn encode_arrow(rows: Rows) -> Result<Body, ArrowError> {
     )))
 }
 
-/// The objects of `batch`, separated by commas.
-fn encode_objects(batch: &RecordBatch) -> Result<Vec<u8>, ArrowError> {
-    let mut writer = WriterBuilder::new()
-        .with_explicit_nulls(true)
-        .build::<_, JsonArray>(Vec::new());
-    writer.write(batch)?;
-    writer.finish()?;
-    let array = writer.into_inner();
-    Ok(array[1..array.len() - 1].to_vec())
-}
-
 async fn encode_json(outcome: Outcome) -> Result<Body, HttpError> {
     let Outcome {
         rows,
@@ -151,17 +176,18 @@ async fn encode_json(outcome: Outcome) -> Result<Body, HttpError> {
     let mut chunks = rows
         .batches
         .try_filter(|batch| std::future::ready(batch.num_rows() > 0))
-        .map(|batch| Ok::<_, SequencerError>(encode_objects(&batch?)?));
+        .map(|batch| Ok::<_, SequencerError>(format_rows(&batch?)?.into_bytes()));
     // A type that has no JSON form fails here, while the status can still say so.
-    let first_chunk = chunks
-        .try_next()
-        .await
-        .map_err(|error| match commit_sequence {
-            Some(sequence) => SequencerError::Invalid(format!(
-                "the write committed at sequence {sequence}, but its rows cannot be sent: {error}"
-            )),
-            None => error,
-        })?;
+    let first_chunk = async {
+        check_schema(&rows.schema)?;
+        chunks.try_next().await
+    };
+    let first_chunk = first_chunk.await.map_err(|error| match commit_sequence {
+        Some(sequence) => SequencerError::Invalid(format!(
+            "the write committed at sequence {sequence}, but its rows cannot be sent: {error}"
+        )),
+        None => error,
+    })?;
     head.extend(first_chunk.unwrap_or_default());
     let later_chunks = chunks.map_ok(|chunk| [b",", &chunk[..]].concat());
     Ok(Body::from_stream(

@@ -33,6 +33,10 @@ pub struct Description {
     pub result_schema: SchemaRef,
     /// Whether the statement only reads.
     pub is_query: bool,
+    /// Whether it may change a table or a definition.
+    pub may_write: bool,
+    /// Whether it is known to return rows, also if their schema is not known yet.
+    pub returns_rows: bool,
 }
 
 /// A complete result. Reading it holds nothing in the engine.

@@ -53,6 +53,10 @@ impl State {
             Some(statement) => Description {
                 parameter_schema: statement.parameter_schema,
                 result_schema: statement.result_schema,
+                may_write: statement.analysis.writes_unknown_tables
+                    || !statement.analysis.written_tables.is_empty()
+                    || statement.analysis.kind == StatementKind::Definition,
+                returns_rows: statement.analysis.returns_rows,
                 is_query: statement.analysis.kind == StatementKind::Query
                     && !statement.analysis.writes_database,
             },
@@ -60,6 +64,8 @@ impl State {
                 parameter_schema: empty_schema.clone(),
                 result_schema: empty_schema,
                 is_query: false,
+                may_write: true,
+                returns_rows: false,
             },
         })
     }

@@ -1,0 +1,129 @@
+//! Rows as JSON objects. Numbers keep every digit, and a value without a JSON type is its text.
+
+use std::collections::BTreeSet;
+
+use arrow::array::{Array, ArrayRef, AsArray, RecordBatch};
+use arrow::datatypes::{DataType, Schema};
+use arrow::error::ArrowError;
+
+use crate::{create_column_error, text};
+
+/// Fails if a column has no JSON form, or the name of another column.
+pub fn check_schema(schema: &Schema) -> Result<(), ArrowError> {
+    let mut names = BTreeSet::new();
+    if let Some(field) = (schema.fields().iter()).find(|field| !names.insert(field.name())) {
+        let cause = "a JSON object cannot hold two columns of one name; rename one with AS";
+        return Err(create_column_error(
+            field,
+            ArrowError::CastError(cause.to_owned()),
+        ));
+    }
+    text::check_schema(schema)
+}
+
+/// The rows as objects, separated by commas. The schema must have passed [`check_schema`].
+pub fn format_rows(batch: &RecordBatch) -> Result<String, ArrowError> {
+    let mut output = String::new();
+    let columns = batch.schema_ref().fields().iter().zip(batch.columns());
+    write_items(
+        &mut output,
+        ["", ""],
+        0..batch.num_rows(),
+        |output, row_index| {
+            write_items(
+                output,
+                ["{", "}"],
+                columns.clone(),
+                |output, (field, column)| {
+                    write_member(output, field.name(), column, row_index)
+                        .map_err(|error| create_column_error(field, error))
+                },
+            )
+        },
+    )?;
+    Ok(output)
+}
+
+pub(crate) fn write_value(
+    output: &mut String,
+    array: &dyn Array,
+    index: usize,
+) -> Result<(), ArrowError> {
+    let mut write_list = |items: ArrayRef| {
+        write_items(output, ["[", "]"], 0..items.len(), |output, item_index| {
+            write_value(output, &items, item_index)
+        })
+    };
+    let is_valid = array.is_valid(index);
+    match array.data_type() {
+        DataType::List(_) if is_valid => write_list(array.as_list::<i32>().value(index)),
+        DataType::FixedSizeList(..) if is_valid => {
+            write_list(array.as_fixed_size_list().value(index))
+        }
+        DataType::Struct(fields) if is_valid => {
+            let members = fields.iter().zip(array.as_struct().columns());
+            write_items(output, ["{", "}"], members, |output, (field, column)| {
+                write_member(output, field.name(), column, index)
+            })
+        }
+        DataType::Map(..) if is_valid => {
+            let entries = array.as_map().value(index);
+            write_items(
+                output,
+                ["{", "}"],
+                0..entries.len(),
+                |output, entry_index| {
+                    let key =
+                        text::format_value(entries.column(0), entry_index)?.unwrap_or_default();
+                    write_member(output, &key, entries.column(1), entry_index)
+                },
+            )
+        }
+        DataType::Union(..) => write_value(output, &array.as_union().value(index), 0),
+        data_type => {
+            // NaN and the infinities do not end with a digit.
+            let is_literal = |text: &str| {
+                *data_type == DataType::Boolean
+                    || data_type.is_numeric() && text.ends_with(|last: char| last.is_ascii_digit())
+            };
+            match text::format_value(array, index)? {
+                None => output.push_str("null"),
+                Some(text) if is_literal(&text) => output.push_str(&text),
+                Some(text) => write_string(output, &text),
+            }
+            Ok(())
+        }
+    }
+}
+
+fn write_items<T>(
+    output: &mut String,
+    [opening, closing]: [&str; 2],
+    items: impl Iterator<Item = T>,
+    write_item: impl Fn(&mut String, T) -> Result<(), ArrowError>,
+) -> Result<(), ArrowError> {
+    output.push_str(opening);
+    for (item_index, item) in items.enumerate() {
+        if item_index > 0 {
+            output.push(',');
+        }
+        write_item(output, item)?;
+    }
+    output.push_str(closing);
+    Ok(())
+}
+
+fn write_member(
+    output: &mut String,
+    name: &str,
+    array: &dyn Array,
+    index: usize,
+) -> Result<(), ArrowError> {
+    write_string(output, name);
+    output.push(':');
+    write_value(output, array, index)
+}
+
+fn write_string(output: &mut String, text: &str) {
+    output.push_str(&serde_json::to_string(text).expect("every string has a JSON form"));
+}
