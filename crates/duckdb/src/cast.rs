@@ -10,8 +10,12 @@ use pagelayer_engine_protocol::columns::{check_not_null, match_columns};
 use pagelayer_engine_protocol::types::*;
 use serde_json::Value;
 
+use crate::normalize::{check_ranges, convert_rows, normalize_rows};
 use crate::{Connection, Input};
 
+/// Arrow holds the time of an INTERVAL in 64 bits of nanoseconds, and DuckDB's export wraps.
+const MAX_INTERVAL_HOURS: i64 = i64::MAX / 3_600_000_000_000;
+const INTERVAL_ERROR: &str = "Invalid Input Error: an INTERVAL has more hours than Arrow can hold";
 const MAX_QUOTED_CHARACTER_COUNT: usize = 200;
 
 /// A connection to the instance without a database file, which exports Arrow without loss.
@@ -42,6 +46,44 @@ impl Caster {
             && self.0.run(&sql).is_ok()
     }
 
+    pub fn get_memory_limit_bytes(&self) -> EngineResult<u64> {
+        let sql = "SELECT parse_formatted_bytes(current_setting('memory_limit'))";
+        let text = self.0.query_text(sql, &[])?.concat().pop().flatten();
+        text.unwrap_or_default()
+            .parse()
+            .map_err(EngineError::invalid)
+    }
+
+    /// Returns the values that an INSERT with `settings` would store, in the types of `get_schema`.
+    /// Fails with `ResourceExhausted` if the log cannot hold one of them.
+    pub fn cast_for_log(
+        &self,
+        table: &TableDefinition,
+        settings: Option<&CastSettings>,
+        batch: RecordBatch,
+    ) -> EngineResult<RecordBatch> {
+        let Some(CastSettings {
+            time_zone,
+            calendar,
+        }) = settings
+        else {
+            return self.cast_batch(table, batch, 0);
+        };
+        // The export names the connection's time zone in its types.
+        let schema = self.get_schema(table)?;
+        let (time_zone, calendar) = (quote_string(time_zone), quote_string(calendar));
+        let output = (self.0)
+            .run(&format!(
+                "SET SESSION TimeZone = {time_zone}; SET SESSION Calendar = {calendar}"
+            ))
+            .and_then(|_| self.cast_batch(table, batch, 0));
+        (self
+            .0
+            .run("SET SESSION TimeZone = 'UTC'; SET SESSION Calendar = 'gregorian'"))
+        .map_err(EngineError::fatal)?;
+        Ok(convert_rows(output?.into(), schema)?.batches.remove(0))
+    }
+
     /// Errors number the rows from `preceding_row_count + 1`.
     pub fn cast_batch(
         &self,
@@ -63,19 +105,26 @@ impl Caster {
                     )));
                 }
             };
-            expressions.push(create_cast(&expression, column));
+            expressions.push(create_checked_cast(&expression, column));
         }
         let input = Input::register(batch.clone().into())?;
         let output = self
             .select(&expressions, &input.to_sql())
             .map_err(|error| match error.kind {
-                EngineErrorKind::Invalid => self
+                EngineErrorKind::Invalid if error.message.starts_with(INTERVAL_ERROR) => {
+                    EngineError::new(EngineErrorKind::ResourceExhausted, error)
+                }
+                // The instance stores nothing and stays valid.
+                EngineErrorKind::Invalid | EngineErrorKind::Fatal => self
                     .find_invalid_value(table, &batch, preceding_row_count)
-                    .unwrap_or(error),
+                    .unwrap_or_else(|| EngineError::invalid(error)),
                 _ => error,
             })?;
         for (column, array) in table.columns.iter().zip(output.columns()) {
             check_not_null(&table.name, column, array, preceding_row_count)?;
+            // Importing the output again must not fail.
+            check_ranges(array)
+                .map_err(|error| EngineError::new(EngineErrorKind::ResourceExhausted, error))?;
         }
         Ok(output)
     }
@@ -141,7 +190,15 @@ impl Caster {
         let rows = self
             .0
             .query(&format!("SELECT {} FROM {source}", expressions.join(", ")))?;
-        pack_booleans(concat_batches(&rows.schema, &rows.batches)?)
+        let schema = rows.schema.clone();
+        let is_enum = |field: &&Field| matches!(field.data_type(), DataType::Dictionary(..));
+        if !schema.flattened_fields().iter().any(is_enum) {
+            return pack_booleans(concat_batches(&schema, &rows.batches)?);
+        }
+        // Each batch has all members of an ENUM, and concatenated dictionaries overflow their keys.
+        let rows = normalize_rows(rows)?;
+        let batch = concat_batches(&rows.schema, &rows.batches)?;
+        pack_booleans(convert_rows(batch.into(), schema)?.batches.remove(0))
     }
 }
 
@@ -172,6 +229,23 @@ fn create_cast(expression: &str, column: &ColumnDescription) -> String {
         column.duckdb_type,
         quote_identifier(&column.name)
     )
+}
+
+/// Like `create_cast`, and fails on the values that would not survive an export and an import.
+fn create_checked_cast(expression: &str, column: &ColumnDescription) -> String {
+    let value = format!("CAST({expression} AS {})", column.duckdb_type);
+    let value = match &column.duckdb_type[..] {
+        "INTERVAL" => {
+            let (_, message) = INTERVAL_ERROR.split_once(": ").expect("it has a prefix");
+            format!(
+                "CASE WHEN abs(hour({value})) >= {MAX_INTERVAL_HOURS} THEN error('{message}') ELSE {value} END"
+            )
+        }
+        // `Input` validates the text of a JSON column, which a cast to JSON does not always do.
+        "JSON" => format!("{value}::VARCHAR::JSON"),
+        _ => value,
+    };
+    format!("{value} AS {}", quote_identifier(&column.name))
 }
 
 fn is_literal(node: &Value) -> bool {

@@ -54,6 +54,20 @@ pub(super) fn get_name_parts(name: &Owned<_duckdb_v2_qname>) -> EngineResult<Vec
 impl Connection {
     /// The catalog, schema and name of a base table, as they were spelled at its creation.
     pub fn find_table(&self, table: &TableReference) -> EngineResult<Option<Vec<String>>> {
+        let Some(description) = self.describe_table(table)? else {
+            return Ok(None);
+        };
+        // SAFETY: the description is alive, and the name is owned.
+        unsafe {
+            let resolved_name = get!(duckdb_v2_table_description_get_qname(description.handle))?;
+            get_name_parts(&Owned::new(resolved_name, duckdb_v2_qname_destroy)).map(Some)
+        }
+    }
+
+    pub(super) fn describe_table(
+        &self,
+        table: &TableReference,
+    ) -> EngineResult<Option<Owned<_duckdb_v2_table_description>>> {
         let parts = [
             table.catalog.as_ref(),
             table.schema.as_ref(),
@@ -66,15 +80,16 @@ impl Connection {
                 get!(duckdb_v2_qname_create(parts.as_ptr(), parts.len() as u64))?,
                 duckdb_v2_qname_destroy,
             );
-            let description = match get!(duckdb_v2_connection_describe_table(
+            match get!(duckdb_v2_connection_describe_table(
                 self.as_raw(),
                 name.handle
             )) {
-                Err(error) if error.kind == EngineErrorKind::NotFound => return Ok(None),
-                description => Owned::new(description?, duckdb_v2_table_description_destroy),
-            };
-            let resolved_name = get!(duckdb_v2_table_description_get_qname(description.handle))?;
-            get_name_parts(&Owned::new(resolved_name, duckdb_v2_qname_destroy)).map(Some)
+                Err(error) if error.kind == EngineErrorKind::NotFound => Ok(None),
+                description => Ok(Some(Owned::new(
+                    description?,
+                    duckdb_v2_table_description_destroy,
+                ))),
+            }
         }
     }
 }

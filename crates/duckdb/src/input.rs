@@ -10,6 +10,7 @@ use pagelayer_engine_protocol::frame::Rows;
 use pagelayer_engine_protocol::types::{EngineError, EngineResult};
 use parking_lot::Mutex;
 
+use crate::map_extensions::restore_map_extensions;
 use crate::normalize::normalize_rows;
 
 pub(super) const SERIAL_FUNCTION_NAME: &str = "pagelayer_input";
@@ -65,7 +66,9 @@ impl Input {
             return Err(EngineError::invalid("the input has no columns"));
         }
         let id = NEXT_INPUT_ID.fetch_add(1, Ordering::Relaxed);
-        let input = Arc::new(split_rows(normalize_rows(rows)?));
+        let input = Arc::new(split_rows(normalize_rows(restore_map_extensions(
+            rows, None,
+        )?)?));
         let function_name = if input.parts.len() > 1 {
             PARALLEL_FUNCTION_NAME
         } else {
@@ -88,7 +91,9 @@ impl Input {
         if self.json_indexes.is_empty() {
             return scan;
         }
-        let create_cast = |index| format!("c{index}::VARCHAR::JSON AS c{index}");
+        // A user type can have either name.
+        let create_cast =
+            |index| format!("c{index}::system.main.text::system.main.json AS c{index}");
         let casts = Vec::from_iter(self.json_indexes.iter().map(create_cast));
         format!("(SELECT * REPLACE ({}) FROM {scan})", casts.join(", "))
     }

@@ -24,7 +24,9 @@ mod connection;
 mod error;
 mod input;
 mod instance;
+pub mod map_extensions;
 mod normalize;
+mod resolved_type;
 mod result;
 mod scan;
 mod statement;
@@ -38,6 +40,7 @@ pub use connection::{Connection, InterruptHandle, Parameters};
 pub use input::Input;
 pub use instance::Instance;
 use libduckdb_sys::v2::{DUCKDB_V2_ERROR, duckdb_v2_str};
+pub use resolved_type::{ResolvedType, TypeId};
 pub use result::QueryResult;
 pub use statement::{Signature, Statement, StatementType, Token, TokenType};
 

@@ -21,7 +21,11 @@ pub fn normalize_rows(rows: Rows) -> EngineResult<Rows> {
     if fields[..] == rows.schema.fields()[..] {
         return Ok(rows);
     }
-    let schema = Arc::new(Schema::new(fields));
+    convert_rows(rows, Arc::new(Schema::new(fields)))
+}
+
+/// Gives the same values the types of `schema`.
+pub fn convert_rows(rows: Rows, schema: SchemaRef) -> EngineResult<Rows> {
     let mut batches = Vec::new();
     for batch in &rows.batches {
         let columns = batch
@@ -70,7 +74,7 @@ fn create_column_error(field: &Field, error: ArrowError) -> EngineError {
 
 /// Refuses the values that an Arrow array can hold but its type forbids. DuckDB would silently
 /// truncate such a decimal, and store such a time.
-fn check_ranges(array: &dyn Array) -> Result<(), ArrowError> {
+pub fn check_ranges(array: &dyn Array) -> Result<(), ArrowError> {
     fn check_decimals<T: DecimalType>(array: &dyn Array, precision: u8) -> Result<(), ArrowError> {
         array
             .as_primitive::<T>()

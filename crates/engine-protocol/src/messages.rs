@@ -61,7 +61,7 @@ pub enum Request {
     /// The schema.
     CreateTable(TableReference, CreateMode),
     /// One batch.
-    CastBatch(TableDefinition),
+    CastBatch(TableDefinition, Option<CastSettings>),
     Checkpoint,
     RollPartitions,
     MergePartitions {

@@ -274,6 +274,16 @@ pub struct TableDefinition {
     pub has_generated_columns: bool,
     pub has_non_constant_defaults: bool,
     pub has_triggers: bool,
+    /// The largest mean row size of an append that the engine can apply within its memory limit.
+    /// 0 if the table has too many columns for that, or one whose type the log does not preserve.
+    pub max_append_row_bytes: u64,
+}
+
+/// The settings of a session on which casts depend, if they are not the defaults.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CastSettings {
+    pub time_zone: String,
+    pub calendar: String,
 }
 
 impl TableDefinition {
@@ -288,20 +298,23 @@ impl TableDefinition {
             has_generated_columns: false,
             has_non_constant_defaults: false,
             has_triggers: false,
+            max_append_row_bytes: 0,
         }
     }
 
-    /// Whether nothing can reject rows of the right types that respect NOT NULL.
     pub fn supports_append_path(&self) -> bool {
+        self.has_only_columns() && self.max_append_row_bytes > 0
+    }
+
+    /// Whether the table is stored, and has no rule for its rows but NOT NULL and constant defaults.
+    pub fn has_only_columns(&self) -> bool {
         !(self.name.is_temporary()
             || self.has_keys
             || self.has_checks
             || self.has_indexes
             || self.has_generated_columns
             || self.has_non_constant_defaults
-            || self.has_triggers
-            // Arrow cannot tell a NULL union from one whose member is NULL.
-            || self.columns.iter().any(|column| column.duckdb_type.contains("UNION(")))
+            || self.has_triggers)
     }
 }
 

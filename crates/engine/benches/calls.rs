@@ -77,7 +77,12 @@ async fn main() -> EngineResult<()> {
         .collect();
 
     measure("cast 1,250 rows in the gateway", 1000, async || {
-        drop(engine.cast_batch(&table, batches[1].clone()).await.unwrap())
+        drop(
+            engine
+                .cast_batch(&table, None, batches[1].clone())
+                .await
+                .unwrap(),
+        )
     })
     .await;
     let other_types = connection
@@ -89,7 +94,7 @@ async fn main() -> EngineResult<()> {
     measure("cast 1,250 rows in the engine", 200, async || {
         drop(
             engine
-                .cast_batch(&table, other_types[0].clone())
+                .cast_batch(&table, None, other_types[0].clone())
                 .await
                 .unwrap(),
         )

@@ -80,6 +80,9 @@ impl BulkInsert {
             Some(index) => head[index + 1..].iter().step_by(2).map(unquote).collect(),
             None => Vec::from_iter(definition.columns.iter().map(|column| column.name.clone())),
         };
+        if !resolves_types(connection, &definition) {
+            return Ok(None);
+        }
         // In a SELECT, `excluded` would otherwise have the parameters' types.
         let create_cast = |name: &String| {
             let is_equal = |other: &String| other.eq_ignore_ascii_case(name);
@@ -147,6 +150,18 @@ impl BulkInsert {
         let take_rows = |indexes| Ok(take_record_batch(parameters, &UInt64Array::from(indexes))?);
         row_indexes.into_iter().map(take_rows).collect()
     }
+}
+
+/// Whether each column's type, as SQL, names that type here. A user type can hide a built-in one.
+fn resolves_types(connection: &Connection, table: &TableDefinition) -> bool {
+    let types = || table.columns.iter().map(|column| &column.duckdb_type);
+    let casts = Vec::from_iter(types().map(|name| format!("CAST(NULL AS {name})")));
+    let signature = connection
+        .parse_one(&format!("SELECT {}", casts.join(", ")))
+        .and_then(|statement| connection.bind(&statement));
+    (signature.ok().flatten()).is_some_and(|signature| {
+        types().eq(signature.columns.iter().map(|column| &column.duckdb_type))
+    })
 }
 
 /// The tokens around `VALUES (?, ...)`, if that lists each parameter in order and nothing else in

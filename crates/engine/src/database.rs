@@ -80,7 +80,7 @@ fn open_file(
     if let Some(version) = storage_version.filter(|_| !database_file.exists()) {
         attach_options.push(("storage_version", version));
     }
-    let mut instance = create_instance(settings)?;
+    let mut instance = create_instance(settings, &[])?;
     let name = convert_path(Path::new(database_file.file_stem().unwrap_or_default()))?;
     let name = name.rsplit(CATALOG_NAME_SEPARATOR).next().unwrap_or(name);
     instance.attach(name, convert_path(database_file)?, &attach_options)?;
@@ -91,14 +91,18 @@ fn open_file(
 
 /// An instance without a database file, which exports Arrow without loss.
 pub fn create_memory_instance(settings: &InstanceSettings) -> EngineResult<Instance> {
-    let mut instance = create_instance(settings)?;
+    // It stores nothing, so an internal error of one query cannot harm the next.
+    let mut instance = create_instance(settings, &[("disable_database_invalidation", "true")])?;
     instance.attach("memory", ":memory:", &[])?;
     instance.connect()?.run("SET GLOBAL arrow_lossless_conversion = true; SET GLOBAL enable_external_file_cache = false")?;
-    lock_instance(&instance, &[STREAMING_SETTING])?;
+    lock_instance(&instance, &[STREAMING_SETTING, "timezone", "calendar"])?;
     Ok(instance)
 }
 
-fn create_instance(settings: &InstanceSettings) -> EngineResult<Instance> {
+fn create_instance(
+    settings: &InstanceSettings,
+    extra_options: &[(&str, &str)],
+) -> EngineResult<Instance> {
     let mut options = vec![
         (
             "memory_limit",
@@ -109,6 +113,9 @@ fn create_instance(settings: &InstanceSettings) -> EngineResult<Instance> {
             convert_path(&settings.spill_directory)?.to_owned(),
         ),
         ("checkpoint_threshold", "1000TB".to_owned()),
+        // Shredding makes a column of each distinct key, so a checkpoint of valid rows could exceed
+        // any memory limit. It would make scans of one key faster (journal/append-types.md).
+        ("variant_minimum_shredding_size", "-1".to_owned()),
         ("autoinstall_known_extensions", "false".to_owned()),
         ("autoload_known_extensions", "false".to_owned()),
         ("allow_persistent_secrets", "false".to_owned()),
@@ -118,6 +125,7 @@ fn create_instance(settings: &InstanceSettings) -> EngineResult<Instance> {
             .thread_count
             .map(|count| ("threads", count.to_string())),
     );
+    options.extend((extra_options.iter()).map(|(name, value)| (*name, (*value).to_owned())));
     let instance = Instance::create(&options)?;
     // Casts must not depend on the host that runs the gateway.
     instance.connect()?.run(

@@ -2,6 +2,7 @@
 //!
 //! It ends only by `_exit` or a signal, so DuckDB never runs its shutdown code against the volume.
 
+mod append_types;
 mod bulk_insert;
 mod checkpoint_threads;
 mod database;

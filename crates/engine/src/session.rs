@@ -69,14 +69,14 @@ impl Session {
     ) -> EngineResult<(Reply, Vec<Rows>)> {
         let reopener = &self.database.reopener;
         if self.database_use.is_none()
-            && !matches!(request, Request::CastBatch(_) | Request::Checkpoint)
+            && !matches!(request, Request::CastBatch(..) | Request::Checkpoint)
         {
             self.database_use = Some(reopener.start_use());
         }
         let only_counts = matches!(request, Request::Staging(StagingCommand::CountRows { .. }));
         let is_begin = matches!(request, Request::Begin);
         self.is_in_transaction &= !matches!(request, Request::Commit | Request::Rollback);
-        let _call = (!matches!(request, Request::Checkpoint | Request::CastBatch(_)))
+        let _call = (!matches!(request, Request::Checkpoint | Request::CastBatch(..)))
             .then(|| self.database.checkpoint_threads.start_call());
         let result = self.dispatch(request, rows);
         self.is_in_transaction |= is_begin && result.is_ok();
@@ -173,9 +173,10 @@ impl Session {
                 self.run_atomically(|| tables::create_table(connection, &table, schema, mode))?;
                 Reply::Done
             }
-            Request::CastBatch(table) => {
+            Request::CastBatch(table, settings) => {
                 for batch in require_rows(rows)?.batches {
-                    streams.push(self.caster.cast_batch(&table, batch, 0)?.into());
+                    let batch = self.caster.cast_for_log(&table, settings.as_ref(), batch)?;
+                    streams.push(batch.into());
                 }
                 Reply::Done
             }
@@ -357,7 +358,7 @@ impl Session {
 
     fn append_rows(&self, table: &TableName, rows: Rows) -> EngineResult<u64> {
         let batches = rows.batches.clone();
-        tables::append_rows(&self.connection, table, rows).map_err(|error| {
+        tables::append_rows(&self.connection, &self.caster, table, rows).map_err(|error| {
             // DuckDB's error names no column, and it has aborted this connection's transaction.
             let find_invalid_value = || {
                 let connection = self.database.instance.connect().ok()?;

@@ -75,7 +75,7 @@ fn count_needed_rows(
         return Ok((!definition.has_non_constant_defaults).then_some(0));
     }
     let hides_row_id = |column: &ColumnDescription| column.name.eq_ignore_ascii_case("rowid");
-    if !definition.supports_append_path()
+    if !definition.has_only_columns()
         || definition.columns.iter().any(hides_row_id)
         || has_dependencies(connection, table)?
     {

@@ -5,7 +5,9 @@ use pagelayer_engine_protocol::columns::create_duplicate_error;
 use pagelayer_engine_protocol::frame::Rows;
 use pagelayer_engine_protocol::types::*;
 
+use crate::append_types::get_max_row_bytes;
 use crate::cast::Caster;
+use crate::duckdb::map_extensions::{has_map, restore_map_extensions};
 use crate::duckdb::{Connection, Input};
 use crate::guard::{create_table_name, resolve_view};
 use crate::partition::{self, PartitionedTable};
@@ -102,11 +104,32 @@ pub fn describe_table(
         .columns
         .iter()
         .all(|column| caster.has_constant_default(column));
-    let schema = caster.get_schema(&definition)?;
+    let base_table = TableName::new(&path[0], &path[1], &path[2]).to_reference();
+    definition.max_append_row_bytes = get_max_row_bytes(
+        &connection.get_column_types(&base_table)?,
+        caster.get_memory_limit_bytes()?,
+    );
+    let schema = match caster.get_schema(&definition) {
+        // The name of a user type means nothing outside its database.
+        Err(_) if definition.max_append_row_bytes == 0 => {
+            let names = definition
+                .columns
+                .iter()
+                .map(|column| quote_identifier(&column.name));
+            let names = Vec::from_iter(names).join(", ");
+            connection
+                .query(&format!(
+                    "SELECT {names} FROM {} LIMIT 0",
+                    base_table.to_sql()
+                ))?
+                .schema
+        }
+        schema => schema?,
+    };
     Ok(Some((definition, schema)))
 }
 
-/// All but `has_non_constant_defaults`. It has no columns if the table was dropped meanwhile.
+/// All but `has_non_constant_defaults` and `max_append_row_bytes`. It has no columns if the table was dropped meanwhile.
 pub fn read_definition(connection: &Connection, path: &[String]) -> EngineResult<TableDefinition> {
     let name = TableName::new(&path[0], &path[1], &path[2]);
     // One statement, so that all parts come from one version of the catalog.
@@ -219,7 +242,17 @@ pub fn find_insert_target(
     Ok(table)
 }
 
-pub fn append_rows(connection: &Connection, name: &TableName, rows: Rows) -> EngineResult<u64> {
+pub fn append_rows(
+    connection: &Connection,
+    caster: &Caster,
+    name: &TableName,
+    mut rows: Rows,
+) -> EngineResult<u64> {
+    if has_map(&rows.schema)
+        && let Some((_, schema)) = describe_table(connection, caster, &name.to_reference())?
+    {
+        rows = restore_map_extensions(rows, Some(&schema))?;
+    }
     let column_list = get_column_names(&rows.schema)?.join(", ");
     let input = Input::register(rows)?;
     let table = find_insert_target(connection, name)?;

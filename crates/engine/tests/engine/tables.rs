@@ -85,7 +85,7 @@ async fn casts_match_columns_by_name_and_fill_in_defaults() {
     ]);
     let cast_batch = fixture
         .engine
-        .cast_batch(&table, batch.clone())
+        .cast_batch(&table, None, batch.clone())
         .await
         .unwrap();
     assert_eq!(cast_batch.schema(), table.schema);
@@ -115,7 +115,10 @@ async fn casts_match_columns_by_name_and_fill_in_defaults() {
     fixture.engine.kill();
     fixture.engine.wait_for_exit().await;
     assert_eq!(
-        fixture.engine.cast_batch(&table, cast_batch.clone()).await,
+        fixture
+            .engine
+            .cast_batch(&table, None, cast_batch.clone())
+            .await,
         Ok(cast_batch)
     );
 }
@@ -170,7 +173,7 @@ async fn a_failed_cast_names_the_column_and_the_value() {
     ] {
         let message = fixture
             .engine
-            .cast_batch(&table, batch)
+            .cast_batch(&table, None, batch)
             .await
             .unwrap_err()
             .message;
@@ -220,8 +223,8 @@ async fn every_duckdb_type_survives_a_cast_and_an_append() {
                 ))
                 .await
                 .ok();
-            let batch = fixture.engine.cast_batch(&table, text_batch).await?;
-            let batch = fixture.engine.cast_batch(&table, batch).await?;
+            let batch = fixture.engine.cast_batch(&table, None, text_batch).await?;
+            let batch = fixture.engine.cast_batch(&table, None, batch).await?;
             fixture
                 .connection
                 .append(&table.definition.name, vec![batch])

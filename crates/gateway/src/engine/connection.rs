@@ -4,6 +4,7 @@ use std::io::{self, IoSlice};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use arrow::array::AsArray;
 use pagelayer_engine_protocol::frame::{Frame, Rows, decode_frame};
 use pagelayer_engine_protocol::messages::{ControlMessage, Reply, Request};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
@@ -258,6 +259,23 @@ impl EngineConnection for ProcessConnection {
             Reply::Name(name) => Ok(name),
             reply => Err(create_reply_error(reply)),
         }
+    }
+
+    async fn get_cast_settings(&mut self) -> EngineResult<Option<CastSettings>> {
+        let sql = "SELECT system.main.current_setting('TimeZone'), system.main.current_setting('Calendar')";
+        let batches = self.execute_trusted(sql, None).await?;
+        let [time_zone, calendar] = [0, 1].map(|index| {
+            batches[0]
+                .column(index)
+                .as_string::<i32>()
+                .value(0)
+                .to_owned()
+        });
+        let is_default = time_zone == "UTC" && calendar == "gregorian";
+        Ok((!is_default).then_some(CastSettings {
+            time_zone,
+            calendar,
+        }))
     }
 
     async fn checkpoint(&mut self) -> EngineResult<CheckpointOutcome> {

@@ -96,9 +96,11 @@ pub trait Engine: Send + Sync + 'static {
     /// Converts `batch` to exactly `table.schema`: matches columns by name, casts them, fills in
     /// constant defaults and checks NOT NULL. If the table supports the append path, appending
     /// the result cannot fail. Never waits for a checkpoint, a commit or the database file.
+    /// Fails with `ResourceExhausted` if the values are valid, but the schema cannot hold them.
     async fn cast_batch(
         &self,
         table: &TableDescription,
+        settings: Option<&CastSettings>,
         batch: RecordBatch,
     ) -> EngineResult<RecordBatch>;
 
@@ -187,6 +189,11 @@ pub trait EngineConnection: Send + 'static {
 
     /// The name that `table` has if it exists, or would have once created.
     async fn resolve_table(&mut self, table: &TableReference) -> EngineResult<TableName>;
+
+    /// `None` if the connection has the default settings.
+    async fn get_cast_settings(&mut self) -> EngineResult<Option<CastSettings>> {
+        Ok(None)
+    }
 
     /// Runs CHECKPOINT. The connection must have no open transaction.
     async fn checkpoint(&mut self) -> EngineResult<CheckpointOutcome>;

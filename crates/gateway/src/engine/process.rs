@@ -346,6 +346,7 @@ impl Engine for EngineProcess {
     async fn cast_batch(
         &self,
         table: &TableDescription,
+        settings: Option<&CastSettings>,
         batch: RecordBatch,
     ) -> EngineResult<RecordBatch> {
         if let Some(batch) = cast_locally(table, &batch)? {
@@ -354,7 +355,10 @@ impl Engine for EngineProcess {
         metrics::counter!("pagelayer_gateway_engine_casts_total").increment(1);
         let _permit = self.cast_permits.acquire().await;
         let output = self
-            .call_on_idle_connection(Request::CastBatch(table.definition.clone()), Some(batch))
+            .call_on_idle_connection(
+                Request::CastBatch(table.definition.clone(), settings.cloned()),
+                Some(batch),
+            )
             .await?;
         let output = output
             .ok_or_else(|| EngineError::fatal("the engine answered a cast without a batch"))?;

@@ -38,6 +38,15 @@ pub(super) async fn handle_upload(
         .take()
         .ok_or_else(|| Status::invalid_argument("the first DoPut message has no descriptor"))?;
     let messages = stream::iter([Ok(first_message)]).chain(messages.map_err(FlightError::from));
+    let messages = messages.and_then(|message| {
+        let checked =
+            crate::sequencer::check_decompressed_size(&message.data_header, &message.data_body);
+        future::ready(
+            checked
+                .map(|()| message)
+                .map_err(|error| FlightError::ProtocolError(error.to_string())),
+        )
+    });
     // A message with only a descriptor or application metadata has no IPC header.
     let decoder = FlightDataDecoder::new(
         messages.try_filter(|message| future::ready(!message.data_header.is_empty())),

@@ -89,47 +89,88 @@ impl State {
                 work.push((queue.table, appends));
             }
         }
-        let progress: Vec<_> = work
+        let positions = work
             .iter()
-            .map(|(table, appends)| (table.clone(), appends[appends.len() - 1].position))
-            .collect();
-        let Some(newest_position) = progress.iter().map(|(_, position)| *position).max() else {
+            .map(|(_, appends)| appends[appends.len() - 1].position);
+        let Some(newest_position) = positions.max() else {
             return Ok(());
         };
         // The backlog's limit then also bounds the bytes that wait for the log.
         self.store.wait_until_durable(newest_position).await?;
-        let _step = self.start_engine_step();
-        for attempt in 1.. {
-            match self.commit_appends(&work, &progress).await {
-                Ok(()) => break,
-                Err(
-                    error @ (SequencerError::Conflict(_) | SequencerError::ResourceExhausted(_)),
-                ) if attempt < MAX_ATTEMPTS => {
-                    tracing::warn!(%error, attempt, "retrying acknowledged appends");
-                    tokio::time::sleep(RETRY_DELAY).await;
-                }
-                Err(error) => return Err(self.reject_appends(&work, &error)),
-            }
-        }
-        for (table, position) in &progress {
-            self.backlog.remove_applied(table, *position);
+        let work = Vec::from_iter(work.iter().map(|(table, appends)| (table, &appends[..])));
+        let Some(error) = self.try_commit_appends(&work, true).await? else {
+            return Ok(());
+        };
+        tracing::warn!(%error, "applying acknowledged appends in smaller transactions");
+        for (table, appends) in work {
+            self.apply_in_steps(table, appends).await?;
         }
         Ok(())
     }
 
+    /// Halves the transaction after each failure, down to one append, which fits in memory (I14).
+    async fn apply_in_steps(&self, table: &TableName, mut appends: &[PendingAppend]) -> Result<()> {
+        let (mut step_length, mut attempt) = (appends.len(), 1);
+        while !appends.is_empty() {
+            let (step, rest) = appends.split_at(step_length.min(appends.len()));
+            let lock = self.row_group_writer.low_memory_lock.lock().await;
+            let error = self.try_commit_appends(&[(table, step)], false).await?;
+            drop(lock);
+            match error {
+                None => (appends, step_length, attempt) = (rest, step.len() * 2, 1),
+                Some(error) if attempt == MAX_ATTEMPTS => {
+                    return Err(self.reject_appends(&[(table, step)], &error));
+                }
+                Some(error) => {
+                    tracing::warn!(%error, %table, attempt, "retrying acknowledged appends");
+                    (step_length, attempt) = (step.len().div_ceil(2), attempt + 1);
+                    tokio::time::sleep(RETRY_DELAY).await;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the error of an attempt that may be repeated. Any other error ends the term.
+    async fn try_commit_appends(
+        &self,
+        work: &[(&TableName, &[PendingAppend])],
+        rewrites_tails: bool,
+    ) -> Result<Option<SequencerError>> {
+        let progress: Vec<_> = work
+            .iter()
+            .map(|&(table, appends)| (table.clone(), appends[appends.len() - 1].position))
+            .collect();
+        let _step = self.start_engine_step();
+        match self.commit_appends(work, &progress, rewrites_tails).await {
+            Ok(()) => {}
+            // DuckDB reports a commit that runs out of memory as a conflict.
+            Err(error @ (SequencerError::Conflict(_) | SequencerError::ResourceExhausted(_))) => {
+                return Ok(Some(error));
+            }
+            Err(error) => return Err(self.reject_appends(work, &error)),
+        }
+        for (table, position) in &progress {
+            self.backlog.remove_applied(table, *position);
+        }
+        Ok(None)
+    }
+
     async fn commit_appends(
         &self,
-        work: &[(TableName, Vec<PendingAppend>)],
+        work: &[(&TableName, &[PendingAppend])],
         progress: &[(TableName, CommitSequence)],
+        rewrites_tails: bool,
     ) -> Result<()> {
         let mut connection = self.connections.acquire().await?;
         connection.begin().await?;
         for (table, appends) in work {
-            self.send_appends(&mut *connection, table, appends).await?;
+            self.send_appends(&mut *connection, table, appends, rewrites_tails)
+                .await?;
         }
         let keys: Vec<_> = work
             .iter()
-            .flat_map(|(_, appends)| appends)
+            .flat_map(|(_, appends)| *appends)
             .filter_map(|append| {
                 Some(CommittedKey {
                     record: append.key?,
@@ -152,6 +193,7 @@ impl State {
         connection: &mut dyn EngineConnection,
         table: &TableName,
         appends: &[PendingAppend],
+        rewrites_tail: bool,
     ) -> Result<()> {
         let mut chunks = vec![Vec::new()];
         let mut chunk_bytes = 0;
@@ -176,7 +218,7 @@ impl State {
         let row_count: u64 = appends.iter().map(|append| append.row_count).sum();
         let tail_row_count = self.backlog.get_tail_row_count(table);
         let mut rewritten_count = 0;
-        if tail_row_count > 0 && tail_row_count + row_count >= ROW_GROUP_ROWS {
+        if rewrites_tail && tail_row_count > 0 && tail_row_count + row_count >= ROW_GROUP_ROWS {
             rewritten_count = connection.rewrite_last_rows(table, tail_row_count).await?;
         }
         let chunks = stream::iter(chunks).map(decode_chunk).buffered(4).boxed();

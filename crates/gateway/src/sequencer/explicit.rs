@@ -10,18 +10,17 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use super::cancellation::Cancellation;
+use super::fingerprint::hash_operation;
 use super::footprint::Footprint;
 use super::operation::{Load, Operation};
 use super::session::{ConnectionLease, WeakSession};
 use super::state::{KeyCheck, State};
 use super::transaction::Transaction;
-use super::{IngestMode, Outcome, Result, SequencerError, Session, TransactionId};
+use super::{Outcome, Result, SequencerError, Session, TransactionId};
 
 /// Beyond this, the oldest transaction that holds nothing is forgotten.
 const MAX_TRANSACTIONS: usize = 16_384;
 const MAX_DEFERRED_LOADS: usize = 4096;
-/// A larger deferred load is checked against its table only at the commit.
-const MAX_CHECKED_LOAD_BYTES: u64 = 16 << 20;
 
 enum Phase {
     /// Its table references are valid on every connection.
@@ -33,6 +32,8 @@ enum Phase {
 struct Entry {
     phase: Phase,
     row_count: u64,
+    /// Covers its operations other than queries, if there are any.
+    values_hash: Option<u64>,
     /// The session of its last request.
     session: Option<WeakSession>,
     last_used_at: Instant,
@@ -90,6 +91,7 @@ impl State {
         let entry = Entry {
             phase: Phase::Deferred(Vec::new()),
             row_count: 0,
+            values_hash: None,
             session: None,
             last_used_at: Instant::now(),
         };
@@ -129,10 +131,14 @@ impl State {
         let mut total = Outcome::default();
         let work = async {
             for operation in operations {
-                total.append(
-                    self.run_operation(&mut entry, session, operation, cancellation)
-                        .await?,
-                );
+                let values_hash = hash_operation(entry.values_hash, &operation)?;
+                let outcome = self
+                    .run_operation(&mut entry, session, operation, cancellation)
+                    .await?;
+                if outcome.row_count.is_some() {
+                    entry.values_hash = Some(values_hash);
+                }
+                total.append(outcome);
             }
             Ok(())
         };
@@ -176,26 +182,6 @@ impl State {
             }
         }
         self.run_in_open(entry, &operation, cancellation).await
-    }
-
-    /// Returns whether `load` can wait for the commit, and if so checks it and qualifies its table.
-    async fn prepare_deferral(
-        self: &Arc<Self>,
-        session: &Session,
-        load: &mut Load,
-    ) -> Result<bool> {
-        if !matches!(load.mode, IngestMode::Append | IngestMode::CreateAppend) {
-            return Ok(false);
-        }
-        let table = self.qualify_table(session, &load.table).await?;
-        let Some((description, _)) = self.lock_appendable_table(&table).await? else {
-            return Ok(false);
-        };
-        if load.rows.size_bytes() <= MAX_CHECKED_LOAD_BYTES {
-            self.cast_rows(&description, load).await?;
-        }
-        load.table = description.definition.name.to_reference();
-        Ok(true)
     }
 
     async fn open_transaction(
@@ -286,7 +272,17 @@ impl State {
         key: Option<&str>,
         cancellation: &Cancellation,
     ) -> Result<Outcome> {
-        let claim = match cancellation.run(self.check_key(key, "commit")).await?? {
+        // The retry of a commit may name a transaction that has ended, or that has failed on the
+        // rows of the first attempt.
+        let mut values_hash = None;
+        if let (Some(_), Ok((entry, _))) = (key, self.transactions.get(id)) {
+            let entry = cancellation.run(entry.lock()).await?;
+            values_hash = entry.values_hash.filter(|_| entry.holds_resources());
+        }
+        let claim = match cancellation
+            .run(self.check_key(key, "commit", values_hash))
+            .await??
+        {
             KeyCheck::New(claim) => claim,
             KeyCheck::Duplicate(outcome) => {
                 self.rollback_transaction(id).await;
@@ -334,7 +330,10 @@ impl State {
         key: &str,
         cancellation: &Cancellation,
     ) -> Result<Outcome> {
-        let claim = match cancellation.run(self.check_key(Some(key), "key")).await?? {
+        let claim = match cancellation
+            .run(self.check_key(Some(key), "key", None))
+            .await??
+        {
             KeyCheck::New(claim) => claim,
             KeyCheck::Duplicate(outcome) => return Ok(outcome),
         };

@@ -1,17 +1,22 @@
 //! Ingest: spools the client's stream, then commits it through the append path if it can.
 //!
 //! An append is cast and logged under its table's insert lock, so no barrier separates the table
-//! that it was checked against from the table that it is applied to (I5).
+//! that it was checked against from the table that it is applied to (I5). The log holds final
+//! values, cast with the session's settings, and only those that the engine can apply (I14).
 
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
 use bytes::Bytes;
+use futures::{StreamExt, stream};
 
 use super::autocommit::Request;
 use super::backlog::PendingAppend;
+use super::decoded_size::{get_decoded_bytes, get_min_cell_bytes};
+use super::fingerprint::hash_operation;
 use super::footprint::TableSet;
+use super::input::prepare_rows;
 use super::keys::{CommittedKey, KeyClaim};
 use super::locks::{LockMode, TableLock};
 use super::operation::{Load, Operation};
@@ -21,7 +26,7 @@ use super::state::{KeyCheck, State};
 use super::{
     BatchStream, IngestMode, IngestTarget, Outcome, RequestContext, Result, SequencerError, Session,
 };
-use crate::engine::{TableDescription, TableReference};
+use crate::engine::{CastSettings, EngineErrorKind, TableDescription, TableReference};
 use crate::store::{MAX_RECORD_BYTES, SequencerRecord};
 
 /// A larger ingest takes the statement path, where it does not delay the log's other records.
@@ -40,7 +45,11 @@ impl State {
         self.check_writable()?;
         let table = create_table_reference(&target)?;
         let mut spool = Spool::new(&self.spool_space, schema);
-        spool.extend(batches).await?;
+        // A transaction's key arrives only with its commit.
+        if context.idempotency_key.is_some() || context.transaction_id.is_some() {
+            spool.start_hashing();
+        }
+        spool.extend(prepare_rows(batches)).await?;
         let load = Load {
             table,
             mode: target.mode,
@@ -58,8 +67,11 @@ impl State {
                 .await;
         }
         let request = format!("ingest {} {}", load.table.to_sql(), load.rows.row_count());
+        let key = context.idempotency_key.as_deref();
+        let operation = key.map(|_| Operation::Load(load.clone()));
+        let values_hash = operation.map(|operation| hash_operation(None, &operation));
         match self
-            .check_key(context.idempotency_key.as_deref(), &request)
+            .check_key(key, &request, values_hash.transpose()?)
             .await?
         {
             KeyCheck::Duplicate(outcome) => Ok(outcome),
@@ -75,8 +87,9 @@ impl State {
         claim: Option<KeyClaim>,
     ) -> Result<Outcome> {
         if self.may_append(&loads) {
-            let table = self.qualify_table(&session, &loads[0].table).await?;
-            if let Some(outcome) = self.try_append(&table, &loads, claim.as_ref()).await? {
+            let (table, settings) = self.resolve_in_session(&session, &loads[0].table).await?;
+            let append = self.try_append(&table, settings.as_ref(), &loads, claim.as_ref());
+            if let Some(outcome) = append.await? {
                 return Ok(outcome);
             }
         }
@@ -107,21 +120,51 @@ impl State {
             && loads.iter().map(|load| load.rows.size_bytes()).sum::<u64>() <= max_bytes
     }
 
-    /// Returns a reference that means the same on every connection as `table` does in `session`.
-    pub async fn qualify_table(
+    /// Returns whether `load` can wait for the commit of its transaction. If so, checks it and
+    /// makes it independent of `session`.
+    pub async fn prepare_deferral(
+        self: &Arc<Self>,
+        session: &Session,
+        load: &mut Load,
+    ) -> Result<bool> {
+        if !matches!(load.mode, IngestMode::Append | IngestMode::CreateAppend) {
+            return Ok(false);
+        }
+        let (table, settings) = self.resolve_in_session(session, &load.table).await?;
+        let Some((description, _)) = self.lock_appendable_table(&table).await? else {
+            return Ok(false);
+        };
+        let cast = self.cast_loads(&description, settings.as_ref(), std::slice::from_ref(load));
+        match (cast.await?, settings) {
+            (None, Some(_)) => return Ok(false),
+            (Some(batches), Some(_)) => {
+                let mut spool = Spool::new(&self.spool_space, description.schema.clone());
+                spool.extend(stream::iter(batches).map(Ok).boxed()).await?;
+                load.rows = Arc::new(spool);
+            }
+            (_, None) => {}
+        }
+        load.table = description.definition.name.to_reference();
+        Ok(true)
+    }
+
+    /// Returns a reference that means the same on every connection as `table` does in `session`,
+    /// and the session's settings.
+    async fn resolve_in_session(
         self: &Arc<Self>,
         session: &Session,
         table: &TableReference,
-    ) -> Result<TableReference> {
+    ) -> Result<(TableReference, Option<CastSettings>)> {
         if !session.has_state() {
-            return Ok(table.clone());
+            return Ok((table.clone(), None));
         }
         let (state, session, table) = (self.clone(), session.clone(), table.clone());
         self.run_task(async move {
             let mut lease = state.lease_connection(&session).await?;
             let name = lease.resolve_table(&table).await;
+            let settings = lease.get_cast_settings().await;
             state.release_connection(lease);
-            Ok(name?.to_reference())
+            Ok((name?.to_reference(), settings?))
         })
         .await
     }
@@ -141,7 +184,7 @@ impl State {
     }
 
     /// Returns the table's description and insert lock if it exists and supports the append path.
-    pub async fn lock_appendable_table(
+    async fn lock_appendable_table(
         &self,
         table: &TableReference,
     ) -> Result<Option<(Arc<TableDescription>, TableLock)>> {
@@ -171,27 +214,46 @@ impl State {
         }
     }
 
-    /// Converts the rows of `load` to the table's schema.
-    pub async fn cast_rows(
+    /// Converts the rows of `loads` to the table's schema. `None` if no log record can hold them.
+    async fn cast_loads(
         &self,
         description: &TableDescription,
-        load: &Load,
-    ) -> Result<Vec<RecordBatch>> {
-        let mut batches = load.rows.read_all().await?;
-        if batches.is_empty() {
-            batches.push(RecordBatch::new_empty(load.rows.schema().clone()));
+        settings: Option<&CastSettings>,
+        loads: &[Load],
+    ) -> Result<Option<Vec<RecordBatch>>> {
+        let estimates = loads
+            .iter()
+            .map(|load| estimate_cast_bytes(description, load));
+        if estimates.fold(0, u64::saturating_add) > MAX_RECORD_BYTES as u64 {
+            return Ok(None);
         }
-        let mut cast_batches = Vec::with_capacity(batches.len());
-        for batch in batches {
-            cast_batches.push(self.engine.cast_batch(description, batch).await?);
+        let mut cast_batches = Vec::new();
+        for load in loads {
+            let mut batches = load.rows.read_all().await?;
+            if batches.is_empty() {
+                batches.push(RecordBatch::new_empty(load.rows.schema().clone()));
+            }
+            for batch in batches {
+                match self.engine.cast_batch(description, settings, batch).await {
+                    Err(error) if error.kind == EngineErrorKind::ResourceExhausted => {
+                        return Ok(None);
+                    }
+                    batch => cast_batches.push(batch?),
+                }
+            }
         }
-        Ok(cast_batches)
+        let max_row_bytes = description.definition.max_append_row_bytes;
+        let has_large_rows = cast_batches.iter().any(|batch| {
+            get_decoded_bytes(batch) as u64 > max_row_bytes.saturating_mul(batch.num_rows() as u64)
+        });
+        Ok((!has_large_rows).then_some(cast_batches))
     }
 
     /// Returns `None` if the loads need the statement path.
     async fn try_append(
         &self,
         table: &TableReference,
+        settings: Option<&CastSettings>,
         loads: &[Load],
         claim: Option<&KeyClaim>,
     ) -> Result<Option<Outcome>> {
@@ -212,10 +274,9 @@ impl State {
                 awaited_reservation = Some(self.backlog.reserve(size_bytes as usize).await);
                 continue;
             };
-            let mut batches = Vec::new();
-            for load in loads {
-                batches.extend(self.cast_rows(&description, load).await?);
-            }
+            let Some(batches) = self.cast_loads(&description, settings, loads).await? else {
+                return Ok(None);
+            };
             let name = &description.definition.name;
             let key = claim.map(|claim| claim.create_record(row_count));
             let header = RecordHeader::Append {
@@ -280,6 +341,21 @@ impl State {
             }));
         }
     }
+}
+
+/// Missing columns, NULLs and defaults can make the cast rows any number of times larger.
+fn estimate_cast_bytes(description: &TableDescription, load: &Load) -> u64 {
+    let columns = description.definition.columns.iter();
+    let cell_bytes = columns
+        .zip(description.schema.fields())
+        .map(|(column, field)| {
+            let default_bytes = column.default_expression.as_ref().map_or(0, String::len);
+            get_min_cell_bytes(field.data_type()).saturating_add(default_bytes) as u64
+        });
+    let row_bytes = cell_bytes.fold(0, u64::saturating_add);
+    row_bytes
+        .saturating_mul(load.rows.row_count())
+        .max(load.rows.size_bytes())
 }
 
 fn create_table_reference(target: &IngestTarget) -> Result<TableReference> {

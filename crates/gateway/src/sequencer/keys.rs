@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
+use super::fingerprint::combine_hashes;
 use super::{Options, Outcome, Result, SequencerError};
 
 const MAX_KEY_BYTES: usize = 1024;
@@ -42,6 +43,36 @@ impl CommittedKey {
             row_count: Some(self.record.row_count),
             commit_sequence: Some(self.commit_sequence),
             is_duplicate: true,
+        }
+    }
+}
+
+/// A stored fingerprint is the hash of the request's description, with its low bits replaced by
+/// those of the values' hash. Release 0.1.0 stored it without that replacement.
+struct Fingerprint {
+    request_hash: u64,
+    values_hash: Option<u64>,
+}
+
+impl Fingerprint {
+    const VALUE_BITS: u64 = (1 << 44) - 1;
+
+    fn new(request: &str, values_hash: Option<u64>) -> Self {
+        Self {
+            request_hash: u128::from_le_bytes(Checksum::compute(request.as_bytes()).0) as u64,
+            values_hash: values_hash.map(|hash| combine_hashes(request, [hash])),
+        }
+    }
+
+    fn to_stored(&self) -> u64 {
+        let low_bits = self.values_hash.unwrap_or(self.request_hash) & Self::VALUE_BITS;
+        (self.request_hash & !Self::VALUE_BITS) | low_bits
+    }
+
+    fn matches(&self, stored: u64) -> bool {
+        match self.values_hash {
+            Some(_) => stored == self.to_stored() || stored == self.request_hash,
+            None => (stored ^ self.request_hash) & !Self::VALUE_BITS == 0,
         }
     }
 }
@@ -102,8 +133,14 @@ impl Keys {
         self.state.lock().committed.contains_key(&hash)
     }
 
-    /// Waits while another request holds `key`. `request` describes what the key is for.
-    pub async fn claim(self: &Arc<Self>, key: &str, request: &str) -> Result<ClaimResult> {
+    /// Waits while another request holds `key`. `request` describes what the key is for, and
+    /// `values_hash` covers what it writes. Without that, any request of the description matches.
+    pub async fn claim(
+        self: &Arc<Self>,
+        key: &str,
+        request: &str,
+        values_hash: Option<u64>,
+    ) -> Result<ClaimResult> {
         if key.is_empty() || key.len() > MAX_KEY_BYTES {
             return Err(SequencerError::Invalid(format!(
                 "the idempotency key has {} bytes: expected 1 to {MAX_KEY_BYTES}",
@@ -111,13 +148,13 @@ impl Keys {
             )));
         }
         let hash = Checksum::compute(key.as_bytes());
-        let fingerprint = u128::from_le_bytes(Checksum::compute(request.as_bytes()).0) as u64;
+        let fingerprint = Fingerprint::new(request, values_hash);
         loop {
             let claim_released = self.claim_released.notified();
             {
                 let mut state = self.state.lock();
                 if let Some(committed) = state.committed.get(&hash) {
-                    if committed.record.fingerprint != fingerprint {
+                    if !fingerprint.matches(committed.record.fingerprint) {
                         return Err(SequencerError::Invalid(format!(
                             "idempotency key {key:?} was used for a different request (commit sequence {}): use a new key for each write",
                             committed.commit_sequence
@@ -136,7 +173,7 @@ impl Keys {
                     return Ok(ClaimResult::Claimed(KeyClaim {
                         keys,
                         hash,
-                        fingerprint,
+                        fingerprint: fingerprint.to_stored(),
                     }));
                 }
             }
@@ -209,5 +246,27 @@ impl Drop for KeyClaim {
     fn drop(&mut self) {
         self.keys.state.lock().claimed.remove(&self.hash);
         self.keys.claim_released.notify_waiters();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_fingerprint_without_values_matches_a_retry_with_them() {
+        let request = "ingest \"events\" 3";
+        let stored = u128::from_le_bytes(Checksum::compute(request.as_bytes()).0) as u64;
+        assert!(Fingerprint::new(request, Some(7)).matches(stored));
+        assert!(!Fingerprint::new("ingest \"events\" 4", Some(7)).matches(stored));
+    }
+
+    #[test]
+    fn values_are_compared_when_both_requests_have_them() {
+        let stored = Fingerprint::new("commit", Some(7)).to_stored();
+        assert!(Fingerprint::new("commit", Some(7)).matches(stored));
+        assert!(Fingerprint::new("commit", None).matches(stored));
+        assert!(!Fingerprint::new("commit", Some(8)).matches(stored));
+        assert!(!Fingerprint::new("key", None).matches(stored));
     }
 }

@@ -8,7 +8,7 @@ use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use tokio::sync::{Semaphore, SemaphorePermit};
 
-use super::record::get_batch_bytes;
+use super::decoded_size::get_expanded_bytes;
 use super::{Result, SequencerError};
 use crate::engine::{EngineConnection, EngineErrorKind, TableName};
 
@@ -22,12 +22,15 @@ const MAX_LARGE_WRITERS: usize = 4;
 
 pub struct RowGroupWriter {
     large_writer_permits: Semaphore,
+    /// Held by an apply that has run out of memory, so that those run one at a time.
+    pub low_memory_lock: tokio::sync::Mutex<()>,
 }
 
 impl Default for RowGroupWriter {
     fn default() -> Self {
         Self {
             large_writer_permits: Semaphore::new(MAX_LARGE_WRITERS),
+            low_memory_lock: Default::default(),
         }
     }
 }
@@ -123,7 +126,7 @@ struct RowBuffer {
 
 impl RowBuffer {
     fn push(&mut self, batch: RecordBatch) {
-        let size_bytes = get_batch_bytes(&batch);
+        let size_bytes = get_expanded_bytes(&batch);
         self.row_count += batch.num_rows() as u64;
         self.size_bytes += size_bytes;
         self.batches.push_back((batch, size_bytes));

@@ -11,6 +11,8 @@ use arrow::datatypes::Schema;
 
 use super::autocommit::Request;
 use super::cancellation::Cancellation;
+use super::fingerprint::hash_parameters;
+use super::input::prepare_parameters;
 use super::operation::{Operation, Statement};
 use super::session::ConnectionLease;
 use super::state::{KeyCheck, State};
@@ -78,6 +80,9 @@ impl State {
         parameters: Vec<RecordBatch>,
         cancellation: &Cancellation,
     ) -> Result<Outcome> {
+        let parameters = prepare_parameters(parameters)?;
+        let is_keyed = context.idempotency_key.is_some() && context.transaction_id.is_none();
+        let values_hash = is_keyed.then(|| hash_parameters(&parameters)).transpose()?;
         let parameter_row_count: usize = parameters.iter().map(RecordBatch::num_rows).sum();
         let key_request = format!("execute {parameter_row_count} {sql}");
         let mut blocks = self
@@ -118,7 +123,10 @@ impl State {
                 total.rows = result?.rows;
                 continue;
             }
-            let claim = match cancellation.run(self.check_key(key, &key_request)).await? {
+            let claim = match cancellation
+                .run(self.check_key(key, &key_request, values_hash))
+                .await?
+            {
                 Ok(KeyCheck::Duplicate(outcome)) => return Ok(outcome),
                 Ok(KeyCheck::New(claim)) => Ok(claim),
                 Err(error) => Err(error),

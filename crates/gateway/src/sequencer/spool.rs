@@ -15,7 +15,9 @@ use pagelayer_core::disk::{Disk, DiskFile};
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-use super::record::{decode_batches, encode_batches, get_batch_bytes};
+use super::decoded_size::get_expanded_bytes;
+use super::fingerprint::RowHasher;
+use super::record::{decode_batches, encode_batches};
 use super::{BatchStream, Result, Rows, SequencerError};
 
 /// The most that one spool keeps in memory, and so the usual size of a chunk in its file.
@@ -94,7 +96,9 @@ pub struct Spool {
     tail_permits: Vec<OwnedSemaphorePermit>,
     tail_bytes: usize,
     row_count: u64,
+    /// Once decoded.
     size_bytes: u64,
+    hasher: Option<RowHasher>,
 }
 
 impl Spool {
@@ -109,7 +113,17 @@ impl Spool {
             tail_bytes: 0,
             row_count: 0,
             size_bytes: 0,
+            hasher: None,
         }
+    }
+
+    /// Makes `get_hash` cover the rows that are added from now on.
+    pub fn start_hashing(&mut self) {
+        self.hasher = Some(RowHasher::default());
+    }
+
+    pub fn get_hash(&self) -> u64 {
+        self.hasher.as_ref().map_or(0, RowHasher::finish)
     }
 
     pub fn schema(&self) -> &SchemaRef {
@@ -163,7 +177,10 @@ impl Spool {
                 self.schema
             )));
         }
-        let batch_bytes = get_batch_bytes(&batch) + batch.num_columns() * COLUMN_OVERHEAD_BYTES;
+        if let Some(hasher) = &mut self.hasher {
+            hasher.update(&batch)?;
+        }
+        let batch_bytes = get_expanded_bytes(&batch) + batch.num_columns() * COLUMN_OVERHEAD_BYTES;
         self.row_count += batch.num_rows() as u64;
         self.size_bytes += batch_bytes as u64;
         self.tail_bytes += batch_bytes;

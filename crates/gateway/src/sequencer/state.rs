@@ -188,11 +188,16 @@ impl State {
         self.lifecycle.failure.check()
     }
 
-    pub async fn check_key(&self, key: Option<&str>, request: &str) -> Result<KeyCheck> {
+    pub async fn check_key(
+        &self,
+        key: Option<&str>,
+        request: &str,
+        values_hash: Option<u64>,
+    ) -> Result<KeyCheck> {
         let Some(key) = key else {
             return Ok(KeyCheck::New(None));
         };
-        Ok(match self.keys.claim(key, request).await? {
+        Ok(match self.keys.claim(key, request, values_hash).await? {
             ClaimResult::Claimed(claim) => KeyCheck::New(Some(claim)),
             ClaimResult::Duplicate(committed) => {
                 metrics::counter!("pagelayer_gateway_duplicate_writes_total").increment(1);

@@ -180,6 +180,7 @@ fn describe_table(name: &str) -> TableDescription {
             has_generated_columns: false,
             has_non_constant_defaults: false,
             has_triggers: false,
+            max_append_row_bytes: u64::MAX,
         },
         schema: create_id_batch(&[]).schema(),
     }

@@ -138,6 +138,7 @@ impl Engine for ModelEngine {
     async fn cast_batch(
         &self,
         _: &TableDescription,
+        _: Option<&pagelayer_gateway::engine::CastSettings>,
         batch: RecordBatch,
     ) -> EngineResult<RecordBatch> {
         self.0.begin_call().await?;
