@@ -42,7 +42,7 @@ impl State {
     /// Ends the sequencer because the transaction that applies `work` has failed.
     pub fn reject_appends(
         &self,
-        work: &[(TableName, Vec<PendingAppend>)],
+        work: &[(&TableName, &[PendingAppend])],
         error: &SequencerError,
     ) -> SequencerError {
         let ranges = work.iter().map(|(table, appends)| AppendRange {
