@@ -158,8 +158,10 @@ def classified_cases():
             rows = create_rows([case], len(case[2]), generator)
             insert_embedded(embedded, define_columns([case]), rows)
             valid_cases.append(case)
-        except duckdb.Error:
-            invalid_cases.append(case)
+        except duckdb.Error as error:
+            # DuckDB imports the keys of a dictionary in a fixed-size list; the gateway, its values.
+            if "INT -> ENUM" not in str(error):
+                invalid_cases.append(case)
     return valid_cases, invalid_cases
 
 
@@ -213,9 +215,9 @@ def test_valid_rows_equal_embedded_duckdb(staging_cluster, classified_cases, pat
         count = get_metric(staging_cluster, metric_name) - previous_count
         if path == "staged":
             assert count == 1, columns
-        elif rows.nbytes < STAGING_THRESHOLD_BYTES // 2:
-            is_appended = has_listed_types and path in ["append", "deferred"]
-            assert count == row_count * is_appended or not has_listed_types, columns
+        elif has_listed_types and rows.nbytes < STAGING_THRESHOLD_BYTES // 2:
+            is_appended = path in ["append", "deferred"]
+            assert count == row_count * is_appended, columns
         expected_tables[name] = (cases, settings, read_texts(embedded, "expected"))
     differences = []
     with staging_cluster.connect_reader(staging_cluster.seal()) as reader:
@@ -237,5 +239,6 @@ def test_rows_that_embedded_duckdb_refuses_are_refused(staging_cluster, classifi
         batches = create_rows([case], generator.choice([5, 40]), generator).to_batches()
         with pytest.raises(Error, match="InvalidArgument"):
             write_rows(staging_cluster, path, name, define_columns([case]), [], batches)
+            pytest.fail(f"{case[1].type} as {case[0]} was stored")
         assert staging_cluster.execute(f"FROM {name}") == []
     assert staging_cluster.get_active_gateway() == gateway

@@ -67,7 +67,8 @@ impl Input {
         }
         let id = NEXT_INPUT_ID.fetch_add(1, Ordering::Relaxed);
         let input = Arc::new(split_rows(normalize_rows(restore_map_extensions(
-            rows, None,
+            rows,
+            &[],
         )?)?));
         let function_name = if input.parts.len() > 1 {
             PARALLEL_FUNCTION_NAME

@@ -18,15 +18,16 @@ pub fn has_map(schema: &Schema) -> bool {
     schema.flattened_fields().iter().any(is_map)
 }
 
-/// A key or value gets the extension type of its column in `table` if it has that type's storage.
+/// `targets` has the expected type of each column, if that is known. A key or value gets the
+/// expected extension type if it has that type's storage.
 /// One with the storage of a VARIANT, which is distinctive, becomes a VARIANT.
-pub fn restore_map_extensions(rows: Rows, table: Option<&Schema>) -> EngineResult<Rows> {
+pub fn restore_map_extensions(rows: Rows, targets: &[Option<FieldRef>]) -> EngineResult<Rows> {
     if !has_map(&rows.schema) {
         return Ok(rows);
     }
-    let columns = table.map_or(&[][..], |table| table.fields());
-    let fields = (rows.schema.fields().iter())
-        .map(|field| restore_field(field, find_field(columns, field), false));
+    let fields = (rows.schema.fields().iter().enumerate()).map(|(index, field)| {
+        restore_field(field, targets.get(index).and_then(Option::as_ref), false)
+    });
     let schema = Arc::new(Schema::new(Vec::from_iter(fields)));
     if schema.fields() == rows.schema.fields() {
         return Ok(rows);
@@ -40,7 +41,7 @@ pub fn restore_map_extensions(rows: Rows, table: Option<&Schema>) -> EngineResul
     Ok(Rows { schema, batches })
 }
 
-fn find_field<'a>(fields: &'a [FieldRef], field: &Field) -> Option<&'a FieldRef> {
+pub fn find_field<'a>(fields: &'a [FieldRef], field: &Field) -> Option<&'a FieldRef> {
     (fields.iter()).find(|other| other.name().eq_ignore_ascii_case(field.name()))
 }
 

@@ -10,6 +10,8 @@ use arrow::compute::take_record_batch;
 use arrow::datatypes::{DataType, Field, Int64Type, Schema};
 use pagelayer_engine_protocol::types::*;
 
+use crate::cast::Caster;
+use crate::duckdb::map_extensions::{has_map, restore_map_extensions};
 use crate::duckdb::{Connection, Input, Token};
 use crate::guard::ApprovedStatement;
 use crate::partition::unquote;
@@ -150,6 +152,27 @@ impl BulkInsert {
         let take_rows = |indexes| Ok(take_record_batch(parameters, &UInt64Array::from(indexes))?);
         row_indexes.into_iter().map(take_rows).collect()
     }
+}
+
+/// Gives the maps among `parameters` the extension types that the statement expects.
+pub fn restore_parameter_types(
+    caster: &Caster,
+    approved: &ApprovedStatement,
+    parameters: RecordBatch,
+) -> EngineResult<RecordBatch> {
+    let (Some(signature), true) = (&approved.signature, has_map(parameters.schema_ref())) else {
+        return Ok(parameters);
+    };
+    let names = approved.statement.get_parameter_names()?;
+    let find_target = |name: &String| {
+        let parameter = (signature.parameters.iter()).find(|parameter| parameter.name == *name)?;
+        let sql = format!("SELECT CAST(NULL AS {})", parameter.duckdb_type);
+        caster.0.query(&sql).ok()?.schema.fields().first().cloned()
+    };
+    let targets = Vec::from_iter(names.iter().map(find_target));
+    Ok(restore_map_extensions(parameters.into(), &targets)?
+        .batches
+        .remove(0))
 }
 
 /// Whether each column's type, as SQL, names that type here. A user type can hide a built-in one.

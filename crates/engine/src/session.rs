@@ -9,7 +9,7 @@ use pagelayer_engine_protocol::frame::Rows;
 use pagelayer_engine_protocol::messages::{Reply, Request};
 use pagelayer_engine_protocol::types::*;
 
-use crate::bulk_insert::BulkInsert;
+use crate::bulk_insert::{BulkInsert, restore_parameter_types};
 use crate::cast::Caster;
 use crate::database::Database;
 use crate::duckdb::{Connection, Parameters, QueryResult, Statement, TypedName};
@@ -320,6 +320,8 @@ impl Session {
         }
         self.has_changed_settings |= analysis.kind == StatementKind::Session;
         self.has_temporary_definitions |= approved.defines_temporary_object;
+        let restore_types = |batch| restore_parameter_types(&self.caster, approved, batch);
+        let parameters = parameters.map(restore_types).transpose()?;
         if let Some(batch) = &parameters
             && let Some(insert) = BulkInsert::prepare(&self.connection, approved, batch)?
         {

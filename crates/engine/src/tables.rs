@@ -7,7 +7,7 @@ use pagelayer_engine_protocol::types::*;
 
 use crate::append_types::get_max_row_bytes;
 use crate::cast::Caster;
-use crate::duckdb::map_extensions::{has_map, restore_map_extensions};
+use crate::duckdb::map_extensions::{find_field, has_map, restore_map_extensions};
 use crate::duckdb::{Connection, Input};
 use crate::guard::{create_table_name, resolve_view};
 use crate::partition::{self, PartitionedTable};
@@ -251,7 +251,10 @@ pub fn append_rows(
     if has_map(&rows.schema)
         && let Some((_, schema)) = describe_table(connection, caster, &name.to_reference())?
     {
-        rows = restore_map_extensions(rows, Some(&schema))?;
+        let fields = rows.schema.fields().iter();
+        let targets =
+            Vec::from_iter(fields.map(|field| find_field(schema.fields(), field).cloned()));
+        rows = restore_map_extensions(rows, &targets)?;
     }
     let column_list = get_column_names(&rows.schema)?.join(", ");
     let input = Input::register(rows)?;
