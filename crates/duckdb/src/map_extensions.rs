@@ -88,8 +88,9 @@ fn restore_field(field: &FieldRef, target: Option<&FieldRef>, is_map_part: bool)
                 restored.set_metadata(target.metadata().clone());
             }
             _ if has_variant_storage(field) => {
-                let metadata = VARIANT_METADATA.map(|(key, value)| (key.into(), value.into()));
-                restored.set_metadata(std::collections::HashMap::<String, String>::from(metadata));
+                for (key, value) in VARIANT_METADATA {
+                    (restored.metadata_mut()).insert(key.to_owned(), value.to_owned());
+                }
             }
             _ => {}
         }
