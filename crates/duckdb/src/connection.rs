@@ -181,6 +181,20 @@ impl Connection {
         Ok(rows)
     }
 
+    /// Like `query_text`, for a query with `N` columns. NULL becomes the empty string.
+    pub fn query_strings<const N: usize>(
+        &self,
+        sql: &str,
+        parameters: &[&str],
+    ) -> EngineResult<Vec<[String; N]>> {
+        let convert = |mut row: Vec<Option<String>>| {
+            std::array::from_fn(|index| row[index].take().unwrap_or_default())
+        };
+        Ok(Vec::from_iter(
+            self.query_text(sql, parameters)?.into_iter().map(convert),
+        ))
+    }
+
     /// Converts each row of `batch` to the parameters of `statement`, by position. Without a batch
     /// there is one execution without parameters.
     pub fn convert_parameters(

@@ -179,6 +179,17 @@ pub enum StatementKind {
     Rollback,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum ObjectType {
+    Schema,
+    View,
+    Macro,
+    Sequence,
+    Type,
+    Index,
+    Trigger,
+}
+
 /// What one statement would do on the connection that analyzed it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StatementAnalysis {
@@ -186,9 +197,11 @@ pub struct StatementAnalysis {
     /// The tables and views that it inserts into, modifies, creates, alters or drops. A rename
     /// lists the old and the new name.
     pub written_tables: Vec<TableName>,
-    /// It may change tables beyond `written_tables`, as DROP SCHEMA ... CASCADE does.
+    /// It may change tables beyond `written_tables`, as one in a nested schema.
     pub writes_unknown_tables: bool,
-    /// The base tables that it scans, also through views and macros.
+    /// The objects other than tables that it creates, alters or drops. A schema's `name` is empty.
+    pub defined_objects: Vec<(ObjectType, TableName)>,
+    /// The base tables that it reads, also through views, macros, triggers and foreign keys.
     pub read_tables: Vec<TableName>,
     /// It may read tables or the catalog beyond `read_tables`.
     pub reads_unknown_tables: bool,
@@ -344,6 +357,31 @@ impl From<arrow::error::ArrowError> for EngineError {
 pub type EngineResult<T> = Result<T, EngineError>;
 
 impl StatementAnalysis {
+    /// A statement that touches nothing.
+    pub fn new(kind: StatementKind) -> Self {
+        Self {
+            kind,
+            written_tables: Vec::new(),
+            writes_unknown_tables: false,
+            defined_objects: Vec::new(),
+            read_tables: Vec::new(),
+            reads_unknown_tables: false,
+            writes_database: false,
+            uses_temporary_objects: false,
+            uses_sequences: false,
+            uses_connection_state: kind == StatementKind::Session,
+            returns_rows: false,
+            source_query: None,
+        }
+    }
+
+    /// It creates or drops a temporary object other than a table, whose use no later plan reveals.
+    pub fn defines_temporary_object(&self) -> bool {
+        self.defined_objects
+            .iter()
+            .any(|(_, name)| name.is_temporary())
+    }
+
     pub fn writes_or_changes_state(&self) -> bool {
         self.kind != StatementKind::Query || self.writes_database
     }

@@ -14,7 +14,7 @@ use crate::cast::Caster;
 use crate::duckdb::map_extensions::{has_map, restore_map_extensions};
 use crate::duckdb::{Connection, Input, Token};
 use crate::guard::ApprovedStatement;
-use crate::partition::unquote;
+use crate::sql::unquote;
 use crate::tables::read_definition;
 
 /// For fewer rows, reading the table's definition takes longer than inserting them one by one.

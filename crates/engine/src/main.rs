@@ -15,6 +15,7 @@ mod reopen;
 mod segments;
 mod server;
 mod session;
+mod sql;
 mod staging;
 mod tables;
 mod vacuum;

@@ -13,7 +13,7 @@ use crate::bulk_insert::{BulkInsert, restore_parameter_types};
 use crate::cast::Caster;
 use crate::database::Database;
 use crate::duckdb::{Connection, Parameters, QueryResult, Statement, TypedName};
-use crate::guard::{ApprovedStatement, check_table_is_writable};
+use crate::guard::{ApprovedStatement, check_table_is_writable, mark_transaction_as_writing};
 use crate::interrupt::CallState;
 use crate::output::Output;
 use crate::reopen::DatabaseUse;
@@ -230,7 +230,10 @@ impl Session {
     }
 
     fn approve(&self, sql: &str) -> EngineResult<ApprovedStatement> {
-        let mut approved = self.database.guard.approve(&self.connection, sql)?;
+        let mut approved =
+            self.database
+                .guard
+                .approve(&self.connection, sql, self.is_in_transaction)?;
         approved.analysis.uses_connection_state |= self.has_changed_settings;
         approved.analysis.uses_temporary_objects |= self.has_temporary_definitions;
         Ok(approved)
@@ -319,7 +322,7 @@ impl Session {
             ));
         }
         self.has_changed_settings |= analysis.kind == StatementKind::Session;
-        self.has_temporary_definitions |= approved.defines_temporary_object;
+        self.has_temporary_definitions |= analysis.defines_temporary_object();
         let restore_types = |batch| restore_parameter_types(&self.caster, approved, batch);
         let parameters = parameters.map(restore_types).transpose()?;
         if let Some(batch) = &parameters
@@ -340,14 +343,19 @@ impl Session {
             return Ok((0, Some(schema)));
         }
         let mut output = Output::new(&self.connection, &self.calls, analysis.returns_rows);
-        match &approved.partition_statement {
-            Some(statement) => self.run_atomically(|| {
-                partition::execute(&self.connection, statement, &parameter_rows, &mut output)
-            })?,
-            None => parameter_rows
-                .iter()
-                .try_for_each(|parameters| output.run(&approved.statement, parameters).map(drop))?,
-        }
+        self.run_atomically(|| {
+            if approved.names_sequence_function {
+                mark_transaction_as_writing(&self.connection)?;
+            }
+            match &approved.partition_statement {
+                Some(statement) => {
+                    partition::execute(&self.connection, statement, &parameter_rows, &mut output)
+                }
+                None => (parameter_rows.iter()).try_for_each(|parameters| {
+                    output.run(&approved.statement, parameters).map(drop)
+                }),
+            }
+        })?;
         let changed_row_count = if analysis.kind == StatementKind::Query {
             0
         } else {

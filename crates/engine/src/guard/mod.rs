@@ -3,407 +3,318 @@
 //! Four independent layers apply, and each is an allow-list:
 //! 1. DuckDB's own settings (`database.rs`). They leave the database's files and the spill
 //!    directory accessible, and do not stop checkpoints or logging.
-//! 2. The statement type that DuckDB's parser reports (this file).
-//! 3. Function calls and the protected schema, before binding, since binding can read files
-//!    (`syntax.rs`). Every view, macro and trigger that a writer creates passes this too.
-//! 4. The bound plan, in which views and macros are expanded (`plan.rs`).
+//! 2. The statement type that DuckDB's parser reports, and the protected schema (`syntax.rs`).
+//! 3. Function calls, before binding, since binding can read files (`references.rs`). Every view,
+//!    macro and trigger that a writer creates passes this too.
+//! 4. The bound plan, in which views, macros and triggers are expanded (`plan.rs`). A statement
+//!    without a plan is judged by all the names that it reaches (`unplanned.rs`).
+//!
+//! The analysis lists every table that the statement reads or writes, or says that it does not.
 
+mod builtins;
+mod definition;
 mod plan;
-mod source_query;
+mod references;
 mod syntax;
+mod unplanned;
 
-use std::collections::BTreeSet;
+use std::sync::RwLock;
 
 use pagelayer_engine_protocol::types::*;
 
-use self::plan::Findings;
+pub use self::builtins::SESSION_SETTINGS;
+use self::builtins::*;
+use self::plan::Inspector;
 pub use self::plan::{create_table_name, resolve_view};
+use self::references::{Definitions, Reference, References, Scanner};
+pub use self::syntax::get_control_kind;
 use crate::duckdb::StatementType::*;
-use crate::duckdb::{Connection, Signature, Statement, Token};
-use crate::partition::{self, PartitionStatement};
-
-/// The settings that a writer may change for its own connection.
-pub const SESSION_SETTINGS: [&str; 4] = ["timezone", "calendar", "schema", "search_path"];
-
-/// Table functions that read nothing but their arguments.
-const PURE_TABLE_FUNCTIONS: &[&str] = &[
-    "generate_series",
-    "icu_calendar_names",
-    "json_each",
-    "json_tree",
-    "pg_timezone_names",
-    "range",
-    "repeat",
-    "repeat_row",
-    "summary",
-    "test_all_types",
-    "unnest",
-];
-
-/// Table functions that read only the database.
-const CATALOG_TABLE_FUNCTIONS: &[&str] = &[
-    "duckdb_columns",
-    "duckdb_constraints",
-    "duckdb_databases",
-    "duckdb_dependencies",
-    "duckdb_functions",
-    "duckdb_indexes",
-    "duckdb_keywords",
-    "duckdb_memory",
-    "duckdb_schemas",
-    "duckdb_sequences",
-    "duckdb_settings",
-    "duckdb_table_sample",
-    "duckdb_tables",
-    "duckdb_triggers",
-    "duckdb_types",
-    "duckdb_variables",
-    "duckdb_views",
-    "pragma_collations",
-    "pragma_database_size",
-    "pragma_metadata_info",
-    "pragma_platform",
-    "pragma_show",
-    "pragma_storage_info",
-    "pragma_table_info",
-    "pragma_version",
-    "query_table",
-];
-
-/// Scalar functions that write to the log or bind SQL text.
-const DENIED_SCALAR_FUNCTIONS: [&str; 2] = ["json_serialize_plan", "write_log"];
-
-/// The built-in functions whose result differs between two calls in one transaction.
-const VOLATILE_FUNCTIONS: &[&str] = &[
-    "current_query",
-    "current_query_id",
-    "currval",
-    "gen_random_uuid",
-    "nextval",
-    "random",
-    "setseed",
-    "setval",
-    "uuid",
-    "uuidv4",
-    "uuidv7",
-];
-
-const READ_ONLY_PRAGMAS: &[&str] = &[
-    "collations",
-    "database_list",
-    "database_size",
-    "functions",
-    "metadata_info",
-    "platform",
-    "show",
-    "show_databases",
-    "show_tables",
-    "show_tables_expanded",
-    "storage_info",
-    "table_info",
-    "version",
-];
+use crate::duckdb::{Connection, Signature, Statement};
+use crate::partition::{self, PartitionStatement, Rewrite};
+use crate::sql::TokenCursor;
 
 pub struct Guard {
-    /// Every built-in table function that is not on an allow-list, and the denied scalar functions.
-    denied_functions: BTreeSet<String>,
+    scanner: Scanner,
+    /// Loaded by the first statement, so that a failover does not wait for it.
+    definitions: RwLock<Option<Definitions>>,
 }
 
 pub struct ApprovedStatement {
     pub statement: Statement,
     pub analysis: StatementAnalysis,
     pub signature: Option<Signature>,
-    /// It creates a temporary view, macro, type or sequence, whose use no later plan reveals.
-    pub defines_temporary_object: bool,
+    /// Binding it may advance a sequence, so call [`mark_transaction_as_writing`] first.
+    pub names_sequence_function: bool,
     /// Runs instead of `statement`.
     pub partition_statement: Option<PartitionStatement>,
 }
 
+/// DuckDB invalidates the database if a transaction that it holds for read-only commits after the
+/// binder has advanced a sequence, as it does for `FROM range(nextval('s'))`.
+pub fn mark_transaction_as_writing(connection: &Connection) -> EngineResult<()> {
+    let catalog = quote_identifier(connection.get_catalog());
+    let sql = format!("DROP SCHEMA IF EXISTS {catalog}.{PROTECTED_SCHEMA}_missing");
+    connection.run(&sql).map(drop)
+}
+
 impl Guard {
+    /// `connection` must see no user's functions.
     pub fn new(connection: &Connection) -> EngineResult<Self> {
-        let sql = "SELECT DISTINCT lower(function_name) FROM duckdb_functions() WHERE function_type = 'table'";
-        let mut denied_functions: BTreeSet<String> = connection
-            .query_text(sql, &[])?
-            .into_iter()
-            .flatten()
-            .flatten()
-            .collect();
-        denied_functions.retain(|name| {
-            !PURE_TABLE_FUNCTIONS.contains(&name.as_str())
-                && !CATALOG_TABLE_FUNCTIONS.contains(&name.as_str())
-        });
-        denied_functions.extend(DENIED_SCALAR_FUNCTIONS.map(str::to_owned));
-        Ok(Self { denied_functions })
+        Ok(Self {
+            scanner: Scanner::new(connection)?,
+            definitions: RwLock::default(),
+        })
     }
 
-    pub fn approve(&self, connection: &Connection, sql: &str) -> EngineResult<ApprovedStatement> {
+    pub fn approve(
+        &self,
+        connection: &Connection,
+        sql: &str,
+        is_in_transaction: bool,
+    ) -> EngineResult<ApprovedStatement> {
         let statement = connection.parse_one(sql)?;
-        let tokens = connection.tokenize(sql)?;
-        syntax::check_calls(connection, sql, &tokens, &self.denied_functions)?;
+        let statement_type = statement.get_type()?;
+        let cursor = TokenCursor::new(connection, sql)?;
+        if cursor.is_at(0, &["explain"]) {
+            return self.approve_explain(connection, statement, &cursor, is_in_transaction);
+        }
+        let control_kind = get_control_kind(statement_type, &cursor);
+        let kind = control_kind.map_or_else(|| syntax::classify(statement_type, &cursor), Ok)?;
         let mut approved = ApprovedStatement {
-            analysis: create_analysis(self.classify(connection, &statement, sql, &tokens)?),
             statement,
+            analysis: StatementAnalysis::new(kind),
             signature: None,
-            defines_temporary_object: false,
+            names_sequence_function: false,
             partition_statement: None,
         };
-        let analysis = &mut approved.analysis;
-        if matches!(
-            analysis.kind,
-            StatementKind::Begin | StatementKind::Commit | StatementKind::Rollback
-        ) {
+        if control_kind.is_some() {
             return Ok(approved);
         }
-        let statement_type = approved.statement.get_type()?;
-        if analysis.kind != StatementKind::Query {
-            syntax::check_protected_schema(&tokens, analysis.kind)?;
+        if kind != StatementKind::Query {
+            syntax::check_protected_schema(&cursor, kind)?;
         }
-        if analysis.kind != StatementKind::Query {
-            approved.partition_statement = partition::find_statement(connection, sql, &tokens)?;
-        }
-        let source_query = source_query::find_source_query(sql, &tokens);
-        partition::check_nested_writes(connection, sql, &tokens)?;
+        approved.partition_statement = partition::find_statement(connection, &cursor)?;
         // A statement on a partitioned table is analyzed as if it named the newest partition.
-        let mut target = None;
-        let partition_sql = match &approved.partition_statement {
+        let planned_sql = match &approved.partition_statement {
             None => None,
-            Some(PartitionStatement::Rewrite(rewrite)) => {
-                let newest = target.insert(rewrite.table.get_newest_reference());
-                Some(rewrite.get_sql(&newest.to_sql()))
-            }
+            Some(PartitionStatement::Rewrite(rewrite)) => Some(rewrite.get_newest_sql()),
             Some(PartitionStatement::Configure { table, .. }) => {
                 let name = crate::tables::resolve_table(connection, table)?;
                 check_table_is_writable(&name)?;
+                let analysis = &mut approved.analysis;
                 (analysis.read_tables, analysis.written_tables) = (vec![name.clone()], vec![name]);
                 analysis.writes_database = true;
                 return Ok(approved);
             }
         };
-        let sql = partition_sql.as_deref().unwrap_or(sql);
-        let tokens = if partition_sql.is_some() {
-            connection.tokenize(sql)?
-        } else {
-            tokens
-        };
+        let planned_sql = planned_sql.as_deref().unwrap_or(sql);
         // Binding and serializing many literal rows would take longer than inserting them.
-        let short_sql = syntax::remove_literal_rows(sql, &tokens)
-            .filter(|_| statement_type == DUCKDB_V2_STATEMENT_TYPE_INSERT);
-        let sql = short_sql.as_deref().unwrap_or(sql);
-        let tokens = if short_sql.is_some() {
-            connection.tokenize(sql)?
-        } else {
-            tokens
+        let short_sql = match kind {
+            StatementKind::Insert if planned_sql == sql => cursor.remove_literal_rows(),
+            StatementKind::Insert => {
+                TokenCursor::new(connection, planned_sql)?.remove_literal_rows()
+            }
+            _ => None,
         };
-        approved.signature = match partition_sql.as_ref().or(short_sql.as_ref()) {
-            Some(_) => connection.bind(&connection.parse_one(sql)?)?,
-            None => connection.bind(&approved.statement)?,
-        };
-        analysis.returns_rows =
-            analysis.kind == StatementKind::Query || syntax::has_returning_clause(&tokens);
-        if matches!(
-            statement_type,
-            DUCKDB_V2_STATEMENT_TYPE_EXPLAIN | DUCKDB_V2_STATEMENT_TYPE_PRAGMA
-        ) {
-            analysis.reads_unknown_tables = true;
-            return Ok(approved);
-        }
+        let planned = TokenCursor::new(connection, short_sql.as_deref().unwrap_or(planned_sql))?;
+        let references = self.scanner.scan(connection, &planned)?;
+        references.check_is_allowed()?;
+        let reached = self.expand(connection, &references)?;
 
-        let findings = inspect_plan(connection, sql, &tokens, target.as_ref(), analysis)?;
+        approved.names_sequence_function = reached.calls_any(SEQUENCE_FUNCTIONS);
+        let needs_rollback = approved.names_sequence_function && !is_in_transaction;
+        if needs_rollback {
+            connection.run("BEGIN")?;
+        } else if approved.names_sequence_function {
+            mark_transaction_as_writing(connection)?;
+        }
+        let is_rewritten = planned.sql != sql;
+        let result = self.analyze(
+            connection,
+            &planned,
+            is_rewritten,
+            &references,
+            &mut approved,
+        );
+        if needs_rollback {
+            connection.run("ROLLBACK")?;
+        }
+        result?;
+
+        let analysis = &mut approved.analysis;
+        analysis.returns_rows =
+            kind == StatementKind::Query || cursor.find_returning_clause().is_some();
         if statement_type == DUCKDB_V2_STATEMENT_TYPE_INSERT
-            || analysis.kind == StatementKind::CreateTableAs
+            || (statement_type == DUCKDB_V2_STATEMENT_TYPE_CREATE
+                && analysis.kind == StatementKind::CreateTableAs)
         {
-            analysis.source_query = source_query;
+            analysis.source_query = cursor.find_source_query();
         }
-        approved.defines_temporary_object = findings.defines_temporary_object;
-        if let Some(PartitionStatement::Rewrite(rewrite)) = &mut approved.partition_statement {
-            // UPDATE and DELETE scan their target, so only another partition reveals the view.
-            let is_other_partition = |name: &TableName| {
-                rewrite.table.has_partition(name)
-                    && (rewrite.table.numbers.len() == 1
-                        || !target
-                            .as_ref()
-                            .is_some_and(|target| target.name.eq_ignore_ascii_case(&name.name)))
-            };
-            rewrite.reads_table = analysis.reads_unknown_tables
-                || analysis.read_tables.iter().any(is_other_partition);
-            rewrite.is_volatile = findings.is_volatile;
+        if kind == StatementKind::Definition {
+            let mut definitions = self.definitions.write().expect("no holder panics");
+            let definitions = definitions.as_mut().expect("`expand` has loaded them");
+            self.scanner
+                .record_definition(definitions, &cursor, &references);
         }
-        partition::replace_partition_names(connection, &mut analysis.read_tables)?;
-        partition::replace_partition_names(connection, &mut analysis.written_tables)?;
         Ok(approved)
     }
 
-    /// The kind that the syntax implies. The plan refines it.
-    fn classify(
+    fn approve_explain(
         &self,
         connection: &Connection,
-        statement: &Statement,
-        sql: &str,
-        tokens: &[Token],
-    ) -> EngineResult<StatementKind> {
-        let starts_with = |words: &[&str]| tokens.first().is_some_and(|token| token.is_any(words));
-        Ok(match statement.get_type()? {
-            DUCKDB_V2_STATEMENT_TYPE_SELECT | DUCKDB_V2_STATEMENT_TYPE_CALL => StatementKind::Query,
-            DUCKDB_V2_STATEMENT_TYPE_INSERT => StatementKind::Insert,
-            DUCKDB_V2_STATEMENT_TYPE_UPDATE
-            | DUCKDB_V2_STATEMENT_TYPE_DELETE
-            | DUCKDB_V2_STATEMENT_TYPE_MERGE_INTO => StatementKind::Modify,
-            DUCKDB_V2_STATEMENT_TYPE_CREATE
-            | DUCKDB_V2_STATEMENT_TYPE_ALTER
-            | DUCKDB_V2_STATEMENT_TYPE_DROP
-            | DUCKDB_V2_STATEMENT_TYPE_VACUUM => {
-                syntax::check_object_type(tokens)?;
-                StatementKind::Definition
+        statement: Statement,
+        cursor: &TokenCursor,
+        is_in_transaction: bool,
+    ) -> EngineResult<ApprovedStatement> {
+        let (start, is_executed) = syntax::split_explain(connection, cursor);
+        let prefix = cursor.get_text(0..start);
+        let explained = self.approve(connection, cursor.get_suffix(start), is_in_transaction)?;
+        let mut analysis = explained.analysis;
+        // A PIVOT runs its source query to find its columns.
+        let is_executed = is_executed || statement.get_type()? == DUCKDB_V2_STATEMENT_TYPE_MULTI;
+        if is_executed && analysis.writes_or_changes_state() {
+            return Err(EngineError::denied(
+                "writers may run EXPLAIN ANALYZE, and EXPLAIN of a PIVOT, only on queries",
+            ));
+        }
+        let options = TokenCursor::new(connection, prefix)?;
+        self.scanner
+            .scan(connection, &options)?
+            .check_is_allowed()?;
+        let statement = match &explained.partition_statement {
+            Some(PartitionStatement::Rewrite(rewrite)) => {
+                connection.parse_one(&format!("{prefix} {}", rewrite.get_newest_sql()))?
             }
-            DUCKDB_V2_STATEMENT_TYPE_SET => StatementKind::Session,
-            DUCKDB_V2_STATEMENT_TYPE_TRANSACTION if starts_with(&["begin", "start"]) => {
-                StatementKind::Begin
-            }
-            DUCKDB_V2_STATEMENT_TYPE_TRANSACTION if starts_with(&["commit", "end"]) => {
-                StatementKind::Commit
-            }
-            DUCKDB_V2_STATEMENT_TYPE_TRANSACTION if starts_with(&["rollback", "abort"]) => {
-                StatementKind::Rollback
-            }
-            DUCKDB_V2_STATEMENT_TYPE_PRAGMA
-                if tokens
-                    .get(1)
-                    .is_some_and(|name| name.is_any(READ_ONLY_PRAGMAS)) =>
-            {
-                StatementKind::Query
-            }
-            DUCKDB_V2_STATEMENT_TYPE_EXPLAIN => {
-                let (explained_sql, is_executed) = syntax::split_explain(connection, sql, tokens);
-                if self
-                    .approve(connection, explained_sql)?
-                    .analysis
-                    .writes_or_changes_state()
-                    && is_executed
-                {
-                    return Err(EngineError::denied(
-                        "writers may run EXPLAIN ANALYZE only on queries",
-                    ));
-                }
-                StatementKind::Query
-            }
-            // PIVOT without an IN list, and some forms of ADD COLUMN, expand into several statements.
-            DUCKDB_V2_STATEMENT_TYPE_MULTI if starts_with(&["create", "alter"]) => {
-                syntax::check_object_type(tokens)?;
-                StatementKind::Definition
-            }
-            DUCKDB_V2_STATEMENT_TYPE_MULTI
-                if starts_with(&[
-                    "select",
-                    "from",
-                    "with",
-                    "pivot",
-                    "pivot_wider",
-                    "(",
-                    "insert",
-                    "update",
-                    "delete",
-                    "merge",
-                ]) && !tokens.iter().any(|token| token.is("copy")) =>
-            {
-                if syntax::has_write_keyword(tokens) {
-                    StatementKind::Modify
-                } else {
-                    StatementKind::Query
-                }
-            }
-            _ => {
-                let word_count = if starts_with(&["pragma", "force"]) {
-                    2
-                } else {
-                    1
-                };
-                let words: Vec<_> = tokens
-                    .iter()
-                    .take(word_count)
-                    .map(|token| token.text.to_uppercase())
-                    .collect();
-                return Err(EngineError::denied(format!(
-                    "writers may not run {}",
-                    words.join(" ")
-                )));
-            }
+            _ => statement,
+        };
+        analysis.read_tables.append(&mut analysis.written_tables);
+        analysis.read_tables.sort();
+        analysis.read_tables.dedup();
+        let text_column = |name: &str| crate::duckdb::TypedName {
+            name: name.to_owned(),
+            duckdb_type: "VARCHAR".to_owned(),
+        };
+        Ok(ApprovedStatement {
+            statement,
+            signature: explained.signature.map(|signature| Signature {
+                columns: ["explain_key", "explain_value"].map(text_column).into(),
+                ..signature
+            }),
+            analysis: StatementAnalysis {
+                read_tables: analysis.read_tables,
+                reads_unknown_tables: analysis.reads_unknown_tables
+                    || analysis.writes_unknown_tables,
+                uses_temporary_objects: analysis.uses_temporary_objects,
+                uses_sequences: explained.names_sequence_function,
+                writes_database: explained.names_sequence_function,
+                returns_rows: true,
+                ..StatementAnalysis::new(StatementKind::Query)
+            },
+            names_sequence_function: explained.names_sequence_function,
+            partition_statement: None,
         })
     }
-}
 
-/// Completes `analysis`. `target` is the partition that stands for a partitioned table in `sql`.
-fn inspect_plan(
-    connection: &Connection,
-    sql: &str,
-    tokens: &[Token],
-    target: Option<&TableReference>,
-    analysis: &mut StatementAnalysis,
-) -> EngineResult<Findings> {
-    let mut plan = plan::get_plan(connection, sql)?;
-    if plan.is_none()
-        && let Some(substitute) = syntax::create_plannable_substitute(sql, tokens)
-    {
-        analysis.reads_unknown_tables = tokens.iter().any(|token| token.is("query_table"));
-        plan = plan::get_plan(connection, &substitute)?;
-    }
-    match plan {
-        Some(plan) => {
-            plan::analyze_plan(&plan, target.map(|target| target.name.as_str()), analysis)
+    /// Binds the statement in `cursor`, which stands for `approved.statement`, and completes `approved`.
+    fn analyze(
+        &self,
+        connection: &Connection,
+        cursor: &TokenCursor,
+        is_rewritten: bool,
+        references: &References,
+        approved: &mut ApprovedStatement,
+    ) -> EngineResult<()> {
+        let reached = self.expand(connection, references)?;
+        if reached.has(&Reference::ComputedQuery) || reached.has(&Reference::ComputedTable) {
+            self.check_definitions(connection, references, &reached)?;
         }
-        None => assume_worst_case(tokens, analysis).map(|()| Findings {
-            defines_temporary_object: false,
-            is_volatile: true,
-        }),
+        approved.signature = match is_rewritten {
+            true => connection.bind(&connection.parse_one(cursor.sql)?)?,
+            false => connection.bind(&approved.statement)?,
+        };
+        let rewrite = match &mut approved.partition_statement {
+            Some(PartitionStatement::Rewrite(rewrite)) => Some(rewrite),
+            _ => None,
+        };
+        let target = rewrite
+            .as_ref()
+            .map(|rewrite| rewrite.table.get_newest_reference().name);
+        let mut inspector = Inspector::new(connection, approved.analysis.kind, target);
+        if approved.statement.get_type()? == DUCKDB_V2_STATEMENT_TYPE_PRAGMA {
+            inspector.analysis.reads_unknown_tables = true;
+        } else {
+            self.inspect(cursor, references, &mut inspector)?;
+        }
+        let reached = self.expand(
+            connection,
+            &References(&references.0 | &inspector.references.0),
+        )?;
+        let analysis = &mut inspector.analysis;
+        analysis.uses_sequences |= reached.calls_any(SEQUENCE_FUNCTIONS);
+        analysis.reads_unknown_tables |= reached.has(&Reference::ComputedTable);
+        if let Some(sql) = &inspector.constant_setting {
+            approved.statement = connection.parse_one(sql)?;
+        }
+        if let Some(rewrite) = rewrite {
+            self.complete_rewrite(rewrite, &inspector)?;
+        }
+        approved.analysis = inspector.finish()?;
+        Ok(())
     }
-}
 
-/// Whether two executions of `query` on the same data may give different rows.
-pub fn is_volatile_query(connection: &Connection, query: &str) -> EngineResult<bool> {
-    let mut analysis = create_analysis(StatementKind::Query);
-    Ok(inspect_plan(
-        connection,
-        query,
-        &connection.tokenize(query)?,
-        None,
-        &mut analysis,
-    )?
-    .is_volatile)
-}
+    fn inspect(
+        &self,
+        cursor: &TokenCursor,
+        references: &References,
+        inspector: &mut Inspector,
+    ) -> EngineResult<()> {
+        if inspector.inspect_plan(cursor.sql)? {
+            return Ok(());
+        }
+        let reached = self.expand(inspector.connection, references)?;
+        self.check_definitions(inspector.connection, references, &reached)?;
+        inspector.inspect_names(cursor, &reached, &self.scanner)
+    }
 
-fn create_analysis(kind: StatementKind) -> StatementAnalysis {
-    StatementAnalysis {
-        kind,
-        written_tables: Vec::new(),
-        writes_unknown_tables: false,
-        read_tables: Vec::new(),
-        reads_unknown_tables: false,
-        writes_database: false,
-        uses_temporary_objects: false,
-        uses_sequences: false,
-        uses_connection_state: kind == StatementKind::Session,
-        returns_rows: false,
-        source_query: None,
+    fn complete_rewrite(&self, rewrite: &mut Rewrite, inspector: &Inspector) -> EngineResult<()> {
+        let (connection, analysis) = (inspector.connection, &inspector.analysis);
+        rewrite.set_read_tables(&analysis.read_tables, analysis.reads_unknown_tables);
+        rewrite.is_volatile = inspector.is_volatile;
+        if let Some(sql) = rewrite.get_row_query().filter(|_| rewrite.is_volatile) {
+            let cursor = TokenCursor::new(connection, &sql)?;
+            let mut inspector = Inspector::new(connection, StatementKind::Query, None);
+            self.inspect(
+                &cursor,
+                &self.scanner.scan(connection, &cursor)?,
+                &mut inspector,
+            )?;
+            rewrite.has_volatile_filter = inspector.is_volatile;
+        }
+        Ok(())
     }
-}
 
-/// For a statement whose plan DuckDB cannot serialize.
-fn assume_worst_case(tokens: &[Token], analysis: &mut StatementAnalysis) -> EngineResult<()> {
-    if analysis.kind == StatementKind::Session {
-        return Err(EngineError::denied("writers may not run this form of SET"));
+    /// Refuses `references` if they reach something denied, as a view of an imported database can.
+    fn check_definitions(
+        &self,
+        connection: &Connection,
+        references: &References,
+        reached: &References,
+    ) -> EngineResult<()> {
+        // The shared definitions include dropped ones, so only the catalog itself can refuse.
+        reached.check_is_allowed().or_else(|_| {
+            let definitions = self.scanner.load_definitions(connection)?;
+            definitions.expand(references).check_is_allowed()
+        })
     }
-    if analysis.kind == StatementKind::Query && syntax::has_write_keyword(tokens) {
-        syntax::check_protected_schema(tokens, StatementKind::Modify)?;
-        analysis.kind = StatementKind::Modify;
+
+    fn expand(&self, connection: &Connection, references: &References) -> EngineResult<References> {
+        if let Some(definitions) = &*self.definitions.read().expect("no holder panics") {
+            return Ok(definitions.expand(references));
+        }
+        let loaded = self.scanner.load_definitions(connection)?;
+        let mut definitions = self.definitions.write().expect("no holder panics");
+        Ok(definitions.get_or_insert(loaded).expand(references))
     }
-    if analysis.kind == StatementKind::Insert {
-        analysis.kind = StatementKind::Modify;
-    }
-    analysis.reads_unknown_tables = true;
-    analysis.writes_unknown_tables = analysis.kind != StatementKind::Query;
-    analysis.writes_database = true;
-    analysis.uses_sequences = true;
-    analysis.uses_temporary_objects = true;
-    Ok(())
 }
 
 pub fn check_table_is_writable(table: &TableName) -> EngineResult<()> {
@@ -419,8 +330,8 @@ fn create_protected_error() -> EngineError {
     ))
 }
 
-fn create_function_error(name: &str) -> EngineError {
+fn create_file_error(usage: &str) -> EngineError {
     EngineError::denied(format!(
-        "writers may not call {name}(); to load a file, use `pagelayer load` or a bulk ingest"
+        "writers may not {usage}; to load a file, use `pagelayer load` or a bulk ingest"
     ))
 }

@@ -5,7 +5,11 @@ use pagelayer_engine_protocol::types::*;
 use serde::Deserialize;
 use serde_json::Value;
 
-use super::*;
+use super::builtins::*;
+use super::references::{Reference, References, normalize_name};
+use super::{create_file_error, create_protected_error};
+use crate::duckdb::Connection;
+use crate::partition;
 
 /// `None` if DuckDB cannot bind or serialize the statement as one plan.
 pub fn get_plan(connection: &Connection, sql: &str) -> EngineResult<Option<Value>> {
@@ -50,49 +54,17 @@ pub fn resolve_view(
     Ok(plan.and_then(|plan| create_table_name(&get_path(&plan["info"]))))
 }
 
-/// What a plan shows beyond the analysis.
-#[derive(Clone, Copy, Default)]
-pub struct Findings {
-    /// A temporary object other than a table.
-    pub defines_temporary_object: bool,
-    pub is_volatile: bool,
-}
-
-/// Completes `analysis`. The plan may write to the partition named `target`, but to no other.
-pub fn analyze_plan(
-    plan: &Value,
-    target: Option<&str>,
-    analysis: &mut StatementAnalysis,
-) -> EngineResult<Findings> {
-    let mut visitor = Visitor {
-        analysis,
-        target,
-        findings: Findings::default(),
-    };
-    visitor.visit(plan)?;
-    let Visitor {
-        analysis, findings, ..
-    } = visitor;
-    for tables in [&mut analysis.read_tables, &mut analysis.written_tables] {
-        tables.sort();
-        tables.dedup();
-        analysis.uses_temporary_objects |= tables.iter().any(TableName::is_temporary);
-    }
-    analysis.uses_temporary_objects |= findings.defines_temporary_object;
-    analysis.writes_database |= analysis.uses_sequences;
-    Ok(findings)
-}
-
-fn get_path(info: &Value) -> Vec<&str> {
+pub fn get_path(info: &Value) -> Vec<&str> {
     let parts = info["qualified_name"]["path"].as_array();
     parts
         .into_iter()
         .flatten()
         .filter_map(Value::as_str)
+        .filter(|part| !part.is_empty())
         .collect()
 }
 
-fn get_text<'a>(value: &'a Value, key: &str) -> &'a str {
+pub fn get_text<'a>(value: &'a Value, key: &str) -> &'a str {
     value[key].as_str().unwrap_or_default()
 }
 
@@ -107,189 +79,225 @@ pub fn create_table_name<S: AsRef<str>>(path: &[S]) -> Option<TableName> {
     }
 }
 
-struct Visitor<'a> {
-    analysis: &'a mut StatementAnalysis,
-    target: Option<&'a str>,
-    findings: Findings,
+pub fn get_items(value: &Value) -> &[Value] {
+    value.as_array().map_or(&[], Vec::as_slice)
 }
 
-impl Visitor<'_> {
-    fn visit(&mut self, value: &Value) -> EngineResult<()> {
-        match value {
-            Value::Array(items) => items.iter().try_for_each(|item| self.visit(item)),
-            Value::Object(fields) => {
-                self.analysis.uses_sequences |= fields.contains_key("sequence_create_info");
-                if let Some(operator) = get_text(value, "type").strip_prefix("LOGICAL_") {
-                    self.visit_operator(operator, value)?;
-                } else if get_text(value, "type") == "BOUND_FUNCTION" {
-                    let name = get_function_name(value);
-                    self.findings.is_volatile |= VOLATILE_FUNCTIONS.contains(&name);
-                    if DENIED_SCALAR_FUNCTIONS.contains(&name) {
-                        return Err(create_function_error(name));
-                    }
-                }
-                fields.values().try_for_each(|field| self.visit(field))
-            }
-            _ => Ok(()),
+/// Collects the analysis of one statement.
+pub struct Inspector<'a> {
+    pub connection: &'a Connection,
+    pub analysis: StatementAnalysis,
+    /// The partition that stands for a partitioned table. The statement may write to no other.
+    target: Option<String>,
+    pub is_volatile: bool,
+    /// The calls in the constraints of the written tables, which the plan does not bind.
+    pub references: References,
+    /// For a SET, the statement with the value that was checked. Its expression could give another.
+    pub constant_setting: Option<String>,
+    is_in_index: bool,
+}
+
+impl<'a> Inspector<'a> {
+    pub fn new(connection: &'a Connection, kind: StatementKind, target: Option<String>) -> Self {
+        Self {
+            connection,
+            analysis: StatementAnalysis::new(kind),
+            target,
+            is_volatile: false,
+            references: References::default(),
+            constant_setting: None,
+            is_in_index: false,
         }
     }
 
-    fn visit_operator(&mut self, operator: &str, node: &Value) -> EngineResult<()> {
-        let info = &node["info"];
-        match operator {
-            "GET" => self.visit_scan(node)?,
-            "INSERT" | "UPDATE" | "DELETE" | "MERGE_INTO" => {
-                let only_inserts =
-                    operator == "INSERT" && matches!(get_text(node, "action_type"), "THROW" | "");
-                self.analysis.kind = match self.analysis.kind {
-                    StatementKind::Query | StatementKind::Insert if only_inserts => {
-                        StatementKind::Insert
-                    }
-                    StatementKind::Session => {
-                        return Err(EngineError::denied("SET may not contain a write"));
-                    }
-                    StatementKind::Definition | StatementKind::CreateTableAs => {
-                        StatementKind::Definition
-                    }
-                    _ => StatementKind::Modify,
-                };
-                self.add_written_table(&get_path(&node["table_info"]))?;
+    /// Returns whether `sql` has a plan.
+    pub fn inspect_plan(&mut self, sql: &str) -> EngineResult<bool> {
+        match get_plan(self.connection, sql)? {
+            Some(plan) => self.visit(&plan).map(|()| true),
+            None => Ok(false),
+        }
+    }
+
+    pub fn finish(self) -> EngineResult<StatementAnalysis> {
+        let mut analysis = self.analysis;
+        analysis.writes_database |= analysis.uses_sequences
+            || analysis
+                .written_tables
+                .iter()
+                .any(|table| !table.is_temporary());
+        for tables in [&mut analysis.read_tables, &mut analysis.written_tables] {
+            partition::replace_partition_names(self.connection, tables)?;
+            tables.sort();
+            tables.dedup();
+            analysis.uses_temporary_objects |= tables.iter().any(TableName::is_temporary);
+        }
+        analysis.defined_objects.sort();
+        analysis.defined_objects.dedup();
+        analysis.uses_temporary_objects |= analysis.defines_temporary_object();
+        Ok(analysis)
+    }
+
+    fn visit(&mut self, value: &Value) -> EngineResult<()> {
+        let Value::Object(fields) = value else {
+            return get_items(value)
+                .iter()
+                .try_for_each(|item| self.visit(item));
+        };
+        self.analysis.uses_sequences |= fields.contains_key("sequence_create_info");
+        if let Some(operator) = get_text(value, "type").strip_prefix("LOGICAL_") {
+            self.visit_operator(operator, value)?;
+        } else if value["type"] == "BOUND_FUNCTION" {
+            let name = get_function_name(value);
+            self.is_volatile |= VOLATILE_FUNCTIONS.contains(&name);
+            if DENIED_SCALAR_FUNCTIONS.contains(&name) {
+                return Err(create_file_error(&format!("call {name}()")));
             }
-            "CREATE_TABLE" => {
-                if node["children"]
-                    .as_array()
-                    .is_some_and(|children| !children.is_empty())
-                {
+            if self.is_in_index && CONNECTION_BOUND_FUNCTIONS.contains(&name) {
+                return Err(EngineError::invalid(format!(
+                    "an index cannot call {name}(): DuckDB crashes at a write to its table after the connection that bound the index has closed; store the value in a column, and index that"
+                )));
+            }
+        }
+        fields.values().try_for_each(|field| self.visit(field))
+    }
+
+    fn visit_operator(&mut self, operator: &str, node: &Value) -> EngineResult<()> {
+        match operator {
+            "GET" => match get_function_name(node) {
+                "seq_scan" => self.add_read_table(&get_path(&node["function_data"])),
+                name if PURE_TABLE_FUNCTIONS.contains(&name) => {}
+                name if CATALOG_TABLE_FUNCTIONS.contains(&name) => {
+                    self.analysis.reads_unknown_tables = true
+                }
+                name => return Err(create_file_error(&format!("call {name}()"))),
+            },
+            // Rows that the binder has computed, as for DESCRIBE.
+            "CHUNK_GET" => self.analysis.reads_unknown_tables = true,
+            "SAMPLE" => self.is_volatile = true,
+            "INSERT" | "UPDATE" | "DELETE" | "MERGE_INTO" => self.visit_write(operator, node)?,
+            "CREATE_TABLE" | "CREATE_VIEW" | "CREATE_INDEX" | "CREATE_TRIGGER"
+            | "CREATE_SCHEMA" | "CREATE_SEQUENCE" | "CREATE_MACRO" | "CREATE_TYPE" | "ALTER"
+            | "DROP" => {
+                if operator == "CREATE_TABLE" && !get_items(&node["children"]).is_empty() {
                     self.analysis.kind = StatementKind::CreateTableAs;
                 }
-                self.add_written_table(&get_path(info))?;
-                // A foreign key changes the table that it references.
-                let constraints = info["constraints"].as_array().into_iter().flatten();
-                self.analysis.writes_unknown_tables |= constraints
-                    .into_iter()
-                    .any(|constraint| get_text(constraint, "type") == "FOREIGN_KEY");
+                self.is_in_index = operator == "CREATE_INDEX";
+                self.visit_definition(operator, &node["info"])?;
             }
-            "CREATE_VIEW" => {
-                self.findings.defines_temporary_object = info["temporary"] == true;
-                self.add_written_table(&get_path(info))?;
-            }
-            "CREATE_INDEX" => {
-                let mut path = get_path(info);
-                path.pop();
-                path.push(get_text(info, "table"));
-                self.add_written_table(&path)?;
-            }
-            "CREATE_SCHEMA"
-                if get_path(info)
-                    .iter()
-                    .filter(|part| !part.is_empty())
-                    .count()
-                    > 2 =>
-            {
-                return Err(EngineError::invalid("nested schemas are not supported"));
-            }
-            "CREATE_SCHEMA" | "CREATE_SEQUENCE" | "CREATE_MACRO" | "CREATE_TYPE" => {
-                self.findings.defines_temporary_object = info["temporary"] == true;
-                self.analysis.writes_database = !self.findings.defines_temporary_object;
-                self.check_path(&get_path(info))?;
-            }
-            "SAMPLE" => self.findings.is_volatile = true,
-            "CREATE_TRIGGER" => self.add_unknown_write(),
-            "ALTER" | "DROP" => self.visit_alter_or_drop(info)?,
             "VACUUM" => {
                 self.analysis.writes_database = true;
-                self.analysis.reads_unknown_tables = true;
+                self.analysis.reads_unknown_tables |= get_items(&node["children"]).is_empty();
             }
-            "SET" | "RESET" => check_setting(node)?,
-            "COPY_TO_FILE" | "COPY_DATABASE" | "EXPORT" | "ATTACH" | "DETACH" | "LOAD"
-            | "PRAGMA" | "PREPARE" | "EXECUTE" | "TRANSACTION" | "CREATE_SECRET"
-            | "UPDATE_EXTENSIONS" => {
+            "SET" | "RESET" if node["scope"] == "VARIABLE" => {}
+            "SET" | "RESET" => self.visit_setting(operator, node)?,
+            _ if PURE_OPERATORS.contains(&operator) => {}
+            _ => {
                 return Err(EngineError::denied(format!(
                     "writers may not run {operator}"
                 )));
             }
-            _ => {}
         }
         Ok(())
     }
 
-    fn visit_scan(&mut self, node: &Value) -> EngineResult<()> {
-        match get_function_name(node) {
-            "seq_scan" => match create_table_name(&get_path(&node["function_data"])) {
-                Some(table) => self.analysis.read_tables.push(table),
-                None => self.analysis.reads_unknown_tables = true,
-            },
-            name if PURE_TABLE_FUNCTIONS.contains(&name) => {}
-            name if CATALOG_TABLE_FUNCTIONS.contains(&name) => {
-                self.analysis.reads_unknown_tables = true
-            }
-            name => return Err(create_function_error(name)),
-        }
-        Ok(())
-    }
-
-    fn visit_alter_or_drop(&mut self, info: &Value) -> EngineResult<()> {
-        let mut path = get_path(info);
-        self.check_path(&path)?;
-        let object_types = [
-            get_text(info, "type"),
-            get_text(info, "entry_catalog_type"),
-            get_text(info, "catalog_entry_type"),
-        ];
-        if info["cascade"] == true {
-            self.add_unknown_write();
-        }
-        if !object_types.iter().any(|name| {
-            matches!(
-                *name,
-                "TABLE_ENTRY" | "VIEW_ENTRY" | "ALTER_TABLE" | "ALTER_VIEW"
-            )
-        }) {
-            // The plan does not name the table of an index or a trigger.
-            self.analysis.writes_unknown_tables |= matches!(
-                object_types[0],
-                "INDEX_ENTRY" | "TRIGGER_ENTRY" | "ALTER_SCHEMA"
-            );
-            self.analysis.writes_database = true;
-            return Ok(());
-        }
-        // With IF EXISTS a missing table stays unresolved, and may exist when the statement runs.
+    fn visit_write(&mut self, operator: &str, node: &Value) -> EngineResult<()> {
+        let only_inserts =
+            operator == "INSERT" && matches!(get_text(node, "action_type"), "THROW" | "");
+        self.add_change(only_inserts)?;
+        let mut path = get_path(&node["table_info"]);
         self.add_written_table(&path)?;
-        if let Some(new_name) = info["new_table_name"]
-            .as_str()
-            .or(info["new_view_name"].as_str())
-        {
-            path.pop();
-            path.push(new_name);
-            self.add_written_table(&path)?;
-        }
-        Ok(())
-    }
-
-    fn add_written_table(&mut self, path: &[&str]) -> EngineResult<()> {
-        self.check_path(path)?;
-        match create_table_name(path) {
-            Some(table) => {
-                self.analysis.writes_database |= !table.is_temporary();
-                self.analysis.written_tables.push(table);
+        let constraints = &node["table_info"]["constraints"];
+        // The check of a foreign key reads the other table.
+        for constraint in get_items(constraints) {
+            if let Some(other) = constraint["table"].as_str()
+                && !(only_inserts && constraint["fk_type"] == "FK_TYPE_PRIMARY_KEY_TABLE")
+            {
+                path.pop();
+                path.push(other);
+                self.add_read_table(&path);
             }
-            None => self.add_unknown_write(),
+        }
+        if operator != "DELETE" {
+            self.add_calls(&node["table_info"]);
         }
         Ok(())
     }
 
-    fn check_path(&self, path: &[&str]) -> EngineResult<()> {
-        if path.iter().any(|part| {
-            part.to_ascii_lowercase().contains(PROTECTED_SCHEMA) && Some(*part) != self.target
-        }) {
+    /// Adds the functions that the unbound expressions in `value` call.
+    fn add_calls(&mut self, value: &Value) {
+        let name = value["function_name"].as_str().map(normalize_name);
+        self.references.0.extend(name.map(Reference::Call));
+        let fields = value
+            .as_object()
+            .into_iter()
+            .flat_map(|fields| fields.values());
+        fields
+            .chain(get_items(value))
+            .for_each(|item| self.add_calls(item));
+    }
+
+    fn visit_setting(&mut self, operator: &str, node: &Value) -> EngineResult<()> {
+        let name = get_text(node, "name").to_lowercase();
+        if node["scope"] == "GLOBAL" || !SESSION_SETTINGS.contains(&name.as_str()) {
+            return Err(EngineError::denied(format!(
+                "writers may not change the setting {name}; only variables, and {} of their own session",
+                SESSION_SETTINGS.join(", ")
+            )));
+        }
+        if operator == "SET" {
+            let value = node["value"]["value"]
+                .as_str()
+                .filter(|_| node["value"]["type"]["id"] == "VARCHAR");
+            let value = value.ok_or_else(|| {
+                EngineError::invalid(format!("the setting {name} needs a string"))
+            })?;
+            self.check_path(&[&normalize_name(value)])?;
+            self.constant_setting = Some(format!("SET {name} = {}", quote_string(value)));
+        }
+        Ok(())
+    }
+
+    /// Records that the statement changes rows.
+    pub fn add_change(&mut self, only_inserts: bool) -> EngineResult<()> {
+        self.analysis.kind = match self.analysis.kind {
+            StatementKind::Query | StatementKind::Insert if only_inserts => StatementKind::Insert,
+            StatementKind::Session => {
+                return Err(EngineError::denied("SET may not contain a write"));
+            }
+            StatementKind::Definition | StatementKind::CreateTableAs => StatementKind::Definition,
+            _ => StatementKind::Modify,
+        };
+        Ok(())
+    }
+
+    pub fn add_read_table(&mut self, path: &[&str]) {
+        let table = create_table_name(path);
+        self.analysis.reads_unknown_tables |= table.is_none();
+        self.analysis.read_tables.extend(table);
+    }
+
+    pub fn add_written_table(&mut self, path: &[&str]) -> EngineResult<()> {
+        self.check_path(path)?;
+        let table = create_table_name(path);
+        self.analysis.writes_unknown_tables |= table.is_none();
+        self.analysis.writes_database |= table.is_none();
+        self.analysis.written_tables.extend(table);
+        Ok(())
+    }
+
+    pub fn check_path(&self, path: &[&str]) -> EngineResult<()> {
+        let is_target = |part: &str| {
+            self.target
+                .as_ref()
+                .is_some_and(|target| target.eq_ignore_ascii_case(part))
+        };
+        if path
+            .iter()
+            .any(|part| part.to_ascii_lowercase().contains(PROTECTED_SCHEMA) && !is_target(part))
+        {
             return Err(create_protected_error());
         }
         Ok(())
-    }
-
-    fn add_unknown_write(&mut self) {
-        self.analysis.writes_unknown_tables = true;
-        self.analysis.writes_database = true;
     }
 }
 
@@ -300,30 +308,4 @@ fn get_function_name(node: &Value) -> &str {
     last_part
         .and_then(Value::as_str)
         .unwrap_or_else(|| get_text(node, "name"))
-}
-
-fn check_setting(node: &Value) -> EngineResult<()> {
-    let (name, scope) = (
-        get_text(node, "name").to_lowercase(),
-        get_text(node, "scope"),
-    );
-    if scope == "VARIABLE" {
-        return Ok(());
-    }
-    if scope == "GLOBAL" || !SESSION_SETTINGS.contains(&name.as_str()) {
-        return Err(EngineError::denied(format!(
-            "writers may not change the setting {name}; only variables, and {} of their own session",
-            SESSION_SETTINGS.join(", ")
-        )));
-    }
-    // The search path's own syntax allows quotes inside a name.
-    if node["value"]
-        .to_string()
-        .to_lowercase()
-        .replace(['"', '\\'], "")
-        .contains(PROTECTED_SCHEMA)
-    {
-        return Err(create_protected_error());
-    }
-    Ok(())
 }

@@ -6,10 +6,11 @@ use arrow::array::AsArray;
 use arrow::datatypes::Int64Type;
 use pagelayer_engine_protocol::types::*;
 
+use super::clauses::Modification;
 use super::layout::*;
 use super::registry::PartitionedTable;
 use super::sizes::TableSizes;
-use super::statement::{Action, Modification, PartitionStatement, Rewrite};
+use super::statement::{Action, PartitionStatement, Rewrite};
 use crate::duckdb::{Connection, Parameters};
 use crate::output::Output;
 use crate::tables::find_partitioned_table;
@@ -28,8 +29,8 @@ pub fn execute(
         PartitionStatement::Rewrite(rewrite) => rewrite,
     };
     let table = &rewrite.table;
-    let mut run_on = |target_sql: &str| {
-        let statement = connection.parse_one(&rewrite.get_sql(target_sql))?;
+    let mut run_on = |name: String| {
+        let statement = connection.parse_one(&rewrite.get_sql(name))?;
         parameter_rows
             .iter()
             .try_for_each(|parameters| output.run(&statement, parameters).map(drop))
@@ -41,12 +42,12 @@ pub fn execute(
         parameters,
     };
     match &rewrite.action {
-        Action::Insert => run_on(&table.get_newest_reference().to_sql()),
+        Action::Insert => run_on(table.get_newest_reference().name),
         Action::ApplyToEach => {
             table
                 .numbers
                 .iter()
-                .try_for_each(|number| run_on(&table.get_partition_sql(number)))?;
+                .try_for_each(|number| run_on(table.get_partition_name(number)))?;
             store_layout(connection, table)
         }
         Action::Rename(name) => {
@@ -65,7 +66,7 @@ pub fn execute(
         Action::Drop => drop_table(connection, table),
         Action::Replace if rewrite.reads_table => {
             let replacement = table.get_partition_sql("replacement");
-            run_on(&replacement)?;
+            run_on(table.get_partition_name("replacement"))?;
             drop_table(connection, table)?;
             connection
                 .run(&format!(
@@ -74,9 +75,7 @@ pub fn execute(
                 ))
                 .map(drop)
         }
-        Action::Replace => {
-            drop_table(connection, table).and_then(|()| run_on(&table.get_view_sql()))
-        }
+        Action::Replace => drop_table(connection, table).and_then(|()| run_on(table.name.clone())),
         Action::Modify(modification)
             if let [parameters] = parameter_rows
                 && modification.only_deletes
@@ -129,6 +128,14 @@ struct BoundModification<'a> {
 }
 
 impl BoundModification<'_> {
+    /// Runs the statement on the partition with this name suffix, and returns its row count.
+    fn run_on(&self, suffix: impl std::fmt::Display, output: &mut Output) -> EngineResult<u64> {
+        let sql = self
+            .rewrite
+            .get_sql(self.rewrite.table.get_partition_name(suffix));
+        output.run(&self.connection.parse_one(&sql)?, self.parameters)
+    }
+
     /// Runs a DELETE without marking the rows of the old partitions that it empties: it drops those.
     fn delete_rows(&self, output: &mut Output) -> EngineResult<()> {
         let connection = self.connection;
@@ -166,17 +173,13 @@ impl BoundModification<'_> {
                     continue;
                 }
             }
-            output.run(
-                &connection.parse_one(&self.rewrite.get_sql(&partition))?,
-                self.parameters,
-            )?;
+            self.run_on(number, output)?;
         }
         drop_partitions(connection, table, &emptied_numbers)
     }
 
     /// Returns the partitions that changed.
     fn modify_rows(&self, output: &mut Output) -> EngineResult<Vec<u64>> {
-        let connection = self.connection;
         let table = &self.rewrite.table;
         // A MERGE must see all rows at once. A second partition must not see the changes to the first,
         // or other values of a volatile source.
@@ -188,11 +191,7 @@ impl BoundModification<'_> {
         }
         let mut changed_numbers = Vec::new();
         for &number in &table.numbers {
-            if output.run(
-                &connection.parse_one(&self.rewrite.get_sql(&table.get_partition_sql(number)))?,
-                self.parameters,
-            )? > 0
-            {
+            if self.run_on(number, output)? > 0 {
                 changed_numbers.push(number);
             }
         }
@@ -203,26 +202,12 @@ impl BoundModification<'_> {
     /// while the partitions are unchanged, and then replaces those rows by the staging table's.
     fn modify_staged_rows(&self, output: &mut Output) -> EngineResult<Vec<u64>> {
         let connection = self.connection;
-        let (
-            table,
-            Modification {
-                with_clause,
-                alias,
-                row_filter,
-                ..
-            },
-        ) = (&self.rewrite.table, self.modification);
-        let create_branch = |number| {
-            format!(
-                "SELECT {number} AS number, {alias}.rowid AS id FROM {} AS {alias} {row_filter}",
-                table.get_partition_sql(number)
-            )
-        };
-        let row_query = format!(
-            "{with_clause} {}",
-            Vec::from_iter(table.numbers.iter().map(create_branch)).join(" UNION ALL ")
-        );
-        if self.rewrite.is_volatile && crate::guard::is_volatile_query(connection, &row_query)? {
+        let table = &self.rewrite.table;
+        let row_query = self
+            .rewrite
+            .get_row_query()
+            .expect("the action is a modification");
+        if self.rewrite.has_volatile_filter {
             return Err(EngineError::invalid(format!(
                 "table {} is partitioned, so the choice of rows would evaluate a volatile function or a sample more than once; store the source rows in a temporary table first",
                 table.name
@@ -269,10 +254,7 @@ impl BoundModification<'_> {
                     select_rows(number)
                 ))?;
             }
-            output.run(
-                &connection.parse_one(&self.rewrite.get_sql(&staging))?,
-                self.parameters,
-            )?;
+            self.run_on("staging", output)?;
             for number in &numbers {
                 connection.run(&format!("DELETE {}", select_rows(number)))?;
             }

@@ -16,10 +16,9 @@ mod registry;
 mod sizes;
 mod statement;
 
-pub use clauses::{Parser, unquote};
 pub use execution::execute;
 pub use layout::{attach_partition, create_empty_copy, drop_table, list_full_tables, roll_table};
 pub use merge::merge_partitions;
 pub use registry::{PartitionedTable, find_table, replace_partition_names};
 pub use sizes::summarize_tables;
-pub use statement::{PartitionStatement, check_nested_writes, find_statement};
+pub use statement::{PartitionStatement, Rewrite, find_statement};

@@ -192,7 +192,7 @@ pub fn find_table(
 /// Replaces each partition in `names` by its table.
 pub fn replace_partition_names(
     connection: &Connection,
-    names: &mut Vec<TableName>,
+    names: &mut [TableName],
 ) -> EngineResult<()> {
     if !names.iter().any(|name| name.name.contains(PARTITION_INFIX)) {
         return Ok(());
@@ -203,7 +203,5 @@ pub fn replace_partition_names(
             *name = table.get_name();
         }
     }
-    names.sort();
-    names.dedup();
     Ok(())
 }

@@ -2,9 +2,10 @@
 
 use pagelayer_engine_protocol::types::*;
 
-use super::clauses::{Parser, number_parameters, remove_qualifiers, unquote};
+use super::clauses::{Modification, number_parameters, parse_option, split_at_qualifiers};
 use super::registry::{PartitionedTable, find_table, has_registry};
-use crate::duckdb::{Connection, Token};
+use crate::duckdb::Connection;
+use crate::sql::{Target, TokenCursor, is_string, unquote};
 use crate::tables::{find_partitioned_table, resolve_new_table};
 
 pub enum PartitionStatement {
@@ -16,15 +17,21 @@ pub enum PartitionStatement {
     Rewrite(Box<Rewrite>),
 }
 
+/// The guard sets the flags from the plan.
 pub struct Rewrite {
     pub table: PartitionedTable,
     pub action: Action,
-    /// The text around the table's name.
+    /// The text before the table's name.
     prefix: String,
-    suffix: String,
-    /// Whether the statement also reads the table. The guard sets it from the plan.
+    /// The text after the table's name, split where that name qualifies a column.
+    suffix_parts: Vec<String>,
+    /// For an INSERT, the bytes of its query in the first of `suffix_parts`.
+    query_range: Option<std::ops::Range<usize>>,
+    /// Whether the statement also reads the table.
     pub reads_table: bool,
     pub is_volatile: bool,
+    /// Whether `get_row_query` is volatile.
+    pub has_volatile_filter: bool,
 }
 
 pub enum Action {
@@ -37,28 +44,63 @@ pub enum Action {
     Replace,
 }
 
-/// UPDATE, DELETE, TRUNCATE or MERGE.
-pub struct Modification {
-    pub is_merge: bool,
-    pub only_deletes: bool,
-    /// It has a subquery or another table.
-    pub has_source: bool,
-    pub with_clause: String,
-    pub alias: String,
-    /// Follows `FROM <partition> AS <alias>` in a query for the rows that it may change.
-    pub row_filter: String,
-}
-
-impl Modification {
-    /// Whether `row_filter` may select a row several times.
-    pub fn has_join(&self) -> bool {
-        self.is_merge || self.row_filter.starts_with(',')
-    }
-}
-
 impl Rewrite {
-    pub fn get_sql(&self, target_sql: &str) -> String {
-        format!("{} {target_sql} {}", self.prefix, self.suffix)
+    /// The statement on the table `name` in the partitioned table's schema.
+    pub fn get_sql(&self, name: String) -> String {
+        let mut suffix = self
+            .suffix_parts
+            .join(&format!(" {}", quote_identifier(&name)));
+        // DuckDB scans the branches of the view one after another, so the scan of the newest
+        // partition would see the rows that the earlier branches have inserted. A sort consumes its
+        // whole input first; a MATERIALIZED common table expression does not.
+        if let Some(range) = self.query_range.clone().filter(|_| self.reads_table) {
+            let query = format!(
+                "SELECT * FROM ({}) ORDER BY system.main.row_number() OVER ()",
+                &suffix[range.clone()]
+            );
+            suffix.replace_range(range, &query);
+        }
+        format!(
+            "{} {} {suffix}",
+            self.prefix,
+            self.table.get_reference(name).to_sql()
+        )
+    }
+
+    pub fn get_newest_sql(&self) -> String {
+        self.get_sql(self.table.get_newest_reference().name)
+    }
+
+    /// For a modification, the query for the partition number and rowid of each row that it may change.
+    pub fn get_row_query(&self) -> Option<String> {
+        let Action::Modify(Modification {
+            with_clause,
+            alias,
+            row_filter,
+            ..
+        }) = &self.action
+        else {
+            return None;
+        };
+        let branches = self.table.numbers.iter().map(|number| {
+            let partition = self.table.get_partition_sql(number);
+            format!("SELECT {number} AS number, {alias}.rowid AS id FROM {partition} AS {alias} {row_filter}")
+        });
+        Some(format!(
+            "{with_clause} {}",
+            Vec::from_iter(branches).join(" UNION ALL ")
+        ))
+    }
+
+    /// Takes what `get_newest_sql` reads.
+    pub fn set_read_tables(&mut self, tables: &[TableName], reads_unknown_tables: bool) {
+        // UPDATE and DELETE scan their target, so only another partition reveals the view.
+        let newest = self.table.get_newest_reference().name;
+        let reveals_view = |name: &TableName| {
+            self.table.has_partition(name)
+                && (self.table.numbers.len() == 1 || !newest.eq_ignore_ascii_case(&name.name))
+        };
+        self.reads_table = reads_unknown_tables || tables.iter().any(reveals_view);
     }
 }
 
@@ -69,133 +111,157 @@ fn create_refusal(table: &PartitionedTable, reason: &str) -> EngineError {
     ))
 }
 
-/// Refuses a write to a partitioned table inside a WITH clause.
-pub fn check_nested_writes(
+fn find_target_table(
     connection: &Connection,
-    sql: &str,
-    tokens: &[Token],
-) -> EngineResult<()> {
-    let is_nested_write = |&index: &usize| {
-        tokens[index - 1].is("(") && tokens[index].is_any(&["insert", "update", "delete", "merge"])
-    };
-    for index in (1..tokens.len()).filter(is_nested_write) {
-        let parser = Parser::new(sql, &tokens[index..]);
-        if let Some((reference, _)) = parser
-            .find_target()
-            .and_then(|(_, start)| parser.parse_name(start))
-            && connection.find_table(&reference)?.is_none()
-            && let Some(table) = find_partitioned_table(connection, &reference)?
+    cursor: &TokenCursor,
+    target: &Target,
+) -> EngineResult<Option<PartitionedTable>> {
+    let reference = &target.reference;
+    if cursor[target.verb_index].is("create")
+        && !cursor.is_any_at(cursor.find_object_type(), &["index", "trigger"])
+    {
+        return match cursor.is_at(1, &["or", "replace"]) && cursor.is_any_at(3, &["table", "view"])
         {
-            return Err(create_refusal(&table, "a WITH clause cannot write to it"));
-        }
+            true => find_table(connection, &resolve_new_table(connection, reference)?),
+            false => Ok(None),
+        };
     }
-    Ok(())
+    match connection.find_table(reference)?.is_none() && has_registry(connection)? {
+        true => find_partitioned_table(connection, reference),
+        false => Ok(None),
+    }
 }
 
 pub fn find_statement(
     connection: &Connection,
-    sql: &str,
-    tokens: &[Token],
+    cursor: &TokenCursor,
 ) -> EngineResult<Option<PartitionStatement>> {
-    let parser = Parser::new(sql, tokens);
-    let Some((_, name_start)) = parser.find_target() else {
-        return Ok(None);
-    };
-    let Some((reference, name_end)) = parser.parse_name(name_start) else {
-        return Ok(None);
-    };
-    if parser.is_at(0, &["alter", "table"])
-        && let Some(statement) = parser.parse_option(&reference, name_end)
-    {
-        return statement.map(Some);
+    let nested_writes = cursor
+        .find_nested_verbs()
+        .filter(|&verb| cursor.is_write_verb(verb));
+    for target in nested_writes.filter_map(|verb| cursor.find_target(verb)) {
+        if let Some(table) = find_target_table(connection, cursor, &target)? {
+            return Err(create_refusal(&table, "a WITH clause cannot write to it"));
+        }
     }
-    if !has_registry(connection)? {
-        return Ok(None);
-    }
-    let is_replacement = parser.is_at(0, &["create"]) && name_start == 4 && !tokens[3].is("on");
-    let table = match is_replacement {
-        true => find_table(connection, &resolve_new_table(connection, &reference)?)?,
-        false if connection.find_table(&reference)?.is_some() => None,
-        false => find_partitioned_table(connection, &reference)?,
-    };
-    let Some(table) = table else { return Ok(None) };
-
-    let has_no_source = tokens[0].is_any(&["update", "delete"])
-        && !parser
-            .parse_modification(0, name_end, &reference.name)
-            .0
-            .has_source;
-    let numbered_sql = if has_no_source {
-        let short_sql = remove_qualifiers(sql, tokens, name_end, &table.get_name());
-        number_parameters(&short_sql, &connection.tokenize(&short_sql)?)
-    } else {
-        number_parameters(sql, tokens)
-    };
-    let tokens = &connection.tokenize(&numbered_sql)?;
-    let parser = Parser::new(&numbered_sql, tokens);
-    // Parameters in a WITH clause have moved the target.
-    let Some((verb, name_start)) = parser.find_target() else {
+    let Some(target) = cursor.find_target(cursor.find_verb(0)) else {
         return Ok(None);
     };
-    let Some((_, name_end)) = parser.parse_name(name_start) else {
-        return Ok(None);
-    };
-    let mut suffix = parser.get_text(name_end..tokens.len()).to_owned();
-    let has_token = |words: &[&str]| tokens[name_end..].iter().any(|token| token.is_any(words));
-    let action = match tokens[verb].text.to_ascii_lowercase().as_str() {
-        "alter" | "drop" | "comment" | "create"
-            if tokens[..name_start]
-                .iter()
-                .take(4)
-                .any(|token| token.is("view")) =>
+    if cursor[0].is("create") && cursor.is_at(cursor.find_object_type(), &["trigger"]) {
+        let mut indexes = cursor.iterate_level(target.name_range.end);
+        let verb = indexes.find(|&index| cursor.is_write_verb(index));
+        if let Some(target) = verb.and_then(|verb| cursor.find_target(verb))
+            && let Some(table) = find_target_table(connection, cursor, &target)?
         {
-            return Err(create_refusal(
-                &table,
-                "it is a table to writers, not a view",
-            ));
+            return Err(create_refusal(&table, "a trigger cannot write to it"));
         }
-        "create" if is_replacement => Action::Replace,
-        "create" => {
-            return Err(create_refusal(
-                &table,
-                "it cannot have an index or a trigger",
-            ));
+    }
+    if cursor.is_at(0, &["alter", "table"])
+        && let Some(max_row_count) = parse_option(cursor, target.name_range.end)?
+    {
+        return Ok(Some(PartitionStatement::Configure {
+            table: target.reference,
+            max_row_count,
+        }));
+    }
+    let Some(table) = find_target_table(connection, cursor, &target)? else {
+        return Ok(None);
+    };
+    let numbered_sql = number_parameters(cursor);
+    let rewrite = create_rewrite(
+        connection,
+        &TokenCursor::new(connection, &numbered_sql)?,
+        table,
+    )?;
+    Ok(Some(PartitionStatement::Rewrite(Box::new(rewrite))))
+}
+
+fn create_rewrite(
+    connection: &Connection,
+    cursor: &TokenCursor,
+    table: PartitionedTable,
+) -> EngineResult<Rewrite> {
+    let target = (cursor.find_target(cursor.find_verb(0)))
+        .expect("numbering the parameters keeps the target");
+    let name_end = target.name_range.end;
+    let refuse = |reason| Err(create_refusal(&table, reason));
+    let has_token = |words: &[&str]| cursor[name_end..].iter().any(|token| token.is_any(words));
+    let has_rowid = (cursor.iter())
+        .any(|token| !is_string(token) && unquote(token).eq_ignore_ascii_case("rowid"));
+    let action = match cursor[target.verb_index].text.to_ascii_lowercase().as_str() {
+        "alter" | "drop" | "create" | "comment"
+            if cursor.is_at(cursor.find_object_type(), &["view"])
+                || cursor.is_at(1, &["on", "view"]) =>
+        {
+            return refuse("it is a table to writers, not a view");
         }
+        "create" if cursor.is_at(3, &["table"]) => Action::Replace,
+        "create" => return refuse("it cannot have an index or a trigger"),
         "alter"
-            if parser.is_at(name_end, &["add"])
+            if cursor.is_at(name_end, &["add"])
                 && has_token(&["primary", "unique", "references"]) =>
         {
-            return Err(create_refusal(&table, "it cannot have a key"));
+            return refuse("it cannot have a key");
         }
-        "alter" if parser.is_at(name_end, &["rename", "to"]) => {
-            Action::Rename(unquote(&tokens[name_end + 2]))
+        "alter" if cursor.is_at(name_end, &["rename", "to"]) => {
+            Action::Rename(unquote(&cursor[name_end + 2]))
         }
         "drop" => Action::Drop,
-        "insert" | "update" | "delete" | "merge" | "alter"
-            if tokens.iter().any(|token| {
-                unquote(token).eq_ignore_ascii_case("rowid") && !token.text.starts_with('\'')
-            }) =>
-        {
-            return Err(create_refusal(&table, "it has no rowid"));
+        "insert" | "update" | "delete" | "merge" | "alter" if has_rowid => {
+            return refuse("it has no rowid");
         }
         "insert" => Action::Insert,
         "update" | "delete" | "merge" | "truncate" => {
-            let (modification, has_alias) =
-                parser.parse_modification(verb, name_end, &reference.name);
-            if !has_alias {
-                suffix = format!("AS {} {suffix}", modification.alias);
-            }
-            Action::Modify(modification)
+            Action::Modify(Modification::parse(cursor, &target))
         }
         _ => Action::ApplyToEach,
     };
-    let prefix = parser.get_text(0..name_start).to_owned();
-    Ok(Some(PartitionStatement::Rewrite(Box::new(Rewrite {
+    // From this token on, the statement has no other table in scope.
+    let scope_start = match &action {
+        Action::Modify(modification) if modification.has_alias => None,
+        Action::Modify(modification) if !modification.has_source => Some(name_end),
+        Action::ApplyToEach => cursor.find_clause(name_end, &["using"]),
+        _ => cursor.find_returning_clause(),
+    };
+    let mut suffix_parts = vec![cursor.get_suffix(name_end).to_owned()];
+    if let Some(start) =
+        scope_start.filter(|&start| cursor[start..].iter().any(|token| token.is(".")))
+    {
+        let query =
+            connection.parse_one(&format!("FROM {}", table.get_newest_reference().to_sql()))?;
+        let columns = connection
+            .bind(&query)?
+            .into_iter()
+            .flat_map(|signature| signature.columns);
+        let columns = Vec::from_iter(columns.map(|column| column.name));
+        suffix_parts = split_at_qualifiers(cursor, name_end, start, &table.get_name(), &columns);
+    }
+    let prefix = cursor.get_text(0..target.name_range.start).to_owned();
+    if let Action::Modify(Modification {
+        has_alias: false,
+        alias,
+        ..
+    }) = &action
+    {
+        // An alias has no schema. Parsing again gives the row filter the short qualifiers too.
+        let suffix = suffix_parts.join(&format!(" {alias}"));
+        let sql = format!("{prefix} {alias} AS {alias} {suffix}");
+        return create_rewrite(connection, &TokenCursor::new(connection, &sql)?, table);
+    }
+    let query_range = (cursor.find_query_range())
+        .filter(|range| matches!(action, Action::Insert) && !cursor[range.start].is("values"))
+        .map(|range| {
+            let offset = cursor[name_end].range.start;
+            cursor[range.start].range.start - offset..cursor[range.end - 1].range.end - offset
+        });
+    Ok(Rewrite {
         table,
         action,
         prefix,
-        suffix,
+        suffix_parts,
+        query_range,
         reads_table: false,
         is_volatile: false,
-    }))))
+        has_volatile_filter: false,
+    })
 }

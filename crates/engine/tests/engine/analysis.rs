@@ -5,7 +5,15 @@ use super::*;
 
 const SETUP: &str = "CREATE TABLE t (a INTEGER PRIMARY KEY, b VARCHAR); CREATE TABLE \"U\" (a INTEGER); CREATE VIEW v AS FROM u;
     CREATE MACRO m() AS TABLE FROM v; CREATE SEQUENCE s; CREATE TABLE counted (id BIGINT DEFAULT nextval('s'), a INTEGER);
-    CREATE TEMPORARY TABLE staging (a INTEGER)";
+    CREATE TEMPORARY TABLE staging (a INTEGER);
+    CREATE MACRO next_id() AS nextval('s'); CREATE MACRO rows_of(name) AS TABLE FROM query_table(name);
+    CREATE TABLE parent (a INTEGER PRIMARY KEY); CREATE TABLE checked (a INTEGER CHECK (a < next_id())); CREATE TABLE child (a INTEGER REFERENCES parent (a));
+    CREATE TABLE audited (a INTEGER); CREATE INDEX by_a ON audited (a);
+    CREATE TRIGGER audit AFTER INSERT ON audited FOR EACH STATEMENT INSERT INTO counted (a) FROM v;
+    CREATE SCHEMA labels; CREATE TYPE labels.mood AS ENUM ('ok'); CREATE TABLE labels.names (a INTEGER);
+    CREATE MACRO labels.twice(x) AS 2 * x; CREATE TABLE moods (mood labels.mood);
+    CREATE SEQUENCE owned; CREATE TABLE owner (a INTEGER); ALTER SEQUENCE owned OWNED BY owner;
+    CREATE TABLE borrower (a INTEGER DEFAULT nextval('owned'))";
 
 fn summarize(analysis: &StatementAnalysis) -> String {
     let join = |tables: &[TableName]| {
@@ -103,14 +111,111 @@ async fn analysis_names_the_tables_and_effects() {
         ("DROP TABLE u", "Definition [u] [] durable"),
         (
             "DROP TABLE IF EXISTS missing",
-            "Definition [] [] writes_unknown durable",
+            "Definition [missing] [] durable",
         ),
         ("CREATE SCHEMA other", "Definition [] [] durable"),
         (
             "DROP SCHEMA IF EXISTS other CASCADE",
-            "Definition [] [] writes_unknown durable",
+            "Definition [] [] durable",
         ),
         ("SET VARIABLE x = (SELECT max(a) FROM v)", "Session [] [u]"),
+        (
+            "DROP TABLE IF EXISTS labels.missing CASCADE",
+            "Definition [missing] [] durable",
+        ),
+        (
+            "ALTER TABLE IF EXISTS missing RENAME TO w",
+            "Definition [missing,w] [] durable",
+        ),
+        (
+            "DROP SCHEMA labels CASCADE",
+            "Definition [names,moods] [] durable",
+        ),
+        (
+            "DROP TYPE labels.mood CASCADE",
+            "Definition [moods] [] durable",
+        ),
+        ("DROP TABLE u CASCADE", "Definition [audited,u] [] durable"),
+        (
+            "DROP TABLE owner CASCADE",
+            "Definition [borrower,owner] [] durable",
+        ),
+        ("DROP TABLE child", "Definition [child,parent] [] durable"),
+        ("DROP INDEX by_a", "Definition [audited] [] durable"),
+        ("DROP INDEX IF EXISTS missing", "Definition [] [] durable"),
+        (
+            "DROP TRIGGER audit ON audited",
+            "Definition [audited] [] durable",
+        ),
+        (
+            "CREATE TRIGGER g AFTER DELETE ON t FOR EACH STATEMENT DELETE FROM u",
+            "Definition [t] [t,u] durable",
+        ),
+        (
+            "CREATE TABLE other (a INTEGER REFERENCES parent (a))",
+            "Definition [other,parent] [] durable",
+        ),
+        (
+            "INSERT INTO child VALUES (1)",
+            "Insert [child] [parent] durable",
+        ),
+        (
+            "DELETE FROM parent",
+            "Modify [parent] [child,parent] durable",
+        ),
+        (
+            "INSERT INTO checked VALUES (1)",
+            "Insert [checked] [] durable sequence",
+        ),
+        (
+            "INSERT INTO audited VALUES (1)",
+            "Insert [audited,counted] [u] durable sequence",
+        ),
+        (
+            "INSERT INTO audited SELECT ?",
+            "Modify [audited,counted] [u] durable sequence",
+        ),
+        (
+            "ALTER TABLE u ALTER a TYPE BIGINT USING next_id()",
+            "Definition [u] [] durable sequence",
+        ),
+        (
+            "ALTER TABLE u ADD COLUMN c BIGINT DEFAULT next_id()",
+            "Definition [u] [] durable sequence",
+        ),
+        (
+            "SELECT (SELECT max(a) FROM v) + ? + ?, ?",
+            "Query [] [u] rows",
+        ),
+        (
+            "SELECT next_id() + ?, ?",
+            "Query [] [] durable sequence rows",
+        ),
+        (
+            "WITH gone AS (DELETE FROM u RETURNING a), SELECT ? FROM gone",
+            "Modify [u] [u] durable rows",
+        ),
+        ("PIVOT t ON b IN (SELECT a FROM m())", "Query [] [t,u] rows"),
+        (
+            "CREATE TABLE wide AS PIVOT t ON b",
+            "CreateTableAs [wide] [t] durable",
+        ),
+        (
+            "INSERT INTO u SELECT x FROM (PIVOT t ON b)",
+            "Insert [u] [t] durable",
+        ),
+        (
+            "UPDATE u SET a = (SELECT x FROM (PIVOT query_table('main.t') ON b))",
+            "Modify [u] [t,u] durable",
+        ),
+        (
+            "FROM query('FROM v'), query_table(['t'])",
+            "Query [] [t,u] rows",
+        ),
+        ("FROM query_table(?)", "Query [] [u] reads_unknown rows"),
+        ("DESCRIBE t", "Query [] [] reads_unknown rows"),
+        ("EXPLAIN INSERT INTO t (a) FROM v", "Query [] [t,u] rows"),
+        ("FROM rows_of('t')", "Query [] [t] reads_unknown rows"),
         ("BEGIN TRANSACTION", "Begin [] []"),
         ("END", "Commit [] []"),
         ("ABORT", "Rollback [] []"),
@@ -228,4 +333,70 @@ async fn a_write_is_complete_before_its_rows_are_fetched() {
         fixture.run("SELECT count(*) FROM u").await.unwrap(),
         "100000"
     );
+}
+
+#[tokio::test]
+async fn analysis_names_the_defined_objects() {
+    let mut fixture = Fixture::start(SETUP).await;
+    for (sql, expected) in [
+        ("CREATE VIEW w AS FROM t", "View main.w"),
+        (
+            "CREATE MACRO labels.thrice(x) AS 3 * x",
+            "Macro labels.thrice",
+        ),
+        ("DROP SEQUENCE IF EXISTS missing", "Sequence main.missing"),
+        (
+            "DROP SCHEMA labels CASCADE",
+            "Schema labels.,Macro labels.twice,Type labels.mood",
+        ),
+    ] {
+        let analysis = fixture.connection.analyze(sql).await.unwrap().analysis;
+        let objects = (analysis.defined_objects.iter())
+            .map(|(object_type, name)| format!("{object_type:?} {name}"));
+        assert_eq!(Vec::from_iter(objects).join(","), expected, "{sql}");
+    }
+}
+
+#[tokio::test]
+async fn a_missing_table_has_a_name_in_each_schema_of_the_search_path() {
+    let mut fixture = Fixture::start(SETUP).await;
+    fixture.run("USE labels").await.unwrap();
+    for sql in [
+        "DROP TABLE IF EXISTS missing",
+        "DROP VIEW IF EXISTS freight.missing",
+    ] {
+        let analysis = fixture.connection.analyze(sql).await.unwrap().analysis;
+        let expected =
+            ["labels", "main"].map(|schema| TableName::new("freight", schema, "missing"));
+        assert_eq!(analysis.written_tables, expected, "{sql}");
+    }
+}
+
+#[tokio::test]
+async fn a_sequence_that_the_binder_advances_is_reported_and_harmless() {
+    let mut fixture = Fixture::start(SETUP).await;
+    fixture
+        .run("CREATE VIEW draft AS FROM range(next_id())")
+        .await
+        .unwrap();
+    fixture
+        .run("ALTER VIEW draft RENAME TO growing")
+        .await
+        .unwrap();
+    for sql in [
+        "FROM range(nextval('s'))",
+        "FROM growing",
+        "FROM rows_of('grow' || 'ing')",
+        "FROM query('FROM growing')",
+        "EXPLAIN FROM growing",
+        "DESCRIBE FROM range(next_id())",
+        "CREATE OR REPLACE TEMPORARY VIEW local_view AS FROM growing",
+    ] {
+        let analysis = fixture.connection.analyze(sql).await.unwrap().analysis;
+        assert!(analysis.uses_sequences && analysis.writes_database, "{sql}");
+        fixture.run(sql).await.unwrap();
+        fixture.connection.begin().await.unwrap();
+        fixture.run(sql).await.unwrap();
+        fixture.connection.commit().await.unwrap();
+    }
 }

@@ -40,6 +40,11 @@ async fn files_are_unreachable() {
             "SET VARIABLE leak = (SELECT content FROM read_blob('DIRECTORY/freight.duckdb'))",
             "PIVOT read_csv('DIRECTORY/spill/rows.csv') ON secret",
             "FROM pagelayer_input(0)",
+"DESCRIBE FROM query('FROM read_csv(''DIRECTORY/spill/rows.csv'')')",
+"WITH c AS (COPY t TO 'DIRECTORY/spill/out.csv') SELECT ?",
+"CREATE TABLE wide AS WITH c AS MATERIALIZED (COPY t TO 'DIRECTORY/spill/out.csv') PIVOT t ON b",
+"CREATE TRIGGER g AFTER INSERT ON t FOR EACH STATEMENT WITH c AS (COPY t TO 'DIRECTORY/spill/out.csv') DELETE FROM t",
+"EXPLAIN COPY (PIVOT t ON b) TO 'DIRECTORY/spill/out.csv'",
             "COPY t TO 'DIRECTORY/freight.duckdb.wal'",
             "COPY (PIVOT t ON b) TO 'DIRECTORY/spill/out.csv'",
             "COPY t FROM 'DIRECTORY/spill/rows.csv'",
@@ -126,9 +131,21 @@ async fn macros_of_an_imported_database_do_not_bypass_the_guard() {
     .await;
     assert_denied(
         &mut fixture,
-        &["FROM run('FROM checkpoint()')", "FROM flush"],
+        &[
+            "FROM run('FROM checkpoint()')",
+            "DESCRIBE FROM run('FROM checkpoint()')",
+            "FROM flush",
+            "PIVOT flush ON success",
+            "SELECT ? FROM flush",
+            "FROM query_table(?)",
+        ],
     )
     .await;
+    fixture.run("DROP VIEW flush").await.unwrap();
+    fixture
+        .run("PIVOT (SELECT 1 AS flush) ON flush")
+        .await
+        .unwrap();
 }
 
 #[tokio::test]
@@ -142,6 +159,9 @@ async fn protected_tables_are_read_only() {
         "WITH gone AS (DELETE FROM __pagelayer.progress RETURNING *) FROM gone",
         "WITH gone AS (DELETE FROM __pagelayer.progress RETURNING *) PIVOT t ON b",
         "EXPLAIN ANALYZE DELETE FROM __pagelayer.progress",
+"EXPLAIN WITH gone AS (DELETE FROM t RETURNING *) PIVOT gone ON b",
+"WITH gone AS (TRUNCATE __pagelayer.progress) SELECT ?",
+"WITH forged AS (INSERT INTO __pagelayer.progress VALUES (2) RETURNING *) PIVOT t ON b",
         "ALTER TABLE __pagelayer.progress ADD COLUMN c TIMESTAMP DEFAULT now()",
         "DROP SCHEMA __pagelayer CASCADE",
         "CREATE TABLE __pagelayer.other (a INTEGER)",
@@ -190,6 +210,11 @@ async fn ordinary_sql_is_allowed() {
         "ANALYZE",
         "PIVOT t ON b USING sum(a)",
         "CREATE TABLE wide AS PIVOT t ON b USING sum(a)",
+        "EXPLAIN PIVOT t ON b",
+        "SET VARIABLE total = (SELECT x FROM (PIVOT t ON b USING sum(a)))",
+        "FROM query('FROM t'), query($$SELECT 'it'$$)",
+        "CREATE MACRO increment(copy) AS (copy + 1)",
+        "SET TimeZone = 'Asia/' || 'Dubai'",
         "SUMMARIZE t",
         "DESCRIBE t",
         "SHOW ALL TABLES",
@@ -225,4 +250,40 @@ async fn ordinary_sql_is_allowed() {
             .unwrap(),
         "UTC"
     );
+}
+
+#[tokio::test]
+async fn a_setting_gets_the_value_that_was_checked() {
+    let mut fixture = Fixture::start(SETUP).await;
+    for _ in 0..60 {
+        let sql = "SET schema = if(random() < 0.5, 'main', '__page' || 'layer')";
+        if let Err(error) = fixture.run(sql).await {
+            assert_eq!(error.kind, EngineErrorKind::Denied);
+        }
+        assert_eq!(
+            fixture.run("SELECT current_schema()").await.unwrap(),
+            "main"
+        );
+    }
+}
+
+#[tokio::test]
+async fn an_index_may_not_keep_a_pointer_to_its_connection() {
+    let mut fixture = Fixture::start(
+        "CREATE TABLE routes (stops INTEGER[]); CREATE MACRO lowest(list) AS array_sort(list)[1]",
+    )
+    .await;
+    for expression in [
+        "list_sort(stops)[1]",
+        "lowest(stops)",
+        "list_grade_up(stops)[1]",
+    ] {
+        let sql = format!("CREATE INDEX i ON routes (({expression}))");
+        let error = fixture.run(&sql).await.unwrap_err();
+        assert!(error.message.starts_with("an index cannot call"), "{error}");
+    }
+    fixture
+        .run("CREATE INDEX i ON routes ((stops[1]))")
+        .await
+        .unwrap();
 }

@@ -333,3 +333,101 @@ async fn what_cannot_be_equivalent_is_refused() {
         "20"
     );
 }
+
+/// Combines each source with each form of write, on partitions of several vectors.
+#[tokio::test]
+async fn a_write_never_reads_its_own_changes() {
+    let setup = "CREATE TABLE t AS SELECT range AS id, 0 AS amount FROM range(3000); CREATE VIEW v AS FROM t;
+        CREATE MACRO rows_of(name) AS TABLE FROM query_table(name)";
+    let (mut plain, mut partitioned) = (Fixture::start(setup).await, Fixture::start(setup).await);
+    partitioned
+        .run("ALTER TABLE t SET (partition_max_rows = 3000)")
+        .await
+        .unwrap();
+    let sources = [
+        "t",
+        "v",
+        "rows_of('t')",
+        "query('FROM t')",
+        "(FROM t WHERE id % 2 = 0)",
+        "(FROM t ORDER BY id)",
+    ];
+    let writes = [
+        "INSERT INTO t SELECT id + 10000, amount FROM SOURCE",
+        "WITH s AS (FROM SOURCE) INSERT INTO t BY NAME SELECT id + 10000 AS id FROM s",
+        "INSERT INTO t SELECT id + 10000, (SELECT count(*) FROM t) FROM SOURCE",
+        "UPDATE t SET amount = s.id + s.amount FROM SOURCE s WHERE t.id = s.id + 3000",
+        "DELETE FROM t WHERE id - 3000 IN (SELECT id FROM SOURCE) OR id < 10",
+        "MERGE INTO t USING SOURCE s ON t.id = s.id + 3000 WHEN NOT MATCHED THEN INSERT VALUES (s.id + 3000, 1)",
+    ];
+    for (source, write) in sources
+        .iter()
+        .flat_map(|source| writes.map(|write| (source, write)))
+    {
+        for suffix in ["", " RETURNING t.id"] {
+            let sql = write.replace("SOURCE", source) + suffix;
+            let mut results = Vec::new();
+            for fixture in [&mut plain, &mut partitioned] {
+                fixture.connection.begin().await.unwrap();
+                fixture
+                    .run("INSERT INTO t SELECT range, 1 FROM range(3000, 6000)")
+                    .await
+                    .unwrap();
+                let row_count = fixture
+                    .connection
+                    .execute(&sql, None)
+                    .await
+                    .unwrap()
+                    .changed_row_count;
+                let checksum = fixture
+                    .run("SELECT count(*), sum(hash(id, amount))::VARCHAR FROM t")
+                    .await;
+                results.push((row_count, checksum.unwrap()));
+                fixture.connection.rollback().await.unwrap();
+            }
+            assert_eq!(results[0], results[1], "{sql}");
+        }
+    }
+    partitioned
+        .run("INSERT INTO t SELECT id + 3000, 0 FROM t RETURNING id")
+        .await
+        .unwrap();
+    let is_ordered = "SELECT list(id) = range(6000) FROM (SELECT id FROM t LIMIT 10000)";
+    assert_eq!(partitioned.run(is_ordered).await.unwrap(), "true");
+    // Larger than the buffers between DuckDB's pipelines.
+    partitioned
+        .run("INSERT INTO t SELECT range, 0 FROM range(6000, 400000)")
+        .await
+        .unwrap();
+    assert_eq!(partitioned.connection.roll_partitions().await, Ok(1));
+    let execution = partitioned
+        .connection
+        .execute("INSERT INTO t FROM t RETURNING id", None)
+        .await;
+    assert_eq!(execution.unwrap().changed_row_count, 400_000);
+    let plan = partitioned
+        .run("EXPLAIN DELETE FROM t WHERE id = 3001")
+        .await
+        .unwrap();
+    assert!(plan.to_lowercase().contains("delete"), "{plan}");
+}
+
+#[tokio::test]
+async fn a_trigger_may_not_use_a_partitioned_table() {
+    let mut fixture = start_with_three_partitions().await;
+    fixture
+        .run("CREATE TABLE other (id INTEGER)")
+        .await
+        .unwrap();
+    for body in [
+        "DELETE FROM t",
+        "UPDATE other SET id = (SELECT max(id) FROM dependent)",
+    ] {
+        let sql = format!("CREATE TRIGGER g AFTER INSERT ON source FOR EACH STATEMENT {body}");
+        let error = fixture.run(&sql).await.unwrap_err();
+        assert!(
+            error.message.starts_with("table t is partitioned"),
+            "{error}"
+        );
+    }
+}

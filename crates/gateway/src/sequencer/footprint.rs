@@ -94,7 +94,7 @@ impl Footprint {
             changes_catalog: is_definition && analysis.writes_database,
             writes_database: analysis.writes_database,
             changes_session: analysis.kind == StatementKind::Session
-                || (is_definition && !analysis.writes_database)
+                || analysis.defines_temporary_object()
                 || analysis.written_tables.iter().any(TableName::is_temporary),
             ..Self::default()
         };

@@ -57,6 +57,7 @@ impl<'a> Statement<'a> {
             kind,
             written_tables: written_tables.into_iter().map(create_name).collect(),
             writes_unknown_tables: false,
+            defined_objects: Vec::new(),
             read_tables: read_tables.into_iter().map(create_name).collect(),
             reads_unknown_tables: false,
             writes_database: kind != StatementKind::Query,

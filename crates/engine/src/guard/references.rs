@@ -1,0 +1,270 @@
+//! The names that a statement mentions, directly and through views, macros and triggers.
+//!
+//! They show what a plan cannot: the binder evaluates some expressions and keeps only their values,
+//! and some statements have no plan. They are a superset of what the statement uses.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use pagelayer_engine_protocol::types::*;
+
+use super::builtins::*;
+use crate::duckdb::{Connection, Token, TokenType};
+use crate::sql::{TokenCursor, is_string, unquote};
+
+/// Each ambiguous name costs one more parse of the statement.
+const MAX_PROBE_COUNT: usize = 64;
+
+/// The names are unqualified, and in the form of [`normalize_name`].
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Reference {
+    /// A word or a string, which may name a table or a view.
+    Name(String),
+    Call(String),
+    /// A write to this table, which fires its triggers.
+    Write(String),
+    /// What writers may not use, as it appears in an error.
+    Denied(String),
+    /// `query()` of a computed text.
+    ComputedQuery,
+    /// `query_table()` of a computed name, which can be another name at each binding.
+    ComputedTable,
+    /// The operators and keywords that stand for built-in functions, which a macro can shadow.
+    ImplicitCall,
+}
+
+#[derive(Clone, Default)]
+pub struct References(pub BTreeSet<Reference>);
+
+/// What each view, macro and trigger mentions. Entries are only added, so they cover the catalog
+/// of every connection and transaction.
+#[derive(Default)]
+pub struct Definitions(BTreeMap<Reference, BTreeSet<Reference>>);
+
+/// Equal for all spellings of a name.
+pub fn normalize_name(text: &str) -> String {
+    let is_ignored = |character: char| character.is_whitespace() || "'\"`".contains(character);
+    text.replace(is_ignored, "").to_ascii_lowercase()
+}
+
+/// The value of a string literal without escapes.
+fn get_plain_string(token: &Token) -> Option<String> {
+    match token.text.strip_prefix("$$") {
+        Some(text) => text.strip_suffix("$$").map(str::to_owned),
+        None => Some(unquote(token)).filter(|text| quote_string(text) == token.text),
+    }
+}
+
+impl References {
+    pub fn has(&self, reference: &Reference) -> bool {
+        self.0.contains(reference)
+    }
+
+    pub fn calls_any(&self, names: &[&str]) -> bool {
+        (self.0.iter())
+            .any(|item| matches!(item, Reference::Call(name) if names.contains(&&**name)))
+    }
+
+    pub fn check_is_allowed(&self) -> EngineResult<()> {
+        self.0.iter().try_for_each(|reference| match reference {
+            Reference::Denied(usage) => Err(super::create_file_error(usage)),
+            Reference::ComputedQuery => Err(EngineError::denied(
+                "writers may call query() only with one string literal: a computed text could differ between its check and its execution",
+            )),
+            _ => Ok(()),
+        })
+    }
+}
+
+pub struct Scanner {
+    /// Every built-in table function that is not on an allow-list, and the denied scalar functions.
+    denied_functions: BTreeSet<String>,
+    builtin_functions: BTreeSet<String>,
+}
+
+impl Scanner {
+    pub fn new(connection: &Connection) -> EngineResult<Self> {
+        let sql = "SELECT DISTINCT function_name, function_type FROM duckdb_functions()";
+        let mut scanner = Self {
+            denied_functions: DENIED_SCALAR_FUNCTIONS.map(str::to_owned).into(),
+            builtin_functions: BTreeSet::new(),
+        };
+        let allowed = [
+            PURE_TABLE_FUNCTIONS,
+            CATALOG_TABLE_FUNCTIONS,
+            TEXT_TABLE_FUNCTIONS,
+        ]
+        .concat();
+        for [name, function_type] in connection.query_strings(sql, &[])? {
+            let name = normalize_name(&name);
+            if function_type == "table" && !allowed.contains(&name.as_str()) {
+                scanner.denied_functions.insert(name.clone());
+            }
+            scanner.builtin_functions.insert(name);
+        }
+        Ok(scanner)
+    }
+
+    /// The direct references of a statement.
+    pub fn scan(&self, connection: &Connection, cursor: &TokenCursor) -> EngineResult<References> {
+        let mut references = BTreeSet::from([Reference::ImplicitCall]);
+        let mut probe_count = 0;
+        // Naming the target is no read.
+        let target = cursor.find_target(cursor.find_verb(0));
+        let target_range = target.map_or(0..0, |target| target.name_range);
+        for (index, token) in cursor.iter().enumerate() {
+            super::syntax::check_spelling(token)?;
+            if token.token_type == TokenType::DUCKDB_V2_TOKEN_TYPE_NUMBER_LITERAL
+                || target_range.contains(&index)
+            {
+                continue;
+            }
+            if (cursor.is_write_verb(index) || cursor.is_at(index, &["alter", "table"]))
+                && let Some(target) = cursor.find_target(index)
+            {
+                references.insert(Reference::Write(normalize_name(&target.reference.name)));
+            }
+            let name = normalize_name(token.text);
+            if !cursor.is_at(index + 1, &["("]) {
+                references.insert(Reference::Name(name));
+                continue;
+            }
+            let end = cursor.skip_group(index + 1);
+            let mut hazard = None;
+            if TEXT_TABLE_FUNCTIONS.contains(&name.as_str()) {
+                let arguments = cursor.get(index + 2..end - 1).unwrap_or_default().iter();
+                let texts = arguments.filter(|token| {
+                    name == "query" || !token.is_any(&["[", "]", ",", "true", "false"])
+                });
+                match Option::<Vec<_>>::from_iter(texts.map(get_plain_string)) {
+                    Some(texts) if name == "query_table" || texts.len() == 1 => {
+                        for text in texts {
+                            let prefix = if name == "query" { "" } else { "FROM " };
+                            let sql = format!("{prefix}{text}");
+                            let cursor = TokenCursor::new(connection, &sql)?;
+                            references.extend(self.scan(connection, &cursor)?.0);
+                        }
+                    }
+                    _ if name == "query" => hazard = Some(Reference::ComputedQuery),
+                    _ => hazard = Some(Reference::ComputedTable),
+                }
+            }
+            if self.denied_functions.contains(&name) || is_string(token) || name.contains('\\') {
+                hazard = Some(Reference::Denied(format!("call {}()", token.text)));
+            }
+            // `name(` can also start a column list. The parser decides: only a call accepts `name(x := 1)`.
+            references.extend(hazard.filter(|_| {
+                probe_count += 1;
+                let (prefix, suffix) = (cursor.get_text(0..index + 1), cursor.get_suffix(end));
+                probe_count > MAX_PROBE_COUNT
+                    || connection
+                        .parse(&format!("{prefix}(x := 1) {suffix}"))
+                        .is_ok()
+                    || connection.parse(cursor.sql).is_err()
+            }));
+            references.insert(Reference::Call(name));
+        }
+        let is_copy =
+            |index| cursor.is_at(index, &["copy"]) && cursor.find_clause(index, &["to"]).is_some();
+        if cursor.find_nested_verbs().any(is_copy) {
+            references.insert(Reference::Denied("run COPY".to_owned()));
+        }
+        Ok(References(references))
+    }
+
+    /// The definitions that `connection` sees, with DuckDB's own.
+    pub fn load_definitions(&self, connection: &Connection) -> EngineResult<Definitions> {
+        let sql = "SELECT 'view', view_name, sql, internal FROM system.main.duckdb_views()
+            UNION ALL SELECT 'trigger', table_name, sql, false FROM system.main.duckdb_triggers()
+            UNION ALL SELECT function_type, function_name, macro_definition, internal
+                FROM system.main.duckdb_functions() WHERE macro_definition IS NOT NULL";
+        let mut definitions = Definitions::default();
+        for [object_type, name, sql, is_internal] in connection.query_strings(sql, &[])? {
+            let sql = match object_type.as_str() {
+                "macro" => format!("SELECT {sql}"),
+                _ => sql,
+            };
+            let references = TokenCursor::new(connection, &sql)
+                .and_then(|cursor| self.scan(connection, &cursor))
+                .unwrap_or_else(|error| {
+                    References([Reference::Denied(format!("use {name} ({error})"))].into())
+                });
+            self.define(
+                &mut definitions,
+                &object_type,
+                &name,
+                &references,
+                is_internal == "true",
+            );
+        }
+        Ok(definitions)
+    }
+
+    /// Adds what the statement in `cursor`, which has the direct `references`, defines or renames.
+    pub fn record_definition(
+        &self,
+        definitions: &mut Definitions,
+        cursor: &TokenCursor,
+        references: &References,
+    ) {
+        let Some(target) = cursor.find_target(0) else {
+            return;
+        };
+        let name = &target.reference.name;
+        if cursor[0].is("create") {
+            let object_type = cursor[cursor.find_object_type()].text.to_ascii_lowercase();
+            self.define(definitions, &object_type, name, references, false);
+        } else if cursor.is_at(target.name_range.end, &["rename", "to"]) {
+            let new_name = normalize_name(cursor.get_suffix(target.name_range.end + 2));
+            for variant in [Reference::Name, Reference::Write] {
+                let old_key = variant(normalize_name(name));
+                if let Some(references) = definitions.0.get(&old_key).cloned() {
+                    definitions.add(variant(new_name.clone()), references);
+                }
+            }
+        }
+    }
+
+    fn define(
+        &self,
+        definitions: &mut Definitions,
+        object_type: &str,
+        name: &str,
+        references: &References,
+        is_internal: bool,
+    ) {
+        let name = normalize_name(name);
+        let (key, caller) = match object_type {
+            "view" => (Reference::Name(name), Some(Reference::ComputedTable)),
+            "trigger" => (Reference::Write(name), None),
+            "macro" | "table_macro" | "function" => {
+                let is_builtin = self.builtin_functions.contains(&name);
+                (
+                    Reference::Call(name),
+                    is_builtin.then_some(Reference::ImplicitCall),
+                )
+            }
+            _ => return,
+        };
+        if let Some(caller) = caller.filter(|_| !is_internal) {
+            definitions.add(caller, [key.clone()].into());
+        }
+        definitions.add(key, references.0.clone());
+    }
+}
+
+impl Definitions {
+    fn add(&mut self, key: Reference, references: BTreeSet<Reference>) {
+        self.0.entry(key).or_default().extend(references);
+    }
+
+    /// `references` with all that they reach.
+    pub fn expand(&self, references: &References) -> References {
+        let mut reached = references.0.clone();
+        let mut pending = Vec::from_iter(&references.0);
+        while let Some(reference) = pending.pop() {
+            let nested = self.0.get(reference).into_iter().flatten();
+            pending.extend(nested.filter(|&nested| reached.insert(nested.clone())));
+        }
+        References(reached)
+    }
+}

@@ -1,0 +1,108 @@
+//! Analyzes a statement for which DuckDB serializes no plan: a PIVOT without an IN list, an ADD
+//! COLUMN that expands into several statements, or one with parameters of undetermined types.
+//!
+//! It reads every table whose name it reaches, in any schema. Its writes are those of simpler
+//! statements on the same targets, and of their triggers.
+
+use pagelayer_engine_protocol::types::*;
+
+use super::builtins::*;
+use super::plan::Inspector;
+use super::references::{Reference, References, Scanner, normalize_name};
+use crate::sql::TokenCursor;
+
+impl Inspector<'_> {
+    /// `reached` is all that the statement reaches, and has nothing denied.
+    pub fn inspect_names(
+        &mut self,
+        cursor: &TokenCursor,
+        reached: &References,
+        scanner: &Scanner,
+    ) -> EngineResult<()> {
+        let nested_writes = cursor
+            .find_nested_verbs()
+            .filter(|&verb| cursor.is_write_verb(verb));
+        let mut target_names = Vec::new();
+        for verb in std::iter::once(cursor.find_verb(0)).chain(nested_writes) {
+            target_names.extend(self.inspect_target(cursor, verb)?);
+        }
+        let sql =
+            "SELECT database_name, schema_name, table_name, sql FROM system.main.duckdb_tables()";
+        for [catalog, schema, name, sql] in self.connection.query_strings(sql, &[])? {
+            let table = TableName::new(&catalog, &schema, &name);
+            let key = normalize_name(name.split(PARTITION_INFIX).next().unwrap_or_default());
+            let is_read = reached.has(&Reference::Name(key.clone()))
+                || reached.has(&Reference::Name(normalize_name(&name)));
+            let is_trigger_target =
+                reached.has(&Reference::Write(key.clone())) && !target_names.contains(&key);
+            if is_trigger_target || (is_read && sql.contains("GENERATED ALWAYS")) {
+                let cursor = TokenCursor::new(self.connection, &sql)?;
+                let references = scanner.scan(self.connection, &cursor)?.0.into_iter();
+                self.references
+                    .0
+                    .extend(references.filter(|item| matches!(item, Reference::Call(_))));
+            }
+            if is_trigger_target && self.analysis.kind != StatementKind::Query {
+                self.add_change(false)?;
+                self.analysis.written_tables.push(table.clone());
+            }
+            if is_read {
+                self.analysis.read_tables.push(table);
+            }
+        }
+        self.analysis.reads_unknown_tables |= reached.calls_any(CATALOG_TABLE_FUNCTIONS);
+        self.is_volatile |= reached.calls_any(VOLATILE_FUNCTIONS)
+            || ["sample", "tablesample"].iter().any(|word| {
+                reached.has(&Reference::Name((*word).to_owned())) || reached.calls_any(&[word])
+            });
+        Ok(())
+    }
+
+    /// Returns the target's name, if the statement at `verb` has a target.
+    fn inspect_target(
+        &mut self,
+        cursor: &TokenCursor,
+        verb: usize,
+    ) -> EngineResult<Option<String>> {
+        let is_query = self.analysis.kind == StatementKind::Query && !cursor.is_write_verb(verb);
+        if is_query || cursor.is_at(verb, &["set", "variable"]) {
+            return Ok(None);
+        }
+        if let Some(target) = cursor.find_target(verb) {
+            let prefix = cursor.get_text(0..target.name_range.end);
+            let is_table = cursor.is_at(cursor.find_object_type(), &["table"]);
+            let substitute = match cursor[verb].text.to_ascii_lowercase().as_str() {
+                "create" if is_table && cursor.find_query_range().is_some() => {
+                    format!("{prefix} AS SELECT 1")
+                }
+                "alter" if cursor.is_at(target.name_range.end, &["add"]) => {
+                    format!("{prefix} ADD COLUMN substitute INTEGER")
+                }
+                _ if cursor.is_write_verb(verb) => {
+                    let only_inserts = cursor.is_at(verb, &["insert", "into"])
+                        && cursor.find_clause(verb, &["on", "conflict"]).is_none();
+                    self.add_change(only_inserts)?;
+                    let table = target.reference.to_sql();
+                    if !only_inserts {
+                        // Scans the table, and the tables whose foreign keys reference it.
+                        self.inspect_plan(&format!("DELETE FROM {table}"))?;
+                    }
+                    format!("INSERT INTO {table} DEFAULT VALUES")
+                }
+                _ => String::new(),
+            };
+            if self.inspect_plan(&substitute)? {
+                let name = target.reference.name.split(PARTITION_INFIX).next();
+                return Ok(name.map(normalize_name));
+            }
+            // Reports a missing table.
+            for statement in self.connection.parse(&substitute)? {
+                self.connection.bind(&statement)?;
+            }
+        }
+        Err(EngineError::denied(format!(
+            "writers may not run this form of {}: DuckDB gives no plan that shows what it changes",
+            cursor.get_text(verb..verb + 1).to_uppercase()
+        )))
+    }
+}

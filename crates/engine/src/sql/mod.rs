@@ -1,0 +1,11 @@
+//! Finds the parts of a statement in the tokens of DuckDB's own tokenizer.
+//!
+//! DuckDB's parser has accepted the statement, so its top-level keywords delimit its clauses. DuckDB
+//! parses and binds each rewritten statement again.
+
+mod cursor;
+mod source_query;
+mod statement;
+
+pub use cursor::{TokenCursor, is_string, unquote};
+pub use statement::Target;

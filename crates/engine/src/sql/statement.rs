@@ -1,0 +1,140 @@
+//! The verb, the target and the nested statements of a statement.
+
+use pagelayer_engine_protocol::types::TableReference;
+
+use super::{TokenCursor, is_string};
+use crate::duckdb::{Token, TokenType};
+
+/// The object that a statement writes to.
+pub struct Target {
+    pub verb_index: usize,
+    pub reference: TableReference,
+    pub name_range: std::ops::Range<usize>,
+}
+
+impl TokenCursor<'_> {
+    /// The index of the first keyword after the WITH clause of the statement at `start`.
+    pub fn find_verb(&self, start: usize) -> usize {
+        if !self.is_at(start, &["with"]) {
+            return start;
+        }
+        let starts_table = |index: usize| {
+            let next = if self.is_at(index + 1, &["("]) {
+                self.skip_group(index + 1)
+            } else {
+                index + 1
+            };
+            self.is_any_at(next, &["as", "using"])
+        };
+        (self
+            .iterate_level(start)
+            .filter(|&index| self.starts_body(index)))
+        .map(|index| self.skip_group(index))
+        // The list may end with a comma.
+        .find(|&end| !self.is_at(end, &[","]) || !starts_table(end + 1))
+        .map_or(self.len(), |end| self.skip(end, &[","]))
+    }
+
+    /// Whether the token at `index` may open the body of a common table expression.
+    fn starts_body(&self, index: usize) -> bool {
+        index > 0 && self[index].is("(") && self[index - 1].is_any(&["as", "materialized"])
+    }
+
+    /// The verb indexes of the bodies of all common table expressions, at any depth.
+    pub fn find_nested_verbs(&self) -> impl Iterator<Item = usize> {
+        (0..self.len())
+            .filter(|&index| self.starts_body(index))
+            .map(|index| self.find_verb(index + 1))
+    }
+
+    pub fn is_write_verb(&self, index: usize) -> bool {
+        self.is_any_at(index, &["insert", "update", "delete", "merge", "truncate"])
+    }
+
+    /// The index of the word that names the type of the object of a CREATE, ALTER or DROP.
+    pub fn find_object_type(&self) -> usize {
+        let modifiers =
+            "or replace temp temporary local global unlogged unique recursive persistent";
+        let is_modifier = |token: &&Token| modifiers.split(' ').any(|word| token.is(word));
+        1 + self.iter().skip(1).take_while(is_modifier).count()
+    }
+
+    /// For an index or a trigger, the target is its table.
+    pub fn find_target(&self, verb_index: usize) -> Option<Target> {
+        let next = verb_index + 1;
+        let object_type = self.find_object_type();
+        let start = match self.get(verb_index)?.text.to_ascii_lowercase().as_str() {
+            "insert" | "merge" => self.find_clause(next, &["into"])? + 1,
+            "update" => next,
+            "delete" => self.skip(next, &["from"]),
+            "truncate" => self.skip(next, &["table"]),
+            "analyze" | "analyse" | "vacuum" => self.skip(next, &["analyze"]),
+            "alter" | "drop" if self.is_any_at(next, &["table", "view"]) => {
+                self.skip(next + 1, &["if", "exists"])
+            }
+            "comment" if self.is_any_at(2, &["table", "view", "column"]) => 3,
+            "create" if self.is_any_at(object_type, &["index", "trigger"]) => {
+                self.find_clause(next, &["on"])? + 1
+            }
+            "create" => self.skip(object_type + 1, &["if", "not", "exists"]),
+            _ => return None,
+        };
+        let (reference, end) = self.parse_name(start)?;
+        Some(Target {
+            verb_index,
+            reference,
+            name_range: start..end,
+        })
+    }
+
+    pub fn find_returning_clause(&self) -> Option<usize> {
+        let verb_index = Some(self.find_verb(0)).filter(|&index| self.is_write_verb(index))?;
+        self.find_clause(verb_index, &["returning"])
+    }
+
+    /// An `INSERT ... VALUES` without the rows after the first that consist of literals only.
+    pub fn remove_literal_rows(&self) -> Option<String> {
+        let first_row = self.find_clause(0, &["values", "("])? + 1;
+        let first_row_end = self.skip_group(first_row);
+        let end = self.skip_literal_rows(first_row_end);
+        (end > first_row_end).then(|| {
+            format!(
+                "{} {}",
+                self.get_text(0..first_row_end),
+                self.get_suffix(end)
+            )
+        })
+    }
+
+    /// The index after each `, (literal, ...)` from `index` on.
+    fn skip_literal_rows(&self, mut index: usize) -> usize {
+        while self.is_at(index, &[","]) && self.is_literal_row(index + 1) {
+            index = self.skip_group(index + 1);
+        }
+        index
+    }
+
+    fn is_literal_row(&self, index: usize) -> bool {
+        const WORDS: &[&str] = &[
+            ",",
+            "-",
+            "+",
+            "::",
+            "null",
+            "true",
+            "false",
+            "date",
+            "time",
+            "timestamp",
+            "timestamptz",
+        ];
+        let is_literal = |token: &Token| {
+            token.token_type == TokenType::DUCKDB_V2_TOKEN_TYPE_NUMBER_LITERAL
+                || is_string(token)
+                || token.is_any(WORDS)
+        };
+        self.is_at(index, &["("])
+            && (self.get(index + 1..self.skip_group(index) - 1))
+                .is_some_and(|tokens| tokens.iter().all(is_literal))
+    }
+}
