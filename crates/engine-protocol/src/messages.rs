@@ -92,7 +92,7 @@ pub struct ReadFile {
 pub enum Reply {
     /// The rows, if the request yields any.
     Done,
-    Statements(Vec<String>),
+    Statements(Vec<ScriptStatement>),
     /// The parameter schema and the result schema.
     Analysis(StatementAnalysis),
     /// The result schema, if the statement returns rows.

@@ -190,6 +190,16 @@ pub enum ObjectType {
     Trigger,
 }
 
+/// What the syntax alone says of a statement, which may not bind before its turn in its script.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ScriptStatement {
+    pub sql: String,
+    /// `Begin`, `Commit` or `Rollback`.
+    pub control_kind: Option<StatementKind>,
+    /// It creates a setting, a variable or a temporary object.
+    pub creates_session_state: bool,
+}
+
 /// What one statement would do on the connection that analyzed it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StatementAnalysis {

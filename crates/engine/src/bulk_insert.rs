@@ -11,11 +11,11 @@ use arrow::datatypes::{DataType, Field, Int64Type, Schema};
 use pagelayer_engine_protocol::types::*;
 
 use crate::cast::Caster;
+use crate::catalog::read_definition;
 use crate::duckdb::map_extensions::{has_map, restore_map_extensions};
 use crate::duckdb::{Connection, Input, Token};
 use crate::guard::ApprovedStatement;
-use crate::sql::unquote;
-use crate::tables::read_definition;
+use crate::sql::{TokenCursor, unquote};
 
 /// For fewer rows, reading the table's definition takes longer than inserting them one by one.
 const MIN_ROW_COUNT: usize = 16;
@@ -47,7 +47,7 @@ impl BulkInsert {
             return Ok(None);
         }
         let sql = approved.statement.get_text()?;
-        let tokens = connection.tokenize(&sql)?;
+        let tokens = TokenCursor::new(connection, &sql)?;
         let Some((head, tail)) = split_at_values(&tokens, parameters.num_columns()) else {
             return Ok(None);
         };
@@ -190,11 +190,11 @@ fn resolves_types(connection: &Connection, table: &TableDefinition) -> bool {
 /// The tokens around `VALUES (?, ...)`, if that lists each parameter in order and nothing else in
 /// the statement uses a parameter or reads a table.
 fn split_at_values<'a>(
-    tokens: &'a [Token<'a>],
+    tokens: &'a TokenCursor<'a>,
     parameter_count: usize,
 ) -> Option<(&'a [Token<'a>], &'a [Token<'a>])> {
-    let start = tokens.iter().position(|token| token.is("values"))?;
-    let end = start + tokens[start..].iter().position(|token| token.is(")"))?;
+    let start = tokens.find_clause(0, &["values", "("])?;
+    let end = tokens.skip_group(start + 1) - 1;
     let (head, tail) = (&tokens[..start], &tokens[end + 1..]);
     let row: String = tokens[start + 1..=end]
         .iter()

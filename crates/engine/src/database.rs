@@ -85,6 +85,8 @@ fn open_file(
     let name = name.rsplit(CATALOG_NAME_SEPARATOR).next().unwrap_or(name);
     instance.attach(name, convert_path(database_file)?, &attach_options)?;
     instance.enable_result_conversion()?;
+    // BEGIN takes the snapshot, at a moment that the gateway chooses (I15).
+    (instance.connect()?).run("SET GLOBAL immediate_transaction_mode = true")?;
     lock_instance(&instance, &SESSION_SETTINGS)?;
     Ok(instance)
 }

@@ -4,6 +4,7 @@
 
 mod append_types;
 mod bulk_insert;
+mod catalog;
 mod checkpoint_threads;
 mod database;
 mod files;
@@ -17,6 +18,7 @@ mod server;
 mod session;
 mod sql;
 mod staging;
+mod statement_cache;
 mod tables;
 mod vacuum;
 mod wal_buffer;

@@ -1,6 +1,8 @@
 //! Handles the requests of one connection.
 
+use std::cell::OnceCell;
 use std::collections::VecDeque;
+use std::rc::Rc;
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
@@ -12,22 +14,34 @@ use pagelayer_engine_protocol::types::*;
 use crate::bulk_insert::{BulkInsert, restore_parameter_types};
 use crate::cast::Caster;
 use crate::database::Database;
-use crate::duckdb::{Connection, Parameters, QueryResult, Statement, TypedName};
-use crate::guard::{ApprovedStatement, check_table_is_writable, mark_transaction_as_writing};
+use crate::duckdb::StatementType::*;
+use crate::duckdb::{Connection, Parameters, QueryResult, TypedName};
+use crate::guard::{
+    ApprovedStatement, check_table_is_writable, get_control_kind, mark_transaction_as_writing,
+};
 use crate::interrupt::CallState;
 use crate::output::Output;
 use crate::reopen::DatabaseUse;
-use crate::{partition, staging, tables};
+use crate::sql::TokenCursor;
+use crate::statement_cache::StatementCache;
+use crate::{catalog, partition, staging, tables};
 
 enum OpenResult {
     Streaming(QueryResult),
     Buffered(VecDeque<RecordBatch>),
 }
 
+/// A longer INSERT spends its time on its rows, not on its analysis.
+const MAX_TEMPLATED_SQL_BYTES: usize = 4096;
+
+struct CachedStatement {
+    approved: ApprovedStatement,
+    schemas: OnceCell<[SchemaRef; 2]>,
+}
+
 pub struct Session {
     result: Option<OpenResult>,
-    /// The statement of the previous request, if that was `Analyze`.
-    analyzed: Option<(String, ApprovedStatement)>,
+    cache: StatementCache<CachedStatement>,
     connection: Connection,
     caster: Caster,
     database: &'static Database,
@@ -49,7 +63,7 @@ impl Session {
         calls.set_interrupt_handle(connection.get_interrupt_handle());
         Ok(Self {
             result: None,
-            analyzed: None,
+            cache: StatementCache::new(),
             connection,
             caster: Caster(database.cast_instance.connect()?),
             database,
@@ -75,11 +89,36 @@ impl Session {
         }
         let only_counts = matches!(request, Request::Staging(StagingCommand::CountRows { .. }));
         let is_begin = matches!(request, Request::Begin);
-        self.is_in_transaction &= !matches!(request, Request::Commit | Request::Rollback);
+        if !self.is_in_transaction {
+            self.cache.refresh();
+        }
+        let _change = match request {
+            Request::Commit | Request::Rollback => {
+                self.is_in_transaction = false;
+                self.cache.end_transaction()
+            }
+            Request::Split(_)
+            | Request::Analyze(_)
+            | Request::FetchBatch
+            | Request::Begin
+            | Request::DescribeTable(_)
+            | Request::ResolveTable(_)
+            | Request::Append(_)
+            | Request::RewriteLastRows(..)
+            | Request::CastBatch(..)
+            | Request::ListTables
+            | Request::Checkpoint => None,
+            // Their statements decide.
+            Request::Execute(_) | Request::ExecuteTrusted(_) => None,
+            _ => self.cache.start_change(self.is_in_transaction),
+        };
         let _call = (!matches!(request, Request::Checkpoint | Request::CastBatch(..)))
             .then(|| self.database.checkpoint_threads.start_call());
         let result = self.dispatch(request, rows);
-        self.is_in_transaction |= is_begin && result.is_ok();
+        if is_begin && result.is_ok() {
+            self.is_in_transaction = true;
+            self.cache.confirm_snapshot();
+        }
         self.has_failed = result.is_err() || (self.has_failed && !is_begin);
         if let (Ok((Reply::RowCount(row_count), _)), false) = (&result, only_counts) {
             reopener.record_written_rows(*row_count);
@@ -95,7 +134,7 @@ impl Session {
         request: Request,
         rows: Option<Rows>,
     ) -> EngineResult<(Reply, Vec<Rows>)> {
-        let (result, analyzed) = (self.result.take(), self.analyzed.take());
+        let result = self.result.take();
         // Abandoning a running query interrupts it.
         self.has_failed |= !matches!(request, Request::FetchBatch)
             && matches!(result, Some(OpenResult::Streaming(_)));
@@ -112,26 +151,27 @@ impl Session {
                     "the request does not belong to a session",
                 ));
             }
-            Request::Split(sql) => Reply::Statements(
-                connection
-                    .parse(&sql)?
-                    .iter()
-                    .map(Statement::get_text)
-                    .collect::<EngineResult<_>>()?,
-            ),
+            Request::Split(sql) => Reply::Statements(self.split_script(&sql)?),
             Request::Analyze(sql) => {
-                let approved = self.approve(&sql)?;
-                streams = self.get_schemas(&approved)?.map(Rows::empty).into();
-                let reply = Reply::Analysis(approved.analysis.clone());
-                self.analyzed = Some((sql, approved));
-                reply
+                let statement = self.approve(&sql)?;
+                let schemas = match statement.schemas.get() {
+                    Some(schemas) => schemas.clone(),
+                    None => self.get_schemas(&statement.approved)?,
+                };
+                streams = statement
+                    .schemas
+                    .get_or_init(|| schemas)
+                    .clone()
+                    .map(Rows::empty)
+                    .into();
+                Reply::Analysis(statement.approved.analysis.clone())
             }
             Request::Execute(sql) => {
-                let approved = match analyzed {
-                    Some((analyzed_sql, approved)) if analyzed_sql == sql => approved,
-                    _ => self.approve(&sql)?,
-                };
-                let (changed_row_count, schema) = self.execute(&approved, get_batch(rows))?;
+                let approved = &self.approve(&sql)?.approved;
+                let _change = approved
+                    .may_change_catalog()
+                    .then(|| self.cache.start_change(self.is_in_transaction));
+                let (changed_row_count, schema) = self.execute(approved, get_batch(rows))?;
                 streams.extend(schema.map(Rows::empty));
                 Reply::RowCount(changed_row_count)
             }
@@ -142,6 +182,15 @@ impl Session {
             Request::ExecuteTrusted(sql) => {
                 let parameters = get_batch(rows);
                 for statement in connection.parse(&sql)? {
+                    let keeps_catalog = matches!(
+                        statement.get_type()?,
+                        DUCKDB_V2_STATEMENT_TYPE_SELECT
+                            | DUCKDB_V2_STATEMENT_TYPE_INSERT
+                            | DUCKDB_V2_STATEMENT_TYPE_UPDATE
+                            | DUCKDB_V2_STATEMENT_TYPE_DELETE
+                    );
+                    let _change =
+                        (!keeps_catalog).then(|| self.cache.start_change(self.is_in_transaction));
                     let mut output = Output::new(connection, &self.calls, true);
                     for parameters in
                         connection.convert_parameters(&statement, parameters.clone())?
@@ -169,7 +218,7 @@ impl Session {
             }
             Request::CreateTable(table, mode) => {
                 let schema = require_rows(rows)?.schema;
-                check_table_is_writable(&tables::resolve_new_table(connection, &table)?)?;
+                check_table_is_writable(&catalog::resolve_new_table(connection, &table)?)?;
                 self.run_atomically(|| tables::create_table(connection, &table, schema, mode))?;
                 Reply::Done
             }
@@ -229,14 +278,56 @@ impl Session {
         }
     }
 
-    fn approve(&self, sql: &str) -> EngineResult<ApprovedStatement> {
-        let mut approved =
-            self.database
-                .guard
-                .approve(&self.connection, sql, self.is_in_transaction)?;
+    fn split_script(&self, sql: &str) -> EngineResult<Vec<ScriptStatement>> {
+        let statements = self.connection.parse(sql)?.into_iter().map(|statement| {
+            let sql = statement.get_text()?;
+            // An INSERT can be long, and its tokens decide nothing.
+            let statement_type = statement.get_type()?;
+            let cursor = TokenCursor::new(
+                &self.connection,
+                if statement_type == DUCKDB_V2_STATEMENT_TYPE_INSERT {
+                    ""
+                } else {
+                    &sql
+                },
+            )?;
+            Ok(ScriptStatement {
+                control_kind: get_control_kind(statement_type, &cursor),
+                creates_session_state: cursor.creates_session_state(),
+                sql,
+            })
+        });
+        statements.collect()
+    }
+
+    /// Approves an INSERT of literal rows by its cached template, which needs no plan.
+    fn approve_by_template(&mut self, sql: &str) -> Option<ApprovedStatement> {
+        let sql = Some(sql).filter(|sql| sql.len() <= MAX_TEMPLATED_SQL_BYTES)?;
+        let template = TokenCursor::new(&self.connection, sql)
+            .ok()?
+            .get_literal_insert_template()?;
+        self.approve(&template)
+            .ok()?
+            .approved
+            .substitute(&self.connection, sql)
+    }
+
+    fn approve(&mut self, sql: &str) -> EngineResult<Rc<CachedStatement>> {
+        if let Some(statement) = self.cache.get(sql) {
+            return Ok(statement);
+        }
+        let mut approved = match self.approve_by_template(sql) {
+            Some(approved) => approved,
+            None => (self.database.guard).approve(&self.connection, sql, self.is_in_transaction)?,
+        };
         approved.analysis.uses_connection_state |= self.has_changed_settings;
         approved.analysis.uses_temporary_objects |= self.has_temporary_definitions;
-        Ok(approved)
+        let statement = Rc::new(CachedStatement {
+            approved,
+            schemas: OnceCell::new(),
+        });
+        self.cache.insert(sql, statement.clone());
+        Ok(statement)
     }
 
     /// The parameter schema and the result schema.

@@ -9,9 +9,10 @@ use arrow::datatypes::SchemaRef;
 use pagelayer_engine_protocol::types::*;
 
 use crate::cast::Caster;
+use crate::catalog::{self, CATALOG_FILTER, query_number};
 use crate::duckdb::Connection;
 use crate::partition;
-use crate::tables::{self, CATALOG_FILTER, query_number};
+use crate::tables;
 
 /// Runs in the caller's transaction.
 pub fn run_command(
@@ -93,7 +94,7 @@ fn has_dependencies(connection: &Connection, table: &TableName) -> EngineResult<
         "SELECT 1 FROM system.main.duckdb_tables() JOIN system.main.duckdb_dependencies()
          ON table_oid IN (objid, refobjid) {CATALOG_FILTER}"
     );
-    Ok(!tables::query_catalog(connection, &sql, &path)?.is_empty())
+    Ok(!catalog::query_catalog(connection, &sql, &path)?.is_empty())
 }
 
 /// The path of `table`, if it has the columns, defaults and constraints of `staging`.
@@ -108,8 +109,8 @@ fn find_matching_path(
     ) else {
         return Ok(None);
     };
-    let is_equal = tables::read_column_definitions(connection, &path)?
-        == tables::read_column_definitions(connection, &staging_path)?;
+    let is_equal = catalog::read_column_definitions(connection, &path)?
+        == catalog::read_column_definitions(connection, &staging_path)?;
     Ok(is_equal.then_some(path))
 }
 
@@ -127,7 +128,7 @@ fn create_like(
             "CREATE TABLE {staging_sql} AS FROM {} LIMIT 0",
             table.to_sql()
         ))?;
-        for column in tables::read_definition(connection, &path)?.columns {
+        for column in catalog::read_definition(connection, &path)?.columns {
             let alter = format!(
                 "ALTER TABLE {staging_sql} ALTER {}",
                 quote_identifier(&column.name)
@@ -188,7 +189,7 @@ fn attach_table(
     if row_count < copied_row_count || has_dependencies(connection, table)? {
         return Ok(None);
     }
-    tables::copy_comments(connection, &path, "TABLE", &staging_sql)?;
+    catalog::copy_comments(connection, &path, "TABLE", &staging_sql)?;
     if copy_rows(connection, table, staging, copied_row_count..row_count)?.is_none() {
         return Ok(None);
     }

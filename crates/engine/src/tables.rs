@@ -7,25 +7,10 @@ use pagelayer_engine_protocol::types::*;
 
 use crate::append_types::get_max_row_bytes;
 use crate::cast::Caster;
+use crate::catalog::{create_table_name, read_definition, resolve_new_table};
 use crate::duckdb::map_extensions::{find_field, has_map, restore_map_extensions};
 use crate::duckdb::{Connection, Input};
-use crate::guard::{create_table_name, resolve_view};
-use crate::partition::{self, PartitionedTable};
-
-/// Selects one table in a catalog function. The parameters are the parts of its path.
-pub const CATALOG_FILTER: &str =
-    "WHERE database_name = $1 AND schema_name = $2 AND table_name = $3";
-
-/// The partitioned table that `table` names, given that it names no plain table.
-pub fn find_partitioned_table(
-    connection: &Connection,
-    table: &TableReference,
-) -> EngineResult<Option<PartitionedTable>> {
-    match resolve_view(connection, table)? {
-        Some(name) => partition::find_table(connection, &name),
-        None => Ok(None),
-    }
-}
+use crate::partition::{self, find_partitioned_table};
 
 /// The table's name, and the path of the base table that has its definition.
 pub fn find_table(
@@ -57,32 +42,6 @@ pub fn resolve_table(connection: &Connection, table: &TableReference) -> EngineR
         Some((name, _)) => Ok(name),
         None => resolve_new_table(connection, table),
     }
-}
-
-pub fn resolve_new_table(
-    connection: &Connection,
-    table: &TableReference,
-) -> EngineResult<TableName> {
-    if let Some(catalog) = &table.catalog {
-        let schema = table.schema.as_deref().unwrap_or("main");
-        return Ok(TableName::new(catalog, schema, &table.name));
-    }
-    let defaults = connection.query_text(
-        "SELECT system.main.current_database(), system.main.current_schema()",
-        &[],
-    )?;
-    let [default_catalog, default_schema] =
-        [0, 1].map(|index| defaults[0][index].as_deref().unwrap_or_default());
-    let (catalog, schema) = match table.schema.as_deref() {
-        // As in SQL, a single qualifier may name a catalog.
-        Some(name)
-            if name.eq_ignore_ascii_case("temp") || name.eq_ignore_ascii_case(default_catalog) =>
-        {
-            (name, "main")
-        }
-        schema => (default_catalog, schema.unwrap_or(default_schema)),
-    };
-    Ok(TableName::new(catalog, schema, &table.name))
 }
 
 pub fn describe_table(
@@ -127,88 +86,6 @@ pub fn describe_table(
         schema => schema?,
     };
     Ok(Some((definition, schema)))
-}
-
-/// All but `has_non_constant_defaults` and `max_append_row_bytes`. It has no columns if the table was dropped meanwhile.
-pub fn read_definition(connection: &Connection, path: &[String]) -> EngineResult<TableDefinition> {
-    let name = TableName::new(&path[0], &path[1], &path[2]);
-    // One statement, so that all parts come from one version of the catalog.
-    let sql = format!(
-        "SELECT 'COLUMN', column_name, data_type, is_nullable, column_default, is_generated, column_index
-             FROM system.main.duckdb_columns() {CATALOG_FILTER}
-         UNION ALL SELECT constraint_type, NULL, NULL, NULL, NULL, NULL, 0 FROM system.main.duckdb_constraints() {CATALOG_FILTER}
-         UNION ALL SELECT 'INDEX', NULL, NULL, NULL, NULL, NULL, 0 FROM system.main.duckdb_indexes() {CATALOG_FILTER}
-         UNION ALL SELECT 'TRIGGER', NULL, NULL, NULL, NULL, NULL, 0 FROM system.main.duckdb_triggers() {CATALOG_FILTER}
-         ORDER BY 7"
-    );
-    let mut definition = TableDefinition::new(name, Vec::new());
-    for row in query_catalog(connection, &sql, path)? {
-        let get_text = |index: usize| row[index].as_deref().unwrap_or_default();
-        match get_text(0) {
-            "COLUMN" if get_text(5) == "true" => definition.has_generated_columns = true,
-            "COLUMN" => definition.columns.push(ColumnDescription {
-                name: get_text(1).to_owned(),
-                duckdb_type: get_text(2).to_owned(),
-                is_nullable: get_text(3) == "true",
-                default_expression: row[4].clone(),
-            }),
-            "NOT NULL" => {}
-            "CHECK" => definition.has_checks = true,
-            "INDEX" => definition.has_indexes = true,
-            "TRIGGER" => definition.has_triggers = true,
-            _ => definition.has_keys = true,
-        }
-    }
-    Ok(definition)
-}
-
-/// 0 if the query has no row.
-pub fn query_number(connection: &Connection, sql: &str) -> EngineResult<u64> {
-    let text = connection.query_text(sql, &[])?.concat().pop().flatten();
-    Ok(text.and_then(|text| text.parse().ok()).unwrap_or(0))
-}
-
-/// Runs a query that has `CATALOG_FILTER`.
-pub fn query_catalog(
-    connection: &Connection,
-    sql: &str,
-    path: &[String],
-) -> EngineResult<Vec<Vec<Option<String>>>> {
-    connection.query_text(sql, &Vec::from_iter(path.iter().map(String::as_str)))
-}
-
-/// The table's CREATE statement from its first parenthesis on: columns, defaults and constraints.
-pub fn read_column_definitions(connection: &Connection, path: &[String]) -> EngineResult<String> {
-    let sql = format!("SELECT sql FROM system.main.duckdb_tables() {CATALOG_FILTER}");
-    let statement = query_catalog(connection, &sql, path)?.concat().pop();
-    let statement = statement.flatten().unwrap_or_default();
-    let tokens = connection.tokenize(&statement)?;
-    let parenthesis = tokens.iter().find(|token| token.is("("));
-    Ok(statement[parenthesis.map_or(0, |token| token.range.start)..].to_owned())
-}
-
-/// Copies the comments of the table at `path` to another table or a view.
-pub fn copy_comments(
-    connection: &Connection,
-    path: &[String],
-    object_type: &str,
-    name_sql: &str,
-) -> EngineResult<()> {
-    let sql = format!(
-        "SELECT NULL, comment FROM system.main.duckdb_tables() {CATALOG_FILTER} AND comment IS NOT NULL
-         UNION ALL SELECT column_name, comment FROM system.main.duckdb_columns() {CATALOG_FILTER} AND comment IS NOT NULL"
-    );
-    for row in query_catalog(connection, &sql, path)? {
-        let target = match &row[0] {
-            Some(column) => format!("COLUMN {name_sql}.{}", quote_identifier(column)),
-            None => format!("{object_type} {name_sql}"),
-        };
-        connection.run(&format!(
-            "COMMENT ON {target} IS {}",
-            quote_string(row[1].as_deref().unwrap_or_default())
-        ))?;
-    }
-    Ok(())
 }
 
 fn get_column_names(schema: &Schema) -> EngineResult<Vec<String>> {

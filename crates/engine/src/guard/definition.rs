@@ -5,7 +5,8 @@ use std::collections::BTreeSet;
 use pagelayer_engine_protocol::types::*;
 use serde_json::Value;
 
-use super::plan::{Inspector, create_table_name, get_items, get_path, get_text};
+use super::plan::{Inspector, get_items, get_text};
+use crate::catalog::{create_table_name, get_path};
 
 /// The objects of a database: oid, type, catalog, schema, name, and the table that it is part of.
 const OBJECTS_SQL: &str = "
@@ -80,7 +81,14 @@ impl Inspector<'_> {
                 self.add_written_table(&[&name.catalog, &name.schema, related_name])?;
             }
             if let Some(owner) = info["owner_name"].as_str() {
-                self.add_written_table(&[&name.catalog, get_text(info, "owner_schema"), owner])?;
+                let path = [&name.catalog, get_text(info, "owner_schema"), owner];
+                let table = TableName::new(path[0], path[1], owner);
+                if crate::partition::find_table(self.connection, &table)?.is_some() {
+                    return Err(EngineError::invalid(format!(
+                        "table {owner} is partitioned, so it cannot own a sequence"
+                    )));
+                }
+                self.add_written_table(&path)?;
             }
             if info["cascade"] == true && operator == "DROP"
                 || is_existing && object_type == Some(ObjectType::Index)

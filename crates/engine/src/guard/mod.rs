@@ -25,7 +25,7 @@ use pagelayer_engine_protocol::types::*;
 pub use self::builtins::SESSION_SETTINGS;
 use self::builtins::*;
 use self::plan::Inspector;
-pub use self::plan::{create_table_name, resolve_view};
+
 use self::references::{Definitions, Reference, References, Scanner};
 pub use self::syntax::get_control_kind;
 use crate::duckdb::StatementType::*;
@@ -47,6 +47,36 @@ pub struct ApprovedStatement {
     pub names_sequence_function: bool,
     /// Runs instead of `statement`.
     pub partition_statement: Option<PartitionStatement>,
+}
+
+impl ApprovedStatement {
+    /// Whether it may change how a later statement binds.
+    pub fn may_change_catalog(&self) -> bool {
+        match &self.partition_statement {
+            Some(PartitionStatement::Rewrite(rewrite)) => {
+                !matches!(rewrite.action, partition::Action::Insert)
+            }
+            _ => !matches!(
+                self.analysis.kind,
+                StatementKind::Query | StatementKind::Insert | StatementKind::Modify
+            ),
+        }
+    }
+
+    /// Approves `sql`, which must differ only in literal rows. `None` if it needs its own analysis.
+    pub fn substitute(&self, connection: &Connection, sql: &str) -> Option<Self> {
+        if self.partition_statement.is_some() || self.names_sequence_function {
+            return None;
+        }
+        let statement = connection.parse_one(sql).ok()?;
+        Some(Self {
+            signature: connection.bind(&statement).ok()?,
+            statement,
+            analysis: self.analysis.clone(),
+            names_sequence_function: false,
+            partition_statement: None,
+        })
+    }
 }
 
 /// DuckDB invalidates the database if a transaction that it holds for read-only commits after the

@@ -2,81 +2,18 @@
 //! serializes as JSON.
 
 use pagelayer_engine_protocol::types::*;
-use serde::Deserialize;
+
 use serde_json::Value;
 
 use super::builtins::*;
 use super::references::{Reference, References, normalize_name};
 use super::{create_file_error, create_protected_error};
+use crate::catalog::{create_table_name, get_path, get_plan};
 use crate::duckdb::Connection;
 use crate::partition;
 
-/// `None` if DuckDB cannot bind or serialize the statement as one plan.
-pub fn get_plan(connection: &Connection, sql: &str) -> EngineResult<Option<Value>> {
-    let query = "SELECT system.main.json_serialize_plan(?::VARCHAR, skip_null := true, skip_empty := true, skip_default := true)";
-    let text = connection
-        .query_text(query, &[sql])?
-        .into_iter()
-        .flatten()
-        .flatten()
-        .next()
-        .unwrap_or_default();
-    let mut deserializer = serde_json::Deserializer::from_str(&text);
-    // DuckDB bounds the depth, and connection threads have a large stack.
-    deserializer.disable_recursion_limit();
-    let reply = match Value::deserialize(&mut deserializer) {
-        Ok(reply) => Ok(reply),
-        // DuckDB writes non-finite constants as bare words.
-        Err(_) => serde_json::from_str(&replace_non_finite_numbers(&text)),
-    };
-    Ok(reply
-        .ok()
-        .and_then(|mut reply: Value| reply.pointer_mut("/plans/0").map(Value::take)))
-}
-
-fn replace_non_finite_numbers(text: &str) -> String {
-    [":NaN", ":-Infinity", ":Infinity"]
-        .iter()
-        .fold(text.to_owned(), |text, word| {
-            text.replace(&format!("\"value\"{word}"), "\"value\":0")
-        })
-}
-
-/// The name of the view that `view` resolves to, without binding the view's query.
-pub fn resolve_view(
-    connection: &Connection,
-    view: &TableReference,
-) -> EngineResult<Option<TableName>> {
-    let plan = get_plan(
-        connection,
-        &format!("DROP VIEW IF EXISTS {}", view.to_sql()),
-    )?;
-    Ok(plan.and_then(|plan| create_table_name(&get_path(&plan["info"]))))
-}
-
-pub fn get_path(info: &Value) -> Vec<&str> {
-    let parts = info["qualified_name"]["path"].as_array();
-    parts
-        .into_iter()
-        .flatten()
-        .filter_map(Value::as_str)
-        .filter(|part| !part.is_empty())
-        .collect()
-}
-
 pub fn get_text<'a>(value: &'a Value, key: &str) -> &'a str {
     value[key].as_str().unwrap_or_default()
-}
-
-pub fn create_table_name<S: AsRef<str>>(path: &[S]) -> Option<TableName> {
-    match path {
-        [catalog, schema, name] => Some(TableName::new(
-            catalog.as_ref(),
-            schema.as_ref(),
-            name.as_ref(),
-        )),
-        _ => None,
-    }
 }
 
 pub fn get_items(value: &Value) -> &[Value] {

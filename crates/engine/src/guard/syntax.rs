@@ -71,6 +71,11 @@ pub fn classify(
         DUCKDB_V2_STATEMENT_TYPE_MULTI if cursor.is_at(verb, &["insert"]) => StatementKind::Insert,
         DUCKDB_V2_STATEMENT_TYPE_MULTI if cursor.is_write_verb(verb) => StatementKind::Modify,
         DUCKDB_V2_STATEMENT_TYPE_MULTI if cursor.is_at(0, &["set"]) => StatementKind::Session,
+        _ if cursor.is_any_at(0, &["prepare", "execute", "deallocate"]) => {
+            return Err(EngineError::denied(
+                "writers may not run PREPARE, EXECUTE or DEALLOCATE, because DuckDB shows no plan of them: use the driver's parameters or prepared statements",
+            ));
+        }
         _ => {
             let word_count = match is_definition {
                 true => object_type + 1,

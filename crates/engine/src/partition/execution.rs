@@ -8,12 +8,11 @@ use pagelayer_engine_protocol::types::*;
 
 use super::clauses::Modification;
 use super::layout::*;
-use super::registry::PartitionedTable;
+use super::registry::{PartitionedTable, find_partitioned_table};
 use super::sizes::TableSizes;
 use super::statement::{Action, PartitionStatement, Rewrite};
 use crate::duckdb::{Connection, Parameters};
 use crate::output::Output;
-use crate::tables::find_partitioned_table;
 
 pub fn execute(
     connection: &Connection,

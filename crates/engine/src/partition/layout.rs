@@ -6,8 +6,10 @@ use pagelayer_engine_protocol::types::*;
 
 use super::registry::{PartitionedTable, list_tables};
 use super::sizes::TableSizes;
+use crate::catalog::{
+    CATALOG_FILTER, copy_comments, query_catalog, read_column_definitions, read_definition,
+};
 use crate::duckdb::Connection;
-use crate::tables::{copy_comments, read_column_definitions, read_definition};
 
 /// Makes a plain table the first partition. `path` is its catalog, schema and name.
 pub fn convert_table(
@@ -17,7 +19,14 @@ pub fn convert_table(
 ) -> EngineResult<PartitionedTable> {
     let [catalog, schema, name] = [0, 1, 2].map(|index| path[index].clone());
     let definition = read_definition(connection, path)?;
+    let sql = format!(
+        "SELECT 1 FROM system.main.duckdb_tables() JOIN system.main.duckdb_dependencies() ON refobjid = table_oid {CATALOG_FILTER} AND deptype = 'a'"
+    );
     let obstacles = [
+        (
+            !query_catalog(connection, &sql, path)?.is_empty(),
+            "owns a sequence",
+        ),
         (definition.name.is_temporary(), "is temporary"),
         (
             definition.has_keys,

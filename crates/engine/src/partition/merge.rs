@@ -8,8 +8,8 @@ use pagelayer_engine_protocol::types::*;
 use super::layout::{drop_empty_partitions, get_column_list};
 use super::registry::{PartitionedTable, find_table};
 use super::sizes::TableSizes;
+use crate::catalog::query_number;
 use crate::duckdb::Connection;
-use crate::tables::query_number;
 
 /// A merged partition holds at most this many times the rows of an even share. Above the partition
 /// limit, some adjacent pair is then always small enough.

@@ -19,6 +19,6 @@ mod statement;
 pub use execution::execute;
 pub use layout::{attach_partition, create_empty_copy, drop_table, list_full_tables, roll_table};
 pub use merge::merge_partitions;
-pub use registry::{PartitionedTable, find_table, replace_partition_names};
+pub use registry::{find_partitioned_table, find_table, replace_partition_names};
 pub use sizes::summarize_tables;
-pub use statement::{PartitionStatement, Rewrite, find_statement};
+pub use statement::{Action, PartitionStatement, Rewrite, find_statement};

@@ -2,6 +2,7 @@
 
 use pagelayer_engine_protocol::types::*;
 
+use crate::catalog::resolve_view;
 use crate::duckdb::Connection;
 
 const REGISTRY_NAME: &str = "partitioned_tables";
@@ -204,4 +205,15 @@ pub fn replace_partition_names(
         }
     }
     Ok(())
+}
+
+/// The partitioned table that `table` names, given that it names no plain table.
+pub fn find_partitioned_table(
+    connection: &Connection,
+    table: &TableReference,
+) -> EngineResult<Option<PartitionedTable>> {
+    match resolve_view(connection, table)? {
+        Some(name) => find_table(connection, &name),
+        None => Ok(None),
+    }
 }

@@ -3,10 +3,10 @@
 use pagelayer_engine_protocol::types::*;
 
 use super::clauses::{Modification, number_parameters, parse_option, split_at_qualifiers};
-use super::registry::{PartitionedTable, find_table, has_registry};
+use super::registry::{PartitionedTable, find_partitioned_table, find_table, has_registry};
+use crate::catalog::resolve_new_table;
 use crate::duckdb::Connection;
 use crate::sql::{Target, TokenCursor, is_string, unquote};
-use crate::tables::{find_partitioned_table, resolve_new_table};
 
 pub enum PartitionStatement {
     /// `ALTER TABLE ... SET (partition_max_rows = N)`, or `RESET`. The table may be plain.

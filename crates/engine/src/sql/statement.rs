@@ -114,11 +114,28 @@ impl TokenCursor<'_> {
         index
     }
 
-    fn is_literal_row(&self, index: usize) -> bool {
+    /// For an INSERT of literal rows and nothing else, a statement with the same tables and effects.
+    pub fn get_literal_insert_template(&self) -> Option<String> {
+        let target = self
+            .find_target(0)
+            .filter(|_| self.is_at(0, &["insert", "into"]))?;
+        let name_end = target.name_range.end;
+        let has_columns = self.is_at(name_end, &["("]);
+        let values = if has_columns {
+            self.skip_group(name_end)
+        } else {
+            name_end
+        };
+        (self.is_at(values, &["values"])
+            && self.is_literal_row(values + 1)
+            && self.skip_literal_rows(self.skip_group(values + 1)) == self.len())
+        .then(|| format!("{} DEFAULT VALUES", self.get_text(0..name_end)))
+    }
+
+    /// Operators are no literals, since a macro can shadow them.
+    fn is_literal_row(&self, start: usize) -> bool {
         const WORDS: &[&str] = &[
             ",",
-            "-",
-            "+",
             "::",
             "null",
             "true",
@@ -128,13 +145,25 @@ impl TokenCursor<'_> {
             "timestamp",
             "timestamptz",
         ];
-        let is_literal = |token: &Token| {
-            token.token_type == TokenType::DUCKDB_V2_TOKEN_TYPE_NUMBER_LITERAL
-                || is_string(token)
-                || token.is_any(WORDS)
+        let is_number =
+            |index: usize| self[index].token_type == TokenType::DUCKDB_V2_TOKEN_TYPE_NUMBER_LITERAL;
+        let is_literal = |index: usize| {
+            is_number(index)
+                || is_string(&self[index])
+                || self[index].is_any(WORDS)
+                || (self[index].is("-")
+                    && self[index - 1].is_any(&["(", ","])
+                    && is_number(index + 1)
+                    && self.is_any_at(index + 2, &[",", ")"]))
         };
-        self.is_at(index, &["("])
-            && (self.get(index + 1..self.skip_group(index) - 1))
-                .is_some_and(|tokens| tokens.iter().all(is_literal))
+        self.is_at(start, &["("]) && (start + 1..self.skip_group(start) - 1).all(is_literal)
+    }
+
+    /// Whether the statement creates a setting, a variable or a temporary object.
+    pub fn creates_session_state(&self) -> bool {
+        self.is_any_at(0, &["use", "set"])
+            || (self.is_at(0, &["create"])
+                && (1..self.find_object_type())
+                    .any(|index| self[index].is_any(&["temp", "temporary"])))
     }
 }

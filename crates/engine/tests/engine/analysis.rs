@@ -246,7 +246,7 @@ async fn scripts_split_into_statements_that_run_alone() {
     let statements = fixture.connection.split(script).await.unwrap();
     assert_eq!(statements.len(), 4, "{statements:?}");
     let mut rows = String::new();
-    for statement in statements {
+    for ScriptStatement { sql: statement, .. } in statements {
         rows = fixture
             .run(&statement)
             .await
@@ -399,4 +399,77 @@ async fn a_sequence_that_the_binder_advances_is_reported_and_harmless() {
         fixture.run(sql).await.unwrap();
         fixture.connection.commit().await.unwrap();
     }
+}
+
+#[tokio::test]
+async fn split_classifies_statements_that_do_not_bind_yet() {
+    let mut fixture = Fixture::start(SETUP).await;
+    let script = "START TRANSACTION; /* use */ UPDATE missing SET temp = 1; -- note\nuse missing; CREATE TABLE temp (a INTEGER); CREATE OR REPLACE TEMPORARY VIEW w AS FROM missing; RESET TimeZone; END";
+    let statements = fixture.connection.split(script).await.unwrap();
+    let actual = statements
+        .iter()
+        .map(|statement| (statement.control_kind, statement.creates_session_state));
+    let (begin, commit) = (Some(StatementKind::Begin), Some(StatementKind::Commit));
+    assert_eq!(
+        Vec::from_iter(actual),
+        [
+            (begin, false),
+            (None, false),
+            (None, true),
+            (None, false),
+            (None, true),
+            (None, false),
+            (commit, false)
+        ]
+    );
+}
+
+#[tokio::test]
+async fn a_kept_analysis_follows_the_catalog_that_the_connection_sees() {
+    async fn get_targets(fixture: &mut Fixture) -> String {
+        let statement = fixture
+            .connection
+            .analyze("INSERT INTO u VALUES (-1)")
+            .await
+            .unwrap();
+        Vec::from_iter(
+            statement
+                .analysis
+                .written_tables
+                .iter()
+                .map(ToString::to_string),
+        )
+        .join(",")
+    }
+    let mut fixture = Fixture::start(SETUP).await;
+    let mut other = fixture.engine.connect().await.unwrap();
+    other.begin().await.unwrap();
+    other
+        .execute(
+            "CREATE TRIGGER g AFTER INSERT ON u FOR EACH STATEMENT DELETE FROM t",
+            None,
+        )
+        .await
+        .unwrap();
+    assert_eq!(get_targets(&mut fixture).await, "main.u");
+    fixture.connection.begin().await.unwrap();
+    other.commit().await.unwrap();
+    assert_eq!(get_targets(&mut fixture).await, "main.u");
+    fixture.connection.rollback().await.unwrap();
+    assert_eq!(get_targets(&mut fixture).await, "main.t,main.u");
+    fixture.connection.begin().await.unwrap();
+    fixture.run("DROP TRIGGER g ON u").await.unwrap();
+    assert_eq!(get_targets(&mut fixture).await, "main.u");
+    fixture.connection.rollback().await.unwrap();
+    assert_eq!(get_targets(&mut fixture).await, "main.t,main.u");
+    other
+        .execute_trusted(
+            "CREATE TABLE labels.u (a INTEGER); DROP TRIGGER g ON u",
+            None,
+        )
+        .await
+        .unwrap();
+    assert_eq!(get_targets(&mut fixture).await, "main.u");
+    fixture.run("USE labels").await.unwrap();
+    assert_eq!(get_targets(&mut fixture).await, "labels.u");
 }

@@ -220,3 +220,53 @@ async fn a_commit_reports_success_only_if_the_writes_are_kept() {
         );
     }
 }
+
+/// `wal_buffer.rs` is correct only if DuckDB reaches a WAL's descriptor through no other function.
+#[cfg(not(feature = "bundled"))]
+#[test]
+fn duckdb_imports_only_the_reviewed_file_functions() {
+    let library =
+        PathBuf::from(env!("CARGO_BIN_EXE_pagelayer-engine")).with_file_name("libduckdb.so");
+    let output = std::process::Command::new("nm")
+        .args(["--dynamic", "--undefined-only", "--just-symbols"])
+        .arg(library)
+        .output()
+        .unwrap();
+    let fragments = [
+        "write",
+        "sync",
+        "truncate",
+        "xstat",
+        "fstat",
+        "statx",
+        "close",
+        "dup",
+        "fcntl",
+        "fdopen",
+        "seek",
+        "alloca",
+        "sendfile",
+        "splice",
+        "copy_file",
+        "aio_",
+        "io_uring",
+        "dprintf",
+    ];
+    let symbols = String::from_utf8(output.stdout).unwrap();
+    let names = symbols
+        .lines()
+        .filter_map(|symbol| symbol.split('@').next());
+    let is_file_function = |name: &&str| {
+        !name.starts_with("_Z")
+            && !name.starts_with("__cxa")
+            && fragments.iter().any(|fragment| name.contains(fragment))
+    };
+    assert_eq!(
+        Vec::from_iter(std::collections::BTreeSet::from_iter(
+            names.filter(is_file_function)
+        ))
+        .join(" "),
+        "__fxstat __lxstat __xstat close closedir fallocate fclose fcntl fdatasync fseek ftruncate fwrite lseek msync pwrite strdup write",
+        "repeat the review in journal/upserts.md"
+    );
+}

@@ -36,7 +36,7 @@ impl Fixture {
         self.connection.begin().await?;
         let run = async {
             let mut results = Vec::new();
-            for sql in self.connection.split(script).await? {
+            for ScriptStatement { sql, .. } in self.connection.split(script).await? {
                 results.push(
                     self.connection
                         .execute(&sql, parameters.clone())
@@ -430,4 +430,26 @@ async fn a_trigger_may_not_use_a_partitioned_table() {
             "{error}"
         );
     }
+}
+
+#[tokio::test]
+async fn a_partitioned_table_may_not_own_a_sequence() {
+    let mut fixture = start_with_three_partitions().await;
+    let error = fixture
+        .run("ALTER SEQUENCE s.serial OWNED BY t")
+        .await
+        .unwrap_err();
+    assert!(
+        error.message.starts_with("table t is partitioned"),
+        "{error}"
+    );
+    fixture
+        .run("ALTER SEQUENCE s.serial OWNED BY source")
+        .await
+        .unwrap();
+    let error = fixture
+        .run("ALTER TABLE source SET (partition_max_rows = 5)")
+        .await
+        .unwrap_err();
+    assert!(error.message.ends_with("owns a sequence"), "{error}");
 }

@@ -150,7 +150,7 @@ pub(super) fn create_reply_error(reply: Reply) -> EngineError {
 
 #[async_trait]
 impl EngineConnection for ProcessConnection {
-    async fn split(&mut self, sql: &str) -> EngineResult<Vec<String>> {
+    async fn split(&mut self, sql: &str) -> EngineResult<Vec<ScriptStatement>> {
         match self.call(Request::Split(sql.to_owned()), &[]).await?.0 {
             Reply::Statements(statements) => Ok(statements),
             reply => Err(create_reply_error(reply)),

@@ -124,7 +124,7 @@ pub type Interrupter = Arc<dyn Fn() + Send + Sync>;
 #[async_trait]
 pub trait EngineConnection: Send + 'static {
     /// Splits a writer's SQL into statements. Only parses.
-    async fn split(&mut self, sql: &str) -> EngineResult<Vec<String>>;
+    async fn split(&mut self, sql: &str) -> EngineResult<Vec<ScriptStatement>>;
 
     /// Binds one statement without running it. The result holds until the catalog changes.
     async fn analyze(&mut self, statement: &str) -> EngineResult<AnalyzedStatement>;

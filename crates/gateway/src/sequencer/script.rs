@@ -17,10 +17,7 @@ use super::operation::{Operation, Statement};
 use super::session::ConnectionLease;
 use super::state::{KeyCheck, State};
 use super::{Description, Outcome, RequestContext, Result, SequencerError};
-use crate::engine::StatementKind;
-
-/// Each statement that controls a transaction has one of these words.
-const CONTROL_KEYWORDS: [&str; 6] = ["begin", "start", "commit", "end", "rollback", "abort"];
+use crate::engine::{ScriptStatement, StatementKind};
 
 /// One transaction of a script.
 #[derive(Default)]
@@ -34,7 +31,7 @@ impl State {
     pub async fn describe(&self, context: &RequestContext, sql: String) -> Result<Description> {
         let analyze =
             async move |lease: &mut ConnectionLease| match lease.split(&sql).await?.as_slice() {
-                [statement] => Ok(Some(lease.analyze(statement).await?)),
+                [statement] => Ok(Some(lease.analyze(&statement.sql).await?)),
                 _ => Ok(None),
             };
         let result = self
@@ -156,16 +153,12 @@ impl State {
                 )));
             }
             let mut classified = Vec::new();
-            for sql in statements {
-                let mut kind = None;
-                if has_control_keyword(&sql) {
-                    // A statement that does not bind yet controls no transaction.
-                    kind = lease
-                        .analyze(&sql)
-                        .await
-                        .ok()
-                        .map(|statement| statement.analysis.kind);
-                }
+            for ScriptStatement {
+                sql,
+                control_kind: kind,
+                ..
+            } in statements
+            {
                 let operation = Operation::Statement(Statement {
                     sql,
                     parameters: parameters.clone(),
@@ -177,15 +170,6 @@ impl State {
         self.use_connection(context.transaction_id, &context.session, parse)
             .await
     }
-}
-
-fn has_control_keyword(sql: &str) -> bool {
-    sql.split(|character: char| !character.is_ascii_alphabetic())
-        .any(|word| {
-            CONTROL_KEYWORDS
-                .iter()
-                .any(|keyword| word.eq_ignore_ascii_case(keyword))
-        })
 }
 
 /// Returns at least one block if there is a statement.

@@ -8,9 +8,10 @@ use super::cancellation::Cancellation;
 use super::session::ConnectionLease;
 use super::state::State;
 use super::{Outcome, RequestContext, Result, SequencerError};
+use crate::engine::ScriptStatement;
 
 /// Each statement that creates session state has one of these words.
-const STATE_KEYWORDS: [&str; 5] = ["use", "set", "prepare", "temp", "temporary"];
+const STATE_KEYWORDS: [&str; 4] = ["use", "set", "temp", "temporary"];
 
 impl State {
     pub async fn execute_in_session(
@@ -26,10 +27,10 @@ impl State {
             if let Some(last) = statements
                 .into_iter()
                 .last()
-                .filter(|sql| creates_state(sql))
+                .filter(|statement| statement.creates_session_state)
             {
                 // A session would not help a statement that writers may not run.
-                return Err(match self.describe(context, last).await {
+                return Err(match self.describe(context, last.sql).await {
                     Err(error @ SequencerError::Denied(_)) => error,
                     _ => create_missing_session_error(),
                 });
@@ -39,7 +40,10 @@ impl State {
         // A duplicate does not run. Its first attempt ran in another session, or before a failover.
         if outcome.is_duplicate && session.is_persistent() && !session.has_state() {
             let statements = self.split_stateful_script(context, sql).await?;
-            if statements.iter().any(|statement| creates_state(statement)) {
+            if statements
+                .iter()
+                .any(|statement| statement.creates_session_state)
+            {
                 session.close();
             }
         }
@@ -51,7 +55,7 @@ impl State {
         &self,
         context: &RequestContext,
         sql: &str,
-    ) -> Result<Vec<String>> {
+    ) -> Result<Vec<ScriptStatement>> {
         if !split_words(sql).any(|word| is_keyword(word, &STATE_KEYWORDS)) {
             return Ok(Vec::new());
         }
@@ -75,40 +79,4 @@ fn split_words(sql: &str) -> impl Iterator<Item = &str> {
 
 fn is_keyword(word: &str, keywords: &[&str]) -> bool {
     (keywords.iter()).any(|keyword| word.eq_ignore_ascii_case(keyword))
-}
-
-/// Reads the leading keywords, because a statement in a script may not bind before its turn.
-fn creates_state(mut statement: &str) -> bool {
-    loop {
-        statement = statement.trim_start();
-        let terminator = match statement.get(..2) {
-            Some("--") => "\n",
-            Some("/*") => "*/",
-            _ => break,
-        };
-        statement = statement.split_once(terminator).unwrap_or_default().1;
-    }
-    split_words(statement)
-        .find(|word| !is_keyword(word, &["create", "or", "replace", "local"]))
-        .is_some_and(|word| is_keyword(word, &STATE_KEYWORDS))
-}
-
-#[cfg(test)]
-mod tests {
-    use super::creates_state;
-
-    #[test]
-    fn leading_keywords_decide_whether_a_statement_creates_state() {
-        for (statement, expected) in [
-            ("use scratch", true),
-            ("-- note\n/* note */ SET VARIABLE x = 1", true),
-            ("CREATE OR REPLACE TEMPORARY VIEW v AS SELECT 1", true),
-            ("CREATE TABLE temp (id INTEGER)", false),
-            ("/* use */ UPDATE t SET temp = 1", false),
-            ("RESET TimeZone", false),
-            ("DROP TABLE temp.t", false),
-        ] {
-            assert_eq!(creates_state(statement), expected, "{statement}");
-        }
-    }
 }

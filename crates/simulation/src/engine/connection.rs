@@ -188,9 +188,21 @@ fn describe_table(name: &str) -> TableDescription {
 
 #[async_trait]
 impl EngineConnection for ModelConnection {
-    async fn split(&mut self, sql: &str) -> EngineResult<Vec<String>> {
+    async fn split(&mut self, sql: &str) -> EngineResult<Vec<ScriptStatement>> {
         self.database.begin_call().await?;
-        Ok(sql.split(';').map(|part| part.trim().to_owned()).collect())
+        let create_statement = |sql: &str| ScriptStatement {
+            sql: sql.trim().to_owned(),
+            control_kind: Statement::parse(sql.trim())
+                .map(|statement| statement.analyze().kind)
+                .filter(|kind| {
+                    matches!(
+                        kind,
+                        StatementKind::Begin | StatementKind::Commit | StatementKind::Rollback
+                    )
+                }),
+            creates_session_state: false,
+        };
+        Ok(sql.split(';').map(create_statement).collect())
     }
 
     async fn analyze(&mut self, statement: &str) -> EngineResult<AnalyzedStatement> {
