@@ -47,6 +47,7 @@ class Chooser:
     def __init__(self, random, executor):
         self.random, self.executor = random, executor
         self.name_numbers, self.next_id = itertools.count(1), 1
+        self.cached_step_count, self.cached_rows = None, {}
 
     def choose(self, *options):
         return self.random.choice(options)
@@ -58,7 +59,13 @@ class Chooser:
         return f"{prefix}{next(self.name_numbers)}"
 
     def query_catalog(self, sql):
-        return self.executor.reference.execute(sql).fetchall()
+        """Repeats no query before the next step."""
+        step_count = self.executor.counts.total()
+        if step_count != self.cached_step_count:
+            self.cached_step_count, self.cached_rows = step_count, {}
+        if sql not in self.cached_rows:
+            self.cached_rows[sql] = self.executor.reference.execute(sql).fetchall()
+        return self.cached_rows[sql]
 
     def list_tables(self):
         return self.query_catalog(

@@ -59,11 +59,13 @@ def add_column(chooser):
 
 def change_column_type(chooser):
     table = chooser.choose_table()
-    name, _ = chooser.choose(*table.writable_columns)
+    name, old_type = chooser.choose(*table.writable_columns)
     type_name = chooser.choose_type()
+    # DuckDB also converts the deleted rows that it has not vacuumed, so no cast may fail.
+    safe_types = {"INTEGER": "BIGINT", "BIGINT": "DOUBLE", "TIMESTAMP_NS": "TIMESTAMPTZ"}
     change = chooser.choose(
-        type_name,
-        chooser.choose("VARCHAR", "TIMESTAMPTZ", "TIMESTAMP", "DATE", "BIGINT"),
+        safe_types.get(old_type, "VARCHAR"),
+        f"TIMESTAMPTZ USING try_cast({name} AS TIMESTAMPTZ)",
         f"{type_name} USING try_cast({name} AS {type_name})",
         f"BIGINT USING {chooser.choose_number()}",
         f"BIGINT USING {chooser.choose_number()}",
@@ -126,9 +128,9 @@ def change_index(chooser):
     if chooser.random.random() < 0.35:
         return f"DROP INDEX IF EXISTS {chooser.choose_name(INDEXES)}"
     table = chooser.choose_table()
-    key = chooser.choose(
-        "id", "id", "(id + 1)", "(scale(id))", f"id, {chooser.choose(*table.stable_columns)[0]}"
-    )
+    column_name, _ = chooser.choose(*table.stable_columns)
+    # DuckDB would resolve an unqualified macro in the first session that uses the index.
+    key = chooser.choose("id", "id", "(id + 1)", "(main.scale(id))", f"id, {column_name}")
     unique = chooser.choose_optional("UNIQUE")
     return f"CREATE {unique} INDEX {chooser.choose(*INDEXES)} ON {table.path} ({key})"
 
@@ -193,7 +195,9 @@ def change_schema(chooser):
 def change_trigger(chooser):
     name, table, other = chooser.choose(*TRIGGERS), chooser.choose_table(), chooser.choose_table()
     if chooser.random.random() < 0.25:
-        return f"DROP TRIGGER IF EXISTS {name} ON {table.path}"
+        query = "SELECT trigger_name, schema_name || '.' || table_name FROM duckdb_triggers()"
+        name, path = chooser.choose(*chooser.query_catalog(f"{query} ORDER BY ALL"))
+        return f"DROP TRIGGER {name} ON {path}"
     event = chooser.choose("AFTER INSERT", "AFTER INSERT", "BEFORE INSERT", "AFTER DELETE")
     event = chooser.choose(event, event, event, "AFTER UPDATE")
     body = chooser.choose(

@@ -106,7 +106,8 @@ class Generator:
         for _ in range(self.random.randint(1, 6)):
             draw = self.random.random()
             with contextlib.suppress(IndexError):
-                yield self.create_script() if draw < 0.1 else self.create_step()
+                is_script = draw < self.scenario_weights[self.generate_script] / 50
+                yield self.create_script() if is_script else self.create_step()
             if draw > 0.96:
                 yield Step(self.chooser.choose("seal", "seal", "seal", "kill_engine"))
             if not self.executor.is_in_transaction:

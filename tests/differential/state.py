@@ -1,19 +1,18 @@
 """Reads and compares the catalog and the rows of two databases."""
 
 import collections
+import re
 
 from tests.differential.steps import DifferenceError
 
 VOLATILE_PREFIXES = ("volatile_", "serial_")
-PARTITION_SUFFIX = "__pagelayer_partition_[0-9]+$"
-# Each partition must have the definition of the plain table, so equal rows are merged.
-TABLE = f"regexp_replace(table_name, '{PARTITION_SUFFIX}', '')"
+PARTITION_NAME = re.compile(r"\w+__pagelayer_partition_\d+")
 CATALOG_QUERIES = {
     "schemas": "comment",
-    "tables": f"{TABLE}, comment, has_primary_key",
-    "columns": f"{TABLE}, column_index, column_name, data_type, column_default, is_nullable, "
+    "tables": "table_name, comment, has_primary_key",
+    "columns": "table_name, column_index, column_name, data_type, column_default, is_nullable, "
     "generation_expression, comment",
-    "constraints": f"{TABLE}, constraint_text",
+    "constraints": "table_name, constraint_text",
     "views": "view_name, sql, comment",
     "indexes": "index_name, table_name, is_unique, expressions, comment",
     "sequences": "sequence_name, increment_by, min_value, max_value, cycle, comment",
@@ -25,22 +24,26 @@ USER_OBJECTS = "database_name = current_database() AND schema_name NOT LIKE '%pa
 
 
 def read_catalog(connection):
-    catalog = set()
-    tables = connection.execute(
-        f"SELECT schema_name, {TABLE}, table_name FROM duckdb_tables() WHERE {USER_OBJECTS}"
-    ).fetchall()
-    table_names = {(schema, name) for schema, name, _ in tables}
+    """Describes a partitioned table as a plain one. Its partitions must all give the same rows."""
+    rows = {}
     for kind, columns in CATALOG_QUERIES.items():
         condition = USER_OBJECTS + (" AND NOT internal" if kind in ("types", "functions") else "")
-        for row in connection.execute(
-            f"SELECT schema_name, {columns} FROM duckdb_{kind}() WHERE {condition}"
-        ).fetchall():
-            is_table = row[:2] in table_names
-            # A partitioned table's own name is a view. The columns of views are bound lazily.
-            if not (kind == "views" and is_table) and not (kind == "columns" and not is_table):
-                catalog.add((kind, *map(str, row)))
-    partitioned = {(schema, name) for schema, name, stored_name in tables if name != stored_name}
-    return catalog, partitioned
+        query = f"SELECT schema_name, {columns} FROM duckdb_{kind}() WHERE {condition}"
+        rows[kind] = connection.execute(query).fetchall()
+    owners = {
+        (schema, partition): name
+        for schema, name, sql, _ in rows["views"]
+        for partition in PARTITION_NAME.findall(sql)
+    }
+    rows["views"] = [row for row in rows["views"] if not PARTITION_NAME.search(row[2])]
+    # The columns of views are bound lazily.
+    tables = {row[:2] for row in rows["tables"]}
+    rows["columns"] = [row for row in rows["columns"] if row[:2] in tables]
+    return {
+        (kind, row[0], *map(str, (owners.get(row[:2], row[1]), *row[2:])))
+        for kind in rows
+        for row in rows[kind]
+    }
 
 
 def list_columns(connection):
@@ -90,20 +93,9 @@ def compare_rows(category, description, expected, actual, is_ordered=False):
 
 
 def compare_databases(reference, snapshot):
-    (expected, _), (actual, partitioned) = read_catalog(reference), read_catalog(snapshot)
-    # The columns of a partitioned table's view have no defaults or constraints.
-    actual -= {row for row in actual - expected if is_view_column(row, partitioned, expected)}
+    expected, actual = read_catalog(reference), read_catalog(snapshot)
     compare_rows("catalog", "the snapshot's catalog", sorted(expected), sorted(actual))
     for name, columns in list_columns(reference).items():
         query = f"SELECT {format_row(select_stable(columns))} FROM {name}"
         rows = [connection.execute(query).fetchall() for connection in (reference, snapshot)]
         compare_rows("rows", name, *rows, is_ordered=".log_" in name)
-
-
-def is_view_column(row, partitioned, expected):
-    return (
-        row[0] == "columns"
-        and row[1:3] in partitioned
-        and row[6:9] == ("None", "True", "None")
-        and any(other[:6] == row[:6] and other[9] == row[9] for other in expected)
-    )
