@@ -174,9 +174,15 @@ impl EngineLauncher for ProcessLauncher {
             process.lower_priority();
         }
         if let Err(error) = process.open_connection().await?.call(request, &[]).await {
-            return Err(EngineError::invalid(format!(
-                "the engine cannot open the database: {error}"
-            )));
+            // A read-only engine runs one long query, whose runner makes a fatal error retryable.
+            let kind = match files.is_read_only && error.is_fatal() {
+                true => error.kind,
+                false => EngineErrorKind::Invalid,
+            };
+            return Err(EngineError::new(
+                kind,
+                format!("the engine cannot open the database: {error}"),
+            ));
         }
         Ok(Arc::new(process))
     }
