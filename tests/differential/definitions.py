@@ -129,8 +129,7 @@ def change_index(chooser):
         return f"DROP INDEX IF EXISTS {chooser.choose_name(INDEXES)}"
     table = chooser.choose_table()
     column_name, _ = chooser.choose(*table.stable_columns)
-    # DuckDB would resolve an unqualified macro in the first session that uses the index.
-    key = chooser.choose("id", "id", "(id + 1)", "(main.scale(id))", f"id, {column_name}")
+    key = chooser.choose("id", "id", "(id + 1)", "(scale(id))", f"id, {column_name}")
     unique = chooser.choose_optional("UNIQUE")
     return f"CREATE {unique} INDEX {chooser.choose(*INDEXES)} ON {table.path} ({key})"
 
@@ -167,7 +166,8 @@ def change_macro(chooser):
         f"CREATE OR REPLACE MACRO {name}(x, y := {number}) AS x + y",
         f"CREATE OR REPLACE MACRO {name}(x) AS x - {number}, (x, y) AS x + y",
         f"CREATE OR REPLACE MACRO list_ids() AS TABLE SELECT id FROM {chooser.choose_table().path}",
-        f"DROP MACRO IF EXISTS {name}",
+        # DuckDB can drop the macro of a generated column, and then cannot read its table.
+        f"DROP MACRO IF EXISTS {chooser.qualify_name('shift')}",
     )
 
 

@@ -16,7 +16,7 @@ from tests.differential import state
 from tests.differential.sessions import KEY_OPTION, Sessions, get_grpc_code, run_sql
 from tests.differential.snapshots import SnapshotChecker
 from tests.differential.steps import DifferenceError
-from tests.differential.values import create_batch
+from tests.differential.values import connect_scratch, create_batch
 
 INGEST_MODES = ("append", "create", "create_append", "replace")
 DUCKDB_BUGS = (duckdb.InternalException, duckdb.FatalException)
@@ -174,12 +174,11 @@ class Executor(Sessions):
             if not error and (not is_deferred or self.abort_transaction("commit")):
                 raise DifferenceError("missing error", expected_error)
             # A commit must have no effect after a script has started and failed.
-            is_script = "; " in step.sql and not isinstance(expected_error, duckdb.ParserException)
-            return self.abort_transaction("commit" if is_script else "rollback")
+            return self.abort_transaction("commit" if is_script(step.sql) else "rollback")
         if key:
             self.keyed_writes[key] = step
         if step.kind == "nextval":
-            self.record_sequence_values(step.name, [value for value, *_ in rows])
+            self.record_sequence_values(step.name, [value for value, *_ in rows if value])
         elif step.kind == "query":
             state.compare_rows("result", "the result", expected_rows, rows)
         return None
@@ -200,6 +199,14 @@ class Executor(Sessions):
         if values and (min(values) <= highest_value or len(set(values)) < len(values)):
             raise DifferenceError("sequence", f"{name} returned {values} after {highest_value}")
         self.sequence_values[name] = max([highest_value, *values])
+
+
+def is_script(sql):
+    """Returns whether `sql` parses into several statements."""
+    try:
+        return len(connect_scratch().extract_statements(sql)) > 1 and "; " in sql
+    except duckdb.Error:
+        return False
 
 
 def format_target(step):
