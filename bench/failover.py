@@ -1,4 +1,4 @@
-"""Write gaps while processes fail under the freight load. docs/failover.md describes the method.
+"""Write gaps while processes fail under the freight load. docs/benchmarks.md describes the method.
 
 Run it as `python -m bench.failover FAULT`. It prints one JSON line.
 """

@@ -1,4 +1,4 @@
-"""`pagelayer load` and HTTP against embedded DuckDB. docs/loading.md describes the method.
+"""`pagelayer load` and HTTP against embedded DuckDB. docs/benchmarks.md describes the method.
 
 Run it as `python -m bench.loading`. It prints one JSON line for each case.
 """

@@ -1,4 +1,4 @@
-"""Measures what could grow with the page count. docs/storage.md describes the method.
+"""Measures what could grow with the page count. docs/benchmarks.md describes the method.
 
 Each page stores 16 bytes but stands for a block of 256 KiB, so 8.4 million are a file of 2.2 TB.
 """

@@ -1,4 +1,4 @@
-"""A table of 300,000 row groups, plain and partitioned. docs/partitions.md describes the method.
+"""A table of 300,000 row groups, plain and partitioned. docs/benchmarks.md describes the method.
 
 Run `python -m bench.partitions DIRECTORY prepare` once, and then the other steps. Each prints one
 JSON line.

@@ -1,4 +1,4 @@
-"""The steps of a gateway takeover on a slow network. docs/failover.md describes the method.
+"""The steps of a gateway takeover on a slow network. docs/benchmarks.md describes the method.
 
 Run it as root: `python -m bench.takeover`. It prints one JSON line.
 """

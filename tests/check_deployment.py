@@ -1,4 +1,4 @@
-"""docs/deployment.md and deploy/, on hosts that are network namespaces: `make test-deployment`.
+"""docs/operations/deployment.md and deploy/, on network namespaces: `make test-deployment`.
 
 `INSTALL_PREFIX` names another installation than the tarball, such as one by `cargo install`.
 """
@@ -69,7 +69,7 @@ class Deployment(ProcessGroup):
             tarball = max(REPOSITORY_ROOT.glob("dist/*.tar.gz"), key=os.path.getmtime)
             run_shell(f"tar -xzf {tarball} -C {self.prefix} --strip-components=1")
         path = {"PATH": f"{self.prefix}/bin"}
-        init_command = read_code_block("deployment.md", "pagelayer init")
+        init_command = read_code_block("operations/deployment.md", "pagelayer init")
         subprocess.run(["/bin/sh", "-c", init_command], cwd=self.directory, env=path, check=True)
         self.config_directory = self.directory / "config"
         for host, (_, file_names) in HOSTS.items():
@@ -157,13 +157,17 @@ def test_deployment_guide(deployment):
     deployment.spawn_process("prometheus", [*command, f"--storage.tsdb.path={config}.data"])
 
     def write_and_check_rows(expected_row_count):
-        run_python(deployment.localize_paths(None, read_code_block("deployment.md", "adbc_ingest")))
+        run_python(
+            deployment.localize_paths(
+                None, read_code_block("operations/deployment.md", "adbc_ingest")
+            )
+        )
         run_cli(administrator, "seal")
-        source = read_code_block("deployment.md", "duckdb.connect")
+        source = read_code_block("operations/deployment.md", "duckdb.connect")
         for host in ["query-0", "query-1"]:
             output = run_python(deployment.localize_paths(host, source))
             assert output.strip() == f"[({expected_row_count},)]"
-        script = read_code_block("http-reads.md", "CREATE SECRET").replace(
+        script = read_code_block("guide/reading.md", "CREATE SECRET").replace(
             "TOKEN'", f"{token.strip()}'"
         )
         source = """

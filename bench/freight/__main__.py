@@ -1,4 +1,4 @@
-"""The freight benchmark. docs/benchmark.md describes the method.
+"""The freight benchmark. docs/benchmarks.md describes the method.
 
 `run` does everything on this machine. For a cluster that is already running: `setup` once,
 `host` on each client host with the same --start-time, and `merge` on the result files.

@@ -1,1 +1,1 @@
-"""Benchmarks of the read path. docs/performance.md describes each."""
+"""Benchmarks of the read path. docs/benchmarks.md describes each."""

@@ -1,4 +1,4 @@
-"""Benchmarks of the write path. docs/writing.md has the commands and the figures."""
+"""Benchmarks of the write path. docs/benchmarks.md has the commands and the figures."""
 
 import argparse
 import json

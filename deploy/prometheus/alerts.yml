@@ -1,4 +1,4 @@
-# Each `runbook` names a section of docs/runbook.md. The rules assume one cluster with one database.
+# Each `runbook` names a section of docs/operations/runbook.md. The rules assume one cluster with one database.
 # A metadata node keeps its cluster gauges after it loses the leadership, so rules join on the leader.
 groups:
   - name: pagelayer

@@ -1,4 +1,4 @@
 """The history checker: records what clients see while faults are injected, and checks the promises.
 
-docs/guarantees.md describes it. Run it with `make history`.
+docs/internals/testing.md describes it. Run it with `make history`.
 """

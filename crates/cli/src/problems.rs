@@ -14,7 +14,7 @@ const CONCURRENT_DATABASE_COUNT: usize = 64;
 
 #[derive(Serialize)]
 pub struct Problem {
-    /// Stable, for scripts. docs/runbook.md lists the codes.
+    /// Stable, for scripts. docs/operations/runbook.md lists the codes.
     pub code: &'static str,
     pub message: String,
     pub remedy: String,

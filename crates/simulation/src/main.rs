@@ -1,5 +1,5 @@
 //! Deterministic simulation of the production metadata, storage, gateway and client code under
-//! faults. docs/simulation.md describes it.
+//! faults. docs/internals/testing.md describes it.
 
 mod checkers;
 mod engine;

@@ -1,4 +1,4 @@
-//! The framing of every record in a storage node's files. docs/formats.md has the byte layout.
+//! The framing of every record in a storage node's files. docs/reference/formats.md has the byte layout.
 //!
 //! A record starts with its file's random salt. A scan can therefore find the next record after a
 //! hole or a damaged range, and never mistakes user data or a file's former contents for one.

@@ -1,4 +1,4 @@
-//! The stored form of a backup. docs/backup.md describes the layout.
+//! The stored form of a backup. docs/operations/backup.md describes the layout.
 
 use pagelayer_core::encoding::StoredFormat;
 use pagelayer_core::{

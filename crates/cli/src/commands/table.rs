@@ -12,7 +12,7 @@ use super::sql::execute_with_retries;
 use crate::context::CommandContext;
 use crate::output::format_table;
 
-/// About 800 row groups. See docs/partitions.md.
+/// About 800 row groups. See docs/guide/partitions.md.
 const DEFAULT_MAX_ROWS: u64 = 100_000_000;
 const DEFAULT_SCHEMA: &str = "main";
 const LIST_TIMEOUT: Duration = Duration::from_secs(60);

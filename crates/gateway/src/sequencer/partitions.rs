@@ -1,4 +1,4 @@
-//! Rolls and merges the partitions of partitioned tables (docs/partitions.md).
+//! Rolls and merges the partitions of partitioned tables (docs/guide/partitions.md).
 //!
 //! Neither changes a table's rows, so neither has a log record: recovery may keep or lose it.
 //!

@@ -1,4 +1,4 @@
-//! The records of a database's log. docs/formats.md has the byte layouts.
+//! The records of a database's log. docs/reference/formats.md has the byte layouts.
 //!
 //! A file record is the whole difference between two instants of the engine's files, and replay
 //! applies it entirely or not at all. So every log prefix gives files that DuckDB could have left
