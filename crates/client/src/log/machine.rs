@@ -7,6 +7,8 @@
 //! - A roll ends the open segment at `durable_position`, and no reply from that segment counts once
 //!   the roll has been requested: recovery fences and reads only the segment that Raft lists last.
 //! - A roll whose outcome is unknown is repeated unchanged.
+//! - So a roll stops acknowledgments until Raft answers. An open segment is therefore rolled only
+//!   just after a metadata quorum has answered a probe, and keeps growing while there is none.
 //! - Once fenced, the machine does nothing (I6).
 
 use std::collections::BTreeMap;
@@ -37,6 +39,8 @@ const APPEND_TIMEOUT: Duration = Duration::from_secs(3);
 const RETRY_DELAY: Duration = Duration::from_millis(50);
 /// The least time between a roll and a repeated one to the same nodes after a failure.
 const REPEATED_ROLL_DELAY: Duration = Duration::from_millis(500);
+/// For how long an answered probe permits a roll.
+const PROBE_VALIDITY: Duration = Duration::from_millis(100);
 
 pub(super) type AppendResult = Result<Result<CommitSequence, StorageError>, RpcError>;
 
@@ -51,6 +55,8 @@ pub(super) enum Action {
     },
     /// Repeat until Raft answers, and report to [`LogMachine::handle_roll_result`].
     Roll(StartLogSegment),
+    /// Repeat a linearizable read until it succeeds, and call [`LogMachine::handle_probe_result`].
+    ProbeMetadata,
 }
 
 struct OutstandingAppend {
@@ -77,6 +83,14 @@ struct OpenSegment {
     opened_at: Instant,
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum MetadataProbe {
+    Idle,
+    Required,
+    Outstanding,
+    Answered(Instant),
+}
+
 enum Phase {
     /// The next segment starts at `durable_position`, not before the given time.
     Closed(Instant),
@@ -98,6 +112,7 @@ pub(super) struct LogMachine {
     confirmed_ticket: u64,
     next_request_id: u64,
     is_roll_requested: bool,
+    probe: MetadataProbe,
     /// When a replica last reported a full disk, unless the quorum has advanced since.
     full_disk_reported_at: Option<Instant>,
 }
@@ -125,6 +140,7 @@ impl LogMachine {
             confirmed_ticket: 0,
             next_request_id: 0,
             is_roll_requested: false,
+            probe: MetadataProbe::Idle,
             full_disk_reported_at: None,
         }
     }
@@ -198,6 +214,10 @@ impl LogMachine {
             return Vec::new();
         };
         let mut actions = Vec::new();
+        if self.probe == MetadataProbe::Required {
+            self.probe = MetadataProbe::Outstanding;
+            actions.push(Action::ProbeMetadata);
+        }
         for replica in &mut segment.replicas {
             while !replica.is_abandoned
                 && now >= replica.retry_at
@@ -259,14 +279,27 @@ impl LogMachine {
         let selected = self.selector.select_replicas(&current, now)?;
         let durable_bytes = self.buffer.get_offset(self.durable_position) - segment.first_offset;
         let has_abandoned_replica = segment.replicas.iter().any(|replica| replica.is_abandoned);
+        self.is_roll_requested &= durable_bytes > 0;
         let should_roll = selected != current
             || durable_bytes >= MAX_SEGMENT_BYTES
-            || (std::mem::take(&mut self.is_roll_requested) && durable_bytes > 0)
+            || self.is_roll_requested
             || (has_abandoned_replica && now >= segment.opened_at + REPEATED_ROLL_DELAY);
-        if should_roll && has_slow_replica {
+        if !should_roll || self.probe == MetadataProbe::Outstanding {
+            return None;
+        }
+        if !matches!(self.probe, MetadataProbe::Answered(time) if now < time + PROBE_VALIDITY) {
+            self.probe = MetadataProbe::Required;
+            return None;
+        }
+        self.probe = MetadataProbe::Idle;
+        if has_slow_replica {
             self.backoff.record_replacement(now);
         }
-        should_roll.then_some(selected)
+        Some(selected)
+    }
+
+    pub fn handle_probe_result(&mut self, now: Instant) {
+        self.probe = MetadataProbe::Answered(now);
     }
 
     /// `None` means that Raft refused the chosen replicas.

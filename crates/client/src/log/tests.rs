@@ -53,6 +53,7 @@ fn measure_link_efficiency(link_bytes_per_second: f64, duration: Duration) -> f6
         }
         for action in machine.poll_actions(now) {
             match action {
+                Action::ProbeMetadata => machine.handle_probe_result(now),
                 Action::Append {
                     request_id,
                     node_id,

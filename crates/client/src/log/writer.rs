@@ -49,6 +49,7 @@ struct Status {
 enum Completion {
     Append(u64, AppendResult),
     Roll(Result<LogSegment>),
+    ProbeMetadata,
 }
 
 impl LogWriter {
@@ -215,6 +216,7 @@ fn apply_completion(machine: &mut LogMachine, completion: Completion, now: Insta
         Completion::Append(request_id, result) => {
             machine.handle_append_result(request_id, result, now);
         }
+        Completion::ProbeMetadata => machine.handle_probe_result(now),
         Completion::Roll(Ok(segment)) => machine.handle_roll_result(Some(segment), now),
         // A chosen node has been removed from the cluster.
         Completion::Roll(Err(ClientError::Metadata(MetadataError::Invalid(reason)))) => {
@@ -241,6 +243,12 @@ async fn perform_action(cluster: &Cluster, action: Action) -> Completion {
                 tracing::debug!(%node_id, ?result, "log append failed");
             }
             Completion::Append(request_id, result)
+        }
+        Action::ProbeMetadata => {
+            while (cluster.refresh_view().await).is_err_and(|error| error.is_retryable()) {
+                sleep(TICK_INTERVAL).await;
+            }
+            Completion::ProbeMetadata
         }
         Action::Roll(request) => Completion::Roll(start_segment(cluster, request).await),
     }
