@@ -19,6 +19,7 @@ pub const MAX_CONNECTION_COUNT: usize = 16_384;
 pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// A connection whose peer acknowledges nothing for this long is closed.
 const DEAD_PEER_TIMEOUT: Duration = Duration::from_secs(15);
+const KEEPALIVE_PROBE_COUNT: u32 = 2;
 
 /// A page leaves in one system call, not five; see journal/serving-cost.md.
 const TLS_SEND_BUFFER_BYTES: usize = 320 * 1024;
@@ -30,6 +31,8 @@ pub struct Listener {
     socket: TcpListener,
     local_address: SocketAddr,
     acceptor: Option<TlsAcceptor>,
+    /// Only the HTTP ports have ALPN protocols.
+    is_http: bool,
 }
 
 impl Listener {
@@ -45,6 +48,7 @@ impl Listener {
             socket,
             local_address,
             acceptor,
+            is_http: !alpn_protocols.is_empty(),
         })
     }
 
@@ -84,6 +88,10 @@ impl Listener {
             let (acceptor, handle_connection) = (self.acceptor.clone(), handle_connection.clone());
             connections.spawn(async move {
                 let connection = async {
+                    configure_socket(&socket)?;
+                    if self.is_http {
+                        allow_paused_peer(&socket)?;
+                    }
                     let stream = tokio::time::timeout(
                         HANDSHAKE_TIMEOUT,
                         negotiate(socket, peer_address, acceptor),
@@ -106,7 +114,6 @@ async fn negotiate(
     acceptor: Option<TlsAcceptor>,
 ) -> io::Result<Box<dyn Stream>> {
     const TLS_HANDSHAKE_RECORD_TYPE: u8 = 22;
-    configure_socket(&socket)?;
     let Some(acceptor) = acceptor else {
         return Ok(Box::new(socket));
     };
@@ -120,6 +127,15 @@ async fn negotiate(
     let mut stream = acceptor.accept(socket).await?;
     (stream.get_mut().1).set_buffer_limit(Some(TLS_SEND_BUFFER_BYTES));
     Ok(Box::new(stream))
+}
+
+/// `TCP_USER_TIMEOUT` also closes a connection whose live peer has stopped reading, as a user's
+/// client may. Without it, keepalive still finds a dead peer of an idle connection, and the
+/// kernel's retransmission limit, about 15 minutes, finds one with data in flight.
+fn allow_paused_peer(socket: &TcpStream) -> io::Result<()> {
+    sockopt::set_tcp_user_timeout(socket, 0)?;
+    sockopt::set_tcp_keepcnt(socket, KEEPALIVE_PROBE_COUNT)?;
+    Ok(())
 }
 
 pub(crate) fn configure_socket(socket: &TcpStream) -> io::Result<()> {
