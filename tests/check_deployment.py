@@ -33,6 +33,8 @@ HOSTS = {
     "freight": ([], "ca.pem"),
 }
 DEPLOY_DIRECTORY = REPOSITORY_ROOT / "deploy"
+# The units run as the service user, which is not a member of the readers' group.
+SERVICE_ID, READER_ID, READER_GROUP_ID = 61001, 61002, 61003
 
 
 def run_shell(script, **options):
@@ -62,6 +64,15 @@ class Deployment(ProcessGroup):
         Path("/run/hosts").write_text("\n".join(entries) + "\n")
         run_shell("mount --bind /run/hosts /etc/hosts")
 
+    def create_service_user(self):
+        """The changes to /etc are visible only in the test's mount namespace."""
+        entry = f"pagelayer:x:{SERVICE_ID}:{SERVICE_ID}::/nonexistent:/bin/false\n"
+        Path("/run/passwd").write_text(Path("/etc/passwd").read_text() + entry)
+        Path("/run/fuse.conf").write_text("user_allow_other\n")
+        run_shell(f"""mount --bind /run/passwd /etc/passwd
+            mount --bind /run/fuse.conf /etc/fuse.conf
+            mount -t tmpfs none /var/tmp; chmod 755 {self.directory}""")
+
     def install(self):
         self.prefix = Path(os.environ.get("INSTALL_PREFIX", self.directory / "opt"))
         if "INSTALL_PREFIX" not in os.environ:
@@ -77,6 +88,8 @@ class Deployment(ProcessGroup):
             directory.mkdir(parents=True)
             for name in file_names.split():
                 shutil.copy(self.config_directory / name, directory)
+            run_shell(f"""cd {self.directory / host}; mkdir -p var/lib/pagelayer mnt/pagelayer
+                chown -R {SERVICE_ID}:{SERVICE_ID} */pagelayer var/lib/pagelayer""")
 
     def localize_paths(self, host, text):
         """Without a host, /etc/pagelayer is the directory that `init` wrote."""
@@ -98,6 +111,8 @@ class Deployment(ProcessGroup):
         variables = {**dict(default.split("=") for default in defaults), **variables}
         command = re.search(r"^ExecStart=(.*)", unit, re.M)[1].replace("$EXTRA_ARGUMENTS", "")
         command = re.sub(r"\$\{(\w+)\}", lambda match: variables[match[1]], command)
+        assert re.search(r"^User=pagelayer$", unit, re.M)
+        command = f"setpriv --reuid={SERVICE_ID} --regid={SERVICE_ID} --clear-groups {command}"
         return self.spawn_on_host(host, f"{role}-{host}", shlex.split(command))
 
     def write_example(self, host, name):
@@ -117,6 +132,7 @@ class Deployment(ProcessGroup):
 def deployment(monkeypatch):
     with contextlib.closing(Deployment()) as deployment:
         deployment.create_network()
+        deployment.create_service_user()
         deployment.install()
         monkeypatch.setenv("PAGELAYER_BINARY", f"{deployment.prefix}/bin/pagelayer")
         yield deployment
@@ -140,7 +156,9 @@ def test_deployment_guide(deployment):
     for host, (roles, _) in reversed(HOSTS.items()):
         for role in roles:
             name = {"NAME": f"metadata-{host[-1]}"} if role == "metadata" else {}
-            processes[host, role] = deployment.start_unit(host, role, READER_GROUP="root", **name)
+            processes[host, role] = deployment.start_unit(
+                host, role, READER_GROUP=str(READER_GROUP_ID), **name
+            )
     ports = {"metadata": 7401, "storage": 7411, "gateway": 7421, "mount": 7431}
     for host, role in processes:
         wait_until(lambda: deployment.is_ready(host, ports[role]), f"{role} on {host} is ready")  # noqa: B023
@@ -186,13 +204,23 @@ print(duckdb.execute(f"LOAD '{extension}'; {sys.argv[1]}").fetchall())
         targets = list_prometheus_items("targets", "activeTargets")
         return sum(target["health"] == "up" for target in targets)
 
+    def read_and_spill_as(group_id):
+        path = deployment.localize_paths("query-0", "/mnt/pagelayer/freight/latest/freight.duckdb")
+        script = f"head -c 12 {path} >/dev/null; echo rows >{path}.tmp/spill"
+        run_shell(script, user=READER_ID, group=group_id, extra_groups=[], cwd="/")
+
     write_and_check_rows(3)
+    read_and_spill_as(READER_GROUP_ID)
+    with pytest.raises(subprocess.CalledProcessError):
+        read_and_spill_as(READER_ID)
     with pytest.raises((http.client.BadStatusLine, ConnectionResetError)):
         urllib.request.urlopen("http://gateway-0.example.com:7421/health")
     wait_until(lambda: count_scraped_targets() == len(processes), "every process is scraped")
     wait_until(lambda: not list_alerts(), "no alert is pending")
     backup = deployment.start_unit(
-        "query-0", "backup", BACKUP_URL=f"{deployment.directory}/backups"
+        "query-0",
+        "backup",
+        BACKUP_URL=deployment.localize_paths("query-0", "/var/lib/pagelayer/backups"),
     )
     assert backup.wait() == 0
 

@@ -14,7 +14,7 @@ use anyhow::{Context, ensure};
 use pagelayer_core::disk::create_private_directory;
 use pagelayer_core::{Checksum, Timestamp};
 use parking_lot::Mutex;
-use rustix::fs::{AtFlags, CWD, Timespec, Timestamps, UTIME_NOW, utimensat};
+use rustix::fs::{AtFlags, CWD, Timespec, Timestamps, UTIME_NOW, XattrFlags, setxattr, utimensat};
 use rustix::process::geteuid;
 
 use crate::process::ProcessId;
@@ -51,9 +51,12 @@ impl SpillDirectories {
                 "expected a directory owned by user {}",
                 geteuid().as_raw()
             );
-            chown(root, None, group_id)?;
-            let mode = if group_id.is_some() { 0o710 } else { 0o700 };
-            fs::set_permissions(root, fs::Permissions::from_mode(mode))?;
+            match group_id {
+                Some(group_id) => grant_group_access(root, group_id, 0o1).with_context(|| {
+                    format!("cannot grant access to group {group_id}: add the mount's user to that group, or set --spill-dir on a file system with POSIX ACLs")
+                })?,
+                None => fs::set_permissions(root, fs::Permissions::from_mode(0o700))?,
+            }
             Ok(root.canonicalize()?)
         };
         Ok(Self {
@@ -82,10 +85,11 @@ impl SpillDirectories {
         }
         if geteuid().is_root() {
             chown(&path, Some(user_id), None)?;
-        } else if geteuid().as_raw() != user_id {
+        } else if geteuid().as_raw() != user_id
+            && let Some(group_id) = self.group_id
+        {
             // Only root can give a directory away.
-            chown(&path, None, self.group_id)?;
-            fs::set_permissions(&path, fs::Permissions::from_mode(0o770))?;
+            grant_group_access(&path, group_id, 0o7)?;
         }
         let now = Timespec {
             tv_sec: 0,
@@ -129,6 +133,40 @@ impl SpillDirectories {
     pub fn remove_all(&self) -> io::Result<()> {
         fs::remove_dir_all(&self.root)
     }
+}
+
+/// Gives the owner of `directory` all permissions, `group_id` the `permission_bits`, and others none.
+/// Only root or a member can assign a group to a file, so any other user sets an ACL.
+fn grant_group_access(directory: &Path, group_id: u32, permission_bits: u16) -> io::Result<()> {
+    // From linux/posix_acl.h and linux/posix_acl_xattr.h.
+    const ACL_VERSION: u32 = 2;
+    const ACL_USER_OBJ: u16 = 0x01;
+    const ACL_GROUP_OBJ: u16 = 0x04;
+    const ACL_GROUP: u16 = 0x08;
+    const ACL_MASK: u16 = 0x10;
+    const ACL_OTHER: u16 = 0x20;
+    const ACL_UNDEFINED_ID: u32 = u32::MAX;
+    if chown(directory, None, Some(group_id)).is_ok() {
+        let mode = 0o700 | u32::from(permission_bits) << 3;
+        return fs::set_permissions(directory, fs::Permissions::from_mode(mode));
+    }
+    let mut acl = ACL_VERSION.to_le_bytes().to_vec();
+    for (tag, bits, id) in [
+        (ACL_USER_OBJ, 0o7, ACL_UNDEFINED_ID),
+        (ACL_GROUP_OBJ, 0, ACL_UNDEFINED_ID),
+        (ACL_GROUP, permission_bits, group_id),
+        (ACL_MASK, permission_bits, ACL_UNDEFINED_ID),
+        (ACL_OTHER, 0, ACL_UNDEFINED_ID),
+    ] {
+        acl.extend([tag.to_le_bytes(), bits.to_le_bytes()].as_flattened());
+        acl.extend(id.to_le_bytes());
+    }
+    Ok(setxattr(
+        directory,
+        "system.posix_acl_access",
+        &acl,
+        XattrFlags::empty(),
+    )?)
 }
 
 fn parse_process_id(directory_name: &str) -> Option<ProcessId> {
