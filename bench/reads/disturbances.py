@@ -79,7 +79,7 @@ def is_replicated(cluster: Cluster) -> bool:
 def read_mount_counters(cluster: Cluster) -> dict[str, int]:
     return {
         name: int(cluster.sum_metric(f"pagelayer_mount_{name}_total", "mount-0"))
-        for name in ["read_hits", "read_misses", "kernel_stores", "new_inodes"]
+        for name in ["read_hits", "read_misses"]
     }
 
 

@@ -40,7 +40,6 @@ SAMPLING_SECONDS = 2
 MOUNT_COUNTER_NAMES = [
     "prefetched_pages",
     "prefetched_uploads",
-    "kernel_stores",
     "read_misses",
     "peer_pages",
     "referred_pages",
@@ -165,7 +164,7 @@ def measure_strategy(strategy: str, mount_count: int, options: argparse.Namespac
                 increases[f'mount_prefetch_step_seconds_sum{{step="{step}"}}'],
                 increases[f'mount_prefetch_step_seconds_count{{step="{step}"}}'],
             )
-            for step in ["layer", "inode", "metadata_list", "new_pages", "earlier_pages"]
+            for step in ["layer", "metadata_list", "new_pages"]
         },
         per_mount_and_seal={
             name: round(increases[f"mount_{name}_total"] / len(live_names) / change.snapshot_id, 1)

@@ -15,7 +15,7 @@ from bench.reads.mounts import restart_empty_mount
 from bench.workers import Period, Task
 from harness import Cluster
 
-MODES = ["recycled", "per-snapshot", "off"]
+MODES = ["per-snapshot", "off"]
 READERS_PER_CORE = 3
 SCAN_FRACTION = 0.05
 

@@ -1,4 +1,4 @@
-"""Recycled inodes, prefetch, peers and retries: every byte must stay right."""
+"""Cached pages, prefetch, peers and retries: every byte must stay right."""
 
 import os
 import random
@@ -19,14 +19,9 @@ from .support import (
     wait_for_prefetch,
 )
 
-# An inode is recycled only after half a second without a lookup.
-RECYCLING_DELAY_SECONDS = 0.55
-
 
 @pytest.mark.parametrize("prefetch_size", ["0", "1GiB"])
-def test_recycled_inodes_hold_the_right_bytes_as_the_file_grows_and_shrinks(
-    start_cluster, prefetch_size
-):
+def test_snapshots_hold_the_right_bytes_as_the_file_grows_and_shrinks(start_cluster, prefetch_size):
     cluster = start_cluster(f"--mount-arg=--prefetch-size={prefetch_size}")
     expected_hashes, inode_numbers, sizes = {}, set(), []
     for step, mebibytes in enumerate([2, 6, 1, 0, 0, 3, 4]):
@@ -37,44 +32,17 @@ def test_recycled_inodes_hold_the_right_bytes_as_the_file_grows_and_shrinks(
         assert hash_path(path) == expected_hashes[path]
         inode_numbers.add(path.stat().st_ino)
         sizes.append(path.stat().st_size)
-        time.sleep(RECYCLING_DELAY_SECONDS)
-    assert len(inode_numbers) == 2
+    assert len(inode_numbers) == len(expected_hashes)
     assert sizes != sorted(sizes)
     assert {path: hash_path(path) for path in expected_hashes} == expected_hashes
 
 
-def test_inode_found_under_an_old_path_cannot_be_opened_after_it_is_recycled(cluster):
-    create_random_table(cluster, "t", 1)
-    old_path = cluster.endpoints.get_database_path(cluster.seal())
-    expected_hash = hash_path(old_path)
-    # O_PATH looks the inode up without opening it, like a thread that stalls inside open().
-    descriptor = os.open(old_path, os.O_PATH)
-    try:
-        time.sleep(RECYCLING_DELAY_SECONDS)
-        for seed in (1, 2):
-            create_random_table(cluster, "t", 1, seed)
-            snapshot_id = cluster.seal()
-        wait_for_prefetch(cluster, snapshot_id)
-        with ThreadPoolExecutor() as executor:
-            status = executor.submit(os.stat, cluster.endpoints.get_database_path()).result()
-        assert status.st_ino == os.fstat(descriptor).st_ino
-        with pytest.raises(OSError, match="Stale file handle"):
-            hash_path(f"/proc/self/fd/{descriptor}")
-    finally:
-        os.close(descriptor)
-    assert hash_path(old_path) == expected_hash
-
-
-def test_new_snapshot_is_read_without_any_request_once_two_inodes_alternate(cluster):
-    for step in range(5):
-        create_random_table(cluster, f"t{step}", 2, step)
-        snapshot_id = cluster.seal()
-        if step > 0:
-            wait_for_prefetch(cluster, snapshot_id)
-        served_bytes = get_counter(cluster, "mount_read_bytes_total")
-        for table_index in range(step + 1):
-            cluster.query(f"SELECT sum(a), sum(b) FROM t{table_index}")
-        time.sleep(RECYCLING_DELAY_SECONDS)
+def test_second_reader_of_a_snapshot_is_served_by_the_kernel(cluster):
+    create_random_table(cluster, "t", 8)
+    cluster.seal()
+    expected_rows = cluster.query("SELECT sum(a), sum(b) FROM t")
+    served_bytes = get_counter(cluster, "mount_read_bytes_total")
+    assert cluster.query("SELECT sum(a), sum(b) FROM t") == expected_rows
     # The kernel may evict a page at any time, so a few requests are allowed.
     assert get_counter(cluster, "mount_read_bytes_total") - served_bytes <= 4 * BLOCK_BYTES
 

@@ -57,7 +57,7 @@ def test_open_file_pins_its_snapshot_until_it_is_closed(start_cluster):
     assert f"snapshot {pinned_id} is no longer retained" in cluster.read_log("mount-0")
 
 
-@pytest.mark.parametrize("kernel_cache", ["recycled", "off"])
+@pytest.mark.parametrize("kernel_cache", ["per-snapshot", "off"])
 def test_cached_pages_are_not_served_after_a_paused_mount_loses_its_lease(
     start_cluster, kernel_cache
 ):

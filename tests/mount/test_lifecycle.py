@@ -34,7 +34,7 @@ def kill_mount_process(cluster):
     cluster.kill_process("mount-0", descendants=False)
 
 
-@pytest.mark.parametrize("kernel_cache", ["recycled", "off"])
+@pytest.mark.parametrize("kernel_cache", ["per-snapshot", "off"])
 def test_killed_mount_resumes_with_its_open_files(start_cluster, kernel_cache):
     cluster = start_cluster(f"--mount-arg=--kernel-cache={kernel_cache}", retention="0s")
     create_random_table(cluster, "pinned", 16)

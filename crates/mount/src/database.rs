@@ -4,13 +4,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use pagelayer_client::{Lease, LeaseOptions, Result};
-use pagelayer_core::{DatabaseId, FileId, SnapshotId, SnapshotRecord, SnapshotSelector};
+use pagelayer_core::{DatabaseId, SnapshotId, SnapshotRecord, SnapshotSelector};
 use pagelayer_rpc::protocol::metadata::{GetSnapshot, MetadataError};
 use parking_lot::Mutex;
 
 use crate::aliases::{AliasTable, DirectoryName};
 use crate::follower::follow_database;
-use crate::inode::FileInode;
 use crate::latest::LatestTracker;
 use crate::pool::{InodeDirectory, InodePool};
 use crate::read_ahead::DatabaseReadAhead;
@@ -166,23 +165,5 @@ impl Database {
             .get_reader(snapshot_id)
             .await?
             .record())
-    }
-
-    /// Returns the inode of a file in a published snapshot, and allows `thread_id` to open it.
-    pub async fn look_up_file(
-        self: &Arc<Self>,
-        snapshot_id: SnapshotId,
-        file: FileId,
-        thread_id: u32,
-    ) -> Result<Arc<FileInode>> {
-        let pool = self.get_pool().await?;
-        loop {
-            if let Some(inode) = pool.find_inode(snapshot_id, file, Some(thread_id)) {
-                return Ok(inode);
-            }
-            let reader = pool.get_reader(snapshot_id).await?;
-            let latest_id = self.latest.get_known().unwrap_or_default();
-            pool.assign_inode(&reader, file, latest_id).await;
-        }
     }
 }

@@ -26,7 +26,7 @@ use crate::nodes::{DatabaseNode, Node, NodeTable};
 use crate::options::KernelCacheMode;
 
 const IMMUTABLE_TIMEOUT: Duration = Duration::from_secs(365 * 86_400);
-/// How long a deleted snapshot's directory, or a removed tag, may still be found by name.
+/// How long a deleted snapshot's directory or file, or a removed tag, may still be found by name.
 const DELETABLE_TIMEOUT: Duration = Duration::from_secs(1);
 /// Covers the kernel's timer resolution and the time that the reply takes.
 const LEASE_MARGIN: Duration = Duration::from_millis(40);
@@ -154,15 +154,13 @@ impl Shared {
     ) {
         let services = &self.namespace.services;
         let started_at = services.get_boot_time();
-        let (Ok(remaining_time), Some(record)) =
-            (inode.lease.get_remaining_time(), inode.get_record())
-        else {
+        let Ok(remaining_time) = inode.lease.get_remaining_time() else {
             return reply(Err(Errno::ESTALE));
         };
-        let size = record.file_sizes[inode.file].unwrap_or(0);
+        let size = inode.record.file_sizes[inode.file].unwrap_or(0);
         let mut attributes =
             self.create_attributes(inode.number, FileType::RegularFile, size, inode.modified_at);
-        attributes.ctime = UNIX_EPOCH + record.sealed_at.duration_since(Timestamp(0));
+        attributes.ctime = UNIX_EPOCH + inode.record.sealed_at.duration_since(Timestamp(0));
         reply(Ok((
             remaining_time.saturating_sub(LEASE_MARGIN),
             attributes,
@@ -210,13 +208,12 @@ impl Shared {
                     Generation(0),
                 );
             }
-            // The entry is never cached: the inode may pass to another snapshot.
             Ok(Entry::File(inode)) => {
                 self.reply_with_file_attributes(&inode, |result| match result {
                     Ok((timeout, attributes)) => {
                         reply.entry_with_ttls(
                             &timeout,
-                            &Duration::ZERO,
+                            &DELETABLE_TIMEOUT,
                             &attributes,
                             Generation(0),
                         );
@@ -285,7 +282,10 @@ impl fuser::Filesystem for Filesystem {
     }
 
     fn forget(&self, _request: &Request, number: INodeNo, lookup_count: u64) {
-        self.0.nodes.lock().forget(number, lookup_count);
+        match self.0.namespace.find_inode(number) {
+            Some((inode, pool)) => pool.forget_inode(&inode, lookup_count),
+            None => self.0.nodes.lock().forget(number, lookup_count),
+        }
     }
 
     fn getattr(
@@ -340,7 +340,7 @@ impl fuser::Filesystem for Filesystem {
         let (handle, thread_id) = (derive_handle(request), request.pid());
         let cache_flag = match self.0.namespace.services.options.kernel_cache {
             KernelCacheMode::Off => FopenFlags::FOPEN_DIRECT_IO,
-            _ => FopenFlags::FOPEN_KEEP_CACHE,
+            KernelCacheMode::PerSnapshot => FopenFlags::FOPEN_KEEP_CACHE,
         };
         self.dispatch(|shared| async move {
             match shared.namespace.open_file(number, handle, thread_id).await {

@@ -1,5 +1,5 @@
 //! Follows a database under one lease: prepares each staged snapshot before it is published, moves
-//! the lease's floor, and retires inodes.
+//! the lease's floor, and unloads idle snapshots.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -80,7 +80,7 @@ async fn maintain_pool(database: &Database, pool: &InodePool) {
         {
             pool.lease.raise_floor(id);
         }
-        pool.retire_idle_snapshots(latest_id);
+        pool.unload_idle_snapshots(latest_id);
     }
 }
 
@@ -114,7 +114,7 @@ async fn prepare_snapshots(
             if !database.has_recent_readers() {
                 continue;
             }
-            match prepare_snapshot(database, pool, reader, *layer).await {
+            match prepare_snapshot(database, reader, *layer).await {
                 Ok(prefetch) => prefetches.push_back(prefetch),
                 Err(error) => tracing::debug!(%error, snapshot_id = %record.id, "cannot prefetch"),
             }

@@ -2,7 +2,6 @@
 
 mod aliases;
 mod allocator;
-mod changes;
 mod database;
 mod distribution;
 mod filesystem;

@@ -25,7 +25,7 @@ use crate::database::Database;
 use crate::inode::FileInode;
 use crate::nodes::{DatabaseNode, Node};
 use crate::open_file::OpenFile;
-use crate::pool::InodeDirectory;
+use crate::pool::{InodeDirectory, InodePool};
 use crate::process::{ProcessId, is_thread_running};
 use crate::resume_table::{HandleRecord, Record};
 use crate::services::{Services, report_path_error};
@@ -140,7 +140,8 @@ impl Namespace {
                 _,
             ) => match FileId::from_file_name(&database.name, name) {
                 Some(file) if has_file[file as usize] => {
-                    let inode = database.look_up_file(directory.snapshot_id, file, thread_id);
+                    let pool = database.get_pool().await.map_err(report_path_error)?;
+                    let inode = pool.look_up_inode(directory.snapshot_id, file);
                     return inode.await.map(Entry::File).map_err(report_path_error);
                 }
                 _ if name.strip_prefix(&database.name) == Some(SPILL_SUFFIX) => {
@@ -293,6 +294,16 @@ impl Namespace {
         Ok(entries)
     }
 
+    /// Returns a file's inode and its pool, unless its lease has ended.
+    pub fn find_inode(&self, number: INodeNo) -> Option<(Arc<FileInode>, Arc<InodePool>)> {
+        let inode = self.inodes.read().get(&number).cloned()?;
+        let pool = self
+            .get_database(inode.database_id)
+            .ok()?
+            .get_current_pool()?;
+        (pool.lease.id() == inode.lease.id()).then_some((inode, pool))
+    }
+
     /// Pins the file's snapshot under `handle`. Repeating an open with the same handle has no effect.
     pub async fn open_file(
         &self,
@@ -303,19 +314,18 @@ impl Namespace {
         if self.open_files.read().contains_key(&handle) {
             return Ok(());
         }
-        let inode = self
-            .inodes
-            .read()
-            .get(&number)
-            .cloned()
-            .ok_or(Errno::ESTALE)?;
-        let target = inode.start_use(Some(thread_id)).ok_or(Errno::ESTALE)?;
-        let (database_id, snapshot_id) = (inode.database_id, target.reader.record().id);
+        let (inode, pool) = self.find_inode(number).ok_or(Errno::ESTALE)?;
+        let (database_id, snapshot_id) = (inode.database_id, inode.record.id);
         let pin = inode
             .lease
             .pin(snapshot_id)
             .await
             .map_err(report_path_error)?;
+        let reader = pool.get_reader(snapshot_id).await;
+        let target = inode
+            .clone()
+            .start_use(reader.map_err(report_path_error)?)
+            .await;
         let database = self.get_database(database_id)?;
         let is_miskeyed = database.record_open(thread_id, snapshot_id);
         let mut instances = self.miskeyed_instances.lock();

@@ -11,6 +11,7 @@ use pagelayer_rpc::protocol::storage::ReadPriority;
 use tokio::time::Instant;
 
 use crate::inode::InodeUse;
+use crate::options::KernelCacheMode;
 use crate::process::ProcessId;
 use crate::read_ahead::FileReadAhead;
 use crate::resume_table::RecordSlot;
@@ -94,7 +95,10 @@ impl OpenFile {
         // ask for a first part that no one reads. So only the last request counts as a read.
         let end = span.offset_in_page + span.length;
         let is_last_request = end == self.target.reader.record().geometry.page_bytes(span.key);
-        if self.target.record_resident(span.key, page.as_ref()) && span.offset_in_page == 0 {
+        if services.options.kernel_cache != KernelCacheMode::Off
+            && self.target.record_resident(span.key)
+            && span.offset_in_page == 0
+        {
             self.read_ahead.record_kernel_eviction();
         }
         let mut plain = Bytes::new();

@@ -44,17 +44,16 @@ pub struct Options {
     #[arg(long, value_name = "SIZE", default_value = "32MiB")]
     pub read_ahead_size: ByteSize,
     /// How the kernel caches file contents.
-    #[arg(long, value_enum, default_value_t = KernelCacheMode::Recycled)]
+    #[arg(long, value_enum, default_value_t = KernelCacheMode::PerSnapshot)]
     pub kernel_cache: KernelCacheMode,
 }
 
 /// The measurements behind the default are in journal/kernel-page-cache.md.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum KernelCacheMode {
-    /// A new snapshot takes over the cached pages of a closed one.
-    Recycled,
-    /// Each snapshot starts with an empty kernel cache. The first queries after each seal are
-    /// slower, but every snapshot has its own inode and modification time, as rsync expects.
+    /// The readers of a snapshot share its pages in the kernel, where a read is as fast as from a
+    /// local file. The first read of each page in each snapshot goes to the mount process.
+    #[value(alias = "recycled")]
     PerSnapshot,
     /// Every read goes to the mount process (`direct_io`). Cached reads are slower, but pages are
     /// held only once: for hosts with little memory and many snapshots open at a time.

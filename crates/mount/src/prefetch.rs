@@ -1,13 +1,12 @@
-//! Prepares a staged snapshot: gives it an inode, and fills the caches with its new pages, so that
-//! the first queries after its publication need no request. Most of those pages are
-//! fetched earlier, while the gateway's checkpoint writes them.
+//! Fills the mount's caches with the new pages of a staged snapshot, so that the first queries after
+//! its publication need no network request. Most of those pages are fetched earlier, while the
+//! gateway's checkpoint writes them.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use bytes::Bytes;
 use futures::stream::FuturesUnordered;
-use futures::{FutureExt, StreamExt};
+use futures::{StreamExt, TryStreamExt};
 use pagelayer_client::{Result, SnapshotReader};
 use pagelayer_core::{DatabaseId, FileId, Geometry, LayerRef, PageId, PageKey, PageRef};
 use pagelayer_rpc::protocol::storage::ReadPriority;
@@ -15,12 +14,12 @@ use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::database::Database;
-use crate::inode::InodeUse;
-use crate::pool::InodePool;
 use crate::services::Services;
 
 /// Few enough that a demand read waits behind at most 4 MiB of prefetch.
 const PREFETCH_CONCURRENCY: usize = 16;
+/// 8 GiB of default-size blocks. The rest of a larger layer is read on demand.
+const MAX_LAYER_ENTRY_COUNT: usize = 1 << 15;
 
 /// Fetches the pages that the gateway uploads, before a snapshot names them. They are cached by
 /// checksum, so no reader can reach one before that snapshot is published.
@@ -67,19 +66,16 @@ impl UploadPrefetch {
     }
 }
 
-/// Returns once the snapshot has its inode. The prefetch runs until the handle is dropped.
+/// Returns once the snapshot's `layer` has been read. The prefetch runs until the handle is dropped.
 pub async fn prepare_snapshot(
     database: &Database,
-    pool: &InodePool,
     reader: SnapshotReader,
     layer: LayerRef,
 ) -> Result<AbortOnDropHandle<()>> {
     let (services, started_at) = (database.services.clone(), Instant::now());
     let snapshot_id = reader.record().id;
-    let entries = pool
-        .changes
-        .load(reader.cluster(), snapshot_id, layer)
-        .await?;
+    let entries = reader.cluster().stream_layer(layer);
+    let entries: Vec<_> = entries.take(MAX_LAYER_ENTRY_COUNT).try_collect().await?;
     record_step("layer", started_at);
     let mut new_pages: Vec<_> = entries
         .iter()
@@ -90,33 +86,10 @@ pub async fn prepare_snapshot(
         let distribution = services.pages.get_distribution(database.id);
         distribution.add_new_pages(first_id..=last_id);
     }
-    let latest_id = database.latest.get_known().unwrap_or_default();
-    let previous_id = pool
-        .assign_inode(&reader, FileId::Database, latest_id)
-        .await;
-    record_step("inode", started_at);
-    // The kernel knows a new inode only after its first lookup, so it cannot be filled in advance.
-    let inode = previous_id.and_then(|_| pool.find_inode(snapshot_id, FileId::Database, None));
-    // The recycled inode also lacks what the seals in between changed.
-    let earlier_keys = previous_id
-        .and_then(|previous_id| pool.changes.list_changed_pages(previous_id, snapshot_id))
-        .unwrap_or_default()
-        .into_iter()
-        .map(|page_number| PageKey {
-            file: FileId::Database,
-            page_number,
-        })
-        .filter(|key| {
-            entries
-                .binary_search_by_key(key, |entry| entry.key)
-                .is_err()
-        })
-        .collect();
     let prefetch = Prefetch {
         services,
         database_id: database.id,
         reader,
-        target: inode.and_then(|inode| inode.start_use(None)).map(Arc::new),
     };
     let read_ahead = database.read_ahead.clone();
     Ok(AbortOnDropHandle::new(tokio::spawn(async move {
@@ -132,12 +105,8 @@ pub async fn prepare_snapshot(
             });
         }
         record_step("metadata_list", started_at);
-        let (missing_count, ()) = tokio::join!(
-            (prefetch.fetch_new_pages(&new_pages))
-                .inspect(|_| record_step("new_pages", started_at)),
-            (prefetch.copy_cached_pages(earlier_keys))
-                .inspect(|()| record_step("earlier_pages", started_at)),
-        );
+        let missing_count = prefetch.fetch_new_pages(&new_pages).await;
+        record_step("new_pages", started_at);
         let (page_count, duration) = (new_pages.len(), started_at.elapsed());
         metrics::histogram!("pagelayer_mount_prefetch_duration_seconds").record(duration);
         metrics::counter!("pagelayer_mount_prefetch_omitted_pages_total")
@@ -145,7 +114,7 @@ pub async fn prepare_snapshot(
         metrics::counter!("pagelayer_mount_prefetched_pages_total")
             .increment((page_count - missing_count) as u64);
         metrics::gauge!("pagelayer_mount_prefetched_snapshot_id").set(snapshot_id.0 as f64);
-        tracing::debug!(%snapshot_id, page_count, missing_count, ?previous_id, ?duration, "prefetch finished");
+        tracing::debug!(%snapshot_id, page_count, missing_count, ?duration, "prefetch finished");
     })))
 }
 
@@ -159,8 +128,6 @@ struct Prefetch {
     services: Arc<Services>,
     database_id: DatabaseId,
     reader: SnapshotReader,
-    /// The inode whose kernel cache receives the pages.
-    target: Option<Arc<InodeUse>>,
 }
 
 impl Prefetch {
@@ -183,9 +150,9 @@ impl Prefetch {
         let mut missing_count = pages.len();
         loop {
             while fetches.len() < PREFETCH_CONCURRENCY
-                && let Some((key, page)) = remaining_pages.next()
+                && let Some((_, page)) = remaining_pages.next()
             {
-                fetches.push(self.fetch_page(*key, *page, needs_disk));
+                fetches.push(self.fetch_page(*page, needs_disk));
             }
             match fetches.next().await {
                 None => return missing_count,
@@ -195,37 +162,15 @@ impl Prefetch {
         }
     }
 
-    async fn fetch_page(&self, key: PageKey, page: PageRef, needs_disk: bool) -> Result<bool> {
+    async fn fetch_page(&self, page: PageRef, needs_disk: bool) -> Result<bool> {
         let pages = &self.services.pages;
         let plain = pages
             .load(self.database_id, page, ReadPriority::Prefetch)
             .await?;
         if !needs_disk {
-            // Reads that the kernel answers are invisible here, and the other inodes need the page.
+            // Reads that the kernel answers are invisible here, and later snapshots need the page.
             pages.cache.protect(&page);
         }
-        self.store_in_kernel(key, page, plain.clone()).await;
         Ok(!needs_disk || pages.cache.persist(&page, &plain).await)
-    }
-
-    async fn copy_cached_pages(&self, keys: Vec<PageKey>) {
-        let copy_page = |key| async move {
-            if let Ok(Some(page)) = self.reader.lookup(key).await
-                && let Some(plain) = self.services.pages.cache.peek(&page)
-            {
-                self.store_in_kernel(key, page, plain).await;
-            }
-        };
-        let keys = futures::stream::iter(keys);
-        keys.for_each_concurrent(PREFETCH_CONCURRENCY, copy_page)
-            .await;
-    }
-
-    async fn store_in_kernel(&self, key: PageKey, page: PageRef, plain: Bytes) {
-        if let Some(target) = self.target.clone() {
-            let services = self.services.clone();
-            let store = move || target.store_page(&services, key, &page, &plain);
-            self.services.environment().run_blocking(store).await;
-        }
     }
 }

@@ -102,9 +102,9 @@ async fn restore_lease(
     let pool = database.install_lease(lease, lease_slot);
     let readers = join_all(snapshot_ids.iter().map(|id| pool.get_reader(*id))).await;
     for (((handle, slot), pin), reader) in handles.into_iter().zip(pins).zip(readers) {
-        let Some(target) = pool.inherit_inode(&reader?, &handle).start_use(None) else {
-            continue;
-        };
+        let reader = reader?;
+        let inode = pool.inherit_inode(*reader.record(), &handle);
+        let target = inode.start_use(reader).await;
         let file = OpenFile {
             _record: slot,
             database_id,
