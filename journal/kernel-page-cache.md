@@ -1,5 +1,8 @@
 # Cached reads
 
+`per-snapshot` is the default, and `recycled` has been deleted: see [the last section](#recycling-was-unsafe). The sections
+before it describe 0.1.0.
+
 ## Problem
 
 A cached 256 KiB read costs 26 µs from a local file and about 180 µs through FUSE, nearly all of it two cross-core wakeups. No
@@ -42,6 +45,50 @@ served by request, once.
 
 With pages fetched during the checkpoint (peer-distribution.md), few arrive that late, so the restriction stays.
 
-## Not tried
+## Recycling was unsafe
 
-Caching the file's directory entry would save several requests in each connect. floor.md says why it is unsafe.
+Recycling assumed that an inode is reached only through a lookup, and matched each open to a lookup by the same thread. A bind
+mount, an `O_PATH` descriptor and a file handle reach it without one. A thread that had also looked up `latest` passed the check and
+read the newer snapshot. A recycled inode also had to keep its mtime, so `rsync -a` skipped newer snapshots of the same size.
+
+| Option | Outcome |
+| --- | --- |
+| Recycle only after the kernel has forgotten the old snapshot's directory, which every dentry of the file holds | Not built. It would cover bind mounts and `O_PATH`, but another process must hold the inode meanwhile, and the mtime stays |
+| Change the mtime of a recycled inode | Under `AUTO_INVAL_DATA` that drops every cached page, and lease expiry needs the flag |
+| Passthrough to a recycled backing file | Needs a complete file and privileges, and bypasses the lease |
+| A new inode, filled with the hot pages before the publication | Not built. The kernel knows an inode only after a lookup, which another process would have to make, and it hides which pages are hot. It is the next thing to try if first refreshes matter |
+| A new inode, filled by its readers | Chosen |
+| `direct_io` | Kept as `off` |
+
+An inode that never changes its snapshot allows two gains. The kernel may cache the file's directory entry, for 1 s, which floor.md had
+to reject; it should save five of an attach's ten requests, and was not timed by itself. And an inode lasts until the kernel forgets
+it, so a bind mount keeps working. Prefetch no longer stores two seals' pages in the kernel after each seal.
+
+Three mounts of one cluster at 150,000 rows/s; eight readers run each dashboard on all three in random order, timed from its start. Two runs
+of 100 s, at load averages of 60 and 130 on 32 cores, so only the differences within a row mean anything. In ms, p50 / p90:
+
+| Refresh | Samples | 0.1.0 `recycled` | `per-snapshot` | `off` |
+| --- | --- | --- | --- | --- |
+| New connection, first after a seal | 42; 42 | 147 / 479; 644 / 1214 | 165 / 394; 568 / 1332 | 158 / 461; 563 / 1253 |
+| New connection, warm | 426; 163 | 141 / 354; 494 / 1052 | 153 / 410; 470 / 997 | 171 / 412; 626 / 1100 |
+| New connection, scan | 18; 8 | 323 / 719; 458 / 1523 | 300 / 732; 635 / 1424 | 274 / 634; 812 / 1289 |
+| Long-lived, first after a seal | 41; 38 | 101 / 266; 357 / 647 | 97 / 281; 345 / 585 | 98 / 260; 317 / 588 |
+| Long-lived, warm | 1176; 602 | 44 / 125; 142 / 327 | 45 / 125; 141 / 334 | 46 / 129; 150 / 327 |
+| Long-lived, scan | 70; 40 | 113 / 324; 270 / 642 | 114 / 342; 336 / 711 | 100 / 288; 329 / 846 |
+
+Only the first run's long-lived readers have enough samples for a p99 of recent-window refreshes (1,217): 236, 281 and 258 ms. The
+second run reverses that order, so these runs cannot show a loss of a fifth, nor exclude it. The quiet runs of 0.1.0 above do show
+one for `per-snapshot` on two cores, and a gain on one. `per-snapshot` is the default because it beat `off` on warm new connections in both runs.
+
+## Modification times
+
+The seal's time is not enough: rsync compares whole seconds, and two seals can fall in one.
+
+| Option | Outcome |
+| --- | --- |
+| The previous snapshot's mtime plus at least a second | Exact, but it must be stored in every snapshot's record |
+| The seal's time plus the id in seconds | Exact, but a day in the future after ten days |
+| The latest second before the seal that is congruent to the id modulo 60 | Chosen. The same on every host and after a restart |
+
+A hash of the cluster's and the database's ids is added to the id, since branches and restored clusters repeat ids. Two snapshots
+of different databases that are sealed within a minute share a second with a probability of at most 1 in 60, and differ in the microseconds.

@@ -110,7 +110,7 @@ def test_each_snapshot_has_its_own_second_of_mtime_also_after_a_restart(cluster)
 def test_view_that_names_the_catalog_needs_a_connection_for_each_snapshot(
     shared_cluster, table_name
 ):
-    """Checks the advice of docs/reading.md, and that DuckDB still makes it necessary."""
+    """Checks the advice of docs/guide/reading.md, and that DuckDB still makes it necessary."""
     view_name = f"{table_name}_view"
     publish_version(shared_cluster, table_name, 0)
     shared_cluster.execute(

@@ -34,8 +34,7 @@ const MAX_FRAME_BYTES: u32 = 1024 * 1024;
 const MAX_STREAM_COUNT: u32 = 1024;
 /// An idle HTTP/1.1 connection is closed after this long, and an idle HTTP/2 one is pinged.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
-/// An HTTP/2 connection that answers pings is closed after this long without a request. It holds
-/// its client's Flight SQL session, so this is well above the session's own idle timeout.
+/// An HTTP/2 connection that answers pings is closed after this long without a request.
 const MAX_TIME_BETWEEN_REQUESTS: Duration = Duration::from_secs(24 * 3600);
 
 /// Serves `router` until the future is dropped.
