@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, ensure};
 
-use crate::history::Events;
-use crate::reference::{Contents, Versions};
+use crate::history::{Events, SnapshotRead};
+use crate::reference::{Contents, IDS_PER_WRITER, Versions};
 
 /// Returns a description of each violation.
 pub fn check_promises(events: &Events) -> Vec<String> {
@@ -34,8 +34,15 @@ fn describe_difference(expected: &Contents, found: &Contents) -> String {
     format!("surplus (1) and missing (-1) rows: {counts:?}")
 }
 
+fn sort_ids<'a>(ids: impl Iterator<Item = &'a u64>) -> Vec<u64> {
+    let mut ids = Vec::from_iter(ids.copied());
+    ids.sort_unstable();
+    ids
+}
+
 /// Commit sequences follow the order of acknowledgments; a snapshot holds exactly a prefix, each
-/// write once; a seal or query holds every write acknowledged before it started.
+/// write once; a seal or query holds every write acknowledged before it started; a query reads one
+/// prefix on all its tables (I15).
 fn check_durability_and_order(events: &Events) -> Result<()> {
     let find_required_sequence = |time_ms| {
         let writes = (events.writes.iter()).filter(|write| write.acknowledged_ms < time_ms);
@@ -58,13 +65,16 @@ fn check_durability_and_order(events: &Events) -> Result<()> {
     let versions = Versions::replay_writes(&events.writes)?;
     for read in &events.snapshot_reads {
         let expected = versions.get_contents(read.record.commit_sequence);
+        let mut contents = read.contents.clone();
+        contents.values_mut().for_each(|ids| ids.sort_unstable());
         ensure!(
-            read.contents == *expected,
+            contents == *expected,
             "snapshot {} at commit sequence {} has {}",
             read.record.id,
             read.record.commit_sequence,
-            describe_difference(expected, &read.contents)
+            describe_difference(expected, &contents)
         );
+        check_row_order(read, &versions)?;
     }
     for query in &events.queries {
         let writes = (events.writes.iter()).filter(|write| write.started_ms <= query.finished_ms);
@@ -73,17 +83,31 @@ fn check_durability_and_order(events: &Events) -> Result<()> {
             find_required_sequence(query.started_ms),
             last_sequence.unwrap_or_default(),
         );
-        let get_ids = |contents: &Contents| contents.get(&query.table).cloned().unwrap_or_default();
-        let candidates: Vec<_> = candidates.into_iter().map(get_ids).collect();
-        for id in query.ids.iter().chain(&candidates[0]) {
-            let count_copies = |ids: &Vec<u64>| ids.iter().filter(|other| *other == id).count();
-            let copy_count = count_copies(&query.ids);
+        let get_ids = |contents: &Contents| {
+            let tables = query.tables.iter().filter_map(|table| contents.get(table));
+            sort_ids(tables.flatten())
+        };
+        let ids = sort_ids(query.ids.iter());
+        ensure!(
+            candidates
+                .into_iter()
+                .any(|contents| get_ids(contents) == ids),
+            "no prefix of the commit sequence explains {query:?}"
+        );
+    }
+    Ok(())
+}
+
+/// Each writer's rows are stored in the order of its writes.
+fn check_row_order(read: &SnapshotRead, versions: &Versions) -> Result<()> {
+    for (table, ids) in &read.contents {
+        let mut last_ids = BTreeMap::new();
+        for id in ids.iter().filter(|id| !versions.moved_ids.contains(id)) {
+            let last_id = last_ids.insert(id / IDS_PER_WRITER, id);
             ensure!(
-                candidates.iter().any(|ids| count_copies(ids) == copy_count),
-                "the query of {} from {} to {} ms has {copy_count} copies of row {id}",
-                query.table,
-                query.started_ms,
-                query.finished_ms,
+                last_id < Some(id),
+                "snapshot {} stores row {id} of {table} behind row {last_id:?}",
+                read.record.id
             );
         }
     }
@@ -196,7 +220,7 @@ mod tests {
             events.committed_seals.push((Epoch(number), record));
         }
         events.queries.push(Query {
-            table: "events".to_owned(),
+            tables: ["events".to_owned(), "positions".to_owned()],
             started_ms: 150,
             finished_ms: 160,
             ids: vec![1],
@@ -213,7 +237,16 @@ mod tests {
     fn each_checker_finds_a_planted_violation() {
         assert_eq!(check_promises(&create_valid_history()), [""; 0]);
         type Mutation = fn(&mut Events);
-        let mutations: [(&str, Mutation); 13] = [
+        let mutations: [(&str, Mutation); 15] = [
+            ("P1", |events| {
+                let tables = events.snapshot_reads[2].contents.values_mut();
+                tables.for_each(|ids| ids.reverse())
+            }),
+            // The query overlaps both writes, and sees only the later one.
+            ("P1", |events| {
+                let query = &mut events.queries[0];
+                (query.started_ms, query.finished_ms, query.ids) = (0, 300, vec![2]);
+            }),
             ("P1", |events| events.writes[0].row_count = Some(2)),
             ("P1", |events| events.queries[0].ids.push(2)),
             ("P1", |events| events.snapshot_reads[2].contents.clear()),

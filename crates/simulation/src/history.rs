@@ -22,10 +22,10 @@ pub struct Write {
     pub commit_sequence: CommitSequence,
 }
 
-/// A query through a gateway.
+/// One statement through a gateway, which returns the rows of both tables.
 #[derive(Clone, Debug)]
 pub struct Query {
-    pub table: String,
+    pub tables: [String; 2],
     pub started_ms: u64,
     pub finished_ms: u64,
     pub ids: Vec<u64>,
@@ -37,6 +37,7 @@ pub struct SnapshotRead {
     pub record: SnapshotRecord,
     /// Over the keys and bytes of all pages.
     pub checksum: Checksum,
+    /// In the order in which the rows are stored.
     pub contents: Contents,
 }
 
@@ -76,6 +77,7 @@ pub struct Events {
     /// The model engine's `Attach` commands, and those among them that follow a copy of rows.
     pub attachment_count: u64,
     pub rebuild_count: u64,
+    pub tail_rewrite_count: u64,
     /// The storage nodes that were drained and removed, and whose disks are to be erased.
     pub removed_nodes: Vec<String>,
     pub removed_node_count: u64,

@@ -1,13 +1,17 @@
 //! The reference model: what each write means when writes run one at a time, in commit order.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use pagelayer_core::CommitSequence;
 use serde::{Deserialize, Serialize};
 
 use crate::history::Write;
 
-/// The sorted ids of each table that has rows. An id occurs in one write only.
+/// Each writer has a range of this many ids, and uses them in ascending order.
+pub const IDS_PER_WRITER: u64 = 1_000_000;
+
+/// The ids of each table that has rows, which the reference model sorts. An id occurs in one write
+/// only.
 pub type Contents = BTreeMap<String, Vec<u64>>;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -15,6 +19,11 @@ pub enum Effect {
     Insert {
         table: String,
         ids: Vec<u64>,
+    },
+    /// An SQL statement, which does not wait for the table's pending appends by reading them.
+    InsertValue {
+        table: String,
+        id: u64,
     },
     /// Drops the table, and creates it with these rows.
     Replace {
@@ -54,6 +63,10 @@ impl Effect {
                 let rows = [take_rows(table), ids.clone()].concat();
                 (Some(ids.len()), vec![(table, rows)])
             }
+            Self::InsertValue { table, id } => (
+                Some(1),
+                vec![(table, [take_rows(table), vec![*id]].concat())],
+            ),
             Self::Replace { table, ids } => (Some(ids.len()), vec![(table, ids.clone())]),
             Self::Delete { table, id } => {
                 let mut rows = take_rows(table);
@@ -83,8 +96,12 @@ impl Effect {
     }
 }
 
-/// The contents after each commit.
-pub struct Versions(BTreeMap<CommitSequence, Contents>);
+pub struct Versions {
+    /// The contents after each commit.
+    contents: BTreeMap<CommitSequence, Contents>,
+    /// The rows that a `Move` has inserted again, so that their order is not their writer's.
+    pub moved_ids: BTreeSet<u64>,
+}
 
 impl Versions {
     /// Fails if the gateway reported other row counts than a serial execution gives.
@@ -93,10 +110,16 @@ impl Versions {
         writes.sort_by_key(|write| write.commit_sequence);
         let mut contents = Contents::new();
         let mut versions = BTreeMap::from([(CommitSequence::default(), contents.clone())]);
+        let mut moved_ids = BTreeSet::new();
         // Merged writes share a commit sequence. They commute, apart from their row counts.
         for group in writes.chunk_by(|left, right| left.commit_sequence == right.commit_sequence) {
             let effects = group.iter().flat_map(|write| &write.effects);
-            let counts: Vec<_> = effects.map(|effect| effect.apply(&mut contents)).collect();
+            let counts = Vec::from_iter(effects.map(|effect| {
+                if let Effect::Move { source, .. } = effect {
+                    moved_ids.extend(contents.get(source).into_iter().flatten());
+                }
+                effect.apply(&mut contents)
+            }));
             let expected: Option<u64> = counts.into_iter().sum();
             let reported: Option<u64> = group.iter().map(|write| write.row_count).sum();
             anyhow::ensure!(
@@ -107,17 +130,23 @@ impl Versions {
             );
             versions.insert(group[0].commit_sequence, contents.clone());
         }
-        Ok(Self(versions))
+        Ok(Self {
+            contents: versions,
+            moved_ids,
+        })
     }
 
     pub fn get_contents(&self, last_sequence: CommitSequence) -> &Contents {
-        let version = self.0.range(..=last_sequence).next_back();
+        let version = self.contents.range(..=last_sequence).next_back();
         version.expect("there is a version at sequence 0").1
     }
 
     /// The contents at `first` and after every later commit up to `last`.
     pub fn list_contents(&self, first: CommitSequence, last: CommitSequence) -> Vec<&Contents> {
-        let versions = self.0.range(first..=last).map(|(_, contents)| contents);
+        let versions = self
+            .contents
+            .range(first..=last)
+            .map(|(_, contents)| contents);
         versions.collect()
     }
 }

@@ -225,6 +225,7 @@ pub fn run_seed(seed: u64) -> Report {
         ("simulated_ms", run.world.now_ms),
         ("messages", run.world.network.state.lock().message_count),
         ("faults", run.injector.fault_count),
+        ("tail_rewrites", events.tail_rewrite_count),
         ("staging_attachments", events.attachment_count),
         ("staging_rebuilds", events.rebuild_count),
         ("writes", events.writes.len() as u64),

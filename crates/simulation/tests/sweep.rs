@@ -21,6 +21,7 @@ fn the_first_seeds_keep_every_promise() {
         "writes",
         "seals_with_wal",
         "compactions",
+        "tail_rewrites",
         "snapshot_reads",
     ] {
         assert!(totals[name].as_u64() > Some(0), "no {name} in {totals}");

@@ -23,7 +23,7 @@ const MAX_STAGING_STEP_MS: u64 = 256;
 
 struct Transaction {
     database: Arc<Database>,
-    /// Taken at the first access, and includes `changes`.
+    /// Taken at BEGIN, and includes `changes`.
     snapshot: Option<Tables>,
     changes: Vec<Change>,
     blocks_checkpoints: bool,
@@ -123,6 +123,16 @@ impl ModelConnection {
                 self.replace_table(table).await?;
                 return self.insert_rows(table, rows).await;
             }
+            Some(Statement::Select(tables)) => {
+                let rows = [self.get_rows(tables[0])?, self.get_rows(tables[1])?];
+                self.result = convert_to_batch(&rows.map(|rows| rows.to_vec()).concat());
+                return Ok(0);
+            }
+            Some(Statement::InsertValue { table, id }) => {
+                return self
+                    .insert_rows(table, vec![vec![Value::Integer(id)]])
+                    .await;
+            }
             Some(Statement::Copy { source, target }) => {
                 let rows = self.get_rows(source)?.to_vec();
                 self.database.random.sleep_up_to(MAX_SCAN_MS).await;
@@ -141,6 +151,8 @@ impl ModelConnection {
             let names = self.get_tables().into_keys();
             let rows: Vec<_> = names.map(|name| vec![Value::Text(name)]).collect();
             self.result = convert_to_batch(&rows);
+        } else if sql.contains("duckdb_sequences()") {
+            // The model has no sequences.
         } else if sql.starts_with("SELECT") {
             let rows = self.get_rows(&parse_name_after(sql, "FROM"))?;
             self.result = convert_to_batch(&rows);
@@ -253,7 +265,7 @@ impl EngineConnection for ModelConnection {
         assert!(self.transaction.is_none(), "BEGIN inside a transaction");
         self.transaction = Some(Transaction {
             database: self.database.clone(),
-            snapshot: None,
+            snapshot: Some(self.database.committed.lock().clone()),
             changes: Vec::new(),
             blocks_checkpoints: false,
         });
@@ -285,7 +297,21 @@ impl EngineConnection for ModelConnection {
     async fn append(&mut self, table: &TableName, batches: Vec<RecordBatch>) -> EngineResult<u64> {
         self.database.begin_call().await?;
         let rows = batches.iter().flat_map(convert_to_rows).collect();
-        self.insert_rows(&table.name, rows).await
+        self.insert_rows(&table.name, rows).await?;
+        Ok(batches.iter().map(|batch| batch.num_rows() as u64).sum())
+    }
+
+    /// As in DuckDB, the rows end up behind those of any transaction that commits meanwhile.
+    async fn rewrite_last_rows(&mut self, table: &TableName, row_count: u64) -> EngineResult<u64> {
+        self.database.begin_call().await?;
+        let rows = self.get_rows(&table.name)?;
+        let tail = rows[rows.len().saturating_sub(row_count as usize)..].to_vec();
+        let duration_ms = self.database.random.draw_in(0..MAX_SCAN_MS);
+        tokio::time::sleep(std::time::Duration::from_millis(duration_ms)).await;
+        self.database.history.lock().tail_rewrite_count += 1;
+        self.make_change(Change::Delete(table.name.clone(), tail.clone()))
+            .await?;
+        self.insert_rows(&table.name, tail).await
     }
 
     async fn create_table(

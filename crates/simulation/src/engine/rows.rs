@@ -10,6 +10,9 @@ use super::files::{Row, Value};
 /// The engine ignores this column, which makes a load of a few rows as large as a bulk load.
 pub const PADDING_COLUMN: &str = "padding";
 
+/// The engine drops rows with this id, which make an append of a few rows fill a row group.
+pub const FILLER_ID: u64 = u64::MAX;
+
 pub fn create_id_batch(ids: &[u64]) -> RecordBatch {
     let column: ArrayRef = Arc::new(UInt64Array::from(ids.to_vec()));
     RecordBatch::try_from_iter([("id", column)]).expect("one column is a valid batch")
@@ -27,7 +30,12 @@ pub fn get_integer(row: &Row, column_index: usize) -> u64 {
 }
 
 pub fn convert_to_rows(batch: &RecordBatch) -> impl Iterator<Item = Row> {
-    (0..batch.num_rows()).map(|index| {
+    let ids = batch.column(0).as_primitive_opt::<UInt64Type>();
+    let is_id_table = batch.schema_ref().field(0).name() == "id";
+    let is_filler =
+        move |index| is_id_table && ids.is_some_and(|ids| ids.value(index) == FILLER_ID);
+    let indexes = (0..batch.num_rows()).filter(move |index| !is_filler(*index));
+    indexes.map(|index| {
         let convert_cell = |column: &ArrayRef| match column.as_primitive_opt::<UInt64Type>() {
             Some(integers) => Value::Integer(integers.value(index)),
             None => Value::Text(column.as_string::<i32>().value(index).to_owned()),

@@ -7,9 +7,16 @@ use super::rows::get_integer;
 
 #[derive(Clone, Copy)]
 pub enum Statement<'a> {
-    Select(&'a str),
+    /// Reads two tables, which may be the same.
+    Select([&'a str; 2]),
+    InsertValue {
+        table: &'a str,
+        id: u64,
+    },
     Delete(&'a str),
     Rebuild(&'a str),
+    /// Only analyzed, for an ingest that replaces the table.
+    Drop(&'a str),
     Copy {
         source: &'a str,
         target: &'a str,
@@ -23,7 +30,11 @@ pub enum Statement<'a> {
 impl<'a> Statement<'a> {
     pub fn parse(sql: &'a str) -> Option<Self> {
         Some(match sql.split_whitespace().collect::<Vec<_>>()[..] {
-            ["SELECT", "id", "FROM", table] => Self::Select(table),
+            ["FROM", first, "UNION", "ALL", "FROM", second] => Self::Select([first, second]),
+            ["INSERT", "INTO", table, "SELECT", id] => Self::InsertValue {
+                table,
+                id: id.parse().ok()?,
+            },
             ["DELETE", "FROM", table, "WHERE", "id", ..] => Self::Delete(table),
             [
                 "CREATE",
@@ -35,6 +46,7 @@ impl<'a> Statement<'a> {
                 "FROM",
                 source,
             ] if source == table => Self::Rebuild(table),
+            ["DROP", "TABLE", name] => Self::Drop(name.rsplit('.').next()?.trim_matches('"')),
             ["INSERT", "INTO", target, "FROM", source] => Self::Copy { source, target },
             ["ALTER", "TABLE", old_name, "RENAME", "TO", new_name] => {
                 Self::Rename { old_name, new_name }
@@ -45,15 +57,18 @@ impl<'a> Statement<'a> {
 
     pub fn analyze(self) -> StatementAnalysis {
         let (kind, read_tables, written_tables) = match self {
-            Self::Select(table) => (StatementKind::Query, vec![table], vec![]),
+            Self::Select(tables) => (StatementKind::Query, tables.to_vec(), vec![]),
+            Self::InsertValue { table, .. } => (StatementKind::Insert, vec![], vec![table]),
             Self::Delete(table) => (StatementKind::Modify, vec![table], vec![table]),
             Self::Rebuild(table) => (StatementKind::CreateTableAs, vec![table], vec![table]),
+            Self::Drop(table) => (StatementKind::Definition, vec![], vec![table]),
             Self::Copy { source, target } => (StatementKind::Insert, vec![source], vec![target]),
             Self::Rename { old_name, new_name } => {
                 (StatementKind::Definition, vec![], vec![old_name, new_name])
             }
         };
         StatementAnalysis {
+            needs_checkpoint: false,
             kind,
             written_tables: written_tables.into_iter().map(create_name).collect(),
             writes_unknown_tables: false,

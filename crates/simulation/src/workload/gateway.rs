@@ -20,7 +20,7 @@ use pagelayer_rpc::define_request;
 use pagelayer_rpc::protocol::metadata::GatewayInfo;
 use serde::{Deserialize, Serialize};
 
-use crate::engine::rows::{PADDING_COLUMN, create_id_batch};
+use crate::engine::rows::{FILLER_ID, PADDING_COLUMN, create_id_batch};
 use crate::engine::{EngineSlot, ModelHost};
 use crate::history::History;
 use crate::reference::Effect;
@@ -43,7 +43,7 @@ pub enum Operation {
         duration: Duration,
     },
     Query {
-        table: String,
+        tables: [String; 2],
     },
 }
 define_request!(Operation => Result<Answer, Refusal>, "simulation.run_operation", Writer, Control);
@@ -54,6 +54,8 @@ pub struct Upload {
     /// The wait before each of the two batches.
     pub duration: Duration,
     pub padding_bytes: usize,
+    /// Rows that only the sequencer counts, so that it rewrites the table's tail.
+    pub filler_row_count: usize,
     /// The stream fails after the last batch.
     pub is_aborted: bool,
 }
@@ -122,8 +124,8 @@ pub async fn run_gateway(boot: Boot, history: History, slot: EngineSlot) -> anyh
 async fn run_operation(sequencer: &Sequencer, operation: Operation) -> sequencer::Result<Answer> {
     let mut context = RequestContext::default();
     let outcome = match operation {
-        Operation::Query { table } => {
-            let sql = format!("SELECT id FROM {table}");
+        Operation::Query { tables } => {
+            let sql = format!("FROM {} UNION ALL FROM {}", tables[0], tables[1]);
             sequencer.execute(&context, &sql, Vec::new()).await?
         }
         Operation::Autocommit {
@@ -193,9 +195,14 @@ async fn run_effect(
                     _ => IngestMode::Replace,
                 },
             };
-            let (schema, batches) = stream_rows(ids, upload);
-            return sequencer.ingest(context, target, schema, batches).await;
+            let ids = [&ids[..], &vec![FILLER_ID; upload.filler_row_count]].concat();
+            let (schema, batches) = stream_rows(&ids, upload);
+            let mut outcome = sequencer.ingest(context, target, schema, batches).await?;
+            outcome.row_count =
+                (outcome.row_count).map(|count| count - upload.filler_row_count as u64);
+            return Ok(outcome);
         }
+        Effect::InsertValue { table, id } => format!("INSERT INTO {table} SELECT {id}"),
         Effect::Delete { table, id } => format!("DELETE FROM {table} WHERE id = {id}"),
         Effect::DeleteAll { table } => format!("DELETE FROM {table} WHERE id < {}", u64::MAX),
         Effect::Rebuild { table } => format!("CREATE OR REPLACE TABLE {table} AS FROM {table}"),

@@ -128,11 +128,7 @@ pub async fn read_snapshot(
         .iter()
         .filter(|(name, _)| !name.starts_with(STAGING_PREFIX))
         .filter(|(_, rows)| rows.first().is_some_and(|row| row.len() == 1));
-    let contents = tables.map(|(name, rows)| {
-        let mut ids = read_ids(rows);
-        ids.sort_unstable();
-        (name.clone(), ids)
-    });
+    let contents = tables.map(|(name, rows)| (name.clone(), read_ids(rows)));
     client.history.lock().snapshot_reads.push(SnapshotRead {
         record,
         checksum: Checksum::compute(&encoding::encode(&pages)),

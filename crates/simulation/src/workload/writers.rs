@@ -10,10 +10,11 @@ use super::gateway::{ATTEMPT_TIMEOUT, Answer, Operation, Refusal, Upload};
 use crate::engine::KEYED_TABLE;
 use crate::engine::files::MIN_BULK_ROW_COUNT;
 use crate::history::{Query, Write};
-use crate::reference::Effect;
+use crate::reference::{Effect, IDS_PER_WRITER};
 use crate::world::Random;
 
 const TABLES: [&str; 4] = ["events", "events", "positions", KEYED_TABLE];
+const ROW_GROUP_ROWS: usize = 122_880;
 const MAX_TRANSACTION_MS: u64 = 1500;
 const MAX_BULK_LOAD_ROWS: u64 = 32;
 const MAX_UPLOAD_STEP_MS: u64 = 512;
@@ -41,7 +42,10 @@ fn draw_operation(random: &Random, first_id: u64, inserted_rows: &[(String, u64)
     let (known_table, id) = inserted_rows[row_index].clone();
     let other_table = random.choose(inserted_rows).0;
     let effect = match random.draw_in(0..100) {
-        0..10 => return Operation::Query { table: known_table },
+        0..10 => {
+            let tables = [known_table, other_table];
+            return Operation::Query { tables };
+        }
         10..26 => Effect::Delete {
             table: known_table,
             id,
@@ -65,9 +69,21 @@ fn draw_operation(random: &Random, first_id: u64, inserted_rows: &[(String, u64)
             let ids = Vec::from_iter(first_id..first_id + random.draw_in(2..MAX_BULK_LOAD_ROWS));
             Effect::Insert { table, ids }
         }
+        45..57 => Effect::InsertValue {
+            table: known_table,
+            id: first_id,
+        },
+        57..65 if known_table != KEYED_TABLE => {
+            upload.filler_row_count = ROW_GROUP_ROWS;
+            let table = known_table;
+            Effect::Insert { table, ids }
+        }
         _ => insert.clone(),
     };
-    if upload.padding_bytes > 0 || random.draw_bool(0.92) {
+    // A transaction that has inserted rows may commit while the table's tail is rewritten.
+    let is_sql_insert = matches!(effect, Effect::InsertValue { .. });
+    let transaction_share = if is_sql_insert { 0.5 } else { 0.08 };
+    if upload.padding_bytes + upload.filler_row_count > 0 || !random.draw_bool(transaction_share) {
         return Operation::Autocommit {
             key,
             effect,
@@ -94,7 +110,7 @@ pub async fn run_writer(client: Client, writer_index: u64) -> anyhow::Result<()>
         if client.is_finishing() {
             break;
         }
-        let first_id = writer_index * 1_000_000 + operation_index * 100;
+        let first_id = writer_index * IDS_PER_WRITER + operation_index * 100;
         let operation = draw_operation(random, first_id, &inserted_rows);
         if matches!(operation, Operation::Autocommit { upload, .. } if upload.is_aborted) {
             // The history omits it, so any of its rows in a snapshot is a violation.
@@ -110,9 +126,9 @@ pub async fn run_writer(client: Client, writer_index: u64) -> anyhow::Result<()>
         let effects = match operation {
             Operation::Autocommit { effect, .. } => vec![effect],
             Operation::Transaction { effects, .. } => effects,
-            Operation::Query { table } => {
+            Operation::Query { tables } => {
                 let query = Query {
-                    table,
+                    tables,
                     started_ms,
                     finished_ms,
                     ids: answer.ids,
