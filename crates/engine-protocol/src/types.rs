@@ -217,6 +217,8 @@ pub struct StatementAnalysis {
     pub reads_unknown_tables: bool,
     /// It may write to the database file or the WAL. False if it changes only temporary objects.
     pub writes_database: bool,
+    /// Its WAL entries are not known to replay exactly, so only a checkpoint makes it durable (I13).
+    pub needs_checkpoint: bool,
     pub uses_temporary_objects: bool,
     pub uses_sequences: bool,
     /// Its result depends on the connection's variables, search path or time zone, or changes them.
@@ -377,6 +379,7 @@ impl StatementAnalysis {
             read_tables: Vec::new(),
             reads_unknown_tables: false,
             writes_database: false,
+            needs_checkpoint: false,
             uses_temporary_objects: false,
             uses_sequences: false,
             uses_connection_state: kind == StatementKind::Session,

@@ -13,6 +13,7 @@ mod interrupt;
 mod output;
 mod partition;
 mod reopen;
+mod replay;
 mod segments;
 mod server;
 mod session;

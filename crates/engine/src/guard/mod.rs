@@ -133,7 +133,7 @@ impl Guard {
                 check_table_is_writable(&name)?;
                 let analysis = &mut approved.analysis;
                 (analysis.read_tables, analysis.written_tables) = (vec![name.clone()], vec![name]);
-                analysis.writes_database = true;
+                (analysis.writes_database, analysis.needs_checkpoint) = (true, true);
                 return Ok(approved);
             }
         };

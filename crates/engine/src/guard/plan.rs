@@ -49,10 +49,12 @@ impl<'a> Inspector<'a> {
 
     /// Returns whether `sql` has a plan.
     pub fn inspect_plan(&mut self, sql: &str) -> EngineResult<bool> {
-        match get_plan(self.connection, sql)? {
-            Some(plan) => self.visit(&plan).map(|()| true),
-            None => Ok(false),
-        }
+        let Some(plan) = get_plan(self.connection, sql)? else {
+            return Ok(false);
+        };
+        self.analysis.needs_checkpoint |= self.analysis.kind == StatementKind::Definition
+            && !crate::replay::replays_exactly(self.connection, &plan)?;
+        self.visit(&plan).map(|()| true)
     }
 
     pub fn finish(self) -> EngineResult<StatementAnalysis> {

@@ -76,6 +76,7 @@ impl Inspector<'_> {
                     format!("{prefix} AS SELECT 1")
                 }
                 "alter" if cursor.is_at(target.name_range.end, &["add"]) => {
+                    self.analysis.needs_checkpoint = true;
                     format!("{prefix} ADD COLUMN substitute INTEGER")
                 }
                 _ if cursor.is_write_verb(verb) => {

@@ -149,7 +149,7 @@ pub trait EngineConnection: Send + 'static {
         parameters: Option<RecordBatch>,
     ) -> EngineResult<Vec<RecordBatch>>;
 
-    /// Starts a transaction. DuckDB takes its snapshot at the first access to the database.
+    /// Starts a transaction and takes its snapshot.
     async fn begin(&mut self) -> EngineResult<()>;
 
     /// After an error the transaction is rolled back.

@@ -2,18 +2,31 @@
 //! checkpoint, so a seal pauses admission and lets the short ones finish.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::sync::watch;
+use tokio::sync::{Mutex, OwnedMutexGuard, watch};
 use tokio::time::Instant;
 
-use super::SequencerError;
 use super::cancellation::Cancellation;
+use super::footprint::TableSet;
+use super::{Result, SequencerError};
 
 /// Each open transaction has a thread in the engine. Further ones wait.
 const MAX_OPEN_TRANSACTIONS: usize = 256;
 
+/// Admission pauses for an open transaction only until it is this old.
+pub const SHORT_TRANSACTION_AGE: Duration = Duration::from_millis(750);
+/// How long a commit that needs a checkpoint waits for the other transactions to end.
+pub const EXCLUSION_TIMEOUT: Duration = Duration::from_secs(5);
+
 struct OpenTransaction {
+    /// Its latest operation.
+    description: String,
+    /// The tables whose lock it waits for.
+    awaited_tables: TableSet,
+    /// It waits for all others to end.
+    awaits_exclusion: bool,
     started_at: Instant,
     has_barrier: bool,
     /// Its statement can start again outside the engine.
@@ -21,9 +34,15 @@ struct OpenTransaction {
     cancellation: Cancellation,
 }
 
+impl OpenTransaction {
+    fn is_long(&self) -> bool {
+        self.started_at.elapsed() >= SHORT_TRANSACTION_AGE
+    }
+}
+
 #[derive(Default)]
 struct AdmissionState {
-    is_paused: bool,
+    pause_count: usize,
     next_number: u64,
     /// Oldest first.
     open: BTreeMap<u64, OpenTransaction>,
@@ -31,12 +50,12 @@ struct AdmissionState {
 
 impl AdmissionState {
     fn can_admit(&self) -> bool {
-        !self.is_paused && self.open.len() < MAX_OPEN_TRANSACTIONS
+        self.pause_count == 0 && self.open.len() < MAX_OPEN_TRANSACTIONS
     }
 }
 
 #[derive(Default)]
-pub struct Admission(watch::Sender<AdmissionState>);
+pub struct Admission(watch::Sender<AdmissionState>, Arc<Mutex<()>>);
 
 impl Admission {
     async fn wait_until(&self, predicate: impl FnMut(&AdmissionState) -> bool) {
@@ -56,6 +75,9 @@ impl Admission {
                 state.next_number += 1;
                 let cancellation = Cancellation::default();
                 let transaction = OpenTransaction {
+                    description: String::new(),
+                    awaited_tables: TableSet::default(),
+                    awaits_exclusion: false,
                     started_at: Instant::now(),
                     has_barrier: false,
                     is_restartable: false,
@@ -74,9 +96,15 @@ impl Admission {
         ticket
     }
 
-    pub fn pause(&self) -> AdmissionPause<'_> {
-        self.0.send_modify(|state| state.is_paused = true);
-        AdmissionPause(self)
+    pub fn pause(&self) -> AdmissionPause {
+        AdmissionPause::start(&self.0)
+    }
+
+    /// Transactions that need a checkpoint exclude each other, so they begin one at a time. That only
+    /// saves retries, and the holder may wait for the caller's locks, so the wait has a timeout.
+    pub async fn wait_for_checkpoint_turn(&self) -> Option<OwnedMutexGuard<()>> {
+        let turn = self.1.clone().lock_owned();
+        tokio::time::timeout(EXCLUSION_TIMEOUT, turn).await.ok()
     }
 
     pub fn is_idle(&self) -> bool {
@@ -154,11 +182,26 @@ impl Admission {
     }
 }
 
-pub struct AdmissionPause<'a>(&'a Admission);
+pub struct AdmissionPause(watch::Sender<AdmissionState>);
 
-impl Drop for AdmissionPause<'_> {
+impl AdmissionPause {
+    fn start(state: &watch::Sender<AdmissionState>) -> Self {
+        state.send_modify(|state| state.pause_count += 1);
+        Self(state.clone())
+    }
+}
+
+impl Drop for AdmissionPause {
     fn drop(&mut self) {
-        self.0.0.send_modify(|state| state.is_paused = false);
+        self.0.send_modify(|state| state.pause_count -= 1);
+    }
+}
+
+pub struct LockWait<'a>(&'a AdmissionTicket);
+
+impl Drop for LockWait<'_> {
+    fn drop(&mut self) {
+        (self.0).update(|open| open.awaited_tables = TableSet::default());
     }
 }
 
@@ -175,6 +218,55 @@ impl AdmissionTicket {
         self.update(|open| open.has_barrier = true);
     }
 
+    pub fn record_operation(&self, description: String) {
+        self.update(|open| open.description = description);
+    }
+
+    pub fn record_lock_wait(&self, tables: &TableSet) -> LockWait<'_> {
+        self.update(|open| open.awaited_tables = tables.clone());
+        LockWait(self)
+    }
+
+    /// Returns once no other transaction is open. Admission pauses only while all of them are short.
+    /// Those that wait for `barrier_tables` are cancelled, since they would wait for this one.
+    pub async fn wait_until_alone(&self, barrier_tables: &TableSet) -> Result<AdmissionPause> {
+        const POLL_INTERVAL: Duration = Duration::from_millis(20);
+        self.update(|open| open.awaits_exclusion = true);
+        let deadline = Instant::now() + EXCLUSION_TIMEOUT;
+        let mut receiver = self.state.subscribe();
+        let mut pause = Some(AdmissionPause::start(&self.state));
+        loop {
+            let has_long_transaction = {
+                let state = receiver.borrow_and_update();
+                let others = || (state.open.iter()).filter(|(number, _)| **number != self.number);
+                let oldest = others().next().map(|(_, open)| open);
+                if let (None, Some(pause)) = (oldest, pause.take_if(|_| oldest.is_none())) {
+                    return Ok(pause);
+                }
+                for (number, other) in others() {
+                    if other.awaits_exclusion && *number < self.number {
+                        return Err(create_exclusion_error(other));
+                    }
+                    if other.awaited_tables.intersects(barrier_tables) {
+                        other.cancellation.cancel(SequencerError::Conflict(format!(
+                            "another transaction is changing the definition of {barrier_tables}"
+                        )));
+                    } else if other.is_restartable && other.is_long() {
+                        other.cancellation.cancel(create_restart_error());
+                    }
+                }
+                if let Some(oldest) = oldest.filter(|_| Instant::now() >= deadline) {
+                    return Err(create_exclusion_error(oldest));
+                }
+                oldest.is_some_and(OpenTransaction::is_long)
+            };
+            if has_long_transaction == pause.is_some() {
+                pause = (!has_long_transaction).then(|| AdmissionPause::start(&self.state));
+            }
+            drop(tokio::time::timeout(POLL_INTERVAL, receiver.changed()).await);
+        }
+    }
+
     pub fn set_restartable(&self, is_restartable: bool) {
         self.update(|open| open.is_restartable = is_restartable);
     }
@@ -189,6 +281,14 @@ impl AdmissionTicket {
             false
         });
     }
+}
+
+fn create_exclusion_error(blocker: &OpenTransaction) -> SequencerError {
+    SequencerError::Conflict(format!(
+        "this kind of DDL commits only while no other transaction is open, and one has been open for {:.1?}; its latest statement is: {}",
+        blocker.started_at.elapsed(),
+        blocker.description
+    ))
 }
 
 fn create_restart_error() -> SequencerError {

@@ -21,6 +21,7 @@ use pagelayer_core::CommitSequence;
 use super::backlog::{PendingAppend, QueueSummary};
 use super::footprint::TableSet;
 use super::keys::CommittedKey;
+use super::locks::TableLock;
 use super::record::decode_batches;
 use super::row_groups::ROW_GROUP_ROWS;
 use super::state::State;
@@ -47,20 +48,35 @@ impl State {
         tables: &TableSet,
         last_position: CommitSequence,
     ) -> Result<()> {
-        if self.backlog.summarize(tables, last_position).is_empty() {
+        let queues = self.backlog.summarize(tables, last_position);
+        if queues.is_empty() {
             return Ok(());
         }
-        self.create_protected_tables().await?;
+        let tables = TableSet::new(queues.iter().map(|queue| &queue.table), false);
+        self.apply_and_lock(tables, move |_| last_position)
+            .await
+            .map(drop)
+    }
+
+    /// Takes the order locks of `tables`, and then applies their appends up to a position.
+    pub async fn apply_and_lock(
+        self: &Arc<Self>,
+        tables: TableSet,
+        get_last_position: impl FnOnce(&Self) -> CommitSequence + Send + 'static,
+    ) -> Result<(TableLock, tokio::sync::OwnedRwLockReadGuard<()>)> {
         let gate = self.commit_gate.clone().read_owned().await;
-        let (state, tables) = (self.clone(), tables.clone());
+        let lock = self.commit_order.lock_exclusively(tables.clone()).await;
+        let state = self.clone();
         self.run_task(async move {
-            let _gate = gate;
-            state.apply_under_gate(&tables, last_position).await
+            state
+                .apply_under_gate(&tables, get_last_position(&state))
+                .await?;
+            Ok((lock, gate))
         })
         .await
     }
 
-    /// The caller holds the commit gate and is not cancelled.
+    /// The caller holds the commit gate and the order locks, and is not cancelled.
     pub async fn apply_under_gate(
         self: &Arc<Self>,
         tables: &TableSet,
@@ -80,10 +96,8 @@ impl State {
         group: Vec<QueueSummary>,
         last_position: CommitSequence,
     ) -> Result<()> {
-        let mut apply_locks = Vec::new();
         let mut work = Vec::new();
         for queue in group {
-            apply_locks.push(queue.apply_lock.lock_owned().await);
             let appends = self.backlog.peek(&queue.table, last_position);
             if !appends.is_empty() {
                 work.push((queue.table, appends));
@@ -95,6 +109,7 @@ impl State {
         let Some(newest_position) = positions.max() else {
             return Ok(());
         };
+        self.create_protected_tables_under_gate().await?;
         // The backlog's limit then also bounds the bytes that wait for the log.
         self.store.wait_until_durable(newest_position).await?;
         let work = Vec::from_iter(work.iter().map(|(table, appends)| (table, &appends[..])));
@@ -152,6 +167,7 @@ impl State {
         }
         for (table, position) in &progress {
             self.backlog.remove_applied(table, *position);
+            (self.commit_order).record_position(&TableSet::from_name(table), *position);
         }
         Ok(None)
     }

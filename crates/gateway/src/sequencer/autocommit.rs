@@ -10,14 +10,15 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
+use super::admission::EXCLUSION_TIMEOUT;
 use super::cancellation::Cancellation;
-use super::catalog::CatalogVersion;
 use super::footprint::{Footprint, TableSet};
 use super::keys::KeyClaim;
 use super::locks::LockOwner;
 use super::long_query::LongQuery;
 use super::operation::{Operation, Plan};
 use super::session::ConnectionLease;
+use super::settings::SavedSettings;
 use super::staging::{DEFAULT_COPY_RATIO, MAX_COPY_RATIO, StagingSource};
 use super::state::State;
 use super::transaction::Transaction;
@@ -68,14 +69,13 @@ impl State {
             .cancellation
             .run(self.lease_connection(session))
             .await??;
-        let version = self.catalog.get_version();
         let result = match request.operations[0].plan(&mut lease, &self.catalog).await {
             Ok(plan) if !lease.has_state() && is_mergeable(&request, &plan) => {
                 self.release_connection(lease);
                 return self.enqueue_write(request, plan).await;
             }
             Ok(plan) => {
-                self.run_with_retries(&mut lease, &request, Some((plan, version)))
+                self.run_with_retries(&mut lease, &request, Some(plan))
                     .await
             }
             Err(error) => Err(error),
@@ -88,12 +88,23 @@ impl State {
         self: &Arc<Self>,
         lease: &mut ConnectionLease,
         request: &Request,
-        first_plan: Option<(Plan, Option<CatalogVersion>)>,
+        first_plan: Option<Plan>,
     ) -> Result<Outcome> {
         let (owner, mut long_query) = (self.locks.create_owner(), None);
+        let mut saved_settings = None;
         let mut result = self
-            .run_attempts(lease, request, owner, first_plan, &mut long_query)
+            .run_attempts(
+                lease,
+                request,
+                owner,
+                first_plan,
+                &mut long_query,
+                &mut saved_settings,
+            )
             .await;
+        if let Some(settings) = saved_settings {
+            settings.discard(&mut **lease).await?;
+        }
         if result
             .as_ref()
             .is_err_and(|error| *error == self.create_wal_limit_error())
@@ -114,8 +125,9 @@ impl State {
         lease: &mut ConnectionLease,
         request: &Request,
         owner: LockOwner,
-        mut first_plan: Option<(Plan, Option<CatalogVersion>)>,
+        mut first_plan: Option<Plan>,
         long_query: &mut Option<LongQuery>,
+        saved_settings: &mut Option<SavedSettings>,
     ) -> Result<Outcome> {
         let (mut operations, cancellation) =
             (Cow::from(&request.operations), &request.cancellation);
@@ -125,6 +137,11 @@ impl State {
             let is_statement = |operation| matches!(operation, &Operation::Statement(_));
             expected.read.is_all = operations.iter().any(is_statement);
             expected.writes_database = matches!(request.claim, Ok(Some(_)));
+        }
+        if !expected.read.is_all {
+            for operation in &operations[1..] {
+                expected.extend(&operation.plan(lease, &self.catalog).await?.footprint);
+            }
         }
         let mut attempts_left = MAX_ATTEMPTS + operations.len();
         if StagingSource::from_loads(self, &request.operations).is_some() {
@@ -141,24 +158,29 @@ impl State {
                     .try_for_each(|query| query.check_definitions(self))
             };
             check_long_query()?;
-            let (plan, version) = match first_plan.take() {
-                Some(first_plan) => first_plan,
-                None => {
-                    let version = self.catalog.get_version();
-                    (operations[0].plan(lease, &self.catalog).await?, version)
-                }
+            let plan = match first_plan.take() {
+                Some(plan) => plan,
+                None => operations[0].plan(lease, &self.catalog).await?,
             };
             expected.extend(&plan.footprint);
             let mut transaction =
-                Transaction::begin(self, &mut **lease, owner, &expected, version, cancellation)
-                    .await?;
-            if let Err(error) = check_long_query() {
-                return transaction.rollback(&mut **lease).await.and(Err(error));
-            }
+                Transaction::begin(self, &mut **lease, owner, &expected, cancellation).await?;
+            let plan = transaction.plan(lease, &operations[0], Some(plan)).await;
+            let plan = match check_long_query().and(plan) {
+                Ok(plan) => plan,
+                Err(error) => return transaction.rollback(&mut **lease).await.and(Err(error)),
+            };
             let candidate = (long_query.is_none() && !lease.has_state())
                 .then(|| LongQuery::prepare(self, &transaction, &operations, &plan));
             let result = self
-                .run_operations(&mut transaction, lease, request, &operations, plan)
+                .run_operations(
+                    &mut transaction,
+                    lease,
+                    request,
+                    &operations,
+                    plan,
+                    saved_settings,
+                )
                 .await;
             if let Some(Some(candidate)) = candidate {
                 transaction.ticket.set_restartable(false);
@@ -184,12 +206,24 @@ impl State {
             }
             // A retry takes all the barriers that this attempt found before its snapshot.
             expected.extend(&transaction.footprint);
+            let committed_at = tokio::time::Instant::now();
             let result = match result {
                 Ok(outcome) => commit_request(transaction, lease, request, outcome).await,
                 Err(error) => transaction.rollback(&mut **lease).await.and(Err(error)),
             };
             attempts_left -= 1;
-            if attempts_left == 0 || !matches!(result, Err(SequencerError::Conflict(_))) {
+            let is_retryable = matches!(result, Err(SequencerError::Conflict(_)));
+            // Later attempts would wait for the same long transaction.
+            let has_timed_out =
+                expected.needs_checkpoint && committed_at.elapsed() >= EXCLUSION_TIMEOUT;
+            if let Some(settings) = saved_settings.as_ref().filter(|_| is_retryable) {
+                settings.restore(&mut **lease).await?;
+            }
+            if attempts_left == 0 || !is_retryable || has_timed_out {
+                // `currval` may return a value that a failed statement has taken.
+                if expected.uses_sequences && result.is_err() {
+                    self.log_sequences().await?;
+                }
                 return result;
             }
             metrics::counter!("pagelayer_gateway_conflict_retries_total").increment(1);
@@ -206,19 +240,26 @@ impl State {
         request: &Request,
         operations: &[Operation],
         first_plan: Plan,
+        saved_settings: &mut Option<SavedSettings>,
     ) -> Result<Outcome> {
         let mut first_plan = Some(first_plan);
         let mut total = Outcome::default();
         for operation in operations {
             let plan = match first_plan.take() {
                 Some(plan) => plan,
-                None => operation.plan(lease, &self.catalog).await?,
+                None => transaction.plan(lease, operation, None).await?,
             };
             if plan.footprint.writes_database {
                 request.claim.as_ref().map_err(Clone::clone)?;
             }
             if plan.footprint.changes_session {
                 self.bind_connection(lease)?;
+            }
+            if plan.get_kind() == Some(StatementKind::Session)
+                && operations.len() > 1
+                && saved_settings.is_none()
+            {
+                *saved_settings = Some(SavedSettings::save(&mut **lease).await?);
             }
             let outcome = transaction
                 .run(&mut **lease, operation, &plan, &request.cancellation)
@@ -298,7 +339,7 @@ impl State {
                 reply,
             } = writes.remove(0);
             let result = self
-                .run_with_retries(&mut lease, &request, Some((plan, None)))
+                .run_with_retries(&mut lease, &request, Some(plan))
                 .await;
             drop(reply.send(result));
         } else {
@@ -329,31 +370,30 @@ impl State {
         lease: &mut ConnectionLease,
         writes: &[QueuedWrite],
     ) -> Result<Vec<Outcome>, Option<usize>> {
-        let (connection, uncancelled) = (&mut **lease, Cancellation::default());
-        let transaction = Transaction::begin(
-            self,
-            connection,
-            self.locks.create_owner(),
-            &writes[0].plan.footprint,
-            None,
-            &uncancelled,
-        );
+        let uncancelled = Cancellation::default();
+        let mut expected = Footprint::default();
+        for write in writes {
+            expected.extend(&write.plan.footprint);
+        }
+        let owner = self.locks.create_owner();
+        let transaction = Transaction::begin(self, &mut **lease, owner, &expected, &uncancelled);
         let mut transaction = transaction.await.map_err(|_| None)?;
         let mut outcomes = Vec::new();
         let mut keys = Vec::new();
         for QueuedWrite { request, plan, .. } in writes {
+            let operation = &request.operations[0];
+            let plan = transaction.plan(lease, operation, Some(plan.clone())).await;
+            let Some(plan) = plan.ok().filter(|plan| is_mergeable(request, plan)) else {
+                break;
+            };
             let result = transaction
-                .run(
-                    connection,
-                    &request.operations[0],
-                    plan,
-                    &request.cancellation,
-                )
+                .run(&mut **lease, operation, &plan, &request.cancellation)
                 .await;
             let Ok(outcome) = result else { break };
             keys.extend(request.create_key_record(&outcome));
             outcomes.push(outcome);
         }
+        let connection = &mut **lease;
         let failed_index = (outcomes.len() < writes.len()).then_some(outcomes.len());
         let is_cancelled = |write: &QueuedWrite| write.request.cancellation.check().is_err();
         if let Some(index) = failed_index.or_else(|| writes.iter().position(is_cancelled)) {

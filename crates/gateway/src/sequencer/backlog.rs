@@ -39,7 +39,6 @@ struct TableQueue {
     row_count: u64,
     size_bytes: usize,
     tail_row_count: u64,
-    apply_lock: Arc<tokio::sync::Mutex<()>>,
 }
 
 impl TableQueue {
@@ -69,8 +68,6 @@ pub struct QueueSummary {
     pub size_bytes: usize,
     /// The appends up to this position and the tail fill row groups, with the least remainder.
     pub row_group_end: Option<CommitSequence>,
-    /// Held while the table's appends are applied. Take several in the order of their names.
-    pub apply_lock: Arc<tokio::sync::Mutex<()>>,
 }
 
 struct Limit {
@@ -193,12 +190,11 @@ impl Backlog {
             table: table.clone(),
             row_group_end: queue.find_row_group_end(),
             size_bytes: queue.size_bytes,
-            apply_lock: queue.apply_lock.clone(),
         });
         summaries.collect()
     }
 
-    /// The caller holds the table's apply lock.
+    /// The caller holds the table's order lock.
     pub fn peek(&self, table: &TableName, last_position: CommitSequence) -> Vec<PendingAppend> {
         let queues = self.queues.lock();
         let appends = queues
@@ -228,7 +224,7 @@ impl Backlog {
         }
     }
 
-    /// The caller holds the table's apply lock.
+    /// The caller holds the table's order lock.
     pub fn remove_applied(&self, table: &TableName, last_position: CommitSequence) {
         let mut queues = self.queues.lock();
         let Some(queue) = queues.get_mut(table) else {
@@ -251,11 +247,9 @@ impl Backlog {
     }
 
     pub fn remove_empty_queues(&self) {
-        self.queues.lock().retain(|_, queue| {
-            !queue.appends.is_empty()
-                || queue.tail_row_count > 0
-                || Arc::strong_count(&queue.apply_lock) > 1
-        });
+        self.queues
+            .lock()
+            .retain(|_, queue| !queue.appends.is_empty() || queue.tail_row_count > 0);
     }
 
     pub fn clear(&self) {

@@ -117,7 +117,7 @@ impl State {
         result
     }
 
-    /// An error that may have had an effect fails the transaction.
+    /// As in DuckDB, any error fails the transaction.
     pub async fn run_in_transaction(
         self: &Arc<Self>,
         id: TransactionId,
@@ -145,7 +145,10 @@ impl State {
         let result: Result<()> = cancellation.run_linked(&rollback, work).await;
         entry.last_used_at = Instant::now();
         entry.row_count += total.row_count.unwrap_or(0);
-        result.map(|()| total)
+        match result {
+            Ok(()) => Ok(total),
+            Err(error) => Err(self.fail_transaction(&mut entry, error).await),
+        }
     }
 
     async fn run_operation(
@@ -173,12 +176,8 @@ impl State {
                 .open_transaction(session, &operation, cancellation)
                 .await?;
             for load in deferred {
-                let result = self
-                    .run_in_open(entry, &Operation::Load(load), cancellation)
-                    .await;
-                if let Err(error) = result {
-                    return Err(self.fail_transaction(entry, error).await);
-                }
+                self.run_in_open(entry, &Operation::Load(load), cancellation)
+                    .await?;
             }
         }
         self.run_in_open(entry, &operation, cancellation).await
@@ -201,13 +200,13 @@ impl State {
                 &mut *lease,
                 self.locks.create_owner(),
                 &expected,
-                None,
                 cancellation,
             )
             .await
         };
         match begin.await {
-            Ok(transaction) => {
+            Ok(mut transaction) => {
+                transaction.release_checkpoint_turn();
                 lease.mark_in_transaction();
                 Ok(Phase::Open(Box::new((transaction, lease))))
             }
@@ -229,18 +228,18 @@ impl State {
             Phase::Failed(error) => return Err(error.clone()),
             Phase::Deferred(_) => unreachable!("the caller opens the transaction"),
         };
-        let plan = operation.plan(lease, &self.catalog).await?;
+        let plan = transaction.plan(lease, operation, None).await?;
         if plan.footprint.changes_session {
             self.bind_connection(lease)?;
             lease.mark_in_transaction();
         }
-        match transaction
+        let result = transaction
             .run(&mut **lease, operation, &plan, cancellation)
-            .await
-        {
-            Ok(outcome) => Ok(outcome),
-            Err(error) => Err(self.fail_transaction(entry, error).await),
+            .await;
+        if plan.footprint.uses_sequences {
+            self.log_sequences().await?;
         }
+        result
     }
 
     /// Rolls back, and makes every later request of the transaction fail. Returns `error`.
@@ -344,15 +343,8 @@ impl State {
         };
         let mut connection = cancellation.run(self.connections.acquire()).await??;
         let owner = self.locks.create_owner();
-        let mut transaction = Transaction::begin(
-            self,
-            &mut *connection,
-            owner,
-            &footprint,
-            None,
-            cancellation,
-        )
-        .await?;
+        let mut transaction =
+            Transaction::begin(self, &mut *connection, owner, &footprint, cancellation).await?;
         transaction.footprint = footprint;
         let commit_sequence = transaction
             .commit(&mut *connection, keys, cancellation)

@@ -78,6 +78,9 @@ pub struct Footprint {
     pub swapped: TableSet,
     pub changes_catalog: bool,
     pub writes_database: bool,
+    /// Its commit is acknowledged only once a checkpoint holds it (I13).
+    pub needs_checkpoint: bool,
+    pub uses_sequences: bool,
     /// Leaves temporary objects or settings on its connection.
     pub changes_session: bool,
 }
@@ -93,6 +96,8 @@ impl Footprint {
             read: TableSet::new(&analysis.read_tables, analysis.reads_unknown_tables),
             changes_catalog: is_definition && analysis.writes_database,
             writes_database: analysis.writes_database,
+            needs_checkpoint: analysis.needs_checkpoint && analysis.writes_database,
+            uses_sequences: analysis.uses_sequences,
             changes_session: analysis.kind == StatementKind::Session
                 || analysis.defines_temporary_object()
                 || analysis.written_tables.iter().any(TableName::is_temporary),
@@ -135,6 +140,12 @@ impl Footprint {
         written
     }
 
+    pub fn get_used(&self) -> TableSet {
+        let mut used = self.get_written();
+        used.extend(&self.read);
+        used
+    }
+
     pub fn extend(&mut self, other: &Self) {
         self.read.extend(&other.read);
         self.inserted.extend(&other.inserted);
@@ -143,6 +154,8 @@ impl Footprint {
         self.swapped.extend(&other.swapped);
         self.changes_catalog |= other.changes_catalog;
         self.writes_database |= other.writes_database;
+        self.needs_checkpoint |= other.needs_checkpoint;
+        self.uses_sequences |= other.uses_sequences;
         self.changes_session |= other.changes_session;
     }
 }

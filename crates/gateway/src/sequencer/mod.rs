@@ -17,6 +17,7 @@ mod autocommit;
 mod backlog;
 mod cancellation;
 mod catalog;
+mod commit_order;
 mod connections;
 mod decoded_size;
 mod error;
@@ -38,8 +39,10 @@ mod row_groups;
 mod script;
 mod seal;
 mod seal_deadline;
+mod sequences;
 mod session;
 mod session_scope;
+mod settings;
 mod spool;
 mod staging;
 mod state;
@@ -124,6 +127,7 @@ impl Sequencer {
             &discarded_appends,
         )
         .await?;
+        let sequences = sequences::Sequences::new(&mut *connection).await?;
         connections.release(connection);
         let sequencer = Self(Arc::new(State {
             spool_space: SpoolSpace::new(environment.clone(), spool_disk),
@@ -142,7 +146,10 @@ impl Sequencer {
             locks: Default::default(),
             row_group_writer: Default::default(),
             admission: Default::default(),
+            sequences,
             commit_gate: Default::default(),
+            commit_order: Default::default(),
+            capture_lock: Default::default(),
             unlogged_commit_count: Default::default(),
             merge_queues: Default::default(),
             transactions: Default::default(),

@@ -5,16 +5,18 @@ use std::sync::Arc;
 use arrow::array::RecordBatch;
 use futures::{StreamExt, stream};
 
-use super::catalog::Catalog;
+use super::catalog::{Catalog, CatalogVersion};
 use super::footprint::Footprint;
 use super::session::ConnectionLease;
 use super::spool::{Spool, SpoolSpace};
 use super::state::State;
 use super::{IngestMode, Outcome, Result, SequencerError};
 use crate::engine::{
-    CreateMode, EngineConnection, StatementAnalysis, StatementKind, TableName, TableReference,
+    CreateMode, EngineConnection, StatementAnalysis, StatementKind, TableDescription, TableName,
+    TableReference,
 };
 
+const MAX_DESCRIPTION_BYTES: usize = 200;
 const UNUSED_TABLE_NAME: &str = "__pagelayer_unused_name";
 
 #[derive(Clone)]
@@ -45,6 +47,8 @@ pub struct Plan {
     pub analysis: Option<StatementAnalysis>,
     /// The table of a load.
     table: Option<TableName>,
+    /// The committed catalog from before it was made, if that is known.
+    pub version: Option<CatalogVersion>,
 }
 
 impl Plan {
@@ -54,7 +58,29 @@ impl Plan {
 }
 
 impl Operation {
+    /// For operators and error messages.
+    pub fn describe(&self) -> String {
+        match self {
+            Self::Statement(Statement { sql, .. }) => sql
+                [..sql.floor_char_boundary(MAX_DESCRIPTION_BYTES)]
+                .trim()
+                .to_owned(),
+            Self::Load(load) => format!("ingest into {}", load.table.to_sql()),
+        }
+    }
+
+    /// Plans outside a transaction.
     pub async fn plan(&self, lease: &mut ConnectionLease, catalog: &Catalog) -> Result<Plan> {
+        self.plan_with_cache(lease, Some(catalog)).await
+    }
+
+    /// `catalog` must be `None` unless the connection sees exactly the committed catalog.
+    pub async fn plan_with_cache(
+        &self,
+        lease: &mut ConnectionLease,
+        catalog: Option<&Catalog>,
+    ) -> Result<Plan> {
+        let version = catalog.and_then(Catalog::get_version);
         Ok(match self {
             Self::Statement(statement) => {
                 let analysis = lease.analyze(&statement.sql).await?.analysis;
@@ -62,14 +88,16 @@ impl Operation {
                     footprint: Footprint::from_analysis(&analysis),
                     analysis: Some(analysis),
                     table: None,
+                    version,
                 }
             }
             Self::Load(load) => {
-                let (table, creates_table) = load.find_table(lease, catalog).await?;
+                let (table, footprint) = load.plan(lease, catalog).await?;
                 Plan {
-                    footprint: Footprint::from_load(&table, creates_table),
+                    footprint,
                     analysis: None,
                     table: Some(table),
+                    version,
                 }
             }
         })
@@ -121,31 +149,61 @@ impl Statement {
 }
 
 impl Load {
-    /// Returns the table, and whether the load creates it.
+    async fn plan(
+        &self,
+        lease: &mut ConnectionLease,
+        catalog: Option<&Catalog>,
+    ) -> Result<(TableName, Footprint)> {
+        let (table, mut footprint, equivalent_sql) = match self.find_table(lease, catalog).await? {
+            Some(description) => {
+                let definition = &description.definition;
+                let table = definition.name.clone();
+                let mut footprint = Footprint::from_load(&table, false);
+                footprint.uses_sequences = definition.has_non_constant_defaults;
+                let sql = format!("INSERT INTO {} DEFAULT VALUES", table.to_sql());
+                (table, footprint, definition.has_triggers.then_some(sql))
+            }
+            None => {
+                let table = self.resolve_new_table(lease).await?;
+                let replaces_table = self.mode == IngestMode::Replace
+                    && lease.describe_table(&table.to_reference()).await?.is_some();
+                let sql = replaces_table.then(|| format!("DROP TABLE {}", table.to_sql()));
+                (table.clone(), Footprint::from_load(&table, true), sql)
+            }
+        };
+        if let Some(sql) = equivalent_sql {
+            footprint.extend(&Footprint::from_analysis(
+                &lease.analyze(&sql).await?.analysis,
+            ));
+        }
+        Ok((table, footprint))
+    }
+
+    /// Returns `None` if the load creates its table.
     async fn find_table(
         &self,
         lease: &mut ConnectionLease,
-        catalog: &Catalog,
-    ) -> Result<(TableName, bool)> {
-        if matches!(self.mode, IngestMode::Append | IngestMode::CreateAppend) {
-            if let Some(table) = catalog
-                .get_description(&self.table)
-                .filter(|_| !lease.has_state())
-            {
-                return Ok((table.definition.name.clone(), false));
-            }
-            if let Some(table) = lease.describe_table(&self.table).await? {
-                return Ok((table.definition.name, false));
-            }
-            if self.mode == IngestMode::Append {
-                return Err(SequencerError::Invalid(format!(
-                    "table {} does not exist: create it, or ingest in mode create or create_append",
-                    self.table.to_sql()
-                )));
-            }
+        catalog: Option<&Catalog>,
+    ) -> Result<Option<Arc<TableDescription>>> {
+        if !matches!(self.mode, IngestMode::Append | IngestMode::CreateAppend) {
+            return Ok(None);
         }
+        let catalog = catalog.filter(|_| !lease.has_state());
+        if let Some(table) = catalog.and_then(|catalog| catalog.get_description(&self.table)) {
+            return Ok(Some(table));
+        }
+        match lease.describe_table(&self.table).await? {
+            None if self.mode == IngestMode::Append => Err(SequencerError::Invalid(format!(
+                "table {} does not exist: create it, or ingest in mode create or create_append",
+                self.table.to_sql()
+            ))),
+            table => Ok(table.map(Arc::new)),
+        }
+    }
+
+    async fn resolve_new_table(&self, lease: &mut ConnectionLease) -> Result<TableName> {
         if let (Some(catalog), Some(schema)) = (&self.table.catalog, &self.table.schema) {
-            return Ok((TableName::new(catalog, schema, &self.table.name), true));
+            return Ok(TableName::new(catalog, schema, &self.table.name));
         }
         // The table's own name could resolve to a temporary table that shadows the new one.
         let unused_name = TableReference {
@@ -153,9 +211,10 @@ impl Load {
             ..self.table.clone()
         };
         let location = lease.resolve_table(&unused_name).await?;
-        Ok((
-            TableName::new(&location.catalog, &location.schema, &self.table.name),
-            true,
+        Ok(TableName::new(
+            &location.catalog,
+            &location.schema,
+            &self.table.name,
         ))
     }
 
@@ -169,7 +228,9 @@ impl Load {
         let create_mode = match self.mode {
             IngestMode::Create => Some(CreateMode::Create),
             IngestMode::Replace => Some(CreateMode::Replace),
-            IngestMode::CreateAppend if plan.footprint.inserted.is_empty() => {
+            IngestMode::CreateAppend
+                if !plan.footprint.redefined.is_empty() || table.is_temporary() =>
+            {
                 Some(CreateMode::CreateIfMissing)
             }
             IngestMode::CreateAppend | IngestMode::Append => None,

@@ -86,16 +86,6 @@ impl ProtectedTables {
         Ok(connection.commit().await?)
     }
 
-    /// Makes the open transaction take its snapshot now.
-    pub async fn take_snapshot(&self, connection: &mut dyn EngineConnection) -> Result<()> {
-        let sql = format!(
-            "SELECT 1 FROM {} LIMIT 0",
-            self.get_name(PROGRESS_TABLE).to_sql()
-        );
-        connection.execute_trusted(&sql, None).await?;
-        Ok(())
-    }
-
     pub async fn read_progress(
         &self,
         connection: &mut dyn EngineConnection,

@@ -16,6 +16,7 @@ use pagelayer_core::{CommitSequence, SnapshotRecord, Timestamp};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until};
 
+use super::admission::SHORT_TRANSACTION_AGE;
 use super::connections::Connection;
 use super::footprint::TableSet;
 use super::seal_deadline::SealDeadline;
@@ -24,8 +25,6 @@ use super::{Result, SequencerError};
 use crate::engine::CheckpointOutcome;
 use crate::store::{SealRequest, SnapshotFiles};
 
-/// A seal waits for an open transaction until it is this old.
-const SHORT_TRANSACTION_AGE: Duration = Duration::from_millis(750);
 /// A catalog lookup can block a checkpoint for an instant.
 const CHECKPOINT_ATTEMPTS: u32 = 3;
 const CHECKPOINT_RETRY_DELAY: Duration = Duration::from_millis(10);
@@ -245,6 +244,7 @@ impl Sealer {
             state.catalog.clear_change_times();
         }
         state.backlog.remove_empty_queues();
+        state.commit_order.clear_positions();
         drop((append_pause, gate, pause));
 
         let snapshot = commit.await?;

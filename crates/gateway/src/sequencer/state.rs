@@ -54,8 +54,12 @@ pub struct State {
     pub locks: TableLocks,
     pub admission: Admission,
     /// Shared by each engine commit until its record is logged; exclusive from a seal's cut to its
-    /// capture. Take it after table locks and before apply locks, and never twice.
+    /// capture. Take it after table locks and before order locks, and never twice.
     pub commit_gate: Arc<RwLock<()>>,
+    pub commit_order: super::commit_order::CommitOrder,
+    /// Exclusive while the WAL holds a commit that must not enter the log (I13).
+    pub capture_lock: RwLock<()>,
+    pub sequences: super::sequences::Sequences,
     /// Client transactions that may be visible in the engine and are not yet in the log.
     pub unlogged_commit_count: AtomicUsize,
     /// The highest commit sequence that this term has assigned or recovered.
@@ -179,9 +183,27 @@ impl State {
         result
     }
 
+    /// As [`Store::log_files`], once the files are safe to recover from.
+    pub async fn log_files(&self) -> Result<crate::store::Pending<()>> {
+        let _lock = self.capture_lock.read().await;
+        // A failure releases the lock before the checkpoint.
+        self.lifecycle.failure.check()?;
+        Ok(self.store.log_files())
+    }
+
+    /// Logs the counters of sequences. The reply is confirmed afterwards.
+    pub async fn log_sequences(&self) -> Result<()> {
+        let _gate = self.commit_gate.read().await;
+        self.lifecycle.refusal.check()?;
+        let mut connection = self.connections.acquire().await?;
+        self.sequences.write_counters(&mut *connection).await?;
+        self.connections.release(connection);
+        Ok(self.log_files().await?.await?)
+    }
+
     pub async fn confirm_visible_state(&self) -> Result<()> {
         if self.unlogged_commit_count.load(Ordering::SeqCst) > 0 {
-            self.store.log_files().await?;
+            self.log_files().await?.await?;
         }
         let durable = self.store.wait_until_durable(self.get_last_position());
         futures::try_join!(durable, self.store.confirm_epoch())?;

@@ -211,7 +211,7 @@ impl StagedLoad<'_> {
         let step = state.start_engine_step();
         let value = call.await?;
         drop((step, gate, lock));
-        let upload = state.store.log_files();
+        let upload = state.log_files().await?;
         self.wait_for_upload().await?;
         self.upload = Some(upload);
         state.environment.crash_point("staging.after_step").await;
@@ -376,7 +376,6 @@ impl StagedLoad<'_> {
             &mut **lease,
             self.owner,
             &footprint,
-            None,
             cancellation,
         );
         let mut transaction = transaction.await?;
@@ -419,7 +418,7 @@ impl StagedLoad<'_> {
         }
         if let Some(operation) = &self.target.creation {
             // The empty table has the name's spelling, and its errors are those of the whole write.
-            let plan = operation.plan(lease, &self.state.catalog).await?;
+            let plan = transaction.plan(lease, operation, None).await?;
             let cancellation = &self.request.cancellation;
             transaction
                 .run(&mut **lease, operation, &plan, cancellation)

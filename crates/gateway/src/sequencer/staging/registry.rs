@@ -97,7 +97,7 @@ impl State {
         drop((step, gate, lock));
         if dropped_count > Some(0) {
             // The log record makes the next seal run.
-            self.store.log_files().await?;
+            self.log_files().await?.await?;
         }
         Ok(())
     }

@@ -1,0 +1,88 @@
+//! Lists the catalog changes that DuckDB replays exactly from its WAL (I13). The gateway
+//! acknowledges any other only once a checkpoint holds it.
+//!
+//! Row changes always replay exactly. Add a kind here only together with its statements in
+//! tests/test_wal_replay.py.
+
+use pagelayer_engine_protocol::types::EngineResult;
+use serde_json::Value;
+
+use crate::catalog::get_path;
+use crate::duckdb::Connection;
+
+/// Whether every WAL entry of the DDL statement with this plan is of a listed kind.
+pub fn replays_exactly(connection: &Connection, plan: &Value) -> EngineResult<bool> {
+    let info = &plan["info"];
+    let path = get_path(info);
+    let is_relation = |key: &str| info[key] == "TABLE_ENTRY" || info[key] == "VIEW_ENTRY";
+    let is_listed = match plan["type"].as_str().unwrap_or_default() {
+        "LOGICAL_VACUUM" => return Ok(true),
+        "LOGICAL_CREATE_SCHEMA" => return Ok(info["on_conflict"] != "REPLACE_ON_CONFLICT"),
+        // These two write no entry. Jobs run them each time that they start.
+        "LOGICAL_DROP" if path.len() == 1 && info["type"] != "TRIGGER_ENTRY" => return Ok(true),
+        _ if info["on_conflict"] == "IGNORE_ON_CONFLICT" && exists(connection, info, &path)? => {
+            return Ok(true);
+        }
+        "LOGICAL_CREATE_TABLE" | "LOGICAL_CREATE_VIEW" => {
+            let mut dependencies = info["dependencies"]["set"].as_array().into_iter().flatten();
+            dependencies.all(|dependency| dependency["entry"]["type"] == "SCHEMA_ENTRY")
+        }
+        "LOGICAL_DROP" => is_relation("type"),
+        "LOGICAL_ALTER" => match info["type"].as_str().unwrap_or_default() {
+            "ALTER_TABLE" => is_listed_table_change(info),
+            "ALTER_VIEW" => info["alter_view_type"] == "RENAME_VIEW",
+            "SET_COMMENT" => is_relation("entry_catalog_type"),
+            "SET_COLUMN_COMMENT" => is_relation("catalog_entry_type"),
+            _ => false,
+        },
+        _ => false,
+    };
+    Ok(is_listed && !has_dependencies(connection, &path)?)
+}
+
+/// None of these evaluates an expression.
+fn is_listed_table_change(info: &Value) -> bool {
+    match info["alter_table_type"].as_str().unwrap_or_default() {
+        "RENAME_TABLE" | "RENAME_COLUMN" | "REMOVE_COLUMN" | "SET_NOT_NULL" | "DROP_NOT_NULL" => {
+            true
+        }
+        "ADD_COLUMN" => info["new_column"]["expression"].is_null(),
+        _ => false,
+    }
+}
+
+/// Whether the object that a `CREATE ... IF NOT EXISTS` names exists.
+fn exists(connection: &Connection, info: &Value, path: &[&str]) -> EngineResult<bool> {
+    let (function, column) = match info["type"].as_str().unwrap_or_default() {
+        "TABLE_ENTRY" => ("duckdb_tables", "table_name"),
+        "SEQUENCE_ENTRY" => ("duckdb_sequences", "sequence_name"),
+        "INDEX_ENTRY" => ("duckdb_indexes", "index_name"),
+        "TYPE_ENTRY" => ("duckdb_types", "type_name"),
+        _ => return Ok(false),
+    };
+    let sql = format!(
+        "SELECT 1 FROM system.main.{function}() WHERE database_name = $1 AND schema_name = $2 AND {column} = $3"
+    );
+    Ok(path.len() == 3 && !connection.query_text(&sql, path)?.is_empty())
+}
+
+/// Whether the table or view at `path` has or uses an index, a trigger, a foreign key, a sequence,
+/// a macro or a named type. A replay would bind or drop those again.
+fn has_dependencies(connection: &Connection, path: &[&str]) -> EngineResult<bool> {
+    let [catalog, schema, name] = path else {
+        // Only a missing table stays unresolved.
+        return Ok(false);
+    };
+    let sql = "SELECT 1 FROM system.main.duckdb_dependencies() LIMIT 1";
+    if connection.query_text(sql, &[])?.is_empty() {
+        return Ok(false);
+    }
+    let sql = "SELECT 1 FROM (
+            SELECT database_name, schema_name, table_name, table_oid FROM system.main.duckdb_tables() UNION ALL
+            SELECT database_name, schema_name, view_name, view_oid FROM system.main.duckdb_views()
+        ) JOIN system.main.duckdb_dependencies() ON table_oid IN (objid, refobjid)
+        WHERE database_name = $1 AND system.main.lower(schema_name) = system.main.lower($2)
+            AND system.main.lower(table_name) = system.main.lower($3)";
+    let rows = connection.query_text(sql, &[catalog, schema, name])?;
+    Ok(!rows.is_empty())
+}
