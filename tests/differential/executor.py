@@ -21,7 +21,7 @@ from tests.differential.values import connect_scratch, create_batch
 INGEST_MODES = ("append", "create", "create_append", "replace")
 DUCKDB_BUGS = (duckdb.InternalException, duckdb.FatalException)
 # Refusals of what DuckDB accepts on a plain table. They must have no effect.
-PARTITION_REFUSALS = re.compile(r"partitioned|partition of|cannot partition")
+PARTITION_REFUSALS = re.compile(r"partitioned|partition of|cannot partition|a macro has that name")
 
 
 class Executor(Sessions):

@@ -127,6 +127,21 @@ pub fn copy_comments(
 /// `None` if DuckDB cannot bind or serialize the statement as one plan.
 pub fn get_plan(connection: &Connection, sql: &str) -> EngineResult<Option<Value>> {
     let query = "SELECT system.main.json_serialize_plan(?::VARCHAR, skip_null := true, skip_empty := true, skip_default := true)";
+    let reply = query_json(connection, query, sql)?;
+    Ok(reply.and_then(|mut reply| reply.pointer_mut("/plans/0").map(Value::take)))
+}
+
+/// The syntax tree of a query that selects `expression`.
+pub fn serialize_expression(connection: &Connection, expression: &str) -> EngineResult<Value> {
+    let query = "SELECT system.main.json_serialize_sql(?::VARCHAR)";
+    let reply = query_json(connection, query, &format!("SELECT {expression}"))?;
+    reply
+        .filter(|reply| reply["error"] == false)
+        .ok_or_else(|| EngineError::invalid(format!("DuckDB cannot parse `{expression}`")))
+}
+
+/// `None` if the result of `query` for the parameter `sql` is not JSON.
+fn query_json(connection: &Connection, query: &str, sql: &str) -> EngineResult<Option<Value>> {
     let text = connection
         .query_text(query, &[sql])?
         .into_iter()
@@ -142,9 +157,7 @@ pub fn get_plan(connection: &Connection, sql: &str) -> EngineResult<Option<Value
         // DuckDB writes non-finite constants as bare words.
         Err(_) => serde_json::from_str(&replace_non_finite_numbers(&text)),
     };
-    Ok(reply
-        .ok()
-        .and_then(|mut reply: Value| reply.pointer_mut("/plans/0").map(Value::take)))
+    Ok(reply.ok())
 }
 
 fn replace_non_finite_numbers(text: &str) -> String {

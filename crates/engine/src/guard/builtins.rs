@@ -86,6 +86,18 @@ pub const TEXT_TABLE_FUNCTIONS: &[&str] = &["query", "query_table"];
 
 pub const SEQUENCE_FUNCTIONS: &[&str] = &["currval", "nextval", "setval"];
 
+/// The functions that the binder looks up by name for `a[i]`, `a[i:j]`, `a.b`, `a -> b` and `[a]`.
+pub const IMPLICIT_FUNCTIONS: [&str; 8] = [
+    "array_extract",
+    "array_slice",
+    "json_extract",
+    "list_value",
+    "map_extract_value",
+    "struct_extract",
+    "union_extract",
+    "variant_extract",
+];
+
 /// DuckDB keeps a pointer to the binding connection in these. An index outlives that connection.
 pub const CONNECTION_BOUND_FUNCTIONS: &[&str] = &[
     "array_grade_up",

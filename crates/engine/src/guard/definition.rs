@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use pagelayer_engine_protocol::types::*;
 use serde_json::Value;
 
+use super::macros::{check_macro_name, check_stored_expressions};
 use super::plan::{Inspector, get_items, get_text};
 use crate::catalog::{create_table_name, get_path};
 
@@ -52,6 +53,10 @@ impl Inspector<'_> {
             if path.len() > 3 {
                 return Err(EngineError::invalid("nested schemas are not supported"));
             }
+        }
+        check_stored_expressions(self.connection, info)?;
+        if operator == "CREATE_MACRO" && entry_type == Some("MACRO_ENTRY") {
+            check_macro_name(self.connection, get_text(info, "name"))?;
         }
         let names = self.resolve_path(&path)?;
         // It is logged even if the object is missing.

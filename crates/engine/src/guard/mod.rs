@@ -13,6 +13,7 @@
 
 mod builtins;
 mod definition;
+mod macros;
 mod plan;
 mod references;
 mod syntax;

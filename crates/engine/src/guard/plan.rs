@@ -20,6 +20,14 @@ pub fn get_items(value: &Value) -> &[Value] {
     value.as_array().map_or(&[], Vec::as_slice)
 }
 
+/// The functions that the unbound expressions in `value` call.
+pub fn list_calls(value: &Value) -> Vec<String> {
+    let fields = value.as_object().into_iter().flat_map(|map| map.values());
+    let nested_calls = fields.chain(get_items(value)).flat_map(list_calls);
+    let name = value["function_name"].as_str().map(normalize_name);
+    name.into_iter().chain(nested_calls).collect()
+}
+
 /// Collects the analysis of one statement.
 pub struct Inspector<'a> {
     pub connection: &'a Connection,
@@ -157,22 +165,10 @@ impl<'a> Inspector<'a> {
             }
         }
         if operator != "DELETE" {
-            self.add_calls(&node["table_info"]);
+            let calls = list_calls(&node["table_info"]).into_iter();
+            self.references.0.extend(calls.map(Reference::Call));
         }
         Ok(())
-    }
-
-    /// Adds the functions that the unbound expressions in `value` call.
-    fn add_calls(&mut self, value: &Value) {
-        let name = value["function_name"].as_str().map(normalize_name);
-        self.references.0.extend(name.map(Reference::Call));
-        let fields = value
-            .as_object()
-            .into_iter()
-            .flat_map(|fields| fields.values());
-        fields
-            .chain(get_items(value))
-            .for_each(|item| self.add_calls(item));
     }
 
     fn visit_setting(&mut self, operator: &str, node: &Value) -> EngineResult<()> {

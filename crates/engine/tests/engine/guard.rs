@@ -287,3 +287,37 @@ async fn an_index_may_not_keep_a_pointer_to_its_connection() {
         .await
         .unwrap();
 }
+
+#[tokio::test]
+async fn indexes_and_generated_columns_cannot_reach_a_macro() {
+    let mut fixture = Fixture::start(
+        "CREATE SCHEMA ops; CREATE MACRO ops.scale(x) AS x * 20; CREATE MACRO ops.sign(x) AS 7;
+         CREATE TABLE t (id BIGINT, name VARCHAR, ids BIGINT[])",
+    )
+    .await;
+    for sql in [
+        "SET search_path = 'ops,main'",
+        "CREATE INDEX i ON main.t ((abs(id)), (name || ', ''x'))",
+        "CREATE TABLE u (ids BIGINT[], total AS (list_sum(ids)), id BIGINT DEFAULT scale(1) CHECK (scale(id) > 0))",
+        "CREATE MACRO add(a, b) AS a + b",
+        "CREATE MACRO abs(x) AS TABLE SELECT x",
+        "RESET search_path",
+    ] {
+        fixture.run(sql).await.unwrap();
+    }
+    for (sql, expected_message) in [
+        ("CREATE INDEX j ON t ((ops.scale(id)))", "call scale()"),
+        ("CREATE INDEX j ON t (id, (id.sign()))", "call sign()"),
+        (
+            "CREATE TABLE v (a INT, b AS (1 + ops.scale(a)))",
+            "call scale()",
+        ),
+        ("CREATE TABLE v (a INT, b AS (sign(a)))", "call sign()"),
+        ("CREATE MACRO ABS(x) AS 1", "of table t"),
+        ("CREATE TEMP MACRO \"||\"(a, b) AS a", "of table t"),
+        ("CREATE MACRO ops.list_aggr(a, b) AS 1", "of table u"),
+    ] {
+        let error = fixture.run(sql).await.unwrap_err();
+        assert!(error.message.contains(expected_message), "{sql}: {error}");
+    }
+}
