@@ -208,6 +208,16 @@ impl Inspector<'_> {
             .iter()
             .filter(|object| dropped_oids.contains(&object.0))
         {
+            // DuckDB would leave the view, and each partition without the dependency.
+            let is_whole_table =
+                root.name.contains(PARTITION_INFIX) || (is_schema && name.schema == root.schema);
+            if let Some((stem, _)) = name.name.split_once(PARTITION_INFIX)
+                && !is_whole_table
+            {
+                return Err(EngineError::invalid(format!(
+                    "table {stem} is partitioned, so CASCADE cannot drop it as a dependent: drop the table first"
+                )));
+            }
             self.analysis
                 .defined_objects
                 .extend(object_type.map(|object_type| (object_type, name.clone())));

@@ -10,6 +10,7 @@ use crate::catalog::{
     CATALOG_FILTER, copy_comments, query_catalog, read_column_definitions, read_definition,
 };
 use crate::duckdb::Connection;
+use crate::sql::TokenCursor;
 
 /// Makes a plain table the first partition. `path` is its catalog, schema and name.
 pub fn convert_table(
@@ -111,10 +112,48 @@ pub fn create_empty_copy(
     table: &PartitionedTable,
     name_sql: &str,
 ) -> EngineResult<()> {
-    let columns = read_column_definitions(connection, &table.get_newest_path())?;
+    let path = table.get_newest_path();
+    let columns = read_column_definitions(connection, &path)?;
+    let columns = restore_type_names(connection, &path, columns)?;
     connection
         .run(&format!("CREATE TABLE {name_sql} {columns}"))
         .map(drop)
+}
+
+/// DuckDB prints a user's type as its definition. Names each one again in a column that has this
+/// definition, or a list of it, so that the copy also depends on the type and DROP TYPE fails.
+fn restore_type_names(
+    connection: &Connection,
+    path: &[String],
+    mut columns: String,
+) -> EngineResult<String> {
+    let sql = format!(
+        "SELECT type_schema, type_name FROM system.main.duckdb_tables()
+         JOIN system.main.duckdb_dependencies() ON refobjid = table_oid
+         JOIN (SELECT type_oid, schema_name AS type_schema, type_name FROM system.main.duckdb_types()) ON objid = type_oid
+         {CATALOG_FILTER}"
+    );
+    for row in query_catalog(connection, &sql, path)? {
+        let parts = std::iter::once(&path[0]).chain(row.iter().flatten());
+        let name = Vec::from_iter(parts.map(|part| quote_identifier(part))).join(".");
+        let sql = format!("SELECT system.main.typeof(NULL::{name})");
+        let definition = connection.query_strings::<1>(&sql, &[])?.concat().concat();
+        let cursor = TokenCursor::new(connection, &columns)?;
+        let mut type_starts = (cursor.iterate_level(1))
+            .filter(|&index| cursor.is_any_at(index - 1, &["(", ","]))
+            .filter_map(|name_index| Some(cursor.get(name_index + 1)?.range.start));
+        let start = type_starts.find(|&start| {
+            let rest = columns[start..].strip_prefix(&definition);
+            [",", ")", "[", " NOT NULL", " DEFAULT"]
+                .iter()
+                .any(|next| rest.is_some_and(|rest| rest.starts_with(next)))
+        });
+        drop(type_starts);
+        if let Some(start) = start {
+            columns.replace_range(start..start + definition.len(), &name);
+        }
+    }
+    Ok(columns)
 }
 
 /// Writes the view and the registry row.

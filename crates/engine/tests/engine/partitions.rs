@@ -453,3 +453,35 @@ async fn a_partitioned_table_may_not_own_a_sequence() {
         .unwrap_err();
     assert!(error.message.ends_with("owns a sequence"), "{error}");
 }
+
+#[tokio::test]
+async fn a_partitioned_table_keeps_its_types_and_survives_cascade() {
+    let mut fixture = Fixture::start(
+        "CREATE SCHEMA s; CREATE TYPE s.code AS INTEGER; CREATE TYPE mood AS ENUM('a', 'b, c'); CREATE SEQUENCE ids;
+         CREATE TABLE t (id BIGINT DEFAULT nextval('ids'), code s.code NOT NULL, moods mood[]);
+         INSERT INTO t VALUES (1, 1, ['a'])",
+    )
+    .await;
+    for sql in [
+        "ALTER TABLE t SET (partition_max_rows = 1)",
+        "INSERT INTO t VALUES (2, 2, ['b, c'])",
+        // Drops the partition that CREATE TABLE made.
+        "DELETE FROM t WHERE id = 1",
+    ] {
+        fixture.run(sql).await.unwrap();
+    }
+    for (sql, expected_message) in [
+        ("DROP TYPE s.code", "Dependency Error"),
+        ("DROP TYPE mood", "Dependency Error"),
+        ("DROP TYPE mood CASCADE", "table t is partitioned"),
+        ("DROP SEQUENCE ids CASCADE", "table t is partitioned"),
+        ("DROP SCHEMA s CASCADE", "table t is partitioned"),
+    ] {
+        let error = fixture.run(sql).await.unwrap_err();
+        assert!(error.message.contains(expected_message), "{sql}: {error}");
+    }
+    assert_eq!(fixture.run("SELECT code FROM t").await.unwrap(), "2");
+    for sql in ["DROP TABLE t CASCADE", "DROP TYPE mood"] {
+        fixture.run(sql).await.unwrap();
+    }
+}
