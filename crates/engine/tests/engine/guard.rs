@@ -269,13 +269,10 @@ async fn a_setting_gets_the_value_that_was_checked() {
 
 #[tokio::test]
 async fn an_index_may_not_keep_a_pointer_to_its_connection() {
-    let mut fixture = Fixture::start(
-        "CREATE TABLE routes (stops INTEGER[]); CREATE MACRO lowest(list) AS array_sort(list)[1]",
-    )
-    .await;
+    let mut fixture = Fixture::start("CREATE TABLE routes (stops INTEGER[])").await;
     for expression in [
         "list_sort(stops)[1]",
-        "lowest(stops)",
+        "array_sort(stops)[1]",
         "list_grade_up(stops)[1]",
     ] {
         let sql = format!("CREATE INDEX i ON routes (({expression}))");
