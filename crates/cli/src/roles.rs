@@ -46,7 +46,7 @@ pub async fn run(global: &GlobalOptions, command: RoleCommand) -> anyhow::Result
                 options.role.name.clone(),
                 ProcessRole::Mount { mount_point },
             );
-            run_role(global, identity, options, pagelayer_mount::run).await
+            run_role(global, identity, options, run_mount).await
         }
         RoleCommand::Gateway(options) => {
             let database_name = options.role.database.clone();
@@ -55,6 +55,35 @@ pub async fn run(global: &GlobalOptions, command: RoleCommand) -> anyhow::Result
                 ProcessRole::Gateway { database_name },
             );
             run_role(global, identity, *options, run_gateway).await
+        }
+    }
+}
+
+/// The other processes refuse each read of a limited token, so a mount that has one exits.
+async fn run_mount(
+    context: ProcessContext,
+    options: pagelayer_mount::Options,
+) -> anyhow::Result<()> {
+    const POLL_INTERVAL: std::time::Duration = std::time::Duration::from_millis(100);
+    let check_token = async {
+        loop {
+            // The token is unknown until the mount has the cluster view.
+            let token = &context.config.token;
+            match context
+                .authenticator
+                .authorize(token, pagelayer_core::Role::Reader)
+            {
+                Ok(principal) => return principal.check_unlimited("a mount"),
+                Err(_) => tokio::time::sleep(POLL_INTERVAL).await,
+            }
+        }
+    };
+    let mut mount = std::pin::pin!(pagelayer_mount::run(context.clone(), options));
+    tokio::select! {
+        result = &mut mount => result,
+        Err(error) = check_token => {
+            context.shutdown.cancel();
+            mount.await.and(Err(error.into()))
         }
     }
 }

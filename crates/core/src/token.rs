@@ -4,6 +4,10 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
+use crate::TablePattern;
+
+const MAX_PATTERN_COUNT: usize = 64;
+
 /// Each role includes the rights of the roles before it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -81,12 +85,69 @@ impl fmt::Debug for Token {
 
 /// What servers know of a token.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "StoredRecord", into = "StoredRecord")]
 pub struct TokenRecord {
     pub name: String,
     pub role: Role,
     pub hash: String,
-    #[serde(default)]
     pub is_revoked: bool,
+    /// `None` for all tables. A token with patterns is a *limited token*.
+    pub allowed_tables: Option<Vec<TablePattern>>,
+}
+
+/// postcard is positional, so the patterns are in a variant of the role instead of a new field.
+#[derive(Serialize, Deserialize)]
+struct StoredRecord {
+    name: String,
+    role: StoredRole,
+    hash: String,
+    #[serde(default)]
+    is_revoked: bool,
+}
+
+/// The variant order is part of the stored format.
+#[derive(Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum StoredRole {
+    Reader,
+    Writer,
+    Administrator,
+    Limited(Role, Vec<TablePattern>),
+}
+
+impl From<TokenRecord> for StoredRecord {
+    fn from(record: TokenRecord) -> Self {
+        let role = match (record.role, record.allowed_tables) {
+            (Role::Reader, None) => StoredRole::Reader,
+            (Role::Writer, None) => StoredRole::Writer,
+            (Role::Administrator, None) => StoredRole::Administrator,
+            (role, Some(patterns)) => StoredRole::Limited(role, patterns),
+        };
+        Self {
+            name: record.name,
+            role,
+            hash: record.hash,
+            is_revoked: record.is_revoked,
+        }
+    }
+}
+
+impl From<StoredRecord> for TokenRecord {
+    fn from(record: StoredRecord) -> Self {
+        let (role, allowed_tables) = match record.role {
+            StoredRole::Reader => (Role::Reader, None),
+            StoredRole::Writer => (Role::Writer, None),
+            StoredRole::Administrator => (Role::Administrator, None),
+            StoredRole::Limited(role, patterns) => (role, Some(patterns)),
+        };
+        Self {
+            name: record.name,
+            role,
+            hash: record.hash,
+            is_revoked: record.is_revoked,
+            allowed_tables,
+        }
+    }
 }
 
 impl TokenRecord {
@@ -96,6 +157,20 @@ impl TokenRecord {
             role,
             hash: token.hash(),
             is_revoked: false,
+            allowed_tables: None,
+        }
+    }
+
+    pub fn validate_allowed_tables(&self) -> Result<(), String> {
+        match &self.allowed_tables {
+            Some(_) if self.role == Role::Administrator => Err(
+                "a token with the role administrator cannot be limited to tables: it can create other tokens".to_owned(),
+            ),
+            Some(patterns) if patterns.len() > MAX_PATTERN_COUNT => Err(format!(
+                "the token has {} table patterns, but the limit is {MAX_PATTERN_COUNT}",
+                patterns.len()
+            )),
+            _ => Ok(()),
         }
     }
 }

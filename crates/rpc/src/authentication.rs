@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use pagelayer_core::{Role, Token, TokenRecord};
+use pagelayer_core::{Role, TablePattern, Token, TokenRecord};
 use parking_lot::RwLock;
 use tokio::sync::watch;
 
@@ -14,6 +14,39 @@ use crate::RpcError;
 pub struct Principal {
     pub token_name: String,
     pub role: Role,
+    /// `None` for all tables.
+    pub allowed_tables: Option<Arc<[TablePattern]>>,
+}
+
+/// What a limited token needs to find its gateway and to seal. None of them returns a page, a
+/// value of a table or another token's SQL, or pins a snapshot.
+const LIMITED_TOKEN_METHODS: [&str; 6] = [
+    "gateway.seal",
+    "metadata.get_active_gateway",
+    "metadata.get_latest",
+    "metadata.get_status",
+    "metadata.list_snapshots",
+    "metadata.watch_cluster",
+];
+
+impl Principal {
+    /// Refuses a limited token. `request` names what was refused.
+    pub fn check_unlimited(&self, request: &str) -> Result<(), RpcError> {
+        match self.allowed_tables {
+            None => Ok(()),
+            Some(_) => Err(RpcError::Denied(format!(
+                "token {:?} is limited to some tables, but {request} requires a token for all tables",
+                self.token_name
+            ))),
+        }
+    }
+
+    pub(crate) fn check_method(&self, method: &str) -> Result<(), RpcError> {
+        if self.allowed_tables.is_none() || LIMITED_TOKEN_METHODS.contains(&method) {
+            return Ok(());
+        }
+        self.check_unlimited(&format!("the request {method}"))
+    }
 }
 
 /// The known tokens, by hash. Clones share them.
@@ -91,6 +124,7 @@ impl Authenticator {
                 return Ok(Principal {
                     token_name: record.name.clone(),
                     role: record.role,
+                    allowed_tables: record.allowed_tables.as_deref().map(Arc::from),
                 });
             }
         };

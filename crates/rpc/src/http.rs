@@ -127,8 +127,8 @@ pub fn authorize(
         })
 }
 
-/// Middleware for `axum::middleware::from_fn_with_state` that applies [`authorize`] and adds the
-/// [`Principal`] to the request's extensions.
+/// Middleware for `axum::middleware::from_fn_with_state` that applies [`authorize`], refuses a
+/// limited token, and adds the [`Principal`] to the request's extensions.
 pub async fn require_role(
     State((authenticator, required_role)): State<(Authenticator, Role)>,
     mut request: Request,
@@ -138,7 +138,14 @@ pub async fn require_role(
         .headers()
         .get(header::AUTHORIZATION)
         .and_then(|value| value.to_str().ok());
-    match authorize(&authenticator, authorization, required_role) {
+    let principal =
+        authorize(&authenticator, authorization, required_role).and_then(
+            |principal| match principal.check_unlimited(request.uri().path()) {
+                Ok(()) => Ok(principal),
+                Err(error) => Err((StatusCode::FORBIDDEN, error.to_string())),
+            },
+        );
+    match principal {
         Ok(principal) => {
             request.extensions_mut().insert(principal);
             next.run(request).await

@@ -77,7 +77,8 @@ impl Router {
             .get(method)
             .ok_or_else(|| RpcError::Protocol(format!("this server has no method {method:?}")))?;
         self.authenticator
-            .authorize_hash(token_hash, *required_role)?;
+            .authorize_hash(token_hash, *required_role)?
+            .check_method(method)?;
         handler(body).await
     }
 }

@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::ensure;
 use pagelayer_core::config::TlsFiles;
-use pagelayer_core::{Config, Role, Token, TokenRecord};
+use pagelayer_core::{Config, Role, TablePattern, Token, TokenRecord};
 use pagelayer_rpc::protocol::metadata::{CreateToken, RevokeToken};
 use serde_json::json;
 
@@ -21,11 +21,15 @@ pub enum Command {
         /// reader, writer or administrator.
         #[arg(long)]
         role: Role,
+        /// Limit the token to these tables; `*` matches any text. Repeatable. A limited token cannot
+        /// mount, export, back up or read over HTTP ranges [default: all tables].
+        #[arg(long, value_name = "SCHEMA.TABLE")]
+        allow: Vec<TablePattern>,
         /// Write a configuration file with the token instead of printing it.
         #[arg(long, value_name = "FILE")]
         output: Option<PathBuf>,
     },
-    /// List the names and roles of all tokens.
+    /// List the names, roles and tables of all tokens.
     List,
     /// Refuse a token from now on, also on open connections.
     Revoke {
@@ -36,9 +40,12 @@ pub enum Command {
 
 pub async fn run(context: &CommandContext, command: Command) -> anyhow::Result<()> {
     match command {
-        Command::Create { name, role, output } => {
-            create_token(context, &name, role, output.as_deref()).await
-        }
+        Command::Create {
+            name,
+            role,
+            allow,
+            output,
+        } => create_token(context, &name, role, allow, output.as_deref()).await,
         Command::List => list_tokens(context).await,
         Command::Revoke { name } => {
             context
@@ -56,11 +63,15 @@ async fn create_token(
     context: &CommandContext,
     name: &str,
     role: Role,
+    patterns: Vec<TablePattern>,
     output: Option<&Path>,
 ) -> anyhow::Result<()> {
     let token = Token::generate();
     let request = CreateToken {
-        record: TokenRecord::new(name, role, &token),
+        record: TokenRecord {
+            allowed_tables: (!patterns.is_empty()).then_some(patterns),
+            ..TokenRecord::new(name, role, &token)
+        },
     };
     let Some(path) = output else {
         context.cluster.call(request).await?;
@@ -107,13 +118,31 @@ async fn create_client_config(context: &CommandContext, token: Token) -> anyhow:
 async fn list_tokens(context: &CommandContext) -> anyhow::Result<()> {
     let view = context.cluster.refresh_view().await?;
     let report: Vec<_> = (view.tokens.iter())
-        .map(|token| json!({ "name": token.name, "role": token.role, "is_revoked": token.is_revoked }))
+        .map(|token| {
+            json!({
+                "name": token.name,
+                "role": token.role,
+                "is_revoked": token.is_revoked,
+                "allow": token.allowed_tables,
+            })
+        })
         .collect();
     context.print_report(&report, || {
         let rows = view.tokens.iter().map(|token| {
             let state = if token.is_revoked { "revoked" } else { "valid" };
-            [token.name.clone(), token.role.to_string(), state.to_owned()]
+            let tables = token
+                .allowed_tables
+                .as_ref()
+                .map_or("all".to_owned(), |patterns| {
+                    Vec::from_iter(patterns.iter().map(ToString::to_string)).join(", ")
+                });
+            [
+                token.name.clone(),
+                token.role.to_string(),
+                state.to_owned(),
+                tables,
+            ]
         });
-        format_table(["NAME", "ROLE", "STATE"], rows)
+        format_table(["NAME", "ROLE", "STATE", "TABLES"], rows)
     })
 }

@@ -23,6 +23,8 @@ pub use pagelayer_engine_protocol::files::*;
 pub use pagelayer_engine_protocol::types::*;
 pub use process::ProcessLauncher;
 
+use crate::sequencer::Grant;
+
 /// The operator's settings for the engine.
 #[derive(Clone, Debug, Default, clap::Args)]
 pub struct EngineOptions {
@@ -85,7 +87,7 @@ impl Drop for QueryResult {
 pub trait QueryRunner: Send + Sync + 'static {
     /// Runs a writer's query on the latest snapshot. `name` is a unique identifier that needs no
     /// quotes. Dropping the future ends the query. No error is fatal.
-    async fn run_query(&self, name: &str, query: &str) -> EngineResult<QueryResult>;
+    async fn run_query(&self, name: &str, query: &str, grant: &Grant) -> EngineResult<QueryResult>;
 }
 
 /// One DuckDB instance. Dropping it kills the process.

@@ -12,8 +12,10 @@ use futures::{StreamExt, TryStreamExt, stream};
 use tonic::Status;
 
 use super::{Call, create_invalid_status};
-use crate::engine::{PARTITION_INFIX, PROTECTED_SCHEMA, STAGING_PREFIX, quote_identifier};
-use crate::sequencer::{RequestContext, Rows};
+use crate::engine::{
+    PARTITION_INFIX, PROTECTED_SCHEMA, STAGING_PREFIX, TableName, quote_identifier,
+};
+use crate::sequencer::{RequestContext, Rows, SequencerError};
 
 const TABLE_TYPES: [&str; 3] = ["LOCAL TEMPORARY", "TABLE", "VIEW"];
 
@@ -147,8 +149,12 @@ async fn list_tables(call: &Call, command: CommandGetTables) -> Result<RecordBat
         Some(PARTITION_INFIX.to_owned()),
         Some(STAGING_PREFIX.to_owned()),
     ];
+    let grant = call.sequencer.get_grant(&create_context(call));
     let mut builder = command.into_builder();
     for [catalog, schema, table, table_type] in query_text(call, sql, &parameters).await? {
+        if (grant.check_tables([&TableName::new(&catalog, &schema, &table)])).is_err() {
+            continue;
+        }
         let mut table_schema = Arc::new(Schema::empty());
         if builder.include_schema() {
             let sql = format!(
@@ -160,7 +166,7 @@ async fn list_tables(call: &Call, command: CommandGetTables) -> Result<RecordBat
             // A view over a dropped table has no schema, and must not hide the other tables.
             match call.sequencer.describe(&create_context(call), &sql).await {
                 Ok(description) => table_schema = description.result_schema,
-                Err(crate::sequencer::SequencerError::Invalid(_)) => {}
+                Err(SequencerError::Invalid(_) | SequencerError::Denied(_)) => {}
                 Err(error) => return Err(error.into()),
             }
         }
@@ -254,9 +260,14 @@ async fn query_batch(
     } else {
         vec![RecordBatch::try_from_iter(columns).map_err(create_invalid_status)?]
     };
+    // The gateway's own query returns only names, so it runs without a limited token's grant.
+    let context = RequestContext {
+        principal: None,
+        ..create_context(call)
+    };
     let rows = call
         .sequencer
-        .execute(&create_context(call), sql, parameters)
+        .execute(&context, sql, parameters)
         .await?
         .rows
         .ok_or_else(|| Status::internal("a catalog query returned no result"))?;

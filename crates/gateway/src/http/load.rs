@@ -137,6 +137,7 @@ pub(super) async fn load_file(
         LoadMode::Create | LoadMode::Replace => None,
     };
     let definition = description.map(|description| description.definition.clone());
+    (sequencer.get_grant(&context)).check_tables(definition.iter().map(|table| &table.name))?;
     let rows = file_readers
         .read_uploads(uploads, format, options, definition)
         .await?;

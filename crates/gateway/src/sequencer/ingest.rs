@@ -54,6 +54,7 @@ impl State {
             table,
             mode: target.mode,
             rows: Arc::new(spool),
+            grant: self.get_grant(context),
         };
         let session = context.session.clone();
         if let Some(id) = context.transaction_id {
@@ -221,6 +222,9 @@ impl State {
         settings: Option<&CastSettings>,
         loads: &[Load],
     ) -> Result<Option<Vec<RecordBatch>>> {
+        for load in loads {
+            load.grant.check_tables([&description.definition.name])?;
+        }
         let estimates = loads
             .iter()
             .map(|load| estimate_cast_bytes(description, load));

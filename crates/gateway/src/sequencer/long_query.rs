@@ -18,6 +18,7 @@ use pagelayer_core::CommitSequence;
 use super::cancellation::Cancellation;
 use super::catalog::{ChangeTimeRetention, WriteTime};
 use super::footprint::TableSet;
+use super::grants::Grant;
 use super::locks::TableLock;
 use super::operation::{Operation, Plan, Statement};
 use super::session::ConnectionLease;
@@ -29,6 +30,7 @@ use crate::engine::{QueryResult, RESULT_TABLE, SourceQuery, StatementKind, quote
 /// A statement whose query can run in a second engine.
 pub struct LongQuery {
     statement: String,
+    grant: Grant,
     pub query: SourceQuery,
     used_tables: TableSet,
     began_at: WriteTime,
@@ -65,6 +67,7 @@ impl LongQuery {
         transaction.ticket.set_restartable(true);
         Some(Self {
             statement: statement.sql.clone(),
+            grant: statement.grant.clone(),
             query,
             used_tables,
             began_at: transaction.snapshot_time,
@@ -108,7 +111,11 @@ impl LongQuery {
         let name = format!("long_query_{:016x}", state.environment.random_u64());
         let run_query = async {
             state.wait_for_snapshot(self.last_commit_sequence).await?;
-            Ok::<_, SequencerError>(runner.run_query(&name, &self.query.sql).await?)
+            Ok::<_, SequencerError>(
+                runner
+                    .run_query(&name, &self.query.sql, &self.grant)
+                    .await?,
+            )
         };
         let result = cancellation
             .run(state.lifecycle.refusal.run(run_query))
@@ -117,6 +124,7 @@ impl LongQuery {
         lease
             .execute_trusted(&format!("ATTACH {path} AS {name} (READ_ONLY)"), None)
             .await?;
+        self.grant = self.grant.with_result(&name);
         self.result = Some((name, result));
         Ok(Some(self.create_operation("")))
     }
@@ -135,6 +143,7 @@ impl LongQuery {
         Operation::Statement(Statement {
             sql,
             parameters: Vec::new(),
+            grant: self.grant.clone(),
         })
     }
 

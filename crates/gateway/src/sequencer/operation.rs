@@ -7,6 +7,7 @@ use futures::{StreamExt, stream};
 
 use super::catalog::{Catalog, CatalogVersion};
 use super::footprint::Footprint;
+use super::grants::Grant;
 use super::session::ConnectionLease;
 use super::spool::{Spool, SpoolSpace};
 use super::state::State;
@@ -30,6 +31,7 @@ pub struct Statement {
     pub sql: String,
     /// The statement runs once for each row.
     pub parameters: Vec<RecordBatch>,
+    pub grant: Grant,
 }
 
 #[derive(Clone)]
@@ -37,6 +39,7 @@ pub struct Load {
     pub table: TableReference,
     pub mode: IngestMode,
     pub rows: Arc<Spool>,
+    pub grant: Grant,
 }
 
 /// What an operation will do, as of the catalog that its connection saw.
@@ -83,7 +86,9 @@ impl Operation {
         let version = catalog.and_then(Catalog::get_version);
         Ok(match self {
             Self::Statement(statement) => {
+                statement.grant.check_text(&statement.sql)?;
                 let analysis = lease.analyze(&statement.sql).await?.analysis;
+                statement.grant.check_analysis(&analysis)?;
                 Plan {
                     footprint: Footprint::from_analysis(&analysis),
                     analysis: Some(analysis),
@@ -140,6 +145,9 @@ impl Statement {
                 }
             }
         }
+        if let Some(analysis) = &plan.analysis {
+            self.grant.check_defined_views(analysis, connection).await?;
+        }
         Ok(Outcome {
             rows: result.map(Spool::into_rows),
             row_count: (plan.get_kind() != Some(StatementKind::Query)).then_some(changed_row_count),
@@ -171,10 +179,11 @@ impl Load {
                 (table.clone(), Footprint::from_load(&table, true), sql)
             }
         };
+        self.grant.check_tables([&table])?;
         if let Some(sql) = equivalent_sql {
-            footprint.extend(&Footprint::from_analysis(
-                &lease.analyze(&sql).await?.analysis,
-            ));
+            let analysis = lease.analyze(&sql).await?.analysis;
+            self.grant.check_analysis(&analysis)?;
+            footprint.extend(&Footprint::from_analysis(&analysis));
         }
         Ok((table, footprint))
     }

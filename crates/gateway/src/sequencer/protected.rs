@@ -33,7 +33,7 @@ const KEY_COLUMNS: [&str; 6] = [
 ];
 
 pub struct ProtectedTables {
-    catalog: String,
+    pub catalog: String,
     lineage: u64,
 }
 

@@ -29,11 +29,16 @@ struct Block {
 
 impl State {
     pub async fn describe(&self, context: &RequestContext, sql: String) -> Result<Description> {
-        let analyze =
-            async move |lease: &mut ConnectionLease| match lease.split(&sql).await?.as_slice() {
-                [statement] => Ok(Some(lease.analyze(&statement.sql).await?)),
-                _ => Ok(None),
+        let grant = self.get_grant(context);
+        grant.check_text(&sql)?;
+        let analyze = async move |lease: &mut ConnectionLease| {
+            let [statement] = &lease.split(&sql).await?[..] else {
+                return Ok(None);
             };
+            let statement = lease.analyze(&statement.sql).await?;
+            grant.check_analysis(&statement.analysis)?;
+            Ok(Some(statement))
+        };
         let result = self
             .use_connection(context.transaction_id, &context.session, analyze)
             .await;
@@ -144,6 +149,7 @@ impl State {
         sql: String,
         parameters: Vec<RecordBatch>,
     ) -> Result<Vec<Block>> {
+        let grant = self.get_grant(context);
         let parse = async move |lease: &mut ConnectionLease| {
             let statements = lease.split(&sql).await?;
             if statements.is_empty() || (statements.len() > 1 && !parameters.is_empty()) {
@@ -162,6 +168,7 @@ impl State {
                 let operation = Operation::Statement(Statement {
                     sql,
                     parameters: parameters.clone(),
+                    grant: grant.clone(),
                 });
                 classified.push((kind, operation));
             }

@@ -10,6 +10,7 @@ use crate::engine::{
     EngineError, EngineErrorKind, EngineFiles, EngineLauncher, EngineResult, QueryResult,
     QueryRunner, RESULT_TABLE, quote_string,
 };
+use crate::sequencer::Grant;
 use crate::volume::Volume;
 
 /// Each has the engine's memory limit. Further queries wait.
@@ -46,7 +47,7 @@ impl SnapshotQueryRunner {
 
 #[async_trait]
 impl QueryRunner for SnapshotQueryRunner {
-    async fn run_query(&self, name: &str, query: &str) -> EngineResult<QueryResult> {
+    async fn run_query(&self, name: &str, query: &str, grant: &Grant) -> EngineResult<QueryResult> {
         let _permit = self.permits.acquire().await;
         let directory = self.spill_directory.join(name);
         let result = QueryResult {
@@ -67,8 +68,9 @@ impl QueryRunner for SnapshotQueryRunner {
             };
             let engine = self.launcher.launch(files).await?;
             let mut connection = engine.connect().await?;
-            // The guard decides on this snapshot's views and macros.
-            connection.analyze(query).await?;
+            // The guard and the grant decide on this snapshot's views and macros.
+            let analysis = connection.analyze(query).await?.analysis;
+            (grant.check_analysis(&analysis)).map_err(EngineError::denied)?;
             let path = quote_string(&result.path.to_string_lossy());
             for sql in [
                 format!("ATTACH {path} AS {name}"),

@@ -128,6 +128,7 @@ impl Cluster {
 
     pub(super) fn create_token(&mut self, record: TokenRecord) -> MetadataResult<()> {
         validate_name("token", &record.name).map_err(MetadataError::Invalid)?;
+        (record.validate_allowed_tables()).map_err(MetadataError::Invalid)?;
         if self.has_token(&record.hash) {
             return Ok(());
         }
