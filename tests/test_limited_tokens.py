@@ -328,7 +328,9 @@ def test_long_query_on_allowed_tables_commits(cluster, job):
 
 
 def test_token_commands_show_and_validate_patterns(cluster, job):
-    patterns = {token["name"]: token["allow"] for token in cluster.run_cli_json("token", "list")}
+    patterns = {
+        token["name"]: token.get("allow") for token in cluster.run_cli_json("token", "list")
+    }
     assert (patterns["job"], patterns["writer"]) == (["own.*", "main.job_*", "scratch.*"], None)
     for role, pattern, message in [
         ("administrator", "main.*", "cannot be limited"),

@@ -119,12 +119,12 @@ async fn list_tokens(context: &CommandContext) -> anyhow::Result<()> {
     let view = context.cluster.refresh_view().await?;
     let report: Vec<_> = (view.tokens.iter())
         .map(|token| {
-            json!({
-                "name": token.name,
-                "role": token.role,
-                "is_revoked": token.is_revoked,
-                "allow": token.allowed_tables,
-            })
+            let mut entry =
+                json!({ "name": token.name, "role": token.role, "is_revoked": token.is_revoked });
+            if let Some(patterns) = &token.allowed_tables {
+                entry["allow"] = json!(patterns);
+            }
+            entry
         })
         .collect();
     context.print_report(&report, || {
