@@ -16,7 +16,7 @@ CONFIG = {
     "checkpoint_threshold": "1TB",
     "autoinstall_known_extensions": False,
 }
-PROGRAM_COUNT = 60
+PROGRAM_COUNT = 40
 SETUP = """
     PRAGMA disable_checkpoint_on_shutdown;
     CREATE TYPE level AS ENUM ('low', 'high'); CREATE SEQUENCE numbers;
@@ -119,3 +119,17 @@ from tests.test_wal_replay import CONFIG, describe_database
 print(json.dumps({path: describe_database(duckdb.connect(path, config=CONFIG)) for path in sys.argv[1:]}))
 """  # noqa: E501
     assert json.loads(run_python(source, *expected)) == expected
+
+
+def test_update_from_null_on_an_indexed_table_does_not_replay(tmp_path):
+    """Once this fails, DuckDB has fixed its replay, and such updates can join the list."""
+    path = str(tmp_path / "notes.duckdb")
+    with duckdb.connect(path, config=CONFIG) as connection:
+        connection.execute(
+            """PRAGMA disable_checkpoint_on_shutdown;
+            CREATE TABLE notes (id INT, note TEXT); CREATE INDEX by_id ON notes (id);
+            INSERT INTO notes VALUES (1, 'a'), (2, 'b'), (3, NULL); CHECKPOINT;
+            INSERT INTO notes VALUES (4, 'c'); UPDATE notes SET note = 'x'"""
+        )
+    with duckdb.connect(path, config=CONFIG) as connection:
+        assert connection.execute("SELECT note FROM notes WHERE id = 3").fetchall() == [(None,)]

@@ -63,6 +63,7 @@ pub enum Request {
     /// One batch.
     CastBatch(TableDefinition, Option<CastSettings>),
     Checkpoint,
+    CheckFile,
     RollPartitions,
     MergePartitions {
         table: TableName,

@@ -200,3 +200,7 @@ pub fn create_table_name<S: AsRef<str>>(path: &[S]) -> Option<TableName> {
         _ => None,
     }
 }
+
+pub fn get_items(value: &Value) -> &[Value] {
+    value.as_array().map_or(&[], Vec::as_slice)
+}

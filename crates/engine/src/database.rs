@@ -4,10 +4,14 @@
 //! - DuckDB opens only the database's files and the spill directory, and no setting but a
 //!   connection's time zone and search path, and the engine's own vacuum setting, can change.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
+
+use parking_lot::Mutex;
 
 use pagelayer_engine_protocol::messages::InstanceSettings;
-use pagelayer_engine_protocol::types::{CATALOG_NAME_SEPARATOR, EngineResult, quote_string};
+use pagelayer_engine_protocol::types::{
+    CATALOG_NAME_SEPARATOR, EngineResult, PROTECTED_SCHEMA, quote_identifier, quote_string,
+};
 
 use crate::checkpoint_threads::{CheckpointThreads, THREADS_SETTING};
 use crate::duckdb::{Connection, Instance, STREAMING_SETTING, convert_path};
@@ -23,6 +27,38 @@ pub struct Database {
     pub vacuum: Vacuum,
     pub checkpoint_threads: CheckpointThreads,
     pub reopener: Reopener,
+    pub file_check: FileCheck,
+}
+
+/// Opens the database file in a second instance, as a reader or the next gateway would. DuckDB can
+/// checkpoint a catalog that it cannot load.
+pub struct FileCheck {
+    database_file: PathBuf,
+    settings: InstanceSettings,
+    instance: Mutex<Option<Instance>>,
+}
+
+impl FileCheck {
+    /// Nothing may write to the file meanwhile.
+    pub fn run(&self) -> EngineResult<()> {
+        let mut slot = self.instance.lock();
+        let instance = match &mut *slot {
+            Some(instance) => instance,
+            None => {
+                let options = [
+                    ("async_threads", "0"),
+                    ("enable_external_file_cache", "false"),
+                ];
+                let mut instance = create_instance(&self.settings, &options)?;
+                instance.attach(PROTECTED_SCHEMA, ":memory:", &[])?;
+                slot.insert(instance)
+            }
+        };
+        let path = quote_string(convert_path(&self.database_file)?);
+        let name = quote_identifier(get_catalog_name(&self.database_file)?);
+        let sql = format!("ATTACH {path} AS {name} (READ_ONLY); DETACH {name}");
+        instance.connect()?.run(&sql).map(drop)
+    }
 }
 
 impl Database {
@@ -54,6 +90,15 @@ impl Database {
                 cast_instance,
                 guard,
                 reopener: Reopener::new(convert_path(database_file)?, reopen_row_count),
+                file_check: FileCheck {
+                    database_file: database_file.to_owned(),
+                    settings: InstanceSettings {
+                        thread_count: Some(1),
+                        spill_directory: settings.spill_directory.join("file-check"),
+                        ..settings.clone()
+                    },
+                    instance: Mutex::default(),
+                },
                 vacuum: Vacuum::new(vacuum_share, settings.thread_count),
             })
         })
@@ -64,6 +109,11 @@ impl Database {
         self.checkpoint_threads
             .run_checkpoint(connection, checkpoint)
     }
+}
+
+fn get_catalog_name(database_file: &Path) -> EngineResult<&str> {
+    let name = convert_path(Path::new(database_file.file_stem().unwrap_or_default()))?;
+    Ok(name.rsplit(CATALOG_NAME_SEPARATOR).next().unwrap_or(name))
 }
 
 fn open_file(
@@ -81,8 +131,7 @@ fn open_file(
         attach_options.push(("storage_version", version));
     }
     let mut instance = create_instance(settings, &[])?;
-    let name = convert_path(Path::new(database_file.file_stem().unwrap_or_default()))?;
-    let name = name.rsplit(CATALOG_NAME_SEPARATOR).next().unwrap_or(name);
+    let name = get_catalog_name(database_file)?;
     instance.attach(name, convert_path(database_file)?, &attach_options)?;
     instance.enable_result_conversion()?;
     // BEGIN takes the snapshot, at a moment that the gateway chooses (I15).

@@ -1,13 +1,13 @@
-//! Lists the catalog changes that DuckDB replays exactly from its WAL (I13). The gateway
+//! Lists the changes that DuckDB replays exactly from its WAL (I13). The gateway
 //! acknowledges any other only once a checkpoint holds it.
 //!
-//! Row changes always replay exactly. Add a kind here only together with its statements in
+//! Inserts and deletes always replay exactly. Add a kind here only together with its statements in
 //! tests/test_wal_replay.py.
 
 use pagelayer_engine_protocol::types::EngineResult;
 use serde_json::Value;
 
-use crate::catalog::get_path;
+use crate::catalog::{get_items, get_path};
 use crate::duckdb::Connection;
 
 /// Whether every WAL entry of the DDL statement with this plan is of a listed kind.
@@ -24,7 +24,7 @@ pub fn replays_exactly(connection: &Connection, plan: &Value) -> EngineResult<bo
             return Ok(true);
         }
         "LOGICAL_CREATE_TABLE" | "LOGICAL_CREATE_VIEW" => {
-            let mut dependencies = info["dependencies"]["set"].as_array().into_iter().flatten();
+            let mut dependencies = get_items(&info["dependencies"]["set"]).iter();
             dependencies.all(|dependency| dependency["entry"]["type"] == "SCHEMA_ENTRY")
         }
         "LOGICAL_DROP" => is_relation("type"),
@@ -85,4 +85,48 @@ fn has_dependencies(connection: &Connection, path: &[&str]) -> EngineResult<bool
             AND system.main.lower(table_name) = system.main.lower($3)";
     let rows = connection.query_text(sql, &[catalog, schema, name])?;
     Ok(!rows.is_empty())
+}
+
+/// The types that DuckDB may store with `DICT_FSST`, which keeps NULL among the values.
+const STRING_TYPES: [&str; 6] = ["VARCHAR", "BLOB", "BIT", "BIGNUM", "GEOMETRY", "VARIANT"];
+
+/// Whether the in-place updates of this `UPDATE` or `MERGE` operator replay exactly.
+pub fn updates_replay_exactly(connection: &Connection, node: &Value) -> EngineResult<bool> {
+    let table = &node["table_info"];
+    let constraints = get_items(&table["constraints"]);
+    let stored_columns: Vec<_> = (get_items(&table["columns"]["columns"]).iter().enumerate())
+        .filter(|(_, column)| column["category"] != "GENERATED")
+        .collect();
+    let actions = (get_items(&node["actions"]).iter()).flat_map(|entry| get_items(&entry["value"]));
+    let updates_nullable_string = (actions.chain([node]))
+        .filter(|update| update["update_is_del_and_insert"] != true)
+        .flat_map(|update| get_items(&update["columns"]))
+        .filter_map(|index| stored_columns.get(index.as_u64()? as usize))
+        .any(|(index, column)| {
+            let is_not_null = |item: &Value| item["type"] == "NOT_NULL" && item["index"] == *index;
+            let type_text = column["type"].to_string();
+            STRING_TYPES.iter().any(|name| type_text.contains(name))
+                && (column["type"]["id"] != "VARCHAR" || !constraints.iter().any(is_not_null))
+        });
+    let has_keys =
+        (constraints.iter()).any(|item| item["type"] == "UNIQUE" || item["type"] == "FOREIGN_KEY");
+    Ok(!(updates_nullable_string && extends_row_groups(connection, &get_path(table), has_keys)?))
+}
+
+/// Whether a replay adds rows to a checkpointed row group of the table at `path`. It then loses an
+/// update from NULL to a string in the vector that has both kinds of rows (journal/wal-replay.md).
+pub fn extends_row_groups(
+    connection: &Connection,
+    path: &[&str],
+    has_keys: bool,
+) -> EngineResult<bool> {
+    // `DICT_FSST` exists from version 1.3. From 2.0 on, keys let DuckDB start a new row group.
+    let sql = format!(
+        "SELECT 1 FROM system.main.duckdb_indexes() WHERE database_name = $1
+            AND system.main.lower(schema_name) = system.main.lower($2)
+            AND system.main.lower(table_name) = system.main.lower($3)
+        UNION ALL SELECT 1 FROM system.main.duckdb_databases() WHERE database_name = $1
+            AND {has_keys} AND tags['storage_version'] BETWEEN 'v1.3' AND 'v2'"
+    );
+    Ok(path.len() != 3 || !connection.query_text(&sql, path)?.is_empty())
 }

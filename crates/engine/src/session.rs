@@ -107,6 +107,7 @@ impl Session {
             | Request::RewriteLastRows(..)
             | Request::CastBatch(..)
             | Request::ListTables
+            | Request::CheckFile
             | Request::Checkpoint => None,
             // Their statements decide.
             Request::Execute(_) | Request::ExecuteTrusted(_) => None,
@@ -254,6 +255,7 @@ impl Session {
                 })?
                 .map_or(Reply::Done, Reply::RowCount),
             Request::Checkpoint => self.checkpoint()?,
+            Request::CheckFile => self.database.file_check.run().map(|()| Reply::Done)?,
         };
         Ok((reply, streams))
     }

@@ -8,16 +8,13 @@ use serde_json::Value;
 use super::builtins::*;
 use super::references::{Reference, References, normalize_name};
 use super::{create_file_error, create_protected_error};
+pub use crate::catalog::get_items;
 use crate::catalog::{create_table_name, get_path, get_plan};
 use crate::duckdb::Connection;
 use crate::partition;
 
 pub fn get_text<'a>(value: &'a Value, key: &str) -> &'a str {
     value[key].as_str().unwrap_or_default()
-}
-
-pub fn get_items(value: &Value) -> &[Value] {
-    value.as_array().map_or(&[], Vec::as_slice)
 }
 
 /// The functions that the unbound expressions in `value` call.
@@ -151,6 +148,8 @@ impl<'a> Inspector<'a> {
         let only_inserts =
             operator == "INSERT" && matches!(get_text(node, "action_type"), "THROW" | "");
         self.add_change(only_inserts)?;
+        self.analysis.needs_checkpoint |=
+            !crate::replay::updates_replay_exactly(self.connection, node)?;
         let mut path = get_path(&node["table_info"]);
         self.add_written_table(&path)?;
         let constraints = &node["table_info"]["constraints"];

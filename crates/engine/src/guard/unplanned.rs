@@ -50,6 +50,20 @@ impl Inspector<'_> {
                 self.analysis.read_tables.push(table);
             }
         }
+        if self.analysis.kind == StatementKind::Modify {
+            for TableName {
+                catalog,
+                schema,
+                name,
+            } in &self.analysis.written_tables
+            {
+                self.analysis.needs_checkpoint |= crate::replay::extends_row_groups(
+                    self.connection,
+                    &[catalog, schema, name],
+                    true,
+                )?;
+            }
+        }
         self.analysis.reads_unknown_tables |= reached.calls_any(CATALOG_TABLE_FUNCTIONS);
         self.is_volatile |= reached.calls_any(VOLATILE_FUNCTIONS)
             || ["sample", "tablesample"].iter().any(|word| {

@@ -289,6 +289,10 @@ impl EngineConnection for ProcessConnection {
         }
     }
 
+    async fn check_file(&mut self) -> EngineResult<()> {
+        self.call(Request::CheckFile, &[]).await.map(drop)
+    }
+
     async fn roll_partitions(&mut self) -> EngineResult<u64> {
         self.call_for_count(Request::RollPartitions, &[]).await
     }

@@ -200,6 +200,11 @@ pub trait EngineConnection: Send + 'static {
     /// Runs CHECKPOINT. The connection must have no open transaction.
     async fn checkpoint(&mut self) -> EngineResult<CheckpointOutcome>;
 
+    /// Fails unless a new instance can open the database file. Nothing may commit meanwhile.
+    async fn check_file(&mut self) -> EngineResult<()> {
+        Ok(())
+    }
+
     /// Starts a new partition for each partitioned table whose newest is full, and returns their
     /// count. No other transaction that writes may be open.
     async fn roll_partitions(&mut self) -> EngineResult<u64> {

@@ -285,7 +285,7 @@ impl AdmissionTicket {
 
 fn create_exclusion_error(blocker: &OpenTransaction) -> SequencerError {
     SequencerError::Conflict(format!(
-        "this kind of DDL commits only while no other transaction is open, and one has been open for {:.1?}; its latest statement is: {}",
+        "this change needs a checkpoint, so it commits only while no other transaction is open, and one has been open for {:.1?}; its latest statement is: {}",
         blocker.started_at.elapsed(),
         blocker.description
     ))

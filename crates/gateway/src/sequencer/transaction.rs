@@ -400,7 +400,7 @@ async fn checkpoint_commit(state: &State, connection: &mut dyn EngineConnection)
     }
     metrics::counter!("pagelayer_gateway_checkpointed_commits_total").increment(1);
     match state.store.get_load().wal_bytes {
-        0 => Ok(()),
+        0 => Ok(connection.check_file().await?),
         wal_bytes => Err(SequencerError::OutcomeUnknown(format!(
             "the WAL still has {wal_bytes} bytes"
         ))),
