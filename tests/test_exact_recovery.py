@@ -68,6 +68,7 @@ def test_only_unlisted_changes_take_a_checkpoint(cluster):
         "CREATE TABLE IF NOT EXISTS keyed (id INT PRIMARY KEY DEFAULT nextval('ids'), note TEXT)",
         "CREATE TABLE indexed (id INT, note TEXT, mass INT); CREATE INDEX by_id ON indexed (id)",
         "UPDATE indexed SET note = 'x'",
+        "CREATE TABLE terms (length INTERVAL); UPDATE terms SET length = '30 days'",
     ]
     assert count_checkpointed_commits(cluster, *unlisted) == len(unlisted)
     listed = [

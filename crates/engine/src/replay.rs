@@ -98,16 +98,21 @@ pub fn updates_replay_exactly(connection: &Connection, node: &Value) -> EngineRe
         .filter(|(_, column)| column["category"] != "GENERATED")
         .collect();
     let actions = (get_items(&node["actions"]).iter()).flat_map(|entry| get_items(&entry["value"]));
-    let updates_nullable_string = (actions.chain([node]))
+    let updated_columns: Vec<_> = (actions.chain([node]))
         .filter(|update| update["update_is_del_and_insert"] != true)
         .flat_map(|update| get_items(&update["columns"]))
         .filter_map(|index| stored_columns.get(index.as_u64()? as usize))
-        .any(|(index, column)| {
-            let is_not_null = |item: &Value| item["type"] == "NOT_NULL" && item["index"] == *index;
-            let type_text = column["type"].to_string();
-            STRING_TYPES.iter().any(|name| type_text.contains(name))
-                && (column["type"]["id"] != "VARCHAR" || !constraints.iter().any(is_not_null))
-        });
+        .collect();
+    // A replay skips a value that equals the stored one, as '30 days' equals '1 month'.
+    if (updated_columns.iter()).any(|(_, column)| column["type"].to_string().contains("INTERVAL")) {
+        return Ok(false);
+    }
+    let updates_nullable_string = (updated_columns.iter()).any(|(index, column)| {
+        let is_not_null = |item: &Value| item["type"] == "NOT_NULL" && item["index"] == *index;
+        let type_text = column["type"].to_string();
+        STRING_TYPES.iter().any(|name| type_text.contains(name))
+            && (column["type"]["id"] != "VARCHAR" || !constraints.iter().any(is_not_null))
+    });
     let has_keys =
         (constraints.iter()).any(|item| item["type"] == "UNIQUE" || item["type"] == "FOREIGN_KEY");
     Ok(!(updates_nullable_string && extends_row_groups(connection, &get_path(table), has_keys)?))

@@ -1,0 +1,77 @@
+# What may be acknowledged on the WAL, and what a statement reads
+
+## Problem
+
+0.1.0 acknowledged every statement once its WAL was in the log. DuckDB's WAL stores an `ALTER` as its parsed
+form and runs it again, on a connection without the session's search path, time zone or variables. A failover
+then failed for good (`ALTER ... TYPE` to a named type) or changed acknowledged values (`DEFAULT uuid()`).
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| Refuse the known failures | Rejected on paper: it is the deny-list that caused the faults |
+| Run a whole seal after an unlisted commit | Not needed. A file record in the log is the whole difference of the files, so commit, checkpoint and one capture give a recovery without that WAL. No snapshot, Raft entry or new format is involved |
+| **Commit, checkpoint, open the file, capture** | Chosen. `capture_lock` keeps every other capture out meanwhile |
+
+The list is in `crates/engine/src/replay.rs`. 3,000 generated programs of five transactions, with up to 14
+statements each, replayed with equal catalogs, rows and row ids. They included tables with indexes, triggers,
+foreign keys and owned sequences. DDL on such tables is still unlisted, because `ALTER` binds their expressions
+again under another search path.
+
+A wrong start: the first 2,900 programs also showed no difference, but proved little. In DuckDB 2.0 a binder error
+aborts the transaction, so most transactions of several statements never committed. The test now drops the
+failing statement and runs the rest again. For the same reason any failed statement now fails an explicit
+transaction on the gateway.
+
+`CREATE ... IF NOT EXISTS` of an existing object and `DROP ... IF EXISTS` of a missing one write no entry. They are
+listed, since each job may run them at its start.
+
+## Two wrong guesses, both found by the differential test
+
+**"Row changes always replay exactly."** `ValidityColumnData::UpdateWithBase` asks the *last* segment of a vector
+whether NULL is stored among the values. If a replay has appended rows to a checkpointed `DICT_FSST` segment, an
+update from NULL to a string looks like no change and is dropped. A replay appends to a checkpointed row group if
+the table has an explicit index, which is unbound then, or a key in a file older than version 2.0.
+
+| Fix | Cost |
+| --- | --- |
+| Turn `DICT_FSST` off | Files of 0.1.0 keep their segments, so it fixes nothing for them |
+| `debug_force_update_to_del_and_insert` | Not tried. From the source: it moves rows, fails on referenced rows, and old formats never vacuum a keyed table |
+| Checkpoint only if the last checkpointed vector has a NULL | Not built. It needs that boundary for each table, across recoveries. It is the next step if the chosen rule costs too much |
+| **Checkpoint every in-place update of a nullable string column of such a table** | Chosen. Keyed tables without an explicit index, in files of version 2.0 or before 1.3, stay on the WAL |
+
+A replay also skips an update whose value *equals* the stored one, and may see another stored value than the
+statement did. `'30 days'` then comes back as `'1 month'`, so an in-place update of an `INTERVAL` column is
+checkpointed too. The same holds for the sign of a floating-point zero. That is left open: DuckDB itself ignores an
+update from 0.0 to -0.0, and a checkpoint for each update of a `DOUBLE` would end fast upserts.
+
+**"A checkpoint that succeeds can be opened."** A `COMMENT` on a table whose generated column calls a macro can
+record a dependency in an order that DuckDB cannot load. So each checkpointed commit is opened in a second
+instance before it is logged, and the guard refuses the known forms with a clear error.
+
+## Waiting for the other transactions
+
+Admission pauses only while every other transaction is younger than 750 ms, so a long one delays no other table.
+Transactions that wait for the committer's locks are cancelled and retried. Of two committers the younger gives
+way. After 5 s the commit fails and names the oldest transaction.
+
+## Sequences
+
+DuckDB logs a counter only with a commit, so a value that a rolled-back transaction had returned came again after
+a failover. Calling `nextval` on a second connection logs the counter, but makes a single writer count 1, 3, 5.
+`setval` to the current counter leaves no gap, but would undo a concurrent `nextval`. The gateway uses `setval`
+if it can exclude the other users of sequences within 100 ms, and `nextval` otherwise.
+
+## Reading a prefix
+
+The engine gets an append later than the log does. Applying the backlog before `BEGIN` was not enough: a later
+statement, or another table's later append, could commit before the snapshot. Blocking all commits for the whole
+apply would have been simplest. Instead the backlog is applied without a lock first. Then, under the order locks
+of the tables that are read, only the appends below those tables' newest commit are applied, which is usually
+none. `immediate_transaction_mode` makes `BEGIN` take the snapshot. The order locks replaced the apply locks, and
+also keep an insert from committing between a tail and its rewrite. Without them 11 of 600 simulation seeds
+failed; with them 0 of 1,500.
+
+A statement is planned again if the catalog changed between its plan and its snapshot, and is retried if it then
+uses more tables. A retried script first gets its settings and variables back, since a rollback keeps a `USE`.
