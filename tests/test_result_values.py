@@ -218,6 +218,8 @@ def test_json_parameters_hold_each_value(shared_cluster, reference, scalar_cases
     [
         ("2 = ?", "1.5", False),
         ("0 < ?", "1e-7", True),
+        ("2 < ?", "2.0000000000000004", True),
+        ("2::DOUBLE < ?", "2.0000000000000004", True),
         ("?::VARCHAR[]", r'["a\nb", "\u00e9", "NULL", null]', ["a\nb", "é", "NULL", None]),
         ("?::STRUCT(a VARCHAR, b INT[])", r'{"a": "\t\"", "b": [1]}', {"a": '\t"', "b": ["1"]}),
     ],

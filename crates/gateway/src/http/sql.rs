@@ -6,7 +6,7 @@ use arrow::array::{
     ArrayRef, BooleanArray, Decimal128Array, Float64Array, Int64Array, NullArray, RecordBatch,
     StringArray,
 };
-use arrow::datatypes::{Field, Schema};
+use arrow::datatypes::{DECIMAL128_MAX_PRECISION, Field, Fields, Schema};
 use arrow::error::ArrowError;
 use arrow::ipc::writer::StreamWriter;
 use axum::Extension;
@@ -51,7 +51,7 @@ pub(super) async fn execute_sql(
             .is_some_and(|value| value.contains(media_type))
     };
     let (sql, parameters) = if names_type(header::CONTENT_TYPE, JSON_TYPE) {
-        parse_json_request(&body)?
+        parse_json_request(&sequencer, &context, &body).await?
     } else {
         (body, Vec::new())
     };
@@ -79,7 +79,11 @@ pub(super) async fn execute_sql(
     Ok(response)
 }
 
-fn parse_json_request(body: &str) -> Result<(String, Vec<RecordBatch>), HttpError> {
+async fn parse_json_request(
+    sequencer: &Sequencer,
+    context: &RequestContext,
+    body: &str,
+) -> Result<(String, Vec<RecordBatch>), HttpError> {
     let request: JsonRequest = serde_json::from_str(body).map_err(|error| {
         HttpError::invalid(format!(
             r#"expected {{"sql": "...", "parameters": [...]}}: {error}"#
@@ -88,22 +92,49 @@ fn parse_json_request(body: &str) -> Result<(String, Vec<RecordBatch>), HttpErro
     if request.parameters.is_empty() {
         return Ok((request.sql, Vec::new()));
     }
+    let is_long_number = |text: &str| {
+        is_number(text)
+            && convert_number(text, MAX_EXACT_DIGIT_COUNT)
+                .data_type()
+                .is_string()
+    };
+    let mut parameter_fields = Fields::empty();
+    if (request.parameters.iter()).any(|raw_value| is_long_number(raw_value.get())) {
+        let description = sequencer.describe(context, &request.sql).await?;
+        parameter_fields = description.parameter_schema.fields().clone();
+    }
     let (fields, columns): (Vec<_>, Vec<_>) = (request.parameters.iter().enumerate())
-        .map(|(index, raw_value)| convert_parameter(index, raw_value.get()))
+        .map(|(index, raw_value)| {
+            // Text would be rounded to such a type before a comparison.
+            let is_exact_type = parameter_fields.get(index).is_some_and(|field| {
+                field.data_type().is_numeric() && !field.data_type().is_floating()
+            });
+            let max_digit_count = match is_exact_type {
+                true => DECIMAL128_MAX_PRECISION.into(),
+                false => MAX_EXACT_DIGIT_COUNT,
+            };
+            convert_parameter(index, raw_value.get(), max_digit_count)
+        })
         .collect::<Result<_, _>>()?;
     let batch = RecordBatch::try_new(Arc::new(Schema::new(fields)), columns);
     Ok((request.sql, vec![batch.map_err(HttpError::invalid)?]))
 }
 
-fn convert_parameter(index: usize, json_text: &str) -> Result<(Field, ArrayRef), HttpError> {
+fn is_number(json_text: &str) -> bool {
+    json_text.starts_with(|first: char| first == '-' || first.is_ascii_digit())
+}
+
+fn convert_parameter(
+    index: usize,
+    json_text: &str,
+    max_digit_count: usize,
+) -> Result<(Field, ArrayRef), HttpError> {
     let value = serde_json::from_str(json_text)
         .map_err(|error| HttpError::invalid(format!("parameter {}: {error}", index + 1)));
     let is_nested = json_text.starts_with(['[', '{']);
     let column: ArrayRef = match value {
         _ if is_nested => Arc::new(StringArray::from(vec![json_text])),
-        _ if json_text.starts_with(|first: char| first == '-' || first.is_ascii_digit()) => {
-            convert_number(json_text)
-        }
+        _ if is_number(json_text) => convert_number(json_text, max_digit_count),
         Ok(Value::Bool(value)) => Arc::new(BooleanArray::from(vec![value])),
         Ok(Value::String(text)) => Arc::new(StringArray::from(vec![text])),
         Ok(_) => Arc::new(NullArray::new(1)),
@@ -118,15 +149,15 @@ fn convert_parameter(index: usize, json_text: &str) -> Result<(Field, ArrayRef),
     Ok((field, column))
 }
 
-/// Gives a number the type of the same SQL literal. A longer number stays text, which DuckDB casts
-/// to the parameter's type without an intermediate rounding.
-fn convert_number(text: &str) -> ArrayRef {
+/// Gives a number the type of the same SQL literal. One of more than `max_digit_count` digits stays
+/// text, which DuckDB casts to the parameter's type without an intermediate rounding.
+fn convert_number(text: &str, max_digit_count: usize) -> ArrayRef {
     if let Ok(integer) = text.parse::<i64>() {
         return Arc::new(Int64Array::from(vec![integer]));
     }
     let mantissa = text.split(['e', 'E']).next().unwrap_or(text);
     let digit_count = mantissa.bytes().filter(u8::is_ascii_digit).count();
-    if digit_count <= MAX_EXACT_DIGIT_COUNT {
+    if digit_count <= max_digit_count {
         if let Some((integer, fraction)) = text.split_once('.')
             && let Ok(digits) = format!("{integer}{fraction}").parse::<i128>()
             && let Ok(decimal) = Decimal128Array::from(vec![digits])
@@ -134,7 +165,9 @@ fn convert_number(text: &str) -> ArrayRef {
         {
             return Arc::new(decimal);
         }
-        if let Some(double) = text.parse::<f64>().ok().filter(|value| value.is_finite()) {
+        if let Some(double) = text.parse::<f64>().ok().filter(|value| value.is_finite())
+            && text.contains(['e', 'E'])
+        {
             return Arc::new(Float64Array::from(vec![double]));
         }
     }
