@@ -33,7 +33,7 @@ What the figures showed:
 
 ## Later comparisons
 
-Each line is three alternated runs of 90 s on an otherwise idle 32-core VM. docs/benchmarks.md has those of 61f7d4b.
+Each line is three alternated runs of 90 s on an otherwise idle 32-core VM. measurements-0.1.0.md has those of 61f7d4b.
 
 | Commit | Refresh p99, ms: baseline; commit | Ratio to the floor | Acknowledgment-to-visible p99, s |
 | --- | --- | --- | --- |

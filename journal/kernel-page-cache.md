@@ -24,7 +24,7 @@ A cached scan of 1 GB on 8 cores took 0.97 to 1.05 times a local file with `recy
 
 ## Dashboards on small hosts
 
-`python -m bench.reads.kernel_cache`; docs/benchmarks.md has the table. Recent-window p99 as a share of `off`'s, three runs:
+`python -m bench.reads.kernel_cache`; measurements-0.1.0.md has the table. Recent-window p99 as a share of `off`'s, three runs:
 
 | Cores | `recycled` | `per-snapshot` |
 | --- | --- | --- |

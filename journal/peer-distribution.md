@@ -8,7 +8,7 @@ each seal, from nodes that send 110 to 250 MB/s.
 ## Strategies
 
 `python -m bench.reads.herd`, with all mounts on one 32-core AMD EPYC VM. These are the first version's figures;
-docs/benchmarks.md has the current table.
+measurements-0.1.0.md has the current table.
 
 | Strategy | Outcome at 300 mounts |
 | --- | --- |

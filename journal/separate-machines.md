@@ -1,6 +1,6 @@
 # Bottlenecks on separate machines, in the order found
 
-docs/benchmarks.md has the resulting figures. The short commit names below were those of main at the time.
+measurements-0.1.0.md has the resulting figures. The short commit names below were those of main at the time.
 
 1. **Checkpoints of 4 to 7 s** (28723a6, 6 storage nodes). DuckDB vacuums 120 tables one at a time. After appends merged
    their own tails (checkpoints-and-vacuum.md) they took 1.4 to 2.8 s. Wrong guess: that the engine's WAL was uploaded

@@ -1,4 +1,4 @@
-//! Orders the writes of one gateway term. docs/writing.md describes the behavior.
+//! Orders the writes of one gateway term. docs/internals/write-path.md explains it.
 //!
 //! - I4: a write's commit sequence is the log position of the record that commits it, and it is
 //!   acknowledged when the log is durable up to there. A snapshot holds exactly a prefix (`seal`),
