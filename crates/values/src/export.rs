@@ -17,6 +17,9 @@ use crate::{create_column_error, map_child_arrays, map_child_fields};
 /// TIMETZ stores this number minus its UTC offset.
 const MAX_OFFSET_SECONDS: i64 = 16 * 3600 - 1;
 
+/// The field metadata from which the Python package restores a converted type.
+const TYPE_KEY: &str = "pagelayer:duckdb_type";
+
 /// The DuckDB types that the lossless export marks as extension types.
 #[derive(Clone, Copy)]
 enum Extension {
@@ -49,6 +52,20 @@ impl Extension {
                 }
             }
             _ => return None,
+        })
+    }
+
+    /// The DuckDB type, if the target type does not imply it.
+    fn get_hidden_type_name(self) -> Option<&'static str> {
+        Some(match self {
+            Self::Boolean => return None,
+            Self::Json => "JSON",
+            Self::Uuid => "UUID",
+            Self::HugeInt => "HUGEINT",
+            Self::UnsignedHugeInt => "UHUGEINT",
+            Self::TimeTz => "TIMETZ",
+            Self::Bit => "BIT",
+            Self::BigNum => "BIGNUM",
         })
     }
 
@@ -107,11 +124,14 @@ pub fn convert_batch(batch: &RecordBatch, target: SchemaRef) -> Result<RecordBat
 
 fn convert_field(field: &Field) -> Field {
     match Extension::from_field(field) {
-        Some(extension) => Field::new(
-            field.name(),
-            extension.get_target_type(),
-            field.is_nullable(),
-        ),
+        Some(extension) => {
+            let data_type = extension.get_target_type();
+            let mut target = Field::new(field.name(), data_type, field.is_nullable());
+            if let Some(name) = extension.get_hidden_type_name() {
+                (target.metadata_mut()).insert(TYPE_KEY.to_owned(), name.to_owned());
+            }
+            target
+        }
         None => (field.clone()).with_data_type(map_child_fields(field.data_type(), convert_field)),
     }
 }

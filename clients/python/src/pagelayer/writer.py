@@ -68,7 +68,7 @@ class SessionLostError(Exception):
             f"the session lost its settings and temporary objects, and the call {effect}: "
             f"call close(), and create them again ({cause})"
         )
-        self.is_outcome_unknown = is_outcome_unknown
+        self.cause, self.is_outcome_unknown = cause, is_outcome_unknown
         self.idempotency_key: str | None = None
 
 
@@ -176,9 +176,7 @@ class Writer:
         schema = schema or schema_name
 
         def send_stream(cursor: flight_sql.Cursor) -> None:
-            first_timeout = INGEST_TIMEOUT_SECONDS + size_bytes / SLOW_INGEST_BYTES_PER_SECOND
-            timeout = min(first_timeout * 2**self._timeout_count, self._call_timeout_seconds)
-            cursor.adbc_statement.set_options(**{f"{TIMEOUT_OPTION_PREFIX}update": str(timeout)})
+            self._set_ingest_timeout(cursor, size_bytes)
             cursor.adbc_ingest(
                 table, open_stream(), mode, catalog_name=catalog, db_schema_name=schema
             )
@@ -281,6 +279,11 @@ class Writer:
                 timeout_option = {f"{TIMEOUT_OPTION_PREFIX}update": str(CLOSE_TIMEOUT_SECONDS)}
                 connection.adbc_connection.set_options(**timeout_option)
                 connection.close()
+
+    def _set_ingest_timeout(self, cursor: flight_sql.Cursor, size_bytes: int) -> None:
+        first_timeout = INGEST_TIMEOUT_SECONDS + size_bytes / SLOW_INGEST_BYTES_PER_SECOND
+        timeout = min(first_timeout * 2**self._timeout_count, self._call_timeout_seconds)
+        cursor.adbc_statement.set_options(**{f"{TIMEOUT_OPTION_PREFIX}update": str(timeout)})
 
     def _is_in_transaction(self) -> bool:
         return (

@@ -8,6 +8,7 @@
 
 mod activity;
 mod administration;
+mod discovery;
 mod gateways;
 mod leases;
 mod maintenance;

@@ -60,6 +60,7 @@ pub fn add_routes(router: &mut Router, service: &Arc<Service>) {
         AcquireGateway => acquire_gateway,
         RenewGateway => renew_gateway,
         GetActiveGateway => get_active_gateway,
+        ListGateways => list_gateways,
         GetRecoveryState => get_recovery_state,
         ListLogs => list_logs,
         GetSnapshot => get_snapshot,

@@ -94,6 +94,14 @@ pub struct GetActiveGateway {
 }
 define_metadata_request!(GetActiveGateway => Option<GatewayInfo>, "get_active_gateway", Reader);
 
+/// The gateways of a database, the active one first. clients/python encodes this request and decodes
+/// its reply by hand, so neither may change.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListGateways {
+    pub database_name: String,
+}
+define_metadata_request!(ListGateways => Vec<GatewayInfo>, "list_gateways", Reader);
+
 /// What a gateway would recover from now. Only a hint: a takeover relies on its [`GatewayGrant`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RecoveryState {

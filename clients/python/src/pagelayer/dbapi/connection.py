@@ -1,0 +1,324 @@
+"""The object that `pagelayer.connect` returns."""
+
+import contextlib
+import functools
+import os
+import sys
+import tempfile
+import types
+import weakref
+from collections.abc import Callable, Iterable, Iterator, Mapping
+from typing import Any, Self
+
+import duckdb
+from duckdb import StatementType
+
+from pagelayer.dbapi.errors import create_unsupported_error
+from pagelayer.dbapi.executor import Executor, Query
+from pagelayer.dbapi.local import LocalInstance, check_setting_is_local
+from pagelayer.dbapi.relation import Relation, quote_table_name
+from pagelayer.dbapi.request import Request, convert_parameters, create_request
+from pagelayer.dbapi.results import Result
+from pagelayer.dbapi.router import Router
+from pagelayer.dbapi.session import Phase, Session
+from pagelayer.dbapi.syntax import WRITE_WORDS
+from pagelayer.dbapi.visibility import wait_for_snapshot
+from pagelayer.discovery import ClusterConfig, Gateway, list_gateways, load_config
+
+FETCH_METHODS = {
+    *("df", "fetch_df", "fetch_df_chunk", "fetchall", "fetchdf", "fetchmany", "fetchnumpy"),
+    *("fetchone", "tf", "to_arrow_reader", "to_arrow_table", "torch"),
+}
+LOCAL_RELATION_METHODS = {
+    *("from_arrow", "from_csv_auto", "from_df", "from_parquet", "read_csv", "read_json"),
+    *("read_parquet", "values"),
+}
+LOCAL_METHODS = {
+    *("array_type", "decimal_type", "dtype", "extract_statements", "filesystem_is_registered"),
+    *("install_extension", "list_filesystems", "list_type", "map_type", "register_filesystem"),
+    *("row_type", "sqltype", "string_type", "struct_type", "type", "union_type"),
+    "unregister_filesystem",
+}
+# Other statements run at once in `sql`, because they cannot be a subquery or must not repeat.
+LAZY_VERBS = ("select", "from", "values", "(")
+
+
+def connect(
+    config_file: str | os.PathLike[str], *, config: Mapping[str, Any] | None = None
+) -> "Connection":
+    """Connects to the database of `config_file`, such as writer.toml.
+
+    `config` holds settings of the local DuckDB instance, such as `threads` and `memory_limit`.
+    """
+    for name in config or {}:
+        check_setting_is_local(name)
+    cluster = load_config(config_file)
+    gateways = list_gateways(cluster)
+    with contextlib.ExitStack() as stack:
+        spill_directory = stack.enter_context(tempfile.TemporaryDirectory(prefix="pagelayer-"))
+        root = duckdb.connect(config={"temp_directory": spill_directory, **(config or {})})
+        instance = LocalInstance(stack.enter_context(root), cluster.database)
+        connection = Connection(cluster, gateways, instance)
+        # A cursor keeps the instance open after its connection has been dropped.
+        connection._close_instance = weakref.finalize(instance, stack.pop_all().close)
+    return connection
+
+
+class Connection:
+    """Behaves as a `duckdb.DuckDBPyConnection`. Use one, or one `cursor()`, for each thread."""
+
+    def __init__(
+        self, cluster: ClusterConfig, gateways: list[Gateway], instance: LocalInstance
+    ) -> None:
+        self._cluster, self._gateways, self._instance = cluster, gateways, instance
+        self._session = Session(cluster, gateways, instance.time_zone)
+        self._router = Router(instance, self._session)
+        self._executor = Executor(self._router)
+        self._outlines = instance.root.cursor()
+        self._result: Result | None = None
+        # After `executemany`.
+        self._total_row_count: int | None = None
+        self._close_instance: Callable[[], object] = lambda: None
+        self._cursors = weakref.WeakSet[Connection]()
+        # A dropped connection must not keep its transaction's locks until they time out.
+        self._close_session = weakref.finalize(self, close_session, self._session, os.getpid())
+
+    @property  # type: ignore[misc]
+    def __class__(self) -> type:
+        """Libraries such as dlt accept a connection only if it passes `isinstance`."""
+        return duckdb.DuckDBPyConnection
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        """Rolls back an open transaction, and closes the cursors too."""
+        for cursor in list(self._cursors):
+            cursor.close()
+        self._close_session()
+        self._result = None
+        self._router.local.close()
+        self._outlines.close()
+        self._close_instance()
+
+    def cursor(self) -> "Connection":
+        """Another connection, with its own transactions, settings and temporary objects."""
+        self._check_open()
+        cursor = Connection(self._cluster, self._gateways, self._instance)
+        self._cursors.add(cursor)
+        return cursor
+
+    duplicate = cursor
+
+    def execute(self, query: str | duckdb.Statement, parameters: Any = None) -> Self:
+        return self._execute(query, parameters, sys._getframe(1))
+
+    def executemany(self, query: str | duckdb.Statement, parameters: Any = None) -> Self:
+        frame = sys._getframe(1)
+        rows = list(parameters) if isinstance(parameters, Iterable) else []
+        if not rows:
+            raise duckdb.InvalidInputException(
+                "Invalid Input Error: executemany requires a non-empty list of parameter sets"
+            )
+        self._discard_result()
+        with self._guard_call() as executor:
+            statement = self._run_leading_statements(query, frame)
+            if statement is None:
+                return self
+            value_rows = [convert_parameters(statement, row) for row in rows]
+            request = executor.resolve_names(create_request(statement, rows[0]), frame)
+            # The last row runs alone, because its result is the call's.
+            row_count = None
+            if len(rows) > 2:
+                batch = [{**request.values, **values} for values in value_rows[:-1]]
+                row_count = executor.run_batch(request, batch)
+            for row in rows if row_count is None else rows[-1:]:
+                request = create_request(statement, row)
+                self._result = executor.run_statement(statement.type, request, frame)
+                row_count = (row_count or 0) + self._result.rowcount
+            self._total_row_count = max(row_count or 0, -1)
+        return self
+
+    def sql(self, query: str, *, alias: str = "", params: Any = None) -> Relation | None:
+        """A query gives a relation that runs when it is read. Any other statement runs now."""
+        frame = sys._getframe(1)
+        with self._guard_call() as executor:
+            statement = self._run_leading_statements(query, frame)
+            if statement is None:
+                return None
+            request = create_request(statement, params)
+            syntax = self._instance.analyze(request.sql)
+            is_query = statement.type == StatementType.SELECT and not syntax.has_nested_write
+            if is_query and syntax.verb in LAZY_VERBS:
+                request = executor.resolve_names(request, frame)
+                relation = Relation.from_request(self, request, *executor.describe_query(request))
+            elif is_query or syntax.verb in ("pivot", "call", "explain"):
+                rows = self._router.evaluate(executor.resolve_names(request, frame))
+                relation = Relation.from_local(self, rows.materialize())
+            else:
+                result = executor.run_statement(statement.type, request, frame)
+                has_rows = syntax.verb in ("pragma", "select", "from", *WRITE_WORDS)
+                if not (has_rows or result.rowcount >= 0):
+                    result.fetchall()
+                    return None
+                relation = Relation.from_local(self, self._router.convert_to_relation(result))
+        return relation.set_alias(alias) if alias else relation
+
+    query = from_query = sql
+
+    def table(self, table_name: str) -> Relation:
+        quoted_name = quote_table_name(table_name)
+        with self._guard_call() as executor:
+            request = executor.resolve_names(Request(f"FROM {quoted_name}"), sys._getframe(1))
+            relation = Relation.from_request(self, request, *executor.describe_query(request))
+        named_relation: Relation = relation.set_alias(table_name.rpartition(".")[2].strip('"'))
+        named_relation._table_name = quoted_name
+        return named_relation
+
+    view = table
+
+    def append(self, table_name: str, df: Any, *, by_name: bool = False) -> Self:
+        sql = (
+            f"INSERT INTO {quote_table_name(table_name)} {'BY NAME' * by_name} FROM pagelayer_rows"
+        )
+        with self._guard_call():
+            self._router.run(Request(sql, objects={"pagelayer_rows": df})).fetchall()
+        return self
+
+    def register(self, view_name: str, python_object: Any) -> Self:
+        self._check_open()
+        if not isinstance(python_object, Query):
+            # DuckDB refuses an object that it cannot scan.
+            self._router.local.register("pagelayer_check", python_object)
+            self._router.local.unregister("pagelayer_check")
+        self._executor.registered_objects[view_name.lower()] = python_object
+        return self
+
+    def unregister(self, view_name: str) -> Self:
+        self._check_open()
+        self._executor.registered_objects.pop(view_name.lower(), None)
+        return self
+
+    def create_function(self, name: str, *arguments: Any, **options: Any) -> Self:
+        self._router.local.create_function(name, *arguments, **options)
+        self._instance.function_names.add(name.lower())
+        return self
+
+    def remove_function(self, name: str) -> Self:
+        self._router.local.remove_function(name)
+        self._instance.function_names.discard(name.lower())
+        self._instance.reload_catalog()
+        return self
+
+    def load_extension(self, extension: str) -> None:
+        self._router.local.load_extension(extension)
+        self._instance.reload_catalog()
+
+    def begin(self) -> Self:
+        return self.execute("BEGIN")
+
+    def commit(self) -> Self:
+        self._check_open()
+        return self if self._session.phase is Phase.AUTOCOMMIT else self.execute("COMMIT")
+
+    def rollback(self) -> Self:
+        return self.execute("ROLLBACK")
+
+    def checkpoint(self) -> Self:
+        return self.execute("CHECKPOINT")
+
+    def interrupt(self) -> None:
+        self._session.interrupt()
+        self._router.local.interrupt()
+
+    def complete(self) -> None:
+        self._discard_result()
+
+    abort = complete
+
+    def wait_for_readers(self, timeout_seconds: float = 60) -> int:
+        """Returns the id of a published snapshot that holds every write committed so far."""
+        self._check_open()
+        return wait_for_snapshot(self._cluster, self._gateways, timeout_seconds)
+
+    @property
+    def description(self) -> Any:
+        return None if self._result is None else self._result.description
+
+    @property
+    def rowcount(self) -> int:
+        if self._total_row_count is not None:
+            return self._total_row_count
+        return -1 if self._result is None else self._result.rowcount
+
+    def __getattr__(self, name: str) -> Any:
+        if name in FETCH_METHODS:
+            self._check_open()
+            # Without a result, the local connection gives DuckDB's error.
+            return getattr(self._outlines if self._result is None else self._result, name)
+        if name in LOCAL_METHODS:
+            return getattr(self._router.local, name)
+        if name in LOCAL_RELATION_METHODS:
+            return functools.partial(self._create_local_relation, name)
+        is_known = not name.startswith("_") and hasattr(duckdb.DuckDBPyConnection, name)
+        reason = "is not available on a pagelayer connection" if is_known else "does not exist"
+        raise AttributeError(f"the attribute {name} {reason}")
+
+    def _create_local_relation(self, name: str, /, *arguments: Any, **options: Any) -> Relation:
+        return Relation.from_local(self, getattr(self._router.local, name)(*arguments, **options))
+
+    def _execute(self, query: Any, parameters: Any, frame: types.FrameType) -> Self:
+        self._discard_result()
+        with self._guard_call(checks_session=False) as executor:
+            if statement := self._run_leading_statements(query, frame):
+                request = create_request(statement, parameters)
+                self._result = executor.run_statement(statement.type, request, frame)
+        return self
+
+    def _run_leading_statements(
+        self, query: Any, frame: types.FrameType
+    ) -> duckdb.Statement | None:
+        """Returns the last statement of the script, which has not run."""
+        is_parsed = isinstance(query, duckdb.Statement)
+        statements = [query] if is_parsed else self._instance.split_script(query)
+        if any(statement.named_parameters for statement in statements[:-1]):
+            raise create_unsupported_error(
+                "Prepared parameters are only supported for the last statement"
+            )
+        for statement in statements[:-1]:
+            self._executor.run_statement(statement.type, Request(statement.query), frame).fetchall()
+        return statements[-1] if statements else None
+
+    def _discard_result(self) -> None:
+        result, self._result, self._total_row_count = self._result, None, None
+        if result is self._router.local:
+            self._router.local.execute("")
+
+    def _check_open(self) -> None:
+        if not self._close_session.alive:
+            raise duckdb.ConnectionException("Connection Error: Connection already closed!")
+
+    @contextlib.contextmanager
+    def _guard_call(self, checks_session: bool = True) -> Iterator[Executor]:
+        """As in DuckDB, any failed statement fails its transaction."""
+        self._check_open()
+        if checks_session:
+            self._session.check_usable()
+        self._router.release_objects()
+        try:
+            yield self._executor
+        except duckdb.ResourceInUseException:
+            raise
+        except BaseException:
+            self._executor.fail_transaction()
+            raise
+
+
+def close_session(session: Session, process_id: int) -> None:
+    # A forked child must not end its parent's session.
+    if os.getpid() == process_id:
+        session.rollback()
+        session.close()

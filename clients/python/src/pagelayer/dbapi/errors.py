@@ -1,0 +1,67 @@
+"""DuckDB's exception classes for the gateway's errors."""
+
+import re
+
+import adbc_driver_flightsql.dbapi as flight_sql
+import duckdb
+
+from pagelayer.writer import OutcomeUnknownError, SessionLostError, parse_grpc_code
+
+CLASSES_BY_PREFIX: dict[str, type[duckdb.Error]] = {
+    "Binder": duckdb.BinderException,
+    "Catalog": duckdb.CatalogException,
+    "Constraint": duckdb.ConstraintException,
+    "Conversion": duckdb.ConversionException,
+    "Dependency": duckdb.DependencyException,
+    "INTERNAL": duckdb.InternalException,
+    "IO": duckdb.IOException,
+    "Invalid Input": duckdb.InvalidInputException,
+    "Invalid type": duckdb.InvalidTypeException,
+    "Mismatch Type": duckdb.TypeMismatchException,
+    "Not implemented": duckdb.NotImplementedException,
+    "Out of Memory": duckdb.OutOfMemoryException,
+    "Out of Range": duckdb.OutOfRangeException,
+    "Parser": duckdb.ParserException,
+    "Permission": duckdb.PermissionException,
+    "Sequence": duckdb.SequenceException,
+    "Serialization": duckdb.SerializationException,
+    "Syntax": duckdb.SyntaxException,
+    "TransactionContext": duckdb.TransactionException,
+}
+CLASSES_BY_CODE: dict[str | None, type[duckdb.Error]] = {
+    "Aborted": duckdb.TransactionException,
+    "Canceled": duckdb.InterruptException,
+    "InvalidArgument": duckdb.InvalidInputException,
+    "PermissionDenied": duckdb.PermissionException,
+    "ResourceExhausted": duckdb.OperationalError,
+    "Unauthenticated": duckdb.PermissionException,
+}
+DRIVER_MESSAGE = re.compile(r"\[FlightSQL\] (.*) \([A-Za-z]+; ", re.DOTALL)
+
+
+class ConnectionOutcomeUnknownError(OutcomeUnknownError, duckdb.ConnectionException):
+    """No gateway answered in time, so the statement or commit may have taken effect."""
+
+
+class ConnectionSessionLostError(SessionLostError, duckdb.ConnectionException):
+    """The connection has lost its settings and temporary objects, and stays unusable."""
+
+
+def convert_error(error: flight_sql.Error | OutcomeUnknownError | SessionLostError) -> duckdb.Error:
+    if isinstance(error, OutcomeUnknownError):
+        return ConnectionOutcomeUnknownError(str(error), error.idempotency_key)
+    if isinstance(error, SessionLostError):
+        return ConnectionSessionLostError(error.cause, error.is_outcome_unknown)
+    match = DRIVER_MESSAGE.search(str(error))
+    message = match[1] if match else str(error)
+    error_class = CLASSES_BY_PREFIX.get(message.partition(" Error: ")[0])
+    default_class = CLASSES_BY_CODE.get(parse_grpc_code(error), duckdb.ConnectionException)
+    return (error_class or default_class)(message)
+
+
+def create_unsupported_error(reason: str) -> duckdb.Error:
+    return duckdb.NotImplementedException(f"Not implemented Error: {reason}")
+
+
+def create_transaction_error(reason: str) -> duckdb.Error:
+    return duckdb.TransactionException(f"TransactionContext Error: {reason}")

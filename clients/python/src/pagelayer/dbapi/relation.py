@@ -1,0 +1,187 @@
+"""DuckDB's relational interface over a query that may run on the gateway.
+
+A local DuckDB relation over an empty placeholder with the query's columns checks each call and
+writes its SQL. The placeholder's text is replaced by the query's when the relation runs.
+"""
+
+import functools
+import uuid
+from collections.abc import Mapping
+from typing import TYPE_CHECKING, Any
+
+import duckdb
+
+from pagelayer.dbapi.errors import create_unsupported_error
+from pagelayer.dbapi.executor import Query
+from pagelayer.dbapi.request import Request
+from pagelayer.dbapi.tokens import Tokens, quote_identifier
+from pagelayer.names import parse_table_name
+
+if TYPE_CHECKING:
+    from pagelayer.dbapi.connection import Connection
+
+# The methods that need the rows.
+FETCH_METHODS = {
+    *("arrow", "df", "fetch_arrow_reader", "fetch_arrow_table", "fetch_record_batch", "fetchall"),
+    *("fetchdf", "fetchnumpy", "iter_rows", "map", "materialize", "pl", "preview", "show", "tf"),
+    *("to_arrow_reader", "to_arrow_table", "to_csv", "to_df", "to_dicts", "to_parquet", "torch"),
+    *("write_csv", "write_parquet"),
+}
+
+
+class Relation(Query):
+    """Like a DuckDB relation, it runs its query each time that it is read."""
+
+    def __init__(
+        self,
+        connection: "Connection",
+        outline: Any,
+        queries: Mapping[str, Request],
+        table_name: str | None = None,
+    ) -> None:
+        """`queries` maps the text of each placeholder in the relation `outline` to its query."""
+        self._connection, self._outline, self._queries = connection, outline, queries
+        self._table_name = table_name
+
+    @classmethod
+    def from_request(
+        cls, connection: "Connection", request: Request, names: list[str], types: list[str]
+    ) -> "Relation":
+        marker = uuid.uuid4().hex
+        columns = ", ".join(
+            f"CAST(NULL AS {type_name}) AS {quote_identifier(name)}"
+            for name, type_name in zip(names, types, strict=True)
+        )
+        placeholder = f"SELECT {columns} WHERE '{marker}' IS NULL"
+        new_names = {name: f"p{marker}_{name}" for name in request.values}
+        sql = request.rename_parameters({old: f"${new}" for old, new in new_names.items()})
+        values = {new: request.values[old] for old, new in new_names.items()}
+        query = Request(Tokens(sql).get_text(0), values, request.objects, request.file_paths)
+        return cls(connection, connection._outlines.sql(placeholder), {placeholder: query})
+
+    @classmethod
+    def from_local(cls, connection: "Connection", relation: duckdb.DuckDBPyRelation) -> "Relation":
+        name = f"pagelayer_scan_{id(relation):x}"
+        request = Request(f"FROM {name}", objects={name: relation})
+        return cls.from_request(
+            connection, request, relation.columns, list(map(str, relation.types))
+        )
+
+    def get_request(self) -> Request:
+        sql = self._outline.sql_query()
+        for placeholder, query in self._queries.items():
+            sql = sql.replace(placeholder, query.sql)
+        return Request(sql).include(*self._queries.values())
+
+    def sql_query(self) -> str:
+        return self.get_request().sql
+
+    def create(self, table_name: str) -> None:
+        self._write(f"CREATE TABLE {quote_table_name(table_name)} AS")
+
+    def insert_into(self, table_name: str) -> None:
+        self._write(f"INSERT INTO {quote_table_name(table_name)}")
+
+    def create_view(self, view_name: str, replace: bool = True) -> "Relation":
+        request = self.get_request()
+        if request.objects or request.values:
+            self._connection.register(view_name, self)
+        else:
+            self._write(f"CREATE {'OR REPLACE ' * replace}VIEW {quote_identifier(view_name)} AS")
+        return self
+
+    def insert(self, values: Any) -> None:
+        if self._table_name is None:
+            raise duckdb.InvalidInputException(
+                "Invalid Input Error: 'insert' can only be used on a table relation"
+            )
+        row = list(values) if isinstance(values, list | tuple) else [values]
+        markers = ", ".join("?" * len(row))
+        self._connection.sql(f"INSERT INTO {self._table_name} VALUES ({markers})", params=row)
+
+    def query(self, virtual_table_name: str, sql_query: str) -> "Relation | None":
+        objects = self._connection._executor.registered_objects
+        previous_objects = dict(objects)
+        objects[virtual_table_name.lower()] = self
+        try:
+            return self._connection.sql(sql_query)
+        finally:
+            objects.clear()
+            objects.update(previous_objects)
+
+    def update(self, *_: Any, **__: Any) -> None:
+        raise create_unsupported_error("Relation.update: use an UPDATE statement")
+
+    def explain(self, type: str = "standard") -> str:
+        request = self.get_request()
+        prefix = "EXPLAIN ANALYZE" if type == "analyze" else "EXPLAIN"
+        with self._connection._guard_call() as executor:
+            result = executor.router.run(request.replace_sql(f"{prefix} {request.sql}"))
+            return "\n".join(row[1] for row in result.fetchall())
+
+    to_table = create
+    to_view = create_view
+
+    @property
+    def shape(self) -> tuple[int, int]:
+        return len(self), len(self.columns)
+
+    def __len__(self) -> int:
+        return int(self.count("*").fetchall()[0][0])
+
+    def __contains__(self, name: str) -> bool:
+        return name in self._outline
+
+    def __getitem__(self, name: str) -> Any:
+        return self._derive(self._outline.__getitem__, name)
+
+    def __repr__(self) -> str:
+        return str(self._fetch("__str__"))
+
+    def __arrow_c_stream__(self, requested_schema: object = None) -> Any:
+        return self._fetch("to_arrow_table").__arrow_c_stream__(requested_schema)
+
+    def __getattr__(self, name: str) -> Any:
+        if name.startswith("_"):
+            raise AttributeError(name)
+        if name in FETCH_METHODS:
+            return functools.partial(self._fetch, name)
+        value = getattr(self._outline, name)
+        if isinstance(value, duckdb.DuckDBPyRelation):
+            return Relation(self._connection, value, self._queries)
+        return functools.partial(self._derive, value) if callable(value) else value
+
+    def _derive(self, method: Any, /, *arguments: Any, **options: Any) -> Any:
+        queries = dict(self._queries)
+
+        def get_outline(value: Any) -> Any:
+            if not isinstance(value, Relation):
+                return value
+            queries.update(value._queries)
+            return value._outline
+
+        result = method(
+            *map(get_outline, arguments),
+            **{name: get_outline(value) for name, value in options.items()},
+        )
+        is_derived = type(result).__name__ in ("DuckDBPyRelation", "GroupedRelation")
+        return Relation(self._connection, result, queries) if is_derived else result
+
+    def _fetch(self, method_name: str, /, *arguments: Any, **options: Any) -> Any:
+        with self._connection._guard_call() as executor:
+            relation = executor.router.evaluate(self.get_request())
+            if method_name in ("map", "iter_rows") or options.get("lazy"):
+                # These read later, when the relation's inputs may have been released.
+                relation = relation.materialize()
+            result = getattr(relation, method_name)(*arguments, **options)
+        is_relation = isinstance(result, duckdb.DuckDBPyRelation)
+        return Relation.from_local(self._connection, result) if is_relation else result
+
+    def _write(self, prefix: str) -> None:
+        request = self.get_request()
+        with self._connection._guard_call() as executor:
+            executor.router.run(request.replace_sql(f"{prefix} {request.sql}")).fetchall()
+
+
+def quote_table_name(table_name: str) -> str:
+    return quote_identifier(*filter(None, parse_table_name(table_name)))

@@ -1,0 +1,100 @@
+"""A statement together with the Python values and objects that it names."""
+
+import dataclasses
+from collections.abc import Iterable, Mapping
+from typing import Any, Self
+
+import duckdb
+
+from pagelayer.dbapi.errors import create_unsupported_error
+from pagelayer.dbapi.syntax import Reference
+from pagelayer.dbapi.tokens import Span, Tokens, quote_identifier
+
+
+@dataclasses.dataclass(frozen=True)
+class Request:
+    """Each parameter marker has a name or a number, so any part of `sql` is a request too."""
+
+    sql: str
+    values: Mapping[str, Any] = dataclasses.field(default_factory=dict)
+    # What the local instance scans under these table names.
+    objects: Mapping[str, Any] = dataclasses.field(default_factory=dict)
+    # The table names that are files.
+    file_paths: frozenset[tuple[str, ...]] = frozenset()
+
+    def replace_sql(self, sql: str) -> Self:
+        return dataclasses.replace(self, sql=sql)
+
+    def include(self, *others: "Request") -> Self:
+        """Adds what `others` name, for SQL that embeds theirs."""
+        requests: list[Request] = [self, *others]
+        return dataclasses.replace(
+            self,
+            values={name: value for item in requests for name, value in item.values.items()},
+            objects={name: value for item in requests for name, value in item.objects.items()},
+            file_paths=self.file_paths.union(*(other.file_paths for other in others)),
+        )
+
+    def list_parameter_names(self) -> list[str]:
+        markers = Tokens(self.sql).list_parameters() if self.values else ()
+        names = list(dict.fromkeys(name for _, name in markers))
+        return sorted(names, key=int) if all(map(str.isdecimal, names)) else names
+
+    def rename_parameters(self, markers: Mapping[str, str]) -> str:
+        if not markers:
+            return self.sql
+        tokens = Tokens(self.sql)
+        return tokens.replace_spans(
+            (span, markers[name]) for span, name in tokens.list_parameters()
+        )
+
+    def bind_by_position(self) -> tuple[str, list[Any]]:
+        names = self.list_parameter_names()
+        markers = {name: f"${index + 1}" for index, name in enumerate(names)}
+        return self.rename_parameters(markers), [self.values[name] for name in names]
+
+
+def convert_parameters(statement: duckdb.Statement, parameters: Any) -> dict[str, Any]:
+    if isinstance(parameters, Mapping):
+        values = {str(name).lower(): value for name, value in parameters.items()}
+    elif parameters is None or (
+        isinstance(parameters, Iterable) and not isinstance(parameters, str)
+    ):
+        items = () if parameters is None else parameters
+        values = {str(index + 1): value for index, value in enumerate(items)}
+    else:
+        raise duckdb.InvalidInputException(
+            "Invalid Input Error: Prepared parameters can only be passed as a list or a dictionary"
+        )
+    names = {name.lower() for name in statement.named_parameters}
+    if names != values.keys():
+        raise duckdb.InvalidInputException(
+            f"Invalid Input Error: Parameter argument/count mismatch: the statement has the "
+            f"parameters {sorted(names)}, but values were given for {sorted(values)}"
+        )
+    return values
+
+
+def create_request(statement: duckdb.Statement, parameters: Any) -> Request:
+    request = Request(statement.query, convert_parameters(statement, parameters))
+    markers = {name: f"${name}" for name in request.values}
+    return request.replace_sql(request.rename_parameters(markers))
+
+
+def get_reference_span(reference: Reference) -> Span:
+    if reference.span is None:
+        raise create_unsupported_error(
+            f"this form of statement cannot combine {'.'.join(reference.path)} with data that is "
+            "elsewhere: write it as SELECT * FROM the table"
+        )
+    return reference.span
+
+
+def create_replacement(reference: Reference, source: str) -> tuple[Span, str]:
+    """Replaces `reference` by `source`, under the name that qualifies its columns."""
+    name = reference.path[-1]
+    if not reference.is_function and len(reference.path) == 1 and "." in name:
+        # DuckDB names a file's rows after its base name.
+        name = name.rpartition("/")[2].partition(".")[0] or name
+    alias = "" if reference.has_alias else f" AS {quote_identifier(name)}"
+    return get_reference_span(reference), f" {source}{alias} "

@@ -1,0 +1,70 @@
+"""The result of a statement, with the fetch methods of a DuckDB connection."""
+
+from collections.abc import Callable
+from typing import Any
+
+import duckdb
+import pyarrow as pa
+
+from pagelayer.dbapi.values import PLAIN_TYPES, import_table
+
+SUCCESS_TABLE = pa.schema([("Success", pa.bool_())]).empty_table()
+
+
+class GatewayResult:
+    """Python rows of plain types come straight from Arrow. DuckDB converts everything else."""
+
+    def __init__(
+        self,
+        table: pa.Table,
+        open_cursor: Callable[[], duckdb.DuckDBPyConnection],
+        rowcount: int = -1,
+    ) -> None:
+        self.table, self.rowcount = table, rowcount
+        self._open_cursor = open_cursor
+        self._cursor: duckdb.DuckDBPyConnection | None = None
+        self._fetched_count = 0
+        self._is_plain = all(
+            field.type in PLAIN_TYPES and not field.metadata for field in table.schema
+        )
+
+    @property
+    def description(self) -> Any:
+        if not self._is_plain:
+            return self._get_cursor().description
+        return [
+            (field.name, getattr(duckdb.sqltypes, PLAIN_TYPES[field.type]), *[None] * 5)
+            for field in self.table.schema
+        ]
+
+    def fetchone(self) -> tuple[Any, ...] | None:
+        return next(iter(self.fetchmany(1)), None)
+
+    def fetchall(self) -> list[tuple[Any, ...]]:
+        return self.fetchmany(self.table.num_rows + 1)
+
+    def fetchmany(self, size: int = 1) -> list[tuple[Any, ...]]:
+        if self._cursor is not None or not self._is_plain:
+            return self._get_cursor().fetchmany(size)
+        rows = self.table.slice(self._fetched_count, size)
+        self._fetched_count += rows.num_rows
+        return list(zip(*(column.to_pylist() for column in rows.columns), strict=True))
+
+    def __getattr__(self, name: str) -> Any:
+        return getattr(self._get_cursor(), name)
+
+    def _get_cursor(self) -> duckdb.DuckDBPyConnection:
+        if self._cursor is None:
+            cursor = self._open_cursor()
+            # The SQL names the rows for as long as the relation lives.
+            self._relation = import_table(cursor, self.table.slice(self._fetched_count))
+            self._cursor = cursor.execute(self._relation.sql_query())
+        return self._cursor
+
+
+# The local connection holds the result of a local statement.
+Result = GatewayResult | duckdb.DuckDBPyConnection
+
+
+def create_count_table(row_count: int) -> pa.Table:
+    return pa.table({"Count": pa.array([row_count] if row_count >= 0 else [], pa.int64())})

@@ -1,0 +1,320 @@
+"""Statements, uploads and transactions in one gateway session.
+
+Invariants:
+- The session is replaced, and the call repeated with its idempotency key, only while the user has
+  created no state in it. Uploads and the time zone are created again.
+- Nothing is repeated inside a transaction. After any error the transaction can only end.
+"""
+
+import contextlib
+import enum
+import uuid
+from collections.abc import Callable, Iterator, Sequence
+from dataclasses import dataclass
+from typing import TypeVar
+
+import adbc_driver_flightsql.dbapi as flight_sql
+import duckdb
+import pyarrow as pa
+from adbc_driver_manager._lib import _blocking_call
+from adbc_driver_manager._reader import AdbcRecordBatchReader
+
+from pagelayer.dbapi.errors import (
+    ConnectionOutcomeUnknownError,
+    convert_error,
+    create_transaction_error,
+)
+from pagelayer.dbapi.tokens import quote_literal
+from pagelayer.discovery import ClusterConfig, Gateway
+from pagelayer.writer import (
+    IDEMPOTENCY_KEY_OPTION,
+    OUTCOME_UNKNOWN_CODES,
+    SESSION_LOST_CODE,
+    OutcomeUnknownError,
+    SessionLostError,
+    Writer,
+    close_cursor,
+    parse_grpc_code,
+)
+
+# A write that changes nothing. It gets a commit sequence, and commits its idempotency key.
+EMPTY_WRITE = "DROP VIEW IF EXISTS pagelayer_missing_view"
+REUSED_KEY_MESSAGE = "was used for a different request"
+MAXIMUM_REPLACEMENT_COUNT = 8
+
+Value = TypeVar("Value")
+
+
+class Phase(enum.Enum):
+    AUTOCOMMIT = enum.auto()
+    # After BEGIN. The gateway learns of it with the first statement.
+    PENDING = enum.auto()
+    OPEN = enum.auto()
+    FAILED = enum.auto()
+
+
+@dataclass(frozen=True)
+class Upload:
+    """Rows for a temporary table that lasts for one statement."""
+
+    table_name: str
+    open_stream: Callable[[], pa.RecordBatchReader]
+    size_bytes: int
+
+
+class Session(Writer):
+    def __init__(self, config: ClusterConfig, gateways: Sequence[Gateway], time_zone: str) -> None:
+        uris = [gateway.flight_uri for gateway in gateways]
+        super().__init__(uris, config.token, ca_file=config.ca_file)
+        self.phase = Phase.AUTOCOMMIT
+        # Applied before the next statement, and again in each new session.
+        self.time_zone = time_zone
+        self._applied_time_zone = "UTC"
+        self._initialized_connection: flight_sql.Connection | None = None
+        self._upload_names: set[str] = set()
+        self._running_cursor: flight_sql.Cursor | None = None
+        self._is_interrupted = False
+
+    @property
+    def has_state(self) -> bool:
+        return self._has_state
+
+    def run_statement(
+        self,
+        sql: str,
+        parameters: pa.RecordBatch | None = None,
+        uploads: Sequence[Upload] = (),
+        creates_state: bool = False,
+    ) -> tuple[pa.Table, int]:
+        """Returns the rows, and the number of changed rows or -1."""
+        result = self._call(lambda cursor: execute_query(cursor, sql, parameters), uploads)
+        self._has_state |= creates_state
+        self._remove_uploads()
+        return result
+
+    def append_rows(self, target: Sequence[str], upload: Upload) -> int:
+        catalog, schema, table = [None, None, *target][-3:]
+        assert table is not None
+
+        def send_rows(cursor: flight_sql.Cursor) -> int:
+            self._set_ingest_timeout(cursor, upload.size_bytes)
+            stream = upload.open_stream()
+            return cursor.adbc_ingest(
+                table, stream, "append", catalog_name=catalog, db_schema_name=schema
+            )
+
+        return self._call(send_rows, is_cursor_shared=False)
+
+    def describe_query(self, sql: str) -> pa.Schema:
+        """Binds `sql`. Unlike running it, this never waits for appends or a checkpoint."""
+
+        def fetch_schema(cursor: flight_sql.Cursor) -> pa.Schema:
+            cursor.adbc_statement.set_sql_query(sql)
+            handle = cursor.adbc_statement.execute_schema()
+            return pa.Schema._import_from_c(handle.address)
+
+        return self._call(fetch_schema)
+
+    def interrupt(self) -> None:
+        if (cursor := self._running_cursor) is not None:
+            self._is_interrupted = True
+            with contextlib.suppress(flight_sql.Error):
+                cursor.adbc_cancel()
+
+    def check_usable(self) -> None:
+        if self._session_loss_cause is not None:
+            raise convert_error(SessionLostError(self._session_loss_cause))
+        if self.phase is Phase.FAILED:
+            raise create_transaction_error("Current transaction is aborted (please ROLLBACK)")
+
+    def fail_transaction(self) -> None:
+        if self.phase is not Phase.AUTOCOMMIT:
+            self.rollback()
+            self.phase = Phase.FAILED
+
+    def commit(self) -> None:
+        phase, self.phase = self.phase, Phase.AUTOCOMMIT
+        if phase is not Phase.OPEN:
+            return
+        assert self._connection is not None
+        key, connection = str(uuid.uuid4()), self._connection.adbc_connection
+        try:
+            connection.set_options(**{IDEMPOTENCY_KEY_OPTION: key})
+            # The driver commits, and begins no further transaction.
+            connection.set_autocommit(True)
+            connection.set_options(**{IDEMPOTENCY_KEY_OPTION: ""})
+        except flight_sql.Error as error:
+            # The driver cannot use a connection after a failed commit.
+            had_state = self._has_state
+            self.close()
+            try:
+                if parse_grpc_code(error) not in {*OUTCOME_UNKNOWN_CODES, SESSION_LOST_CODE}:
+                    raise convert_error(error) from None
+                if not self._is_key_committed(key):
+                    raise create_failover_error(error) from None
+            finally:
+                if had_state:
+                    self._session_loss_cause = f"a commit failed: {error}"
+        self._remove_uploads()
+
+    def rollback(self) -> None:
+        phase, self.phase = self.phase, Phase.AUTOCOMMIT
+        if phase is Phase.OPEN and self._connection is not None:
+            try:
+                self._connection.adbc_connection.rollback()
+                self._connection.adbc_connection.set_autocommit(True)
+            except flight_sql.Error as error:
+                self._abandon_connection(str(error))
+        self._remove_uploads()
+
+    @contextlib.contextmanager
+    def open_transaction(self) -> Iterator[None]:
+        """Makes several calls atomic, unless the user's transaction already does."""
+        if self.phase is not Phase.AUTOCOMMIT:
+            yield
+            return
+        self.phase = Phase.PENDING
+        try:
+            yield
+            self.commit()
+        finally:
+            self.rollback()
+
+    def _abandon_connection(self, cause: str) -> None:
+        loss_cause = cause if self._has_state else self._session_loss_cause
+        self.close()
+        self._session_loss_cause = loss_cause
+
+    def _is_key_committed(self, key: str) -> bool:
+        """If the key is not committed, this takes it, so that a delayed commit cannot."""
+        try:
+            self._write(lambda cursor: execute_query(cursor, EMPTY_WRITE), key, "")
+        except (flight_sql.Error, OutcomeUnknownError) as error:
+            if REUSED_KEY_MESSAGE in str(error):
+                return True
+            message = f"the transaction may or may not have committed: {error}"
+            raise ConnectionOutcomeUnknownError(message, key) from error
+        return False
+
+    def _call(
+        self,
+        call: Callable[[flight_sql.Cursor], Value],
+        uploads: Sequence[Upload] = (),
+        is_cursor_shared: bool = True,
+    ) -> Value:
+        def prepare_session(cursor: flight_sql.Cursor) -> None:
+            self._running_cursor = cursor
+            self._check_interrupt()
+            self._initialize_connection(cursor.connection)
+            for upload in uploads:
+                self._send_upload(cursor.connection, upload)
+
+        def prepare_and_call(cursor: flight_sql.Cursor) -> Value:
+            prepare_session(cursor)
+            return call(cursor)
+
+        def prepare_and_begin(cursor: flight_sql.Cursor) -> None:
+            # An upload inside the transaction would take its snapshot early.
+            prepare_session(cursor)
+            try:
+                cursor.connection.adbc_connection.set_autocommit(False)
+            except flight_sql.NotSupportedError:
+                # No gateway answered while the driver connected. This fails with a retryable code.
+                execute_query(cursor, "SELECT 1")
+                raise
+
+        self.check_usable()
+        self._is_interrupted = False
+        try:
+            if self.phase is Phase.AUTOCOMMIT:
+                return self._call_in_any_session(prepare_and_call, is_cursor_shared)
+            if self.phase is Phase.PENDING:
+                self._call_in_any_session(prepare_and_begin, True)
+                self.phase, uploads = Phase.OPEN, ()
+            assert self._connection is not None
+            return self._call_with_cursor(self._connection, prepare_and_call, False)
+        except (flight_sql.Error, OutcomeUnknownError, SessionLostError) as error:
+            code = parse_grpc_code(error) if isinstance(error, flight_sql.Error) else None
+            if self.phase is Phase.OPEN and code in {*OUTCOME_UNKNOWN_CODES, SESSION_LOST_CODE}:
+                self._abandon_connection(str(error))
+                self._check_interrupt()
+                raise create_failover_error(error) from None
+            if self.phase is Phase.AUTOCOMMIT:
+                self._remove_uploads()
+            raise convert_error(error) from None
+        finally:
+            self._running_cursor = None
+
+    def _call_in_any_session(
+        self, call: Callable[[flight_sql.Cursor], Value], is_cursor_shared: bool
+    ) -> Value:
+        key, had_state = str(uuid.uuid4()), self._has_state
+        for _ in range(MAXIMUM_REPLACEMENT_COUNT):
+            try:
+                return self._write(call, key, "", is_cursor_shared)
+            except SessionLostError:
+                if had_state:
+                    raise
+                self.close()
+        raise OutcomeUnknownError(f"{MAXIMUM_REPLACEMENT_COUNT} new sessions were lost", key)
+
+    def _check_interrupt(self) -> None:
+        if self._is_interrupted:
+            raise duckdb.InterruptException(
+                "INTERRUPT Error: Interrupted! A write whose commit had started has taken effect"
+            )
+
+    def _initialize_connection(self, connection: flight_sql.Connection) -> None:
+        if connection is not self._initialized_connection:
+            self._upload_names.clear()
+            self._initialized_connection, self._applied_time_zone = connection, "UTC"
+        time_zone = self.time_zone.replace("Etc/UTC", "UTC")
+        if time_zone != self._applied_time_zone:
+            sql = f"SET TimeZone = {quote_literal(time_zone)}"
+            self._call_with_cursor(connection, lambda cursor: execute_query(cursor, sql), False)
+            self._applied_time_zone = time_zone
+
+    def _send_upload(self, connection: flight_sql.Connection, upload: Upload) -> None:
+        self._upload_names.add(upload.table_name)
+        cursor = connection.cursor()
+        try:
+            if self.phase is not Phase.OPEN:
+                self._set_ingest_timeout(cursor, upload.size_bytes)
+            cursor.adbc_ingest(upload.table_name, upload.open_stream(), "replace", temporary=True)
+        finally:
+            close_cursor(cursor)
+
+    def _remove_uploads(self) -> None:
+        """An open transaction keeps them until it ends; its next upload replaces them."""
+        if not self._upload_names or self.phase is not Phase.AUTOCOMMIT:
+            return
+        names, self._upload_names = self._upload_names, set()
+        if self._has_state:
+            sql = "".join(f"DROP TABLE IF EXISTS temp.main.{name};" for name in names)
+            # The statement has had its effect, and the next call reports a lost session.
+            with contextlib.suppress(duckdb.Error):
+                self._call(lambda cursor: execute_query(cursor, sql))
+        elif self._session_loss_cause is None:
+            # A session without state holds nothing on the gateway.
+            self.close()
+
+
+def execute_query(
+    cursor: flight_sql.Cursor, sql: str, parameters: pa.RecordBatch | None = None
+) -> tuple[pa.Table, int]:
+    """Unlike `cursor.execute`, it saves two round trips for a statement without parameters."""
+    statement = cursor.adbc_statement
+    statement.set_sql_query(sql)
+    if parameters is not None:
+        statement.prepare()
+        statement.bind(parameters)
+    # The wrapper cancels the call on SIGINT.
+    stream, row_count = _blocking_call(statement.execute_query, (), {}, statement.cancel)
+    with AdbcRecordBatchReader._import_from_c(stream.address) as reader:
+        return reader.read_all(), row_count
+
+
+def create_failover_error(cause: Exception) -> duckdb.Error:
+    return create_transaction_error(
+        f"the transaction was rolled back, because its gateway failed: run it again ({cause})"
+    )

@@ -1,0 +1,160 @@
+"""Moves values between the local instance and the gateway as Arrow, with their DuckDB types."""
+
+import datetime
+from collections.abc import Sequence
+from typing import Any
+
+import duckdb
+import pyarrow as pa
+from duckdb.sqltypes import DuckDBPyType
+
+from pagelayer.dbapi.tokens import quote_identifier, quote_literal
+
+# The gateway's field metadata for a type that has no exact Arrow type.
+TYPE_KEY = b"pagelayer:duckdb_type"
+# DuckDB's Arrow export changes these types or their values, so they travel as text.
+TEXT_TYPE_IDS = {
+    *("hugeint", "uhugeint", "bignum", "bit", "uuid", "enum", "interval"),
+    *("time with time zone", "null"),
+}
+# pyarrow gives these the same Python values as DuckDB does.
+PLAIN_TYPES = {
+    pa.bool_(): "BOOLEAN",
+    pa.int8(): "TINYINT",
+    pa.int16(): "SMALLINT",
+    pa.int32(): "INTEGER",
+    pa.int64(): "BIGINT",
+    pa.float64(): "DOUBLE",
+    pa.string(): "VARCHAR",
+}
+PARAMETER_TYPES = {
+    type(None): pa.null(),
+    bool: pa.bool_(),
+    str: pa.string(),
+    bytes: pa.binary(),
+    datetime.date: pa.date32(),
+}
+
+
+def get_transfer_type(column_type: DuckDBPyType) -> str:
+    """A type that Arrow carries exactly, and from which a cast restores `column_type`."""
+    if column_type.id in TEXT_TYPE_IDS or str(column_type) == "JSON":
+        return "VARCHAR"
+    if column_type.id not in ("list", "array", "map", "struct"):
+        return str(column_type)
+    children: list[Any] = column_type.children
+    if column_type.id == "array":
+        return f"{get_transfer_type(children[0][1])}[{children[1][1]}]"
+    types = [get_transfer_type(child) for _, child in children]
+    if types == [str(child) for _, child in children]:
+        return str(column_type)
+    if column_type.id == "struct":
+        return format_struct([name for name, _ in children], types)
+    return f"{types[0]}[]" if column_type.id == "list" else f"MAP({types[0]}, {types[1]})"
+
+
+def format_struct(names: Sequence[str], types: Sequence[str]) -> str:
+    return f"STRUCT({format_columns(names, types)})"
+
+
+def format_columns(names: Sequence[str], types: Sequence[str]) -> str:
+    pairs = zip(names, types, strict=True)
+    return ", ".join(f"{quote_identifier(name)} {type_name}" for name, type_name in pairs)
+
+
+def format_casts(names: Sequence[str], types: Sequence[str]) -> str:
+    """A select list that casts and renames the input's columns by position."""
+    return ", ".join(
+        ("NULL" if type_name == '"NULL"' else f"CAST(#{index + 1} AS {type_name})")
+        + f" AS {quote_identifier(name)}"
+        for index, (name, type_name) in enumerate(zip(names, types, strict=True))
+    )
+
+
+def restore_type(imported_type: DuckDBPyType, field: pa.Field, array: pa.Array) -> str:
+    """The gateway's type of a column that DuckDB imports from Arrow as `imported_type`."""
+    if type_name := (field.metadata or {}).get(TYPE_KEY):
+        return str(type_name.decode())
+    if pa.types.is_dictionary(field.type) and len(array.dictionary):
+        return f"ENUM({', '.join(map(quote_literal, array.dictionary.to_pylist()))})"
+    if imported_type.id not in ("list", "array", "map", "struct"):
+        return str(imported_type)
+    children: list[Any] = imported_type.children
+    if imported_type.id == "struct":
+        types = [
+            restore_type(child, field.type.field(index), array.field(index))
+            for index, (_, child) in enumerate(children)
+        ]
+        return format_struct([name for name, _ in children], types)
+    if imported_type.id == "map":
+        key_type = restore_type(children[0][1], field.type.key_field, array.keys)
+        return (
+            f"MAP({key_type}, {restore_type(children[1][1], field.type.item_field, array.items)})"
+        )
+    size = children[1][1] if imported_type.id == "array" else ""
+    return f"{restore_type(children[0][1], field.type.value_field, array.values)}[{size}]"
+
+
+def import_table(local: duckdb.DuckDBPyConnection, table: pa.Table) -> duckdb.DuckDBPyRelation:
+    """Returns the gateway's result as a relation with the gateway's names and types."""
+    relation = local.from_arrow(table.rename_columns([f"c{i}" for i in range(table.num_columns)]))
+    types = [
+        restore_type(
+            column_type, field, column.chunk(0) if column.chunks else column.combine_chunks()
+        )
+        for column_type, field, column in zip(
+            relation.types, table.schema, table.columns, strict=True
+        )
+    ]
+    return relation.project(format_casts(table.column_names, types))
+
+
+def get_parameter_type(value: Any) -> pa.DataType | None:
+    """The Arrow type of a value for which it is known to bind as in DuckDB."""
+    if type(value) is int and -(2**63) <= value < 2**63:
+        return pa.int32() if -(2**31) <= value < 2**31 else pa.int64()
+    if type(value) is float and value == value:
+        return pa.float64()
+    if type(value) is datetime.datetime and value.tzinfo is None:
+        return pa.timestamp("us")
+    return PARAMETER_TYPES.get(type(value))
+
+
+def convert_parameter(local: duckdb.DuckDBPyConnection, value: Any) -> tuple[pa.Array, str | None]:
+    """Returns an array of one value, and the type to cast it to if Arrow's differs."""
+    if (arrow_type := get_parameter_type(value)) is not None:
+        return pa.array([value], arrow_type), None
+    relation = local.sql("SELECT ?", params=[value])
+    type_name, transfer_type = str(relation.types[0]), get_transfer_type(relation.types[0])
+    if type_name == '"NULL"':
+        return pa.nulls(1), None
+    table = relation.project(format_casts(["value"], [transfer_type])).to_arrow_table()
+    return table.column(0).chunk(0), None if transfer_type == type_name else type_name
+
+
+def convert_parameter_rows(
+    local: duckdb.DuckDBPyConnection, rows: Sequence[Sequence[Any]]
+) -> tuple[pa.RecordBatch, list[str | None]] | None:
+    """Returns the rows with each column's cast, or None if a column has values of several types."""
+    arrays, casts = [], []
+    for values in zip(*rows, strict=True):
+        types = {get_parameter_type(value) for value in values} - {pa.null()}
+        if types == {pa.int32(), pa.int64()}:
+            types = {pa.int64()}
+        if len(types) > 1:
+            return None
+        array, cast = None, None
+        if None not in types:
+            array = pa.array(values, types.pop() if types else pa.null())
+        else:
+            pairs = [convert_parameter(local, value) for value in values]
+            kinds = {(item.type, cast) for item, cast in pairs} - {(pa.null(), None)}
+            if len(kinds) > 1:
+                return None
+            arrow_type, cast = kinds.pop() if kinds else (pa.null(), None)
+            array = pa.concat_arrays(
+                [item if item.type == arrow_type else pa.nulls(1, arrow_type) for item, _ in pairs]
+            )
+        arrays.append(array)
+        casts.append(cast)
+    return pa.record_batch(arrays, [str(index) for index in range(len(arrays))]), casts

@@ -1,0 +1,150 @@
+"""Where `pagelayer.connect` differs from DuckDB: refusals, failovers and visibility."""
+
+import contextlib
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import duckdb
+import pagelayer
+import pandas as pd
+import pytest
+
+from harness import wait_until
+from tests.clients.support import connect, fail_over, get_writer_config
+
+
+@pytest.mark.parametrize(
+    ("statement", "reason"),
+    [
+        ("CREATE VIEW {table}_view AS FROM '{directory}/rows.csv'", "stored view"),
+        ("CREATE VIEW {table}_view AS FROM {table}, frame", "stored view"),
+        ("CREATE VIEW {table}_view AS SELECT twice(id) FROM {table}", "Python function twice"),
+        ("UPDATE {table} SET id = twice(id)", "Python function twice"),
+        ("SET default_null_order = 'nulls_first'", "default_null_order"),
+        ("ATTACH ':memory:' AS other; USE other", "qualify"),
+        ("BEGIN READ ONLY", "READ ONLY"),
+    ],
+    ids=range(7),
+)
+def test_refusal_names_its_reason(shared_cluster, table_name, tmp_path, statement, reason):
+    frame = pd.DataFrame({"key": [1]})
+    frame.to_csv(tmp_path / "rows.csv")
+    with connect(shared_cluster) as connection:
+        connection.create_function("twice", lambda value: 2 * value, ["INTEGER"], "INTEGER")
+        connection.execute(f"CREATE TABLE {table_name} AS SELECT 1 AS id")
+        with pytest.raises(duckdb.NotImplementedException, match=reason):
+            connection.execute(statement.format(table=table_name, directory=tmp_path))
+        assert connection.execute(f"FROM {table_name}").fetchall() == [(1,)]
+
+
+def test_wrong_configuration_is_named(shared_cluster, tmp_path):
+    with pytest.raises(duckdb.IOException, match=r"missing\.toml"):
+        pagelayer.connect(tmp_path / "missing.toml")
+    with pytest.raises(duckdb.NotImplementedException, match="integer_division"):
+        connect(shared_cluster, integer_division=True)
+    text, path = get_writer_config(shared_cluster).read_text(), tmp_path / "writer.toml"
+    endpoints = shared_cluster.endpoints
+    for value, reason in [(endpoints.token, "refused"), (endpoints.database, "does not exist")]:
+        path.write_text(text.replace(f'"{value}"', '"wrong"'))
+        with pytest.raises(duckdb.ConnectionException, match=reason):
+            pagelayer.connect(path)
+
+
+def test_partitioned_table_is_listed_as_one_table(shared_cluster, table_name):
+    with connect(shared_cluster) as connection:
+        connection.execute(f"CREATE TABLE {table_name} (id INTEGER)")
+        connection.execute(f"ALTER TABLE {table_name} SET (partition_max_rows = 1000000)")
+        condition = f"WHERE starts_with(table_name, '{table_name}')"
+        query = f"SELECT table_name, tables.table_type FROM information_schema.tables {condition}"
+        assert connection.execute(query).fetchall() == [(table_name, "BASE TABLE")]
+        assert connection.execute(f"FROM information_schema.views {condition}").fetchall() == []
+
+
+def test_interrupt_stops_a_statement(shared_cluster):
+    with connect(shared_cluster) as connection, ThreadPoolExecutor() as pool:
+        future = pool.submit(
+            connection.execute,
+            "SELECT sum(hash(range)) FROM range(1 << 30) a, range(9999) b(other)",
+        )
+        wait_until(lambda: connection.interrupt() or future.done(), "the statement has ended")
+        assert isinstance(future.exception(), duckdb.InterruptException)
+        assert connection.execute("SELECT 1").fetchall() == [(1,)]
+
+
+def test_failover_ends_transactions_and_state_but_nothing_else(start_cluster):
+    cluster = start_cluster(seal_interval="1s")
+    with connect(cluster, TimeZone="Asia/Tokyo") as connection:
+        connection.execute("CREATE TABLE items (id INTEGER)")
+        writing, committing, stateful = (connection.cursor() for _ in range(3))
+        for cursor in [writing, committing]:
+            cursor.execute("BEGIN; INSERT INTO items VALUES (1)")
+        stateful.execute("CREATE TEMP TABLE items (id INTEGER)")
+        fail_over(cluster)
+
+        with pytest.raises(duckdb.TransactionException, match="rolled back"):
+            writing.execute("INSERT INTO items VALUES (2)")
+        with pytest.raises(duckdb.TransactionException, match="ROLLBACK"):
+            writing.execute("INSERT INTO items VALUES (2)")
+        writing.rollback().execute("BEGIN; INSERT INTO items VALUES (3); COMMIT")
+        with pytest.raises(duckdb.TransactionException, match="rolled back"):
+            committing.commit()
+        for _ in range(2):
+            with pytest.raises(duckdb.ConnectionException) as raised:
+                stateful.execute("INSERT INTO items VALUES (4)")
+            assert isinstance(raised.value, pagelayer.SessionLostError)
+        connection.execute("INSERT INTO items SELECT hour(TIMESTAMPTZ '2027-01-01 00:00:00+00')")
+        assert cluster.query("FROM items ORDER BY id", connection.wait_for_readers()) == [
+            (3,),
+            (9,),
+        ]
+
+
+def test_writes_take_effect_once_while_gateways_are_killed(cluster):
+    is_stopped = threading.Event()
+    scripts = [
+        "INSERT INTO items VALUES ({id})",
+        "INSERT INTO items FROM frame",
+        "INSERT INTO items SELECT frame.id FROM frame, one",
+        "BEGIN; INSERT INTO items FROM frame; COMMIT",
+    ]
+    acknowledged_ids = [[] for _ in scripts]
+
+    def write_rows(cursor, index):
+        for row_id in range(index, 10**6, len(scripts)):
+            if is_stopped.is_set():
+                return
+            frame = pd.DataFrame({"id": [row_id]})
+            try:
+                cursor.execute(scripts[index].format(id=frame.id[0]))
+                acknowledged_ids[index].append(row_id)
+            except duckdb.TransactionException:
+                assert "BEGIN" in scripts[index]
+                with contextlib.suppress(duckdb.TransactionException):
+                    cursor.rollback()
+
+    def wait_for_progress():
+        counts = [len(ids) + 3 for ids in acknowledged_ids]
+        wait_until(
+            lambda: (
+                any(future.done() for future in futures)
+                or all(
+                    len(ids) >= count for ids, count in zip(acknowledged_ids, counts, strict=True)
+                )
+            ),
+            "each script has run again",
+        )
+
+    with connect(cluster) as connection, ThreadPoolExecutor(len(scripts)) as pool:
+        connection.execute("CREATE TABLE items (id BIGINT); CREATE TABLE one AS SELECT 1")
+        futures = [pool.submit(write_rows, connection.cursor(), i) for i in range(len(scripts))]
+        try:
+            for _ in range(3):
+                wait_for_progress()
+                fail_over(cluster)
+            wait_for_progress()
+        finally:
+            is_stopped.set()
+        for future in futures:
+            future.result()
+        rows = connection.execute("FROM items ORDER BY id").fetchall()
+        assert rows == sorted((row_id,) for ids in acknowledged_ids for row_id in ids)
