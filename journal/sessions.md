@@ -63,3 +63,18 @@ tests/history/sessions.py runs five jobs through haproxy, which is killed at ran
 losses and no violation. Against 0.1.0, 15 s without any other fault gave 566 violations.
 
 The JDBC driver 18.3.0, run by hand, kept `USE` through its cookie, and was refused on each attempt after a failover.
+
+## Three gaps that an independent reader found
+
+**A script without an id.** The rule about the last statement let `USE s; CREATE TABLE t ...` succeed, and the next request ran in `main`. HTTP never
+promised state across requests, but a Flight connection did in 0.1.0. The requests cannot be told apart, so the client now says what it expects: over
+Flight SQL any statement that changes state needs a session id or the header `pagelayer-session: none`, which `pagelayer sql` sends. A random id
+for that command was rejected: it would accept a lone `USE`, and hold an engine connection for an hour after a crash.
+
+**A duplicate in a session with state** skipped its `USE` silently. Closing the session on each duplicate would fail the ordinary retry after a lost
+reply, so the session remembers the key of the last script that changed its state, and survives only that duplicate. `RESET` counts too.
+
+**A lost reply behind a proxy.** The ingest of a client that missed the reply to its begin or commit has the same bytes as one that overtook its header
+update, as about 1 in 100 does under load. Refusing both would fail healthy clients at that rate. The session now overrides the header for 1 s only.
+This narrows the gap and does not close it: a client that ignores the error, and ingests on the same connection within that second, still gets the wrong
+mode. Closing it needs the driver to send `transaction_id` with an ingest, as its main branch does.

@@ -131,7 +131,8 @@ class StaleDriver:
         self.options = flight.FlightCallOptions(headers=[(b"authorization", header.encode())])
 
     def begin_transaction(self):
-        list(self.client.do_action("BeginTransaction", self.options))
+        [result] = self.client.do_action("BeginTransaction", self.options)
+        return result.body.to_pybytes()[-8:]
 
     def append_rows(self, table_name):
         append_mode = bytes([1 << 3, 2, 2 << 3, 2])
@@ -155,6 +156,28 @@ def test_only_autocommit_clients_ingest_across_a_failover(cluster):
             driver.append_rows("events")
         cursor.adbc_ingest("events", pa.table({"id": [2]}), mode="append")
     assert cluster.execute("FROM events") == [(1,), (2,)]
+
+
+def test_client_that_missed_a_reply_does_not_ingest_in_the_wrong_mode(shared_cluster, table_name):
+    """Behind a proxy, the gateway's connection outlives the one that lost the reply."""
+    shared_cluster.execute(f"CREATE TABLE {table_name} (id BIGINT)")
+    uri, token = shared_cluster.endpoints.flight_uris[0], shared_cluster.endpoints.token
+    missed_begin, missed_commit = StaleDriver(uri, token, 8), StaleDriver(uri, token, 9)
+    missed_begin.begin_transaction()
+    transaction_id = missed_commit.begin_transaction()
+    number = int.from_bytes(transaction_id, "little")
+    header = f"Bearer {token};transaction={number};session=9"
+    options = flight.FlightCallOptions(headers=[(b"authorization", header.encode())])
+    body = encode_field(1, transaction_id) + bytes([2 << 3, 1])
+    action = ("EndTransaction", encode_command("ActionEndTransactionRequest", body))
+    list(missed_commit.client.do_action(action, options))
+    missed_commit.options = options
+    time.sleep(1.1)  # HEADER_UPDATE_TIMEOUT in the gateway is 1 s.
+    for driver in [missed_begin, missed_commit]:
+        with pytest.raises(pa.ArrowException, match="transaction"):
+            driver.append_rows(table_name)
+        list(driver.client.do_action("CloseSession", driver.options))
+    assert shared_cluster.execute(f"FROM {table_name}") == []
 
 
 def test_gateway_that_is_active_again_does_not_assume_autocommit(cluster):

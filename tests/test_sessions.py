@@ -211,12 +211,43 @@ def test_client_without_a_session_id_has_state_only_inside_a_script(shared_clust
             client.execute(statement)
         status, reply, _ = post_sql(shared_cluster, statement)
         assert (status, "no session id" in reply["error"]) == (400, True)
-    client.execute(
+    assert post_sql(shared_cluster, f"BEGIN; USE {table_name}; COMMIT")[0] == 400
+    script = (
         f"USE {table_name}; CREATE TEMP TABLE stage AS SELECT 1; "
         f"INSERT INTO {table_name} FROM stage; DROP TABLE stage"
     )
+    with pytest.raises(pa.ArrowInvalid, match="no session id"):
+        client.execute(script)
+    client.headers["pagelayer-session"] = "none"
+    client.execute(script)
+    assert post_sql(shared_cluster, script)[0] == 200
+    shared_cluster.run_cli("sql", script)
     client.execute(f"INSERT INTO {table_name} VALUES (1), (2)")
-    assert count_twin_rows(shared_cluster, table_name) == (2, 1)
+    assert count_twin_rows(shared_cluster, table_name) == (2, 3)
+
+
+@pytest.mark.parametrize("statement", ["USE {name}", "RESET search_path"])
+def test_duplicate_keeps_a_session_only_if_it_has_the_state_of_that_script(
+    shared_cluster, table_name, statement
+):
+    create_twin_tables(shared_cluster, table_name)
+    client = RawClient(shared_cluster.endpoints.flight_uris[0], shared_cluster.endpoints.token)
+    client.run_action("GetSessionOptions")
+    client.store_cookie()
+
+    def execute_with_key(sql, key):
+        client.headers["idempotency-key"] = f"{table_name} {key}"
+        client.execute(sql)
+
+    insert = f"INSERT INTO {table_name} VALUES (1)"
+    script = f"{statement.format(name=table_name)}; {insert}"
+    for sql, key in [(script, "script"), (insert, "first"), (script, "script"), (insert, "second")]:
+        execute_with_key(sql, key)
+    execute_with_key("SET search_path = 'main'", "setting")
+    execute_with_key(script, "script")
+    with pytest.raises(pa.ArrowException, match="session has lost"):
+        execute_with_key(insert, "third")
+    assert sorted(count_twin_rows(shared_cluster, table_name)) == [0, 3]
 
 
 def test_http_header_and_cookie_name_a_session_of_one_token(shared_cluster, table_name):
@@ -298,6 +329,27 @@ def test_revocation_cancels_statements_loads_and_transactions(start_cluster):
     # Each waits for the barrier that the revoked token held.
     cluster.execute("UPDATE events SET id = id + 1", "UPDATE orders SET id = id + 1")
     assert cluster.execute("FROM events UNION ALL FROM orders") == [(2,), (2,)]
+
+
+def test_revocation_ends_result_streams_with_an_error(shared_cluster):
+    token, endpoints = create_token(shared_cluster, "streaming-job"), shared_cluster.endpoints
+    query = "FROM range(20000000)"
+    client = RawClient(endpoints.flight_uris[0], token)
+    reader = client.client.do_get(
+        client.execute(query).endpoints[0].ticket, client.create_options()
+    )
+    reader.read_chunk()
+    address = urlsplit(endpoints.http_uris[0]).netloc
+    with contextlib.closing(http.client.HTTPConnection(address)) as connection:
+        connection.request("POST", "/v1/sql", query, {"authorization": f"Bearer {token}"})
+        response = connection.getresponse()
+        assert response.status == 200
+        shared_cluster.run_cli("token", "revoke", "streaming-job")
+        wait_until(lambda: post_sql(shared_cluster, "SELECT 1", token=token)[0] == 401, "a refusal")
+        with pytest.raises((http.client.IncompleteRead, ConnectionError)):
+            response.read()
+    with pytest.raises(pa.ArrowException):
+        reader.read_all()
 
 
 def test_closing_a_connection_rolls_its_transaction_back(start_cluster):

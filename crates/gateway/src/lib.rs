@@ -13,4 +13,5 @@ pub mod term;
 pub mod term_signal;
 pub mod volume;
 
+pub use frontend::{NO_SESSION, SESSION_HEADER};
 pub use process::{Options, run};

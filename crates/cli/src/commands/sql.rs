@@ -8,9 +8,11 @@ use arrow_flight::error::FlightError;
 use arrow_flight::flight_service_client::FlightServiceClient;
 use arrow_flight::sql::{CommandStatementQuery, ProstMessageExt};
 use axum::body::Body;
+use axum::http::HeaderValue;
 use comfy_table::LineStyle;
 use comfy_table::presets::ASCII_FULL_CONDENSED;
 use futures::TryStreamExt;
+use pagelayer_gateway::{NO_SESSION, SESSION_HEADER};
 use pagelayer_rpc::http::COMMIT_SEQUENCE_HEADER;
 use pagelayer_values::{json, text};
 use prost::Message;
@@ -96,7 +98,9 @@ async fn execute_statement(
     connection: GatewayConnection,
     sql: &str,
 ) -> Result<StatementResult, Status> {
-    let service = tower::service_fn(move |request: axum::http::Request<tonic::body::Body>| {
+    let service = tower::service_fn(move |mut request: axum::http::Request<tonic::body::Body>| {
+        let no_session = HeaderValue::from_static(NO_SESSION);
+        request.headers_mut().insert(SESSION_HEADER, no_session);
         connection.clone().send(request.map(Body::new))
     });
     let mut client = FlightServiceClient::new(service).max_decoding_message_size(usize::MAX);

@@ -159,9 +159,9 @@ impl TokenCursor<'_> {
         self.is_at(start, &["("]) && (start + 1..self.skip_group(start) - 1).all(is_literal)
     }
 
-    /// Whether the statement creates a setting, a variable or a temporary object.
+    /// Whether the statement changes a setting or a variable, or creates a temporary object.
     pub fn creates_session_state(&self) -> bool {
-        self.is_any_at(0, &["use", "set"])
+        self.is_any_at(0, &["use", "set", "reset"])
             || (self.is_at(0, &["create"])
                 && (1..self.find_object_type())
                     .any(|index| self[index].is_any(&["temp", "temporary"])))

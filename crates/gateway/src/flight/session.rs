@@ -13,8 +13,8 @@ use tokio::time::Instant;
 use tonic::Response;
 
 use super::Call;
-use super::transaction::ClientState;
-use crate::frontend::{ConnectionId, SessionHandle, SessionId, SessionKey};
+use super::transaction::{Announcement, ClientState};
+use crate::frontend::{SessionHandle, SessionId, SessionKey};
 use crate::sequencer::Rows;
 
 /// Beyond this many results that were not fetched, the oldest is dropped.
@@ -31,8 +31,7 @@ pub(super) struct ResultId(pub u64);
 #[derive(Default)]
 pub struct FlightSession {
     pending_results: Mutex<VecDeque<(ResultId, Instant, Rows)>>,
-    /// The reply to the last `BeginTransaction` or `EndTransaction`, and the connection that carried it.
-    pub(super) last_announcement: Mutex<Option<(ClientState, ConnectionId)>>,
+    pub(super) last_announcement: Mutex<Option<Announcement>>,
 }
 
 impl FlightSession {
@@ -107,7 +106,7 @@ impl Call {
 
     pub(super) async fn close_session(&self) -> Response<Option<Bytes>> {
         let announcement = *self.client.session.flight.last_announcement.lock();
-        if let Some((ClientState::Open(transaction_id), _)) = announcement {
+        if let Some(ClientState::Open(transaction_id)) = announcement.map(|last| last.state) {
             let (transaction_id, _) = self.take_transaction(transaction_id);
             // It fails only when the term ends, which rolls back too.
             drop(self.sequencer.rollback_transaction(transaction_id).await);

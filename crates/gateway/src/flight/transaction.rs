@@ -3,8 +3,8 @@
 //! The ADBC driver sends no transaction id with a bulk ingest, and a stale one with a statement that
 //! it prepared before the last commit. Three sources supply the id, since none suffices alone:
 //!
-//! 1. The session remembers its last begin or end for one term. After a reconnect, the driver may
-//!    have missed that reply, or the gateway a later request.
+//! 1. The session remembers its last begin or end for one term. After a reconnect, or behind a
+//!    proxy, the driver may have missed that reply, or the gateway a later request.
 //! 2. The driver replaces its `authorization` header with the one in a response, so responses append
 //!    a [`ClientState`] to it. After a streaming call the driver does so on another goroutine, so
 //!    its next request may still carry the previous state.
@@ -16,15 +16,28 @@
 
 use std::fmt;
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::http::header;
 use bytes::Bytes;
+use tokio::time::Instant;
 use tonic::metadata::MetadataMap;
 use tonic::{Response, Status};
 
 use super::Call;
-use crate::frontend::{ClientSession, SessionHandle, SessionId, SessionKey};
+use crate::frontend::{ClientSession, ConnectionId, SessionHandle, SessionId, SessionKey};
 use crate::sequencer::TransactionId;
+
+/// A header that is still outdated this long after a reply shows that the client missed the reply.
+const HEADER_UPDATE_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// The reply to a `BeginTransaction` or an `EndTransaction`.
+#[derive(Clone, Copy)]
+pub(super) struct Announcement {
+    pub state: ClientState,
+    connection_id: ConnectionId,
+    sent_at: Instant,
+}
 
 /// A header cannot hold a line feed, so no client's idempotency key equals this one.
 fn format_begin_key(session_id: SessionId) -> String {
@@ -84,7 +97,11 @@ impl Call {
         state: ClientState,
     ) -> Response<T> {
         if let Some((_, handle)) = self.get_client_state() {
-            let announcement = Some((state, self.client.connection_id));
+            let announcement = Some(Announcement {
+                state,
+                connection_id: self.client.connection_id,
+                sent_at: Instant::now(),
+            });
             *self.client.session.flight.last_announcement.lock() = announcement;
             self.write_announcement(response.metadata_mut(), state, handle);
         }
@@ -102,9 +119,12 @@ impl Call {
             };
         };
         let announcement = *self.client.session.flight.last_announcement.lock();
-        match announcement {
-            Some((_, connection_id)) if connection_id != self.client.connection_id => {}
-            Some((ClientState::Open(transaction_id), _)) => return Ok(Some(transaction_id)),
+        let is_received = |last: &Announcement| {
+            last.connection_id == self.client.connection_id
+                && (last.state == state || last.sent_at.elapsed() < HEADER_UPDATE_TIMEOUT)
+        };
+        match announcement.filter(is_received).map(|last| last.state) {
+            Some(ClientState::Open(transaction_id)) => return Ok(Some(transaction_id)),
             Some(_) => return Ok(None),
             None => {}
         }

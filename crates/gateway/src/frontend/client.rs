@@ -13,9 +13,9 @@ use pagelayer_rpc::Principal;
 
 use super::Protocol;
 use super::registry::{SessionId, SessionKey, SessionRegistry};
-use super::session_header::{Authorization, SESSION_HEADER, SessionHandle};
+use super::session_header::{Authorization, NO_SESSION, SESSION_HEADER, SessionHandle};
 use crate::flight::FlightSession;
-use crate::sequencer::{RequestContext, Result, Sequencer, SequencerError, Session};
+use crate::sequencer::{RequestContext, Result, Sequencer, SequencerError, Session, SessionScope};
 
 pub type Sessions = SessionRegistry<ClientSession>;
 
@@ -25,6 +25,15 @@ pub struct ClientSession {
     pub engine: Session,
     pub flight: FlightSession,
     is_state_recorded: AtomicBool,
+}
+
+impl ClientSession {
+    fn new(engine: Session) -> Arc<Self> {
+        Arc::new(Self {
+            engine,
+            ..Self::default()
+        })
+    }
 }
 
 /// Distinguishes the TCP connections of one process. Nothing belongs to one.
@@ -56,12 +65,13 @@ impl Client {
         let session_header = headers.get(SESSION_HEADER);
         let is_new = session_header.is_some_and(|value| value == "new");
         let handle = match (protocol, session_header) {
+            (_, Some(value)) if value == NO_SESSION => None,
             (Protocol::Flight, None) => {
                 (authorization.session).or_else(|| SessionHandle::from_cookies(headers))
             }
             (Protocol::Flight, Some(_)) => {
                 return Err(SequencerError::Invalid(format!(
-                    "the header {SESSION_HEADER} is for HTTP: a Flight SQL session uses cookies"
+                    "over Flight SQL the header {SESSION_HEADER} can only be {NO_SESSION:?}: a session uses cookies"
                 )));
             }
             (Protocol::Http, None) => None,
@@ -79,18 +89,19 @@ impl Client {
                 })?)
             }
         };
-        let session = handle.map_or_else(Arc::default, |handle| {
+        let create_unnamed_session = || match (protocol, session_header) {
+            (Protocol::Flight, None) => ClientSession::new(Session::new(SessionScope::Unknown)),
+            _ => Arc::default(),
+        };
+        let session = handle.map_or_else(create_unnamed_session, |handle| {
             let token_name = &principal.token_name;
             sessions.get_or_insert(token_name, SessionKey::Id(handle.id), || {
-                let engine = Session::create_persistent();
+                let engine = Session::new(SessionScope::Persistent);
                 let is_recorded = sequencer.has_key(&format_state_key(token_name, handle.id));
                 if is_recorded || (handle.has_state && !is_new) {
                     engine.close();
                 }
-                Arc::new(ClientSession {
-                    engine,
-                    ..ClientSession::default()
-                })
+                ClientSession::new(engine)
             })
         });
         Ok(Self {

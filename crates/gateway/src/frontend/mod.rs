@@ -31,7 +31,7 @@ pub use self::client::{Client, ClientSession, ConnectionId};
 use self::forward::{FORWARDED_HEADER, ForwardError, Upstream};
 pub use self::registry::{SessionId, SessionKey};
 use self::session_header::Authorization;
-pub use self::session_header::{SESSION_HEADER, SessionHandle};
+pub use self::session_header::{NO_SESSION, SESSION_HEADER, SessionHandle};
 use crate::sequencer::{Sequencer, SequencerError};
 use crate::term::GatewayState;
 

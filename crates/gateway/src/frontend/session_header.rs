@@ -9,6 +9,9 @@ use super::registry::SessionId;
 
 /// For HTTP. Its value is `new`, or the value in the reply to that request.
 pub const SESSION_HEADER: &str = "pagelayer-session";
+/// With this value of [`SESSION_HEADER`], a client of either protocol expects no state to outlast
+/// its request.
+pub const NO_SESSION: &str = "none";
 /// The name that Arrow's own session middleware uses.
 const COOKIE_NAME: &str = "arrow_flight_session_id";
 const TRANSACTION_SEPARATOR: &str = ";transaction=";

@@ -74,7 +74,7 @@ pub(crate) use self::recovery::parse_append;
 pub use self::recovery::{DiscardedAppends, Rejection};
 use self::seal::Sealer;
 use self::seal_deadline::SealDeadline;
-pub use self::session::Session;
+pub use self::session::{Session, SessionScope};
 use self::spool::SpoolSpace;
 use self::state::State;
 use crate::engine::{Engine, QueryRunner, TableDescription, TableReference};
@@ -323,7 +323,7 @@ impl Sequencer {
         schema: SchemaRef,
         batches: BatchStream,
     ) -> Result<Outcome> {
-        if target.is_temporary && !context.session.is_persistent() {
+        if target.is_temporary && context.session.get_scope() != SessionScope::Persistent {
             return Err(session_scope::create_missing_session_error());
         }
         let ingest = self.0.ingest(context, target, schema, batches);

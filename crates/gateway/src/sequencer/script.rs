@@ -74,11 +74,12 @@ impl State {
         })
     }
 
-    /// The outcome is not yet confirmed.
+    /// Runs `statements`, which are those of `sql`. The outcome is not yet confirmed.
     pub async fn execute(
         self: &Arc<Self>,
         context: &RequestContext,
         sql: &str,
+        statements: Vec<ScriptStatement>,
         parameters: Vec<RecordBatch>,
         cancellation: &Cancellation,
     ) -> Result<Outcome> {
@@ -87,9 +88,7 @@ impl State {
         let values_hash = is_keyed.then(|| hash_parameters(&parameters)).transpose()?;
         let parameter_row_count: usize = parameters.iter().map(RecordBatch::num_rows).sum();
         let key_request = format!("execute {parameter_row_count} {sql}");
-        let mut blocks = self
-            .parse_script(context, sql.to_owned(), parameters)
-            .await?;
+        let mut blocks = self.create_blocks(context, statements, parameters)?;
         let session = &context.session;
         if let Some(id) = context.transaction_id {
             if blocks.iter().any(|block| block.is_explicit) {
@@ -143,39 +142,28 @@ impl State {
         Ok(total)
     }
 
-    async fn parse_script(
+    fn create_blocks(
         &self,
         context: &RequestContext,
-        sql: String,
+        statements: Vec<ScriptStatement>,
         parameters: Vec<RecordBatch>,
     ) -> Result<Vec<Block>> {
+        if statements.is_empty() || (statements.len() > 1 && !parameters.is_empty()) {
+            return Err(SequencerError::Invalid(format!(
+                "the SQL has {} statements: expected at least one, and exactly one with parameters",
+                statements.len()
+            )));
+        }
         let grant = self.get_grant(context);
-        let parse = async move |lease: &mut ConnectionLease| {
-            let statements = lease.split(&sql).await?;
-            if statements.is_empty() || (statements.len() > 1 && !parameters.is_empty()) {
-                return Err(SequencerError::Invalid(format!(
-                    "the SQL has {} statements: expected at least one, and exactly one with parameters",
-                    statements.len()
-                )));
-            }
-            let mut classified = Vec::new();
-            for ScriptStatement {
-                sql,
-                control_kind: kind,
-                ..
-            } in statements
-            {
-                let operation = Operation::Statement(Statement {
-                    sql,
-                    parameters: parameters.clone(),
-                    grant: grant.clone(),
-                });
-                classified.push((kind, operation));
-            }
-            divide_into_blocks(classified)
-        };
-        self.use_connection(context.transaction_id, &context.session, parse)
-            .await
+        let operations = statements.into_iter().map(|statement| {
+            let operation = Operation::Statement(Statement {
+                sql: statement.sql,
+                parameters: parameters.clone(),
+                grant: grant.clone(),
+            });
+            (statement.control_kind, operation)
+        });
+        divide_into_blocks(operations.collect())
     }
 }
 

@@ -15,14 +15,25 @@ use crate::engine::EngineConnection;
 
 const MAX_STATEFUL_SESSIONS: usize = 1024;
 
-/// Valid in one term. Dropping the last clone frees its state and rolls back its transactions. The
-/// default value is not persistent: no later request can name it.
+/// How long the client expects its settings and temporary objects to last.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub enum SessionScope {
+    /// Until the end of the request, or of its explicit transaction.
+    #[default]
+    Request,
+    /// Later requests name the session.
+    Persistent,
+    /// No later request can name the session, but the client may expect its connection to be one.
+    Unknown,
+}
+
+/// Valid in one term. Dropping the last clone frees its state and rolls back its transactions.
 #[derive(Clone, Default)]
 pub struct Session(Arc<SessionInner>);
 
 #[derive(Default)]
 struct SessionInner {
-    is_persistent: bool,
+    scope: SessionScope,
     status: Mutex<SessionStatus>,
     /// Empty after the state was lost.
     connection: Arc<tokio::sync::Mutex<Option<Connection>>>,
@@ -35,6 +46,8 @@ struct SessionStatus {
     is_closed: bool,
     /// Whether an explicit transaction holds the connection.
     is_in_transaction: bool,
+    /// The idempotency key of the last script that changed the state.
+    state_key: Option<String>,
 }
 
 pub struct WeakSession(Weak<SessionInner>);
@@ -46,15 +59,19 @@ impl WeakSession {
 }
 
 impl Session {
-    pub fn create_persistent() -> Self {
+    pub fn new(scope: SessionScope) -> Self {
         Self(Arc::new(SessionInner {
-            is_persistent: true,
+            scope,
             ..SessionInner::default()
         }))
     }
 
-    pub fn is_persistent(&self) -> bool {
-        self.0.is_persistent
+    pub fn get_scope(&self) -> SessionScope {
+        self.0.scope
+    }
+
+    pub(super) fn replace_state_key(&self, key: Option<String>) -> Option<String> {
+        std::mem::replace(&mut self.0.status.lock().state_key, key)
     }
 
     /// Whether a request may have another effect in this session than in a new one.

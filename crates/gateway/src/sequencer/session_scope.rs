@@ -5,13 +5,10 @@ use std::sync::Arc;
 use arrow::array::RecordBatch;
 
 use super::cancellation::Cancellation;
-use super::session::ConnectionLease;
+use super::session::{ConnectionLease, SessionScope};
 use super::state::State;
 use super::{Outcome, RequestContext, Result, SequencerError};
 use crate::engine::ScriptStatement;
-
-/// Each statement that creates session state has one of these words.
-const STATE_KEYWORDS: [&str; 4] = ["use", "set", "temp", "temporary"];
 
 impl State {
     pub async fn execute_in_session(
@@ -21,62 +18,52 @@ impl State {
         parameters: Vec<RecordBatch>,
         cancellation: &Cancellation,
     ) -> Result<Outcome> {
-        let session = &context.session;
-        if !session.is_persistent() {
-            let statements = self.split_stateful_script(context, sql).await?;
-            if let Some(last) = statements
-                .into_iter()
-                .last()
-                .filter(|statement| statement.creates_session_state)
-            {
-                // A session would not help a statement that writers may not run.
-                return Err(match self.describe(context, last.sql).await {
-                    Err(error @ SequencerError::Denied(_)) => error,
-                    _ => create_missing_session_error(),
-                });
-            }
+        let (session, script) = (&context.session, sql.to_owned());
+        let split = async move |lease: &mut ConnectionLease| Ok(lease.split(&script).await?);
+        let statements = self
+            .use_connection(context.transaction_id, session, split)
+            .await?;
+        if let Some(statement) = find_unkept_state(session.get_scope(), &statements) {
+            // A session would not help a statement that writers may not run.
+            return Err(match self.describe(context, statement.sql.clone()).await {
+                Err(error @ SequencerError::Denied(_)) => error,
+                _ => create_missing_session_error(),
+            });
         }
-        let outcome = self.execute(context, sql, parameters, cancellation).await?;
-        // A duplicate does not run. Its first attempt ran in another session, or before a failover.
-        if outcome.is_duplicate && session.is_persistent() && !session.has_state() {
-            let statements = self.split_stateful_script(context, sql).await?;
-            if statements
-                .iter()
-                .any(|statement| statement.creates_session_state)
-            {
-                session.close();
-            }
+        let changes_state = (statements.iter()).any(|statement| statement.creates_session_state);
+        let execution = self.execute(context, sql, statements, parameters, cancellation);
+        if !changes_state || session.get_scope() != SessionScope::Persistent {
+            return execution.await;
         }
-        Ok(outcome)
+        let key = (context.idempotency_key.clone()).filter(|_| context.transaction_id.is_none());
+        let previous_key = session.replace_state_key(key.clone());
+        let result = execution.await;
+        match &result {
+            // A duplicate does not run, so the session has its state only from an earlier attempt.
+            Ok(outcome) if outcome.is_duplicate && previous_key != key => session.close(),
+            Ok(_) => {}
+            Err(_) => drop(session.replace_state_key(None)),
+        }
+        result
     }
+}
 
-    /// Returns no statement if none can create state.
-    async fn split_stateful_script(
-        &self,
-        context: &RequestContext,
-        sql: &str,
-    ) -> Result<Vec<ScriptStatement>> {
-        if !split_words(sql).any(|word| is_keyword(word, &STATE_KEYWORDS)) {
-            return Ok(Vec::new());
-        }
-        let sql = sql.to_owned();
-        let split = async move |lease: &mut ConnectionLease| Ok(lease.split(&sql).await?);
-        self.use_connection(context.transaction_id, &context.session, split)
-            .await
+/// A statement whose state the client may expect in its next request, which will not have it.
+fn find_unkept_state(
+    scope: SessionScope,
+    statements: &[ScriptStatement],
+) -> Option<&ScriptStatement> {
+    let mut statements = (statements.iter()).filter(|statement| statement.control_kind.is_none());
+    let creates_state = |statement: &&ScriptStatement| statement.creates_session_state;
+    match scope {
+        SessionScope::Persistent => None,
+        SessionScope::Request => statements.next_back().filter(creates_state),
+        SessionScope::Unknown => statements.find(creates_state),
     }
 }
 
 pub fn create_missing_session_error() -> SequencerError {
     SequencerError::Invalid(
-        "the request has no session id, so its settings and temporary objects would end with it, and it had no effect: send them in one script with the statements that use them, or open a session (HTTP: the header `pagelayer-session: new`; Flight SQL: enable cookies and call Handshake)".to_owned(),
+        "the request has no session id, so its settings and temporary objects would end with it, and it had no effect: open a session (HTTP: the header `pagelayer-session: new`; Flight SQL: enable cookies and call Handshake), or send them in one script with the statements that use them (Flight SQL: with the header `pagelayer-session: none`)".to_owned(),
     )
-}
-
-fn split_words(sql: &str) -> impl Iterator<Item = &str> {
-    sql.split(|character: char| !character.is_alphanumeric() && character != '_')
-        .filter(|word| !word.is_empty())
-}
-
-fn is_keyword(word: &str, keywords: &[&str]) -> bool {
-    (keywords.iter()).any(|keyword| word.eq_ignore_ascii_case(keyword))
 }
