@@ -17,6 +17,7 @@ from tests.history.records import (
     GatewayRead,
     LatestRead,
     PinnedRead,
+    ProgressRead,
     SnapshotRead,
 )
 
@@ -59,6 +60,11 @@ def acknowledge_without_commit(history):
 def let_delete_miss_an_append(history):
     archival = next(one for one in history.select(Archival) if one.move_position)
     return [archival._replace(move_position=archival.move_position + 1)]
+
+
+def show_progress_before_its_event(history):
+    read = max(history.select(ProgressRead))
+    return [read._replace(event_number=read.progress_number - 1)]
 
 
 def serve_another_page_version(history):
@@ -115,6 +121,7 @@ PLANTED_BUGS = [
     ("P1", apply_statement_twice),
     ("P1", acknowledge_without_commit),
     ("P1", let_delete_miss_an_append),
+    ("I15", show_progress_before_its_event),
     ("P2", serve_another_page_version),
     ("P3", serve_stale_latest),
     ("P3", stop_following_seals),

@@ -23,6 +23,7 @@ from tests.history.records import (
     GatewayRead,
     LatestRead,
     PinnedRead,
+    ProgressRead,
     SnapshotEntry,
     SnapshotRead,
 )
@@ -119,6 +120,13 @@ def check_queue_moves(history):
             expected_position = moves[index].position if index < len(moves) else None
             if archival.move_position != expected_position:
                 yield f"{archival} at sequence {sequence}: expected move {expected_position}"
+
+
+def check_statement_order(history):
+    """I15: a statement never sees a writer's later write without its earlier one."""
+    for read in history.select(ProgressRead):
+        if read.event_number - read.progress_number not in (0, 1):
+            yield f"no prefix of the commit sequence gives {read}"
 
 
 def check_immutability(history):
@@ -263,6 +271,7 @@ CHECKERS = {
     "P4": check_leases,
     "P5": check_fencing,
     "I16": sessions.check_sessions,
+    "I15": check_statement_order,
     "recovery": check_recovery,
     "availability": check_read_availability,
 }

@@ -14,7 +14,7 @@ from bench.freight.dashboards import are_events_intact, count_rows
 from bench.freight.systems import create_execute
 from harness.commands import CommandError, run_cli_json
 from harness.endpoints import parse_snapshot_id
-from tests.history import operations, writers
+from tests.history import operations, order, writers
 from tests.history.records import (
     Archival,
     FailedOpen,
@@ -103,7 +103,7 @@ def read_states(execute, workload, first_event_ids):
     [(position, row_count)] = execute("SELECT coalesce(max(position), 0), count(*) FROM moves")
     if row_count != position:
         defects.append(f"{row_count} moves are recorded, and the last is {position}")
-    return [*states, position], defects
+    return [*states, position], [*defects, *order.find_defects(execute)]
 
 
 def read_archivals(execute):

@@ -37,6 +37,13 @@ class GatewayRead(NamedTuple):
     digest: tuple
 
 
+class ProgressRead(NamedTuple):
+    """One statement's view of two tables. Each event was acknowledged before its progress row."""
+
+    progress_number: int
+    event_number: int
+
+
 class SnapshotRead(NamedTuple):
     """The contents of a snapshot, read with DuckDB."""
 

@@ -16,7 +16,7 @@ from bench.freight.systems import GatewaySink, create_execute
 from bench.freight.workload import Workload
 from bench.workers import Failure, Task, run_tasks
 from harness import Cluster, wait_until
-from tests.history import isolation, operations, readers, sessions, writers
+from tests.history import isolation, operations, order, readers, sessions, writers
 from tests.history.checkers import find_violations
 from tests.history.faults import QUERY_MOUNT_NAMES, FaultInjector
 from tests.history.maintenance import INITIAL_STORAGE_NODE_COUNT, MaintenanceRunner
@@ -56,6 +56,8 @@ def create_tasks(cluster, workload):
         Task(writers.run_mover, (endpoints, writers.get_mover_index(workload))),
         Task(writers.run_rebuilder, (endpoints,)),
         Task(sessions.run_session_jobs, (endpoints, workload.seed)),
+        Task(order.run_writer, (endpoints, seed)),
+        Task(order.run_observer, (endpoints,)),
         Task(readers.poll_command, (config_path, "status", 0.3)),
         Task(readers.poll_command, (config_path, "list", 1)),
         Task(readers.poll_command, (config_path, "seal", 7)),
@@ -82,7 +84,7 @@ def create_tables(cluster, workload):
     clients.create_tables(GatewaySink(cluster.endpoints), workload)
     for index in writers.get_model_job_indexes(workload):
         cluster.execute(*operations.format_setup(f"model_{index}"))
-    cluster.execute(*writers.QUEUE_SETUP, *sessions.SETUP)
+    cluster.execute(*writers.QUEUE_SETUP, *order.SETUP, *sessions.SETUP)
     model_tables = [f"model_{index}_log" for index in writers.get_model_job_indexes(workload)]
     for table_name in [workload.jobs[1].table_name, "archive", *model_tables[:2]]:
         cluster.run_cli("table", "partition", table_name, "--max-rows", PARTITION_ROW_COUNT)

@@ -193,6 +193,14 @@ def run_http_job(emit, period, endpoints, job_index, interval_seconds, create_re
         emit(Commit(job_index, position, commit_sequence))
 
 
+def create_load_request(table_name, rows):
+    body = pa.BufferOutputStream()
+    with pa.ipc.new_stream(body, rows.schema) as stream:
+        stream.write(rows)
+    path = f"/v1/load?table={table_name}&mode=append"
+    return path, "application/vnd.apache.arrow.stream", body.getvalue().to_pybytes()
+
+
 def run_producer(emit, period, endpoints, job_index):
     def create_request(position):
         rows = pa.table(
@@ -202,11 +210,7 @@ def run_producer(emit, period, endpoints, job_index):
                 "row_index": range(QUEUE_ROWS_PER_WRITE),
             }
         )
-        body = pa.BufferOutputStream()
-        with pa.ipc.new_stream(body, rows.schema) as stream:
-            stream.write(rows)
-        content_type = "application/vnd.apache.arrow.stream"
-        return "/v1/load?table=queue&mode=append", content_type, body.getvalue().to_pybytes()
+        return create_load_request("queue", rows)
 
     run_http_job(emit, period, endpoints, job_index, 0.03, create_request)
 
