@@ -76,7 +76,14 @@ class Chooser:
     def choose_table(self, is_updated=False):
         """Raises IndexError if there is none."""
         tables = [row for row in self.list_tables() if not (is_updated and "log_" in row[1])]
-        schema, name, current_schema = self.random.choice(tables)
+        return self.describe_table(*self.random.choice(tables))
+
+    def find_table(self, name):
+        """Raises IndexError if it does not exist."""
+        rows = [row for row in self.list_tables() if row[1] == name]
+        return self.describe_table(*self.choose(*rows))
+
+    def describe_table(self, schema, name, current_schema):
         is_short = schema == current_schema and self.random.random() < 0.7
         path = name if is_short else f"{schema}.{name}"
         columns = state.describe_table(self.executor.reference, path)
@@ -105,6 +112,10 @@ class Chooser:
         if draw < 0.14:
             return self.choose(f"ops.{self.choose(*USER_TYPES)}", "level[]", "STRUCT(a level)")
         return self.choose(*(values.COMMON_TYPES if draw < 0.55 else values.list_literals()))
+
+    def choose_rare_type(self):
+        """Favors the types whose values Arrow does not represent directly."""
+        return self.choose(*self.choose(values.list_literals(), values.INDIRECT_TYPES))
 
     def choose_literal(self, type_name):
         type_name = {"TIMESTAMPTZ": "TIMESTAMP", "level": "ENUM('low', 'high')"}.get(
@@ -160,7 +171,8 @@ class Chooser:
             name, path = self.choose_sequence()
             return f"{self.create_name(f'serial_{name}_')} BIGINT DEFAULT nextval('{path}')"
         if draw < 0.29:
-            return f"{self.create_name('generated_')} AS ({self.choose('id * 2', 'scale(id)')})"
+            expression = self.choose("id * 2", "id * 2", "abs(id)", "scale(id)")
+            return f"{self.create_name('generated_')} AS ({expression})"
         name, type_name = self.create_name("c"), self.choose_type()
         if draw < 0.39:
             return f"{name} BIGINT DEFAULT ({self.choose_number('3')})"

@@ -129,7 +129,7 @@ def change_index(chooser):
         return f"DROP INDEX IF EXISTS {chooser.choose_name(INDEXES)}"
     table = chooser.choose_table()
     column_name, _ = chooser.choose(*table.stable_columns)
-    key = chooser.choose("id", "id", "(id + 1)", "(scale(id))", f"id, {column_name}")
+    key = chooser.choose("id", "id", "(id + 1)", "(abs(id))", "(scale(id))", f"id, {column_name}")
     unique = chooser.choose_optional("UNIQUE")
     return f"CREATE {unique} INDEX {chooser.choose(*INDEXES)} ON {table.path} ({key})"
 
@@ -193,15 +193,19 @@ def change_schema(chooser):
 
 
 def change_trigger(chooser):
-    name, table, other = chooser.choose(*TRIGGERS), chooser.choose_table(), chooser.choose_table()
     if chooser.random.random() < 0.25:
         query = "SELECT trigger_name, schema_name || '.' || table_name FROM duckdb_triggers()"
         name, path = chooser.choose(*chooser.query_catalog(f"{query} ORDER BY ALL"))
         return f"DROP TRIGGER {name} ON {path}"
     event = chooser.choose("AFTER INSERT", "AFTER INSERT", "BEFORE INSERT", "AFTER DELETE")
     event = chooser.choose(event, event, event, "AFTER UPDATE")
+    return create_trigger(chooser, chooser.choose_table(), chooser.choose_table(), event)
+
+
+def create_trigger(chooser, table, other, event):
+    name, source = chooser.choose(*TRIGGERS), chooser.choose(other, chooser.choose_table())
     body = chooser.choose(
-        f"INSERT INTO {other.path} (id) SELECT -count(*) FROM {chooser.choose_table().path}",
+        f"INSERT INTO {other.path} (id) SELECT -count(*) FROM {source.path}",
         f"DELETE FROM {other.path} WHERE id = (SELECT max(id) FROM {other.path})",
     )
     return f"CREATE TRIGGER {name} {event} ON {table.path} FOR EACH STATEMENT {body}"

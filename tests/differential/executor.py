@@ -21,7 +21,8 @@ from tests.differential.values import connect_scratch, create_batch
 INGEST_MODES = ("append", "create", "create_append", "replace")
 DUCKDB_BUGS = (duckdb.InternalException, duckdb.FatalException)
 # Refusals of what DuckDB accepts on a plain table. They must have no effect.
-PARTITION_REFUSALS = re.compile(r"partitioned|partition of|cannot partition|a macro has that name")
+PARTITION_REFUSALS = re.compile(r"partitioned|partition of|cannot partition")
+MACRO_REFUSAL = "an index or a generated column cannot call scale()"
 
 
 class Executor(Sessions):
@@ -31,6 +32,8 @@ class Executor(Sessions):
         super().__init__(cluster, timeout_seconds)
         self.key_prefix, self.keyed_writes = uuid.uuid4().hex, {}
         self.snapshot_checker = SnapshotChecker(self)
+        # DuckDB forgets OWNED BY when it reopens its file.
+        self.may_have_owned_sequence = False
 
     def run_step(self, step):
         self.counts[step.kind] += 1
@@ -43,6 +46,7 @@ class Executor(Sessions):
         else:
             self.snapshot_checker.observed_rows = {}
             self.counts["statements"] += 1
+            self.may_have_owned_sequence |= "OWNED BY" in step.sql
             if step.kind == "begin":
                 self.begin_transaction()
             elif step.kind in ("commit", "rollback"):
@@ -70,11 +74,12 @@ class Executor(Sessions):
                     engine.send_signal(signal.SIGKILL)
             wait_until(lambda: not any(map(psutil.Process.is_running, engines)), "exit", 60, 0.005)
         self.counts["failovers"] += 1
+        self.may_have_owned_sequence = False
         self.reconnect()
 
     def send_with_crash(self, step, batch):
         """Kills the gateway inside the write, and repeats the write with the same key."""
-        self.reconnect()
+        self.reopen_session()
         name = self.cluster.get_active_gateway()
         trigger = self.cluster.arm_crash_point(name, step.crash_point, "kill")
         key = step.key or uuid.uuid4().hex
@@ -143,7 +148,9 @@ class Executor(Sessions):
     def run_statement(self, step):
         batch = create_batch(step) if step.kind == "ingest" else None
         key = None if self.is_in_transaction else step.key
-        if step.crash_point and not self.is_in_transaction and not self.holder:
+        # With an owned sequence, the result depends on whether the crash precedes the commit.
+        can_crash = not (self.is_in_transaction or self.holder or self.may_have_owned_sequence)
+        if step.crash_point and can_crash:
             rows, error = self.send_with_crash(step, batch)
         else:
             with self.limit_hold():
@@ -185,7 +192,8 @@ class Executor(Sessions):
 
     def is_refusal(self, step, error):
         is_blocked = self.holder and get_grpc_code(error) == "Aborted"
-        return is_blocked or step.kind == "partition" or PARTITION_REFUSALS.search(str(error))
+        is_documented = PARTITION_REFUSALS.search(str(error)) or MACRO_REFUSAL in str(error)
+        return is_blocked or step.kind == "partition" or is_documented
 
     def check_repeated_key(self, step, error):
         first_step = self.keyed_writes[step.key]

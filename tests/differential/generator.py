@@ -47,6 +47,9 @@ class Generator:
             self.generate_seal: 1.5,
             self.generate_held_transaction: 0.7,
             self.generate_large_ingest: 0.12,
+            self.generate_typed_ingests: 1.5,
+            self.generate_triggered_ingest: 0.7,
+            self.generate_uncommitted_nextval: 0.5,
             self.generate_partitioning: self.random.choice([0, 1, 5]),
         }
         for weights in (self.weights, self.scenario_weights):
@@ -94,9 +97,12 @@ class Generator:
         yield writes.change_session(self.chooser)
 
     def generate_partitioning(self):
-        yield writes.partition_table(self.chooser)
-        if self.random.random() < 0.3:
+        table = self.chooser.choose_table()
+        yield writes.partition_table(self.chooser, table)
+        if self.random.random() < 0.4:
+            # The seal starts a new partition.
             yield Step("seal")
+            yield writes.insert_own_rows(self.chooser, table)
 
     def generate_script(self):
         yield self.create_script()
@@ -157,6 +163,37 @@ class Generator:
 
     def generate_seal(self):
         yield Step("seal", observe=self.random.random() < 0.5)
+
+    def generate_uncommitted_nextval(self):
+        """No commit logs the value that the client has seen."""
+        name, path = self.chooser.choose_sequence()
+        step = Step("nextval", f"SELECT nextval('{path}')", name)
+        yield from [Step("begin"), step]
+        if self.random.random() < 0.5:
+            yield Step("rollback")
+        yield from [Step("kill_engine"), step]
+
+    def generate_typed_ingests(self):
+        """One column, so that its type alone selects the path."""
+        name, type_name = self.chooser.create_name("log_"), self.chooser.choose_rare_type()
+        yield Step("sql", f"CREATE TABLE main.{name} (id BIGINT, c0 {type_name})")
+        table = self.chooser.find_table(name)
+        for _ in range(4):
+            step = writes.ingest_rows(self.chooser, table, 2)
+            if is_valid(step):
+                yield step
+        yield writes.query_table(table)
+        yield Step("sql", f"DROP TABLE {table.path}")
+
+    def generate_triggered_ingest(self):
+        """The trigger reads and writes a table that has unapplied appends."""
+        table, other = self.chooser.choose_table(), self.chooser.choose_table()
+        yield Step("sql", definitions.create_trigger(self.chooser, table, other, "AFTER INSERT"))
+        for target in (other, table):
+            step = writes.ingest_rows(self.chooser, target, 2)
+            if is_valid(step):
+                yield step
+        yield writes.query_table(other)
 
     def generate_large_ingest(self):
         """Fills a row group, or exceeds the size limit of the append path."""

@@ -24,6 +24,7 @@ ORDINARY_TEXTS = {
     "TIMESTAMP": TIMESTAMPS,
     "TIMESTAMP WITH TIME ZONE": TIMESTAMPS,
     "INTERVAL": ["1 day", "3000000 hours", "14 months 3 microseconds"],
+    "INTERVAL[]": ["[1 day, NULL]", "[3000000 hours]"],
     "JSON": ['{"a": [1, 2]}', "null", "3"],
     "MAP(INTEGER, INTEGER)": ["{1=2, 3=NULL}", "{}"],
     "TIMESTAMP WITH TIME ZONE[]": ["['2027-01-01 10:00:00', NULL]"],
@@ -34,6 +35,7 @@ EXPRESSIONS = {
     'UNION("name" VARCHAR, age SMALLINT)': ["union_value(age := 5::SMALLINT)", "'Frank'"],
 }
 COMMON_TYPES = ["INTEGER", "BIGINT", "VARCHAR", "DOUBLE", "TIMESTAMP", "TIMESTAMPTZ"]
+INDIRECT_TYPES = [*EXPRESSIONS, "MAP(INTEGER, INTEGER)", "INTERVAL", "INTERVAL[]", "BIGNUM", "BIT"]
 
 # What clients send instead of a column's own type: (words of that type, SQL, Arrow cast).
 FOREIGN_SOURCES = [

@@ -22,11 +22,18 @@ def insert_query(chooser):
     table = chooser.choose_table()
     source = chooser.choose(table, chooser.choose_table())
     query = chooser.select_rows(source, table.writable_columns if source is table else [])
-    # Without a sort, the insert runs while the scan does.
-    if source is table and "log_" not in table.name and chooser.random.random() < 0.5:
-        query = f"SELECT id + {chooser.next_id} AS id FROM {table.path} WHERE id % 4 < 2"
+    if source is table and chooser.random.random() < 0.5:
+        return insert_own_rows(chooser, table)
     sql = f"INSERT INTO {table.path} BY NAME {query}"
     return chooser.choose(Step("sql", sql), add_returning(sql, table))
+
+
+def insert_own_rows(chooser, table):
+    """Without a sort, the insert runs while the scan does. The new rows satisfy the condition."""
+    # A scan of partitions has no defined order, so the rows for a log table are equal.
+    new_id = chooser.reserve_ids(1) * 4 if "log_" in table.name else f"id + {chooser.next_id * 4}"
+    sql = f"INSERT INTO {table.path} (id) SELECT {new_id} FROM {table.path} WHERE id % 4 < 2"
+    return chooser.choose(Step("sql", sql), *[add_returning(sql, table)] * 2)
 
 
 def upsert_rows(chooser):
@@ -108,11 +115,15 @@ def ingest_rows(chooser, table=None, row_count=None):
     )
 
 
+def query_table(table):
+    return Step("query", f"SELECT {state.format_row(table.stable_columns)} FROM {table.path}")
+
+
 def query_rows(chooser):
     table = chooser.choose_table()
     row = state.format_row(table.stable_columns)
     sql = chooser.choose(
-        f"SELECT {row} FROM {table.path}",
+        query_table(table).sql,
         f"SELECT {row} FROM {table.path} WHERE {chooser.choose_condition()}",
         f"SELECT id::VARCHAR FROM {chooser.choose_name(VIEWS)}",
         chooser.choose("FROM list_ids()", f"SELECT count(*) FROM {table.path}"),
@@ -160,9 +171,9 @@ def change_session(chooser):
     return Step("sql", sql)
 
 
-def partition_table(chooser):
+def partition_table(chooser, table):
     change = chooser.choose(*["SET (partition_max_rows = 3)"] * 6, "RESET (partition_max_rows)")
-    return Step("partition", f"ALTER TABLE {chooser.choose_table().path} {change}")
+    return Step("partition", f"ALTER TABLE {table.path} {change}")
 
 
 WEIGHTS = {
