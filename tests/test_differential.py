@@ -1,0 +1,40 @@
+"""A short run of the differential test. `make differential` runs longer ones."""
+
+import collections
+import contextlib
+
+import pytest
+
+from tests.differential.runner import Runner
+from tests.differential.steps import Step
+
+
+@pytest.fixture(scope="module")
+def runner():
+    with contextlib.closing(Runner()) as runner:
+        yield runner
+
+
+def test_generated_programs_give_the_results_of_embedded_duckdb(runner):
+    counts = collections.Counter()
+    required_names = {"failovers", "seal", "ingest", "commit", "hold", "partition", "nextval"}
+    for seed in range(5, 15):
+        outcome = runner.run_seed(seed, 200)
+        assert outcome.difference is None, f"seed {seed}\n{outcome.format_report()}"
+        counts += outcome.counts
+        if counts["statements"] >= 600 and required_names <= counts.keys():
+            break
+    assert required_names <= counts.keys()
+
+
+def test_a_difference_is_found_and_shrunk(runner):
+    steps = [
+        Step("sql", "CREATE TABLE log_0 (id BIGINT)"),
+        Step("sql", "INSERT INTO log_0 VALUES (1)"),
+        # Only the gateway runs a step of this kind.
+        Step("partition", "INSERT INTO log_0 VALUES (2)"),
+        Step("seal"),
+    ]
+    outcome = runner.shrink_outcome(runner.replay_steps(steps), 120)
+    assert outcome.difference.category == "rows"
+    assert outcome.steps == [steps[0], *steps[2:]]
