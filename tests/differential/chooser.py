@@ -123,6 +123,11 @@ class Chooser:
         )
         return values.choose_literal(self.random, type_name)
 
+    def choose_negative_zero(self, table, type_name):
+        """Usually returns "". An UPDATE between 0.0 and -0.0 has no defined result in DuckDB."""
+        is_allowed = type_name == "DOUBLE" and "log_" in table.name
+        return self.choose_optional("'-0.0'::DOUBLE", 0.2) if is_allowed else ""
+
     def choose_number(self, operand="id"):
         """Returns an expression that may depend on macros and on the session."""
         return self.choose(
@@ -154,10 +159,13 @@ class Chooser:
         columns = [column for column in table.writable_columns if self.random.random() < 0.8]
         count = self.random.randint(1, 4)
         first_id = self.reserve_ids(count) if first_id is None else first_id
-        rows = (
-            ", ".join([str(first_id + index), *(self.choose_literal(kind) for _, kind in columns)])
-            for index in range(count)
-        )
+        rows = []
+        for index in range(count):
+            literals = (
+                self.choose_negative_zero(table, kind) or self.choose_literal(kind)
+                for _, kind in columns
+            )
+            rows.append(", ".join([str(first_id + index), *literals]))
         names = ", ".join(["id", *(name for name, _ in columns)])
         return f"({names}) VALUES ({'), ('.join(rows)})"
 

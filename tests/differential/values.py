@@ -17,7 +17,7 @@ NUMBERS = ["0", "1", "7", "12", "100"]
 ORDINARY_TEXTS = {
     "INTEGER": NUMBERS,
     "BIGINT": NUMBERS,
-    "DOUBLE": ["0.5", "-0.0", "nan", "2.5", "1e-7"],
+    "DOUBLE": ["0.5", "nan", "2.5", "1e-7"],
     "DECIMAL(18,6)": ["1.5", "12.345678"],
     "VARCHAR": ["low", "high", "12", "", "O'Neil", "a text of more than twelve bytes", "LOW"],
     "DATE": ["2027-01-01", "infinity"],

@@ -98,6 +98,8 @@ def ingest_rows(chooser, table=None, row_count=None):
     for name, type_name in table.writable_columns:
         if chooser.random.random() < 0.85:
             expression, arrow_type = values.choose_batch_column(chooser.random, type_name)
+            if negative_zero := chooser.choose_negative_zero(table, type_name):
+                expression, arrow_type = negative_zero, None
             expressions.append(f"{expression} AS {name}")
             casts |= {name: arrow_type} if arrow_type else {}
     # DuckDB cannot print a TIMESTAMP_MS that is out of range, so no table may get that type.
