@@ -69,7 +69,7 @@ def change_column_type(chooser):
         f"{type_name} USING try_cast({name} AS {type_name})",
         f"BIGINT USING {chooser.choose_number()}",
         f"BIGINT USING {chooser.choose_number()}",
-        "level USING if(id % 2 = 0, 'low', 'high')::level",
+        "level USING try_cast(if(id % 2 = 0, 'low', 'high') AS level)",
     )
     return f"ALTER TABLE {table.path} ALTER {name} TYPE {change}"
 
