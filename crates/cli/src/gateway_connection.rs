@@ -107,17 +107,23 @@ pub async fn run_with_retries<T>(
     let idempotency_key = HeaderValue::try_from(&key_text)
         .map_err(|_| anyhow!("the idempotency key must be printable ASCII"))?;
     let database_id = context.find_database().await?;
-    let mut deadline = None;
+    let (started_at, mut deadline) = (Instant::now(), None);
     loop {
         let result = match context
             .cluster
             .call(GetActiveGateway { database_id })
             .await?
         {
-            None => Err(AttemptError::Retryable(anyhow!(
-                "database {} has no active gateway",
-                context.database_name
-            ))),
+            None => {
+                (context
+                    .cluster
+                    .check_gateway_exists(database_id, started_at))
+                .await?;
+                Err(AttemptError::Retryable(anyhow!(
+                    "database {} has no active gateway",
+                    context.database_name
+                )))
+            }
             Some(gateway) => {
                 let connect_and_attempt = async {
                     let uri = get_uri(&gateway);

@@ -26,7 +26,7 @@ use crate::nodes::{DatabaseNode, Node, NodeTable};
 use crate::options::KernelCacheMode;
 
 const IMMUTABLE_TIMEOUT: Duration = Duration::from_secs(365 * 86_400);
-/// How long a deleted snapshot's directory or file, or a removed tag, may still be found by name.
+/// How long a dropped database, a deleted snapshot or a removed tag may still be found by name.
 const DELETABLE_TIMEOUT: Duration = Duration::from_secs(1);
 /// Covers the kernel's timer resolution and the time that the reply takes.
 const LEASE_MARGIN: Duration = Duration::from_millis(40);
@@ -195,9 +195,10 @@ impl Shared {
                     Node::InDatabase(_, DatabaseNode::Link(SnapshotSelector::Latest)) => {
                         IMMUTABLE_TIMEOUT
                     }
-                    Node::InDatabase(_, DatabaseNode::Link(_) | DatabaseNode::Snapshot { .. }) => {
-                        DELETABLE_TIMEOUT
-                    }
+                    Node::InDatabase(
+                        _,
+                        DatabaseNode::Top | DatabaseNode::Link(_) | DatabaseNode::Snapshot { .. },
+                    ) => DELETABLE_TIMEOUT,
                     _ => IMMUTABLE_TIMEOUT,
                 };
                 let attributes = self.get_node_attributes(number, &node);

@@ -2,11 +2,11 @@
 
 use std::path::PathBuf;
 
-use anyhow::anyhow;
+use anyhow::{Context, anyhow};
 use pagelayer_client::{ClientError, SnapshotReader};
 use pagelayer_core::{Epoch, SnapshotRecord, SnapshotSelector, validate_database_name};
 use pagelayer_rpc::protocol::gateway::ReplacementSource;
-use pagelayer_rpc::protocol::metadata::CloneDatabase;
+use pagelayer_rpc::protocol::metadata::{CloneDatabase, ListSnapshots};
 
 use super::recover::HaltedDatabase;
 use super::seal::print_snapshot;
@@ -80,15 +80,20 @@ pub async fn clone_snapshot(context: &CommandContext, options: CloneOptions) -> 
             name: name.clone(),
             request_id: cluster.context().environment.random_u64(),
         };
-        cluster.call(request).await?;
-        Ok(reader.record().id)
+        let database_id = cluster.call(request).await?;
+        let listing = cluster.call(ListSnapshots { database_id }).await?;
+        let first = listing
+            .snapshots
+            .first()
+            .context("the clone has no snapshot")?;
+        Ok((reader.record().id, first.id))
     };
-    let snapshot_id =
+    let (source_snapshot_id, snapshot_id) =
         with_pinned_snapshot(context, "clone", options.snapshot, create_clone).await?;
-    let report = serde_json::json!({"database": name, "snapshot_id": snapshot_id});
+    let report = serde_json::json!({"database": name, "snapshot_id": snapshot_id, "source_snapshot_id": source_snapshot_id});
     context.print_report(&report, || {
         format!(
-            "created database {name} from snapshot {snapshot_id}; to write to it, start `pagelayer gateway --database {name}`"
+            "created database {name} from snapshot {source_snapshot_id}, which is its snapshot {snapshot_id}; to write to it, start `pagelayer gateway --database {name}`"
         )
     })
 }

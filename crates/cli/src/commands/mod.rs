@@ -2,6 +2,7 @@
 
 mod backup;
 mod branch;
+mod database;
 mod export;
 mod import;
 pub mod init;
@@ -55,6 +56,9 @@ pub enum ClientCommand {
     Recover(recover::Options),
     /// Create a writable database from a snapshot, without copying pages.
     Clone(branch::CloneOptions),
+    /// List and drop databases.
+    #[command(subcommand)]
+    Database(database::Command),
     /// Create, list or revoke tokens.
     #[command(subcommand)]
     Token(token::Command),
@@ -72,6 +76,7 @@ pub async fn run(context: &CommandContext, command: ClientCommand) -> anyhow::Re
         ClientCommand::Restore(options) => branch::restore_snapshot(context, options).await,
         ClientCommand::Recover(options) => recover::run(context, options).await,
         ClientCommand::Clone(options) => branch::clone_snapshot(context, options).await,
+        ClientCommand::Database(command) => database::run(context, command).await,
         ClientCommand::Load(options) => load::run(context, options).await,
         ClientCommand::Lease(command) => lease::run(context, command).await,
         ClientCommand::Verify => verify::run(context).await,

@@ -1,5 +1,6 @@
 //! A process's connection to the cluster: the metadata service, the view, and shared read state.
 
+mod gateway_absence;
 mod health;
 mod metadata;
 
@@ -179,10 +180,14 @@ impl Cluster {
     where
         R: Request<Response = Result<T, GatewayError>>,
     {
-        let deadline = Instant::now() + timeout;
+        let started_at = Instant::now();
+        let deadline = started_at + timeout;
         loop {
             let reason = match self.call(GetActiveGateway { database_id }).await? {
-                None => "the database has no active gateway".to_owned(),
+                None => {
+                    self.check_gateway_exists(database_id, started_at).await?;
+                    "the database has no active gateway".to_owned()
+                }
                 Some(gateway) => {
                     let remaining = deadline.saturating_duration_since(Instant::now());
                     let rpc = &self.context().rpc;

@@ -1,4 +1,4 @@
-//! Status, Raft membership and token revocation.
+//! Status, Raft membership, token revocation and the dropping of databases.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -46,7 +46,7 @@ impl Service {
     pub(super) async fn get_status(&self, _: GetStatus) -> MetadataResult<ClusterStatus> {
         let members = Members::inspect(self.get_leader_raft()?);
         self.read_with_timers(|state, timers| {
-            let databases = state.databases.iter().map(|(id, database)| DatabaseStatus {
+            let databases = state.list_databases().map(|(id, database)| DatabaseStatus {
                 name: database.name.clone(),
                 latest_snapshot: database.get_latest().copied(),
                 retained_snapshot_count: (database.history.list_records().len()
@@ -95,6 +95,20 @@ impl Service {
             )));
         }
         self.write(Command::RevokeToken(request)).await
+    }
+
+    pub(super) async fn drop_database(
+        &self,
+        request: DropDatabase,
+    ) -> MetadataResult<DroppedDatabase> {
+        let name = &self.context.config.database;
+        let default_id = self.read(|state| Ok(state.cluster.view.databases.get(name).copied()));
+        if default_id.await? == Some(request.database_id) {
+            return Err(MetadataError::Invalid(format!(
+                "{name:?} is the cluster's default database: restart every server with another `database` in its configuration first"
+            )));
+        }
+        self.write(Command::DropDatabase(request)).await
     }
 
     pub(super) async fn add_metadata_node(&self, request: AddMetadataNode) -> MetadataResult<()> {

@@ -24,6 +24,7 @@ impl Timers {
     }
 
     fn record_gateway(&mut self, database_id: DatabaseId, gateway: &GatewayInfo) {
+        self.gateway_contacts.renew(database_id);
         let key = (database_id, gateway.name.clone());
         self.gateways.insert(key, (gateway.clone(), Instant::now()));
     }
@@ -108,7 +109,7 @@ impl Service {
 
     pub(super) async fn list_logs(&self, _: ListLogs) -> MetadataResult<Vec<DatabaseLog>> {
         self.read_with_timers(|state, timers| {
-            let logs = state.databases.iter().map(|(id, database)| DatabaseLog {
+            let logs = state.list_databases().map(|(id, database)| DatabaseLog {
                 database_id: *id,
                 database_name: database.name.clone(),
                 lineage: database.lineage,
@@ -117,6 +118,21 @@ impl Service {
                 active_gateway: timers.find_active_gateway(database).cloned(),
             });
             Ok(logs.collect())
+        })
+        .await
+    }
+
+    pub(super) async fn get_gateway_silence(
+        &self,
+        request: GetGatewaySilence,
+    ) -> MetadataResult<Duration> {
+        self.read_with_timers(|state, timers| {
+            Ok(
+                match state.get_database(request.database_id)?.has_had_gateway() {
+                    true => timers.gateway_contacts.get_elapsed(request.database_id),
+                    false => Duration::MAX,
+                },
+            )
         })
         .await
     }

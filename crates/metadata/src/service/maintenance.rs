@@ -96,15 +96,18 @@ impl Service {
                     .any(|database| database.get_gateway_lease(*epoch).is_ok())
             });
             timers.snapshots.retain(|(database_id, snapshot_id)| {
-                (state.databases.get(database_id))
-                    .is_some_and(|database| Some(*snapshot_id) >= database.latest_id)
+                (state.get_database(*database_id))
+                    .is_ok_and(|database| Some(*snapshot_id) >= database.latest_id)
             });
             timers.forget_silent_gateways();
+            (timers.gateway_contacts).retain(|id| state.get_database(*id).is_ok());
 
             let down_count = nodes.values().filter(|node| !node.is_up).count();
             metrics::gauge!("pagelayer_metadata_down_storage_nodes").set(down_count as f64);
             metrics::gauge!("pagelayer_metadata_leases").set(state.leases.len() as f64);
-            for database in state.databases.values() {
+            for (database_id, database) in state.list_databases() {
+                // Starts the timer, which must run although nobody asks for it.
+                timers.gateway_contacts.get_elapsed(*database_id);
                 let labels = [("database", database.name.clone())];
                 metrics::gauge!("pagelayer_metadata_layers", &labels)
                     .set(database.manifest.layers.len() as f64);

@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use pagelayer_core::DatabaseId;
+use pagelayer_core::{DatabaseId, SnapshotSelector};
 use pagelayer_rpc::protocol::metadata::*;
 
 use super::Service;
@@ -20,7 +20,13 @@ const MAX_CONFIRMATION_AGE: Duration = Duration::from_millis(25);
 impl Service {
     pub(super) async fn get_snapshot(&self, request: GetSnapshot) -> MetadataResult<SnapshotView> {
         self.read(|state| {
-            let database = state.get_database(request.database_id)?;
+            // The holder of a lease on a dropped database may need a newer manifest (P4).
+            let database = match (&request.selector, state.databases.get(&request.database_id)) {
+                (SnapshotSelector::Id(_), Some(database)) if database.latest_id.is_some() => {
+                    database
+                }
+                _ => state.get_database(request.database_id)?,
+            };
             Ok(SnapshotView {
                 raft_index: state.raft_index,
                 record: *database.find_snapshot(&request.selector, request.allow_staged)?,
@@ -86,7 +92,7 @@ impl Service {
     ) -> MetadataResult<DatabaseView> {
         let changes = self.state_machine.watch_databases();
         self.wait_for_state(changes, request.max_wait, |state| {
-            (state.databases.get(&request.database_id))
+            (state.get_database(request.database_id).ok())
                 .is_none_or(|database| Some(database.version) > request.known_version)
         })
         .await;
@@ -111,7 +117,7 @@ impl Service {
                     commands.push(Command::SetMaxPromisedDelay(configured_delay));
                 }
                 let delay = configured_delay.max(state.max_promised_delay);
-                for (database_id, database) in &state.databases {
+                for (database_id, database) in state.list_databases() {
                     let mut last_due_id = None;
                     let mut longest_remaining = Duration::ZERO;
                     for (record, _) in &database.staged {
@@ -146,7 +152,7 @@ impl Service {
         let (term, commands) = self
             .read_with_timers(|state, timers| {
                 let mut commands = Vec::new();
-                for (database_id, database) in &state.databases {
+                for (database_id, database) in state.list_databases() {
                     let Some(newest) = database.history.get_newest() else {
                         continue;
                     };

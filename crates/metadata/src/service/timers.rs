@@ -80,6 +80,8 @@ pub struct Timers {
     pub heartbeats: BTreeMap<NodeId, Heartbeat>,
     /// The last contact with each gateway, active or standby.
     pub gateways: BTreeMap<(DatabaseId, String), (GatewayInfo, Instant)>,
+    /// Since the last contact with any gateway of each database.
+    pub gateway_contacts: TimerSet<DatabaseId>,
     /// The boot time at which the last successful confirmation of leadership started.
     pub confirmed_at: Option<Duration>,
     last_used_at: Instant,
@@ -98,6 +100,7 @@ impl Timers {
             storage_outages: TimerSet::default(),
             heartbeats: BTreeMap::new(),
             gateways: BTreeMap::new(),
+            gateway_contacts: TimerSet::default(),
             confirmed_at: None,
             last_used_at: Instant::now(),
         }
@@ -108,6 +111,7 @@ impl Timers {
     pub fn detect_stall(&mut self) {
         if std::mem::replace(&mut self.last_used_at, Instant::now()).elapsed() > STALL_THRESHOLD {
             self.gateway_epochs = TimerSet::default();
+            self.gateway_contacts = TimerSet::default();
             self.storage_processes = TimerSet::default();
         }
     }

@@ -194,7 +194,7 @@ impl State {
                 "the node still has {group_count} placement groups"
             )));
         }
-        for database in self.databases.values() {
+        for (_, database) in self.list_databases() {
             let mut replicas = (database.segments.iter()).flat_map(|segment| &segment.replicas);
             if replicas.any(|(id, _)| *id == node_id) {
                 return Err(MetadataError::Conflict(format!(

@@ -179,13 +179,18 @@ impl Database {
 
 impl State {
     pub fn get_database(&self, id: DatabaseId) -> MetadataResult<&Database> {
-        let database = self.databases.get(&id);
-        database.ok_or_else(|| MetadataError::NotFound(format!("database {id}")))
+        match self.databases.get(&id) {
+            Some(database) if self.is_dropped(id, database) => Err(MetadataError::NotFound(
+                format!("the dropped database {:?}", database.name),
+            )),
+            Some(database) => Ok(database),
+            None => Err(MetadataError::NotFound(format!("database {id}"))),
+        }
     }
 
     pub(super) fn get_database_mut(&mut self, id: DatabaseId) -> MetadataResult<&mut Database> {
-        let database = self.databases.get_mut(&id);
-        database.ok_or_else(|| MetadataError::NotFound(format!("database {id}")))
+        self.get_database(id)?;
+        Ok(self.databases.get_mut(&id).expect("the database exists"))
     }
 
     pub(super) fn create_database(
@@ -195,6 +200,13 @@ impl State {
     ) -> MetadataResult<DatabaseId> {
         if let Some(id) = self.cluster.view.databases.get(&request.name) {
             return Ok(*id);
+        }
+        // A gateway that is restarted after a drop must not create the database again.
+        if self.find_dropped_database(&request.name).is_some() {
+            return Err(MetadataError::Invalid(format!(
+                "database {:?} was dropped: only `pagelayer clone` can use its name again",
+                request.name
+            )));
         }
         let database = Database {
             name: request.name,
@@ -217,6 +229,13 @@ impl State {
                 request.name
             )));
         }
+        let min_snapshot_id = match self.find_dropped_database(&request.name) {
+            Some((id, dropped)) if dropped.clone_request_id == Some(request.request_id) => {
+                return Ok(*id);
+            }
+            Some((_, dropped)) => dropped.history.get_next_id(),
+            None => SnapshotId(1),
+        };
         let source = self.get_database(request.source_database_id)?;
         let record = *source.get_published(request.snapshot_id)?;
         let layers = (source.manifest.layers.iter())
@@ -227,6 +246,11 @@ impl State {
                 ..*layer
             })
             .collect();
+        // The ceilings make a higher id see the same pages (I20).
+        let record = SnapshotRecord {
+            id: record.id.max(min_snapshot_id),
+            ..record
+        };
         let mut clone = Database {
             name: request.name,
             version: 1,
@@ -241,7 +265,8 @@ impl State {
 
     fn add_database(&mut self, mut database: Database, lineage: u64) -> MetadataResult<DatabaseId> {
         validate_database_name(&database.name).map_err(MetadataError::Invalid)?;
-        check_capacity("databases", self.databases.len(), MAX_DATABASE_COUNT)?;
+        let database_count = self.cluster.view.databases.len();
+        check_capacity("databases", database_count, MAX_DATABASE_COUNT)?;
         database.start_lineage(lineage);
         self.last_database_id = self.last_database_id.next();
         let view = &mut self.cluster.view;

@@ -39,6 +39,11 @@ impl Database {
         (self.segments).retain(|segment| !ends_by(segment, replay_position));
     }
 
+    /// The last epoch keeps its watermark, unless it ended with a replacement.
+    pub fn has_had_gateway(&self) -> bool {
+        !self.watermarks.is_empty() || self.replacement_epoch.is_some()
+    }
+
     pub fn get_gateway_lease(&self, epoch: Epoch) -> MetadataResult<&GatewayLease> {
         match &self.gateway {
             Some(lease) if lease.epoch == epoch => Ok(lease),

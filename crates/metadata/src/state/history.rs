@@ -26,7 +26,7 @@ struct RetainedSnapshot {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct History {
     snapshots: BTreeMap<SnapshotId, RetainedSnapshot>,
-    /// Above 1 in a clone.
+    /// Above 1 in a clone. In a dropped database without snapshots, the lowest unused id.
     first_id: SnapshotId,
 }
 
@@ -60,6 +60,16 @@ impl History {
             .min();
             self.snapshots.remove(&id);
         }
+    }
+
+    pub fn delete_all_snapshots(&mut self) {
+        self.first_id = self.get_next_id();
+        self.snapshots.clear();
+    }
+
+    /// Returns an id above that of every snapshot that this history has held.
+    pub fn get_next_id(&self) -> SnapshotId {
+        (self.get_newest()).map_or(self.first_id, |record| record.id.next())
     }
 
     /// The retained snapshots, oldest first.

@@ -114,7 +114,7 @@ impl State {
                 Err(MetadataError::LeaseEnded(request.lease_id))
             }
             _ => {
-                self.leases.remove(&request.lease_id);
+                self.remove_lease(request.lease_id);
                 Ok(())
             }
         }

@@ -11,6 +11,7 @@ mod gateway;
 mod history;
 mod leases;
 pub mod placement;
+mod removal;
 #[cfg(test)]
 mod tests;
 mod uploads;
@@ -33,6 +34,7 @@ pub use self::leases::Lease;
 pub struct State {
     pub raft_index: RaftIndex,
     pub cluster: Cluster,
+    /// Includes the dropped databases, which `list_databases` and `get_database` omit.
     pub databases: BTreeMap<DatabaseId, Database>,
     pub leases: BTreeMap<LeaseId, Lease>,
     /// The unsettled uploader epochs, each with its timeout.
@@ -110,6 +112,7 @@ pub enum Command {
     ExpireLeases(Vec<LeaseId>),
     CloseLogSegment(CloseLogSegment),
     MoveLogReplica(MoveLogReplica),
+    DropDatabase(DropDatabase),
 }
 
 /// The encoded result of a command. Its type depends on the command.
@@ -148,6 +151,7 @@ impl State {
             Command::RevokeToken(request) => encode(self.cluster.revoke_token(&request.name)),
             Command::CreateDatabase(request) => encode(self.create_database(request, lineage)),
             Command::CloneDatabase(request) => encode(self.clone_database(request, lineage)),
+            Command::DropDatabase(request) => encode(self.drop_database(request.database_id)),
             Command::AcquireGateway {
                 request,
                 replaced_epoch,
@@ -198,7 +202,7 @@ impl State {
             Command::RevokeLease(request) => encode(self.revoke_lease(request.lease_id)),
             Command::ExpireLeases(lease_ids) => {
                 for lease_id in lease_ids {
-                    self.leases.remove(&lease_id);
+                    self.remove_lease(lease_id);
                 }
                 encode(Ok(()))
             }

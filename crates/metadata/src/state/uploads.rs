@@ -57,14 +57,20 @@ impl State {
     }
 
     pub fn get_live_roots(&self) -> LiveRoots {
-        let databases = self.databases.iter().map(|(id, database)| DatabaseRoots {
+        let databases = (self.databases.iter()).filter(|(id, database)| {
+            database.latest_id.is_some() || !self.is_dropped(**id, database)
+        });
+        let databases = databases.map(|(id, database)| DatabaseRoots {
             database_id: *id,
             manifest: database.manifest.clone(),
             recovery_overlay: database.recovery_point.overlay,
             retained_snapshot_ids: (database.history.list_records())
                 .map(|record| record.id)
                 .collect(),
-            segments: database.segments.clone(),
+            segments: match self.is_dropped(*id, database) {
+                true => Vec::new(),
+                false => database.segments.clone(),
+            },
         });
         let gateway_watermarks =
             (self.databases.values()).flat_map(|database| database.watermarks.clone());

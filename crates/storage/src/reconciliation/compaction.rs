@@ -14,10 +14,10 @@ use super::{RootsReceiver, wait_for_roots};
 
 pub async fn run_compaction(cluster: Cluster, node_id: NodeId, mut receiver: RootsReceiver) {
     let mut tasks = BTreeMap::new();
-    while let Some(roots) = wait_for_roots(&mut receiver).await {
+    while wait_for_roots(&mut receiver).await.is_some() {
         let view = cluster.view();
-        let database_ids = roots.databases.iter().map(|database| database.database_id);
-        let owned_ids: Vec<_> = database_ids
+        // Unlike the roots, the view omits the dropped databases that still have leases.
+        let owned_ids: Vec<_> = (view.databases.values().copied())
             .filter(|id| select_compactor(&view, *id) == Some(node_id))
             .collect();
         tasks.retain(|_, task: &mut AbortOnDropHandle<()>| !task.is_finished());

@@ -12,12 +12,29 @@ use serde::{Deserialize, Serialize};
 use super::{SnapshotView, define_metadata_request};
 use crate::protocol::storage::SegmentHeader;
 
-/// Creates an empty database without snapshots, or returns the one with this name.
+/// Creates an empty database without snapshots, or returns the one with this name. Refuses the name
+/// of a dropped database.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CreateDatabase {
     pub name: String,
 }
 define_metadata_request!(CreateDatabase => DatabaseId, "create_database", Administrator);
+
+/// Ends the database's gateway epoch, frees its name and log, and revokes its leases. Its snapshots
+/// go with the last lease.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DropDatabase {
+    pub database_id: DatabaseId,
+}
+define_metadata_request!(DropDatabase => DroppedDatabase, "drop_database", Administrator);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DroppedDatabase {
+    /// A gateway can append to it until it is fenced or trimmed.
+    pub open_segment: Option<LogSegment>,
+    /// How long a mount may still rely on an earlier answer for `latest`.
+    pub max_promised_delay: Duration,
+}
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct GatewayInfo {
@@ -101,6 +118,14 @@ pub struct ListGateways {
     pub database_name: String,
 }
 define_metadata_request!(ListGateways => Vec<GatewayInfo>, "list_gateways", Reader);
+
+/// Returns a lower bound of the time since a gateway of the database, active or standby, contacted
+/// the leader. It is `Duration::MAX` if the database has never had a gateway.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetGatewaySilence {
+    pub database_id: DatabaseId,
+}
+define_metadata_request!(GetGatewaySilence => Duration, "get_gateway_silence", Reader);
 
 /// What a gateway would recover from now. Only a hint: a takeover relies on its [`GatewayGrant`].
 #[derive(Clone, Debug, Serialize, Deserialize)]

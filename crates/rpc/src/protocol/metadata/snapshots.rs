@@ -90,7 +90,8 @@ pub struct UntagSnapshot {
 }
 define_metadata_request!(UntagSnapshot => (), "untag_snapshot", Administrator);
 
-/// Creates a database whose first snapshot is `snapshot_id` of `source_database_id`.
+/// Creates a database whose first snapshot is `snapshot_id` of `source_database_id`. It keeps that
+/// id, unless a dropped database of the same name has used it or a higher one.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CloneDatabase {
     pub source_database_id: DatabaseId,
