@@ -1,26 +1,33 @@
 //! Copies the pages of a snapshot that the repository lacks.
 //!
-//! Each range is compared with its newest table, whether or not that table's backup completed, so
-//! the same comparison makes a backup incremental and resumes an interrupted one.
+//! Each range is compared with its newest table, whether or not that table's backup completed, and
+//! with the parts that interrupted backups wrote after it. So the same comparison makes a backup
+//! incremental and resumes an interrupted one.
 
 use std::collections::BTreeMap;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
-use anyhow::ensure;
+use anyhow::{bail, ensure};
 use futures::stream::Peekable;
 use futures::{StreamExt, TryStreamExt, future, stream};
 use pagelayer_client::{PageTableStream, SnapshotReader};
 use pagelayer_core::{PageKey, PageRef, SnapshotId, TableDigest};
 use pagelayer_rpc::protocol::storage::ReadPriority;
+use parking_lot::Mutex;
 use serde::Serialize;
 use tokio::sync::Semaphore;
 
 use super::format::*;
-use super::repository::Repository;
+use super::inventory::{Inventory, References};
+use super::repository::{ObjectListing, Repository, ignore_missing, is_damaged};
 use crate::transfer::{Progress, run_in_task};
 
+const MAX_ATTEMPT_COUNT: usize = 5;
+/// From the pending manifest to the manifest. Far below `ABANDONMENT_TIMEOUT`.
+const COMMIT_TIMEOUT: Duration = Duration::from_secs(3600);
 /// At most 8 MiB of default-sized blocks.
 const PACK_PAGE_COUNT: usize = 32;
 const CONCURRENT_PACK_COUNT: usize = 16;
@@ -39,9 +46,11 @@ struct Backup {
     name: String,
     reader: SnapshotReader,
     repository: Repository,
-    /// The sizes of the objects that existed at the start, by name.
-    existing_tables: BTreeMap<String, u64>,
-    existing_packs: BTreeMap<String, u64>,
+    /// The objects that existed at the start.
+    inventory: Inventory,
+    /// Those that were written after the newest complete backup began.
+    parts: ObjectListing,
+    references: Mutex<References>,
     is_full: bool,
     pack_permits: Semaphore,
     progress: Progress,
@@ -56,20 +65,42 @@ pub async fn create_backup(
     reader: &SnapshotReader,
     is_full: bool,
 ) -> anyhow::Result<BackupReport> {
+    for _ in 0..MAX_ATTEMPT_COUNT {
+        if let Some(report) = attempt_backup(repository, database_name, reader, is_full).await? {
+            return Ok(report);
+        }
+    }
+    bail!("prunes deleted objects of this backup during each of {MAX_ATTEMPT_COUNT} attempts")
+}
+
+/// Returns `None` if a prune may have deleted an object that the backup needs.
+async fn attempt_backup(
+    repository: &Repository,
+    database_name: &str,
+    reader: &SnapshotReader,
+    is_full: bool,
+) -> anyhow::Result<Option<BackupReport>> {
     let (record, environment) = (reader.record(), &reader.cluster().context().environment);
-    if let Some(newest_name) = repository.list_backups().await?.last() {
-        let owner = repository.read_manifest(newest_name).await?.database;
+    let newest_name = repository.list_backups().await?.pop();
+    if let Some(name) = &newest_name {
+        let Some(manifest) = ignore_missing(repository.read_manifest(name).await)? else {
+            return Ok(None);
+        };
+        let owner = manifest.database;
         ensure!(
             owner == database_name,
             "it holds the backups of database {owner}: give {database_name} a location of its own"
         );
     }
+    let mut parts = repository.list_objects(PART_DIRECTORY).await?;
+    parts.retain(|name, _| get_part_backup_name(name) > newest_name.as_deref());
     let backup = Arc::new(Backup {
         name: format_backup_name(environment.wall_time(), record.id),
         reader: reader.clone(),
         repository: repository.clone(),
-        existing_tables: repository.list_objects(TABLE_DIRECTORY).await?,
-        existing_packs: repository.list_objects(PACK_DIRECTORY).await?,
+        inventory: Inventory::read_usable(repository).await?,
+        parts,
+        references: Mutex::default(),
         is_full,
         pack_permits: Semaphore::new(CONCURRENT_PACK_COUNT),
         progress: Progress::start("backing up", record.file_sizes.total_bytes()),
@@ -105,14 +136,16 @@ pub async fn create_backup(
         digest,
         table_names,
     };
-    repository.write_manifest(&backup.name, &manifest).await?;
-    Ok(BackupReport {
+    if !backup.commit_manifest(&manifest).await? {
+        return Ok(None);
+    }
+    Ok(Some(BackupReport {
         backup: backup.name.clone(),
         snapshot_id: record.id,
         page_count,
         sent_page_count: backup.sent_page_count.load(Ordering::Relaxed),
         sent_bytes: backup.sent_bytes.load(Ordering::Relaxed),
-    })
+    }))
 }
 
 type Pages = Vec<(PageKey, PageRef)>;
@@ -134,32 +167,84 @@ async fn take_range(
     Ok(Some((pages, table)))
 }
 
+fn list_range_names<'a>(
+    objects: &'a ObjectListing,
+    prefix: &str,
+) -> impl DoubleEndedIterator<Item = &'a String> + use<'a> {
+    (objects.range(prefix.to_owned()..format!("{prefix}~"))).map(|(name, _)| name)
+}
+
+fn ignore_damage(result: anyhow::Result<RangeTable>) -> anyhow::Result<Option<RangeTable>> {
+    match ignore_missing(result) {
+        Err(error) if is_damaged(&error) => {
+            eprintln!("warning: {error:#}; sending its pages again");
+            Ok(None)
+        }
+        result => result,
+    }
+}
+
 impl Backup {
+    /// Writes the manifest, unless a prune may delete an object that it needs.
+    async fn commit_manifest(&self, manifest: &BackupManifest) -> anyhow::Result<bool> {
+        let (repository, environment) = (
+            &self.repository,
+            &self.reader.cluster().context().environment,
+        );
+        let deadline = environment.boot_time() + COMMIT_TIMEOUT;
+        repository
+            .write_manifest_in(PENDING_DIRECTORY, &self.name, manifest)
+            .await?;
+        let inventory = Inventory::read_usable(repository).await?;
+        if let Some(path) = inventory.find_absent(&self.references.lock()) {
+            eprintln!("warning: {path} was pruned during the backup; sending its pages again");
+            return Ok(false);
+        }
+        environment.crash_point("backup.after_prune_check").await;
+        if environment.boot_time() > deadline {
+            return Ok(false);
+        }
+        repository
+            .write_manifest_in(MANIFEST_DIRECTORY, &self.name, manifest)
+            .await?;
+        Ok(true)
+    }
+
     /// Returns the name of a stored table that lists exactly `pages`.
     async fn copy_range(self: &Arc<Self>, pages: Pages) -> anyhow::Result<String> {
         let prefix = PageRange::from_key(pages[0].0).get_table_prefix();
         let (base_name, base) = self.read_newest_table(&prefix).await?.unwrap_or_default();
+        let part_entries = self.read_parts(&prefix, &base_name).await?;
+        let stored_entries: BTreeMap<_, _> = (part_entries.iter().chain(&base.entries))
+            .filter(|entry| {
+                let pack_name = entry.pack_id.get_object_name();
+                (self.inventory).has_pack_bytes(&pack_name, entry.get_byte_range().end)
+            })
+            .map(|entry| ((entry.key, entry.checksum.0), *entry))
+            .collect();
         let (mut entries, mut changed_pages) = (Vec::new(), Vec::new());
         for (key, page) in pages {
-            match self.find_stored_page(&base, key, page) {
+            match stored_entries.get(&(key, page.checksum.0)) {
                 Some(entry) => {
-                    entries.push(entry);
+                    entries.push(*entry);
                     self.progress.add_bytes(page.length.into());
                 }
                 None => changed_pages.push((key, page)),
             }
         }
+        let mut name = format!("{prefix}{}", self.name);
         let uploads = changed_pages
             .chunks(PACK_PAGE_COUNT)
-            .map(|pages| run_in_task(self.clone().copy_pack(pages.to_vec())));
+            .map(|pages| run_in_task(self.clone().copy_pack(name.clone(), pages.to_vec())));
         entries.extend(future::try_join_all(uploads).await?.into_iter().flatten());
         entries.sort_by_key(|entry| entry.key);
         let table = RangeTable { entries };
         if table == base {
-            return Ok(base_name);
+            name = base_name;
+        } else {
+            self.repository.write_table(&name, &table).await?;
         }
-        let name = format!("{prefix}{}", self.name);
-        self.repository.write_table(&name, &table).await?;
+        self.references.lock().add_table(name.clone(), &table);
         Ok(name)
     }
 
@@ -167,39 +252,35 @@ impl Backup {
         &self,
         prefix: &str,
     ) -> anyhow::Result<Option<(String, RangeTable)>> {
-        let mut tables = (self.existing_tables).range(prefix.to_owned()..format!("{prefix}~"));
-        let Some((name, _)) = tables.next_back().filter(|_| !self.is_full) else {
+        let mut names = list_range_names(&self.inventory.tables, prefix);
+        let Some(name) = names.next_back().filter(|_| !self.is_full) else {
             return Ok(None);
         };
-        match self.repository.read_table(name).await {
-            Ok(table) => Ok(Some((name.clone(), table))),
-            Err(error) if error.is::<pagelayer_core::encoding::DecodeError>() => {
-                eprintln!("warning: {error:#}; sending its pages again");
-                Ok(None)
+        let table = ignore_damage(self.repository.read_table(name).await)?;
+        Ok(table.map(|table| (name.clone(), table)))
+    }
+
+    /// Returns the entries of the range's parts that are newer than the table `base_name`.
+    async fn read_parts(&self, prefix: &str, base_name: &str) -> anyhow::Result<Vec<TableEntry>> {
+        let mut entries = Vec::new();
+        for name in list_range_names(&self.parts, prefix) {
+            if get_part_backup_name(name) > get_table_backup_name(base_name) {
+                let part = ignore_damage(self.repository.read_part(name).await)?;
+                entries.extend(part.unwrap_or_default().entries);
             }
-            Err(error) => Err(error),
         }
+        Ok(entries)
     }
 
-    /// A page whose pack was deleted or truncated counts as absent.
-    fn find_stored_page(
-        &self,
-        table: &RangeTable,
-        key: PageKey,
-        page: PageRef,
-    ) -> Option<TableEntry> {
-        let index = table.entries.binary_search_by_key(&key, |entry| entry.key);
-        let entry = table.entries[index.ok()?];
-        let pack_bytes = self.existing_packs.get(&entry.pack_id.get_object_name())?;
-        let is_stored = entry.get_byte_range().end <= *pack_bytes;
-        (is_stored && entry.checksum == page.checksum).then_some(entry)
-    }
-
-    async fn copy_pack(self: Arc<Self>, pages: Pages) -> anyhow::Result<Vec<TableEntry>> {
+    async fn copy_pack(
+        self: Arc<Self>,
+        table_name: String,
+        pages: Pages,
+    ) -> anyhow::Result<Vec<TableEntry>> {
         let _permit = self.pack_permits.acquire().await?;
         let cluster = self.reader.cluster();
         let environment = &cluster.context().environment;
-        let pack_id = PackId([environment.random_u64(), environment.random_u64()]);
+        let pack_id = PackId::generate(environment);
         let references: Vec<_> = pages.iter().map(|(_, page)| *page).collect();
         let results = cluster
             .read_pages(&references, ReadPriority::Prefetch)
@@ -221,6 +302,10 @@ impl Backup {
         }
         let payload = encoded_pages.into_iter().collect();
         self.repository.write_pack(pack_id, payload).await?;
+        let part = RangeTable { entries };
+        let part_name = format_part_name(&table_name, pack_id);
+        self.repository.write_part(&part_name, &part).await?;
+        let entries = part.entries;
         environment.crash_point("backup.after_pack").await;
         (self.sent_page_count).fetch_add(entries.len() as u64, Ordering::Relaxed);
         self.sent_bytes.fetch_add(offset.into(), Ordering::Relaxed);

@@ -1,9 +1,12 @@
 //! The stored form of a backup. docs/operations/backup.md describes the layout.
 
+use std::collections::BTreeSet;
+use std::time::Duration;
+
 use pagelayer_core::encoding::StoredFormat;
 use pagelayer_core::{
-    Checksum, CommitSequence, FileId, FileSizes, Geometry, PageKey, SnapshotId, TableDigest,
-    Timestamp,
+    Checksum, CommitSequence, Environment, FileId, FileSizes, Geometry, PageKey, SnapshotId,
+    TableDigest, Timestamp,
 };
 use serde::{Deserialize, Serialize};
 
@@ -15,10 +18,21 @@ pub const TABLE_FORMAT: StoredFormat = StoredFormat {
     name: "backup table",
     version: 1,
 };
+pub const DELETION_LIST_FORMAT: StoredFormat = StoredFormat {
+    name: "backup deletion list",
+    version: 1,
+};
 pub const MANIFEST_DIRECTORY: &str = "manifests";
 pub const TABLE_DIRECTORY: &str = "tables";
 pub const PACK_DIRECTORY: &str = "packs";
-/// 256 MiB of default-sized blocks: the most work that an interruption loses for each range.
+/// Holds a table for each pack, from which an interrupted backup resumes. No manifest names one.
+pub const PART_DIRECTORY: &str = "parts";
+/// Holds a copy of each manifest, which is written before its backup checks for prunes.
+pub const PENDING_DIRECTORY: &str = "pending";
+pub const DELETION_DIRECTORY: &str = "deletions";
+/// A prune deletes what an unfinished backup wrote this long before the newest manifest.
+pub const ABANDONMENT_TIMEOUT: Duration = Duration::from_secs(86_400);
+/// 256 MiB of default-sized blocks.
 pub const RANGE_PAGE_COUNT: u64 = 1024;
 
 /// One complete backup.
@@ -33,6 +47,13 @@ pub struct BackupManifest {
     pub digest: TableDigest,
     /// In key order.
     pub table_names: Vec<String>,
+}
+
+/// The objects that a prune may delete.
+#[derive(Serialize, Deserialize)]
+pub struct DeletionList {
+    pub table_names: BTreeSet<String>,
+    pub pack_names: BTreeSet<String>,
 }
 
 /// The pages of one range, in key order.
@@ -64,6 +85,10 @@ impl TableEntry {
 pub struct PackId(pub [u64; 2]);
 
 impl PackId {
+    pub fn generate(environment: &Environment) -> Self {
+        Self([environment.random_u64(), environment.random_u64()])
+    }
+
     pub fn get_object_name(self) -> String {
         format!("{:016x}{:016x}", self.0[0], self.0[1])
     }
@@ -94,4 +119,40 @@ impl PageRange {
 pub fn format_backup_name(created_at: Timestamp, snapshot_id: SnapshotId) -> String {
     let time = created_at.to_string().replace(['-', ':'], "");
     format!("{time}-{snapshot_id}")
+}
+
+pub fn format_part_name(table_name: &str, pack_id: PackId) -> String {
+    format!("{table_name}-{}", pack_id.get_object_name())
+}
+
+/// Returns the name of the backup that wrote the table.
+pub fn get_table_backup_name(table_name: &str) -> Option<&str> {
+    (table_name.splitn(3, '-').nth(2)).filter(|name| is_backup_name(name))
+}
+
+/// Returns the name of the backup that wrote the part.
+pub fn get_part_backup_name(part_name: &str) -> Option<&str> {
+    let (table_name, pack_name) = part_name.rsplit_once('-')?;
+    get_table_backup_name(table_name).filter(|_| is_random_name(pack_name))
+}
+
+/// Whether a backup or a prune can have written `name`. File managers and copy tools leave files of
+/// their own, which are neither read nor deleted.
+pub fn is_object_name(directory: &str, name: &str) -> bool {
+    match directory {
+        MANIFEST_DIRECTORY | PENDING_DIRECTORY => is_backup_name(name),
+        TABLE_DIRECTORY => get_table_backup_name(name).is_some(),
+        PART_DIRECTORY => get_part_backup_name(name).is_some(),
+        _ => is_random_name(name),
+    }
+}
+
+fn is_backup_name(name: &str) -> bool {
+    let suffix = name.split_once("Z-").map(|(_, suffix)| suffix);
+    name.starts_with(|first: char| first.is_ascii_digit())
+        && suffix.is_some_and(|snapshot_id| snapshot_id.parse::<u64>().is_ok())
+}
+
+fn is_random_name(name: &str) -> bool {
+    name.len() == 32 && name.bytes().all(|byte| byte.is_ascii_hexdigit())
 }

@@ -5,8 +5,14 @@
 //!   manifest is therefore last, and a backup without one does not exist.
 //! - Every object is verified when it is read: manifests and tables by their own checksums, pages
 //!   by the checksums in their table, and the set of tables by the snapshot's digest.
+//! - No lock orders a backup and a prune. A backup writes a pending manifest, then checks that its
+//!   objects exist and are on no deletion list, and then writes the manifest. A prune writes a
+//!   deletion list, then reads every manifest, pending or not, and deletes only what none names. So
+//!   at least one of them sees the other, wherever either is killed or paused.
 
 pub mod create;
 pub mod format;
+mod inventory;
+pub mod prune;
 pub mod repository;
 pub mod restore;

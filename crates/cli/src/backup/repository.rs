@@ -1,19 +1,21 @@
 //! The directory or S3 prefix that holds the backups of one database.
 
 use std::collections::BTreeMap;
+use std::fs::File;
 use std::ops::Range;
+use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, anyhow, bail, ensure};
 use bytes::Bytes;
-use futures::TryStreamExt;
+use futures::{StreamExt, TryStreamExt, stream};
 use object_store::aws::AmazonS3Builder;
 use object_store::local::LocalFileSystem;
 use object_store::path::Path as ObjectPath;
 use object_store::{ClientConfigKey, ObjectStore, ObjectStoreExt, PutPayload};
 use pagelayer_core::disk::create_private_directory;
-use pagelayer_core::encoding::StoredFormat;
+use pagelayer_core::encoding::{DecodeError, StoredFormat};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -23,10 +25,41 @@ use crate::transfer::checked_record::{decode_checked, encode_checked};
 /// Lets every concurrent pack upload finish on a link of 1 MB/s.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(600);
 
+pub struct ObjectInfo {
+    pub size_bytes: u64,
+    /// By the store's clock.
+    pub modified_at: SystemTime,
+}
+
+/// By name.
+pub type ObjectListing = BTreeMap<String, ObjectInfo>;
+
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+struct ObjectMissing(String);
+
+pub fn is_missing(error: &anyhow::Error) -> bool {
+    error.is::<ObjectMissing>()
+}
+
+/// Whether the object is missing or corrupt. An object of a newer format is neither.
+pub fn is_damaged(error: &anyhow::Error) -> bool {
+    is_missing(error) || matches!(error.downcast_ref(), Some(DecodeError::Malformed(_)))
+}
+
+/// For an object that a prune may have deleted since it was listed.
+pub fn ignore_missing<T>(result: anyhow::Result<T>) -> anyhow::Result<Option<T>> {
+    match result {
+        Err(error) if is_missing(&error) => Ok(None),
+        result => result.map(Some),
+    }
+}
+
 #[derive(Clone)]
 pub struct Repository {
     store: Arc<dyn ObjectStore>,
     prefix: ObjectPath,
+    local_directory: Option<PathBuf>,
     /// The same however the user spelled a directory.
     pub location: String,
 }
@@ -57,6 +90,7 @@ impl Repository {
             store: Arc::new(store),
             location: format!("s3://{bucket}/{prefix}"),
             prefix,
+            local_directory: None,
         })
     }
 
@@ -69,6 +103,7 @@ impl Repository {
             store: Arc::new(LocalFileSystem::new_with_prefix(&directory)?.with_fsync(true)),
             prefix: ObjectPath::default(),
             location: directory.display().to_string(),
+            local_directory: Some(directory),
         })
     }
 
@@ -76,36 +111,113 @@ impl Repository {
         self.prefix.clone().join(directory).join(name)
     }
 
-    /// Returns the size of each object in `directory`, by name.
-    pub async fn list_objects(&self, directory: &str) -> anyhow::Result<BTreeMap<String, u64>> {
-        let objects = self.store.list(Some(&self.prefix.clone().join(directory)));
-        let sizes = objects.map_ok(|object| {
+    pub async fn list_objects(&self, directory: &str) -> anyhow::Result<ObjectListing> {
+        let mut objects = self.store.list(Some(&self.prefix.clone().join(directory)));
+        let mut listing = ObjectListing::new();
+        while let Some(object) = objects.try_next().await.map_err(convert_error)? {
             let name = object.location.filename().unwrap_or_default();
-            (name.to_owned(), object.size)
-        });
-        sizes.try_collect().await.map_err(convert_error)
+            if is_object_name(directory, name) && object.location == self.get_path(directory, name)
+            {
+                let info = ObjectInfo {
+                    size_bytes: object.size,
+                    modified_at: object.last_modified.into(),
+                };
+                listing.insert(name.to_owned(), info);
+            }
+        }
+        Ok(listing)
     }
 
     /// Returns the names of the complete backups, oldest first.
     pub async fn list_backups(&self) -> anyhow::Result<Vec<String>> {
-        let names = self.list_objects(MANIFEST_DIRECTORY).await?.into_keys();
-        // File managers and copy tools leave files of their own.
-        let is_backup_name = |name: &String| {
-            let suffix = name.split_once("Z-").map(|(_, suffix)| suffix);
-            name.starts_with(|first: char| first.is_ascii_digit())
-                && suffix.is_some_and(|snapshot_id| snapshot_id.parse::<u64>().is_ok())
+        Ok((self.list_objects(MANIFEST_DIRECTORY).await?.into_keys()).collect())
+    }
+
+    /// Returns once the deletions are durable. A missing object is no error.
+    pub async fn delete_objects(
+        &self,
+        directory: &str,
+        names: impl IntoIterator<Item = &String>,
+    ) -> anyhow::Result<()> {
+        let paths: Vec<_> = (names.into_iter())
+            .map(|name| Ok(self.get_path(directory, name)))
+            .collect();
+        let is_empty = paths.is_empty();
+        let mut results = self.store.delete_stream(stream::iter(paths).boxed());
+        while let Some(result) = results.next().await {
+            ignore_missing(result.map_err(convert_error))?;
+        }
+        // The library syncs writes, but not deletions.
+        if let Some(root) = self.local_directory.as_ref().filter(|_| !is_empty) {
+            File::open(root.join(directory))?.sync_all()?;
+        }
+        Ok(())
+    }
+
+    /// Deletes the files `<name>#<number>` that killed writes have left in a directory, and that
+    /// the library neither lists nor deletes.
+    pub fn delete_staging_files(&self, modified_before: SystemTime) -> anyhow::Result<()> {
+        let Some(root) = &self.local_directory else {
+            return Ok(());
         };
-        Ok(names.filter(is_backup_name).collect())
+        for entry in std::fs::read_dir(root.join(PACK_DIRECTORY))
+            .into_iter()
+            .flatten()
+        {
+            let entry = entry?;
+            let file_name = entry.file_name();
+            let parts = file_name.to_str().and_then(|name| name.split_once('#'));
+            let modified_at = entry.metadata().and_then(|metadata| metadata.modified());
+            if parts.is_some_and(|(name, _)| is_object_name(PACK_DIRECTORY, name))
+                && modified_at.is_ok_and(|time| time < modified_before)
+            {
+                std::fs::remove_file(entry.path())?;
+            }
+        }
+        Ok(())
     }
 
     pub async fn read_manifest(&self, name: &str) -> anyhow::Result<BackupManifest> {
-        let path = self.get_path(MANIFEST_DIRECTORY, name);
-        self.read_record(MANIFEST_FORMAT, path).await
+        self.read_manifest_in(MANIFEST_DIRECTORY, name).await
     }
 
-    pub async fn write_manifest(&self, name: &str, value: &BackupManifest) -> anyhow::Result<()> {
-        let path = self.get_path(MANIFEST_DIRECTORY, name);
-        self.write_record(MANIFEST_FORMAT, path, value).await
+    pub async fn read_manifest_in(
+        &self,
+        directory: &str,
+        name: &str,
+    ) -> anyhow::Result<BackupManifest> {
+        self.read_record(MANIFEST_FORMAT, self.get_path(directory, name))
+            .await
+    }
+
+    pub async fn write_manifest_in(
+        &self,
+        directory: &str,
+        name: &str,
+        manifest: &BackupManifest,
+    ) -> anyhow::Result<()> {
+        self.write_record(MANIFEST_FORMAT, self.get_path(directory, name), manifest)
+            .await
+    }
+
+    pub async fn read_deletion_list(&self, name: &str) -> anyhow::Result<DeletionList> {
+        let path = self.get_path(DELETION_DIRECTORY, name);
+        self.read_record(DELETION_LIST_FORMAT, path).await
+    }
+
+    pub async fn write_deletion_list(&self, name: &str, list: &DeletionList) -> anyhow::Result<()> {
+        let path = self.get_path(DELETION_DIRECTORY, name);
+        self.write_record(DELETION_LIST_FORMAT, path, list).await
+    }
+
+    pub async fn read_part(&self, name: &str) -> anyhow::Result<RangeTable> {
+        let path = self.get_path(PART_DIRECTORY, name);
+        self.read_record(TABLE_FORMAT, path).await
+    }
+
+    pub async fn write_part(&self, name: &str, table: &RangeTable) -> anyhow::Result<()> {
+        let path = self.get_path(PART_DIRECTORY, name);
+        self.write_record(TABLE_FORMAT, path, table).await
     }
 
     pub async fn read_table(&self, name: &str) -> anyhow::Result<RangeTable> {
@@ -159,6 +271,9 @@ impl Repository {
 
 /// The library's messages include most of their causes, so printing the whole chain repeats them.
 fn convert_error(error: object_store::Error) -> anyhow::Error {
+    if matches!(error, object_store::Error::NotFound { .. }) {
+        return ObjectMissing(error.to_string()).into();
+    }
     let error = anyhow::Error::new(error);
     let (message, cause) = (error.to_string(), error.root_cause().to_string());
     if cause == "URL scheme is not allowed" {

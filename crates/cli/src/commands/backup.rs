@@ -1,5 +1,7 @@
 //! `pagelayer backup`.
 
+use std::num::NonZeroUsize;
+
 use anyhow::{Context, ensure};
 use bytesize::ByteSize;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -9,7 +11,8 @@ use serde::Serialize;
 
 use super::seal::print_snapshot;
 use crate::backup::create::create_backup;
-use crate::backup::repository::Repository;
+use crate::backup::prune::prune_backups;
+use crate::backup::repository::{Repository, ignore_missing};
 use crate::backup::restore::stream_backup_pages;
 use crate::context::CommandContext;
 use crate::output::format_table;
@@ -35,6 +38,14 @@ pub enum Command {
     List {
         #[command(flatten)]
         location: Location,
+    },
+    /// Delete all but the newest backups, and the objects that only they need.
+    Prune {
+        #[command(flatten)]
+        location: Location,
+        /// How many complete backups to keep, at least 1.
+        #[arg(long, value_name = "N")]
+        keep_last: NonZeroUsize,
     },
     /// Copy a backup into an empty database. An interrupted restore resumes when repeated.
     Restore {
@@ -74,6 +85,11 @@ pub async fn run(context: &CommandContext, command: Command) -> anyhow::Result<(
         Command::List {
             location: Location { url },
         } => (run_list(context, &url).await).with_context(|| format!("cannot list {url}")),
+        Command::Prune {
+            location: Location { url },
+            keep_last,
+        } => (run_prune(context, &url, keep_last).await)
+            .with_context(|| format!("cannot prune {url}")),
         Command::Restore {
             location: Location { url },
             backup,
@@ -109,18 +125,19 @@ async fn run_create(
 async fn run_list(context: &CommandContext, url: &str) -> anyhow::Result<()> {
     let repository = Repository::open(url, false)?;
     let read_summary = async |backup: String| {
-        let manifest = repository.read_manifest(&backup).await?;
-        anyhow::Ok(BackupSummary {
+        let manifest = ignore_missing(repository.read_manifest(&backup).await)?;
+        anyhow::Ok(manifest.map(|manifest| BackupSummary {
             backup,
             database: manifest.database,
             snapshot_id: manifest.snapshot_id,
             sealed_at: manifest.sealed_at.to_string(),
             size_bytes: manifest.file_sizes.total_bytes(),
-        })
+        }))
     };
     let summaries: Vec<_> = stream::iter(repository.list_backups().await?)
         .map(read_summary)
         .buffered(CONCURRENT_MANIFEST_COUNT)
+        .try_filter_map(async |summary| Ok(summary))
         .try_collect()
         .await?;
     context.print_report(&summaries, || {
@@ -136,6 +153,24 @@ async fn run_list(context: &CommandContext, url: &str) -> anyhow::Result<()> {
         format_table(
             ["BACKUP", "DATABASE", "SNAPSHOT", "SEALED AT", "SIZE"],
             rows,
+        )
+    })
+}
+
+async fn run_prune(
+    context: &CommandContext,
+    url: &str,
+    keep_count: NonZeroUsize,
+) -> anyhow::Result<()> {
+    let repository = Repository::open(url, false)?;
+    let environment = &context.cluster.context().environment;
+    let report = prune_backups(&repository, environment, keep_count.get()).await?;
+    context.print_report(&report, || {
+        format!(
+            "removed {} backups and kept {}; freed {}",
+            report.removed_backups.len(),
+            report.kept_backups.len(),
+            ByteSize(report.freed_bytes)
         )
     })
 }

@@ -1,0 +1,104 @@
+//! The tables and packs that a repository holds, and those that its backups need.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use futures::{StreamExt, TryStreamExt, stream};
+
+use super::format::*;
+use super::repository::{ObjectListing, Repository, ignore_missing};
+
+const CONCURRENT_READ_COUNT: usize = 16;
+
+pub struct Inventory {
+    pub tables: ObjectListing,
+    pub packs: ObjectListing,
+    /// The deletion lists of running and interrupted prunes, by name.
+    pub deletion_lists: BTreeMap<String, DeletionList>,
+}
+
+impl Inventory {
+    /// Reads the deletion lists first: a list goes only after the objects that its prune deletes.
+    pub async fn read(repository: &Repository) -> anyhow::Result<Self> {
+        let mut deletion_lists = BTreeMap::new();
+        for name in repository
+            .list_objects(DELETION_DIRECTORY)
+            .await?
+            .into_keys()
+        {
+            let list = ignore_missing(repository.read_deletion_list(&name).await)?;
+            deletion_lists.extend(list.map(|list| (name, list)));
+        }
+        Ok(Self {
+            tables: repository.list_objects(TABLE_DIRECTORY).await?,
+            packs: repository.list_objects(PACK_DIRECTORY).await?,
+            deletion_lists,
+        })
+    }
+
+    /// Omits the objects that a prune may delete at any time.
+    pub async fn read_usable(repository: &Repository) -> anyhow::Result<Self> {
+        let mut inventory = Self::read(repository).await?;
+        for list in inventory.deletion_lists.values() {
+            (inventory.tables).retain(|name, _| !list.table_names.contains(name));
+            (inventory.packs).retain(|name, _| !list.pack_names.contains(name));
+        }
+        Ok(inventory)
+    }
+
+    /// A truncated pack counts as absent.
+    pub fn has_pack_bytes(&self, name: &str, byte_count: u64) -> bool {
+        (self.packs.get(name)).is_some_and(|pack| pack.size_bytes >= byte_count)
+    }
+
+    /// Returns the path of an object of `references` that is absent.
+    pub fn find_absent(&self, references: &References) -> Option<String> {
+        let (mut tables, mut packs) = (references.table_names.iter(), references.packs.iter());
+        if let Some(name) = tables.find(|name| !self.tables.contains_key(*name)) {
+            return Some(format!("{TABLE_DIRECTORY}/{name}"));
+        }
+        let (name, _) = packs.find(|(name, end)| !self.has_pack_bytes(name, **end))?;
+        Some(format!("{PACK_DIRECTORY}/{name}"))
+    }
+}
+
+/// The objects that some manifests need.
+#[derive(Clone, Default)]
+pub struct References {
+    pub table_names: BTreeSet<String>,
+    /// The end of the last needed byte of each pack, by name.
+    pub packs: BTreeMap<String, u64>,
+}
+
+impl References {
+    pub fn add_table(&mut self, name: String, table: &RangeTable) {
+        for entry in &table.entries {
+            let end = self
+                .packs
+                .entry(entry.pack_id.get_object_name())
+                .or_default();
+            *end = entry.get_byte_range().end.max(*end);
+        }
+        self.table_names.insert(name);
+    }
+
+    /// Adds the tables of `manifest` and their packs. A table whose error `is_ignored` has no packs.
+    pub async fn add_manifest(
+        &mut self,
+        repository: &Repository,
+        manifest: BackupManifest,
+        is_ignored: fn(&anyhow::Error) -> bool,
+    ) -> anyhow::Result<()> {
+        let mut names = manifest.table_names;
+        names.retain(|name| !self.table_names.contains(name));
+        let read_table = async |name: String| match repository.read_table(&name).await {
+            Err(error) if is_ignored(&error) => Ok((name, RangeTable::default())),
+            result => result.map(|table| (name, table)),
+        };
+        let mut tables =
+            (stream::iter(names).map(read_table)).buffer_unordered(CONCURRENT_READ_COUNT);
+        while let Some((name, table)) = tables.try_next().await? {
+            self.add_table(name, &table);
+        }
+        Ok(())
+    }
+}
