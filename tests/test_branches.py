@@ -24,17 +24,22 @@ def count_stored_pages(cluster):
 
 def start_clone_gateway(cluster, name):
     """Returns the endpoints of the database `name`."""
+    return spawn_clone_gateway(cluster, name)[0]
+
+
+def spawn_clone_gateway(cluster, name):
+    """Returns the endpoints of the database `name`, and the gateway's process."""
     address = reserve_address()
     executable, _, config_path = cluster.get_process("gateway-0")["command"][:3]
     command = [executable, "--config", config_path, "gateway", "--database", name]
     command += ["--name", f"{name}-0", "--data-dir", cluster.data_directory / f"{name}-0"]
-    cluster.spawn_process(f"{name}-0", [*command, "--flight-listen", address])
+    process = cluster.spawn_process(f"{name}-0", [*command, "--flight-listen", address])
     wait_until(
         lambda: cluster.run_cli_json("--database", name, "status")["active_gateway"],
         "the clone's gateway is active",
     )
     uris = (f"grpc://{address}",)
-    return dataclasses.replace(cluster.endpoints, database=name, flight_uris=uris)
+    return dataclasses.replace(cluster.endpoints, database=name, flight_uris=uris), process
 
 
 def query_latest(endpoints, statement):

@@ -14,6 +14,7 @@ from tests.test_branches import (
     SUM_ITEMS,
     count_stored_pages,
     query_latest,
+    spawn_clone_gateway,
     start_clone_gateway,
 )
 
@@ -39,7 +40,7 @@ def test_drop_frees_the_space_and_keeps_the_parent_and_the_child(start_cluster):
     parent_bytes = get_database_path(cluster, "freight").read_bytes()
     parent_log_files = list_log_files(cluster)
     cluster.run_cli("clone", "latest", "middle")
-    middle = start_clone_gateway(cluster, "middle")
+    middle, gateway = spawn_clone_gateway(cluster, "middle")
 
     def run_in_middle(*arguments):
         return cluster.run_cli_json("--database", "middle", *arguments)
@@ -75,7 +76,7 @@ def test_drop_frees_the_space_and_keeps_the_parent_and_the_child(start_cluster):
     assert list_database_names(cluster) == ["child", "freight"]
     assert sorted(os.listdir(cluster.endpoints.mounts[0])) == ["child", "freight"]
     assert not (cluster.endpoints.mounts[0] / "middle").exists()
-    cluster.wait_for_process_state("middle-0", "exited")
+    assert gateway.wait(60) == 1
     assert 'the dropped database "middle" does not exist' in cluster.read_log("middle-0")
     wait_until(lambda: count_stored_pages(cluster) < shared_page_count + 30, "pages are freed")
     wait_until(lambda: not middle_log_files & list_log_files(cluster), "the log is deleted")
@@ -100,7 +101,7 @@ def test_name_is_reused_without_changing_old_paths_handles_or_writers(start_clus
     second_id = cluster.seal()
     second_bytes = get_database_path(cluster, "freight").read_bytes()
     cluster.run_cli("clone", first_id, "staging")
-    old_endpoints = start_clone_gateway(cluster, "staging")
+    old_endpoints, gateway = spawn_clone_gateway(cluster, "staging")
     cluster.run_cli("--database", "staging", "sql", CREATE_ITEMS.format(2))
     last_id = cluster.run_cli_json("--database", "staging", "seal")["snapshot_id"]
     assert last_id >= second_id
@@ -108,7 +109,7 @@ def test_name_is_reused_without_changing_old_paths_handles_or_writers(start_clus
     old_bytes = old_path.read_bytes()
 
     with old_path.open("rb") as old_file, old_endpoints.connect_writer() as old_writer:
-        cluster.pause_process("staging-0")
+        gateway.send_signal(signal.SIGSTOP)
         cluster.run_cli("database", "drop", "staging", "--yes")
         report = cluster.run_cli_json("clone", second_id, "staging")
         assert (report["source_snapshot_id"], report["snapshot_id"]) == (second_id, last_id + 1)
@@ -116,7 +117,7 @@ def test_name_is_reused_without_changing_old_paths_handles_or_writers(start_clus
         for snapshot_id in range(first_id, last_id + 1):
             assert not get_database_path(cluster, "staging", f"snapshots/{snapshot_id}").exists()
 
-        cluster.resume_process("staging-0")
+        gateway.send_signal(signal.SIGCONT)
         with pytest.raises(flight_sql.Error), old_writer.cursor() as cursor:
             cursor.execute("INSERT INTO items VALUES (1)")
 
@@ -129,17 +130,13 @@ def test_name_is_reused_without_changing_old_paths_handles_or_writers(start_clus
 
         wait_until(is_handle_stale, "the lease of the dropped database ends")
 
-    cluster.wait_for_process_state("staging-0", "exited")
-    cluster.restart_process("staging-0")
-    wait_until(
-        lambda: cluster.run_cli_json("--database", "staging", "status")["active_gateway"],
-        "a gateway serves the new database",
-    )
+    assert gateway.wait(60) == 1
+    new_endpoints = start_clone_gateway(cluster, "staging")
     for value in range(5):
         cluster.run_cli("--database", "staging", "sql", f"INSERT INTO items VALUES ({value})")
         assert cluster.run_cli_json("--database", "staging", "seal")["snapshot_id"] > last_id + 1
     [(row_count, total)] = cluster.query(SUM_ITEMS)
-    assert query_latest(old_endpoints, SUM_ITEMS) == [(row_count + 5, total + 10)]
+    assert query_latest(new_endpoints, SUM_ITEMS) == [(row_count + 5, total + 10)]
     first_path = get_database_path(cluster, "staging", f"snapshots/{last_id + 1}")
     assert first_path.read_bytes() == second_bytes
     cluster.run_cli("verify")
@@ -150,8 +147,9 @@ def test_missing_gateway_is_reported_and_a_failover_is_waited_out(cluster):
     cluster.seal()
     cluster.run_cli("clone", "latest", "idle")
     cluster.run_cli("clone", "latest", "stopped")
-    start_clone_gateway(cluster, "stopped")
-    cluster.terminate_process("stopped-0")
+    _, gateway = spawn_clone_gateway(cluster, "stopped")
+    gateway.terminate()
+    gateway.wait(60)
 
     def assert_gateway_is_missing(name, arguments):
         result = cluster.run_cli("--database", name, *arguments, check=False)

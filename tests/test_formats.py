@@ -42,6 +42,8 @@ def test_data_directory_and_backups_open(request, start_cluster, name):
         first, _ = cluster.run_cli_json("backup", "list", backup_directory)
         targets = [start_cluster(), start_cluster()]
         targets[0].run_cli("backup", "restore", backup_directory, "--backup", first["backup"])
+        report = cluster.run_cli_json("backup", "prune", backup_directory, "--keep-last", 1)
+        assert report["removed_backups"] == [first["backup"]] and report["freed_bytes"] > 0
         targets[1].run_cli("backup", "restore", backup_directory)
         assert targets[0].query("FROM events") == [(1,)]
         assert targets[1].query("FROM events, totals ORDER BY 1") == [(1, 1, 10), (2, 1, 10)]

@@ -10,6 +10,7 @@ import pytest
 from bench.freight.records import Write
 from harness import REPOSITORY_ROOT
 from tests.history.checkers import find_violations, get_trusted_seal_times
+from tests.history.clones import CloneDrop, CloneRead
 from tests.history.records import (
     Archival,
     FailedOpen,
@@ -115,6 +116,15 @@ def refuse_to_open_latest(history):
     return [FailedOpen("mount-0", time, time + 1, "Input/output error")]
 
 
+def reuse_snapshot_id(history):
+    read = history.select(CloneRead)[0]
+    return [read._replace(generation=read.generation + 1)]
+
+
+def acknowledge_write_after_drop(history):
+    return [history.select(CloneDrop)[0]._replace(is_write_acknowledged=True)]
+
+
 PLANTED_BUGS = [
     ("P1", lose_acknowledged_write),
     ("P1", tear_write),
@@ -130,6 +140,8 @@ PLANTED_BUGS = [
     ("P4", serve_after_lease_expiry),
     ("P5", lose_acknowledged_write),
     ("P5", read_from_replaced_gateway),
+    ("I20", reuse_snapshot_id),
+    ("I20", acknowledge_write_after_drop),
     ("availability", refuse_to_open_latest),
 ]
 

@@ -13,7 +13,7 @@ from bench.freight.report import (
     split_writes,
 )
 from bench.workers import Failure
-from tests.history import sessions, writers
+from tests.history import clones, sessions, writers
 from tests.history.records import (
     Archival,
     Commit,
@@ -272,6 +272,7 @@ CHECKERS = {
     "P5": check_fencing,
     "I16": sessions.check_sessions,
     "I15": check_statement_order,
+    "I20": clones.check_clones,
     "recovery": check_recovery,
     "availability": check_read_availability,
 }

@@ -16,7 +16,7 @@ from bench.freight.systems import GatewaySink, create_execute
 from bench.freight.workload import Workload
 from bench.workers import Failure, Task, run_tasks
 from harness import Cluster, wait_until
-from tests.history import isolation, operations, order, readers, sessions, writers
+from tests.history import clones, isolation, operations, order, readers, sessions, writers
 from tests.history.checkers import find_violations
 from tests.history.faults import QUERY_MOUNT_NAMES, FaultInjector
 from tests.history.maintenance import INITIAL_STORAGE_NODE_COUNT, MaintenanceRunner
@@ -58,6 +58,7 @@ def create_tasks(cluster, workload):
         Task(sessions.run_session_jobs, (endpoints, workload.seed)),
         Task(order.run_writer, (endpoints, seed)),
         Task(order.run_observer, (endpoints,)),
+        Task(clones.run_clone_cycles, (endpoints, config_path, seed)),
         Task(readers.poll_command, (config_path, "status", 0.3)),
         Task(readers.poll_command, (config_path, "list", 1)),
         Task(readers.poll_command, (config_path, "seal", 7)),
