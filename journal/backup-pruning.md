@@ -1,0 +1,36 @@
+# Pruning backups, and resuming one
+
+## Problem
+
+Backups share tables and packs, so nothing could be deleted but a whole location. A prune must not delete what a running backup has written, or has
+decided to reuse, and either process may be killed or paused at any step.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| A lock object with a timeout | A killed holder blocks backups until the timeout, and a paused one continues without its lock |
+| Delete only objects above some age | A running backup reuses objects of any age |
+| The backup registers at its start, and a prune cancels stale registrations | Cancelling safely needs conditional writes, which not every S3 implementation has, and a slow backup looks stale |
+| Each side writes its intent and then reads the other's | Chosen. It needs only read-after-write consistency, and nobody waits |
+
+The backup's intent is a pending manifest, written at its end, and the prune's is a deletion list. If the prune wins, the backup sends the missing pages
+again. That needs a second backup to complete meanwhile, since a backup's base is otherwise the newest one, which every prune keeps.
+
+One timeout remains: a pending manifest is ignored a day after it was written, and its backup gives up after an hour. Only a process that is paused for
+23 hours between that check and its last request can write a manifest whose objects are gone.
+
+A prune first checks that the objects of the kept backups exist. Without that, `--keep-last 1` would delete the last intact backup in favour of a damaged one.
+
+## Packs are not rewritten
+
+A pack stays while a kept backup needs one of its 32 pages. A test that replaced a 12 MB table five times and kept two backups was expected to free 24 MB, and freed
+16 MB: the file's unchanged header page keeps the first pack. Rewriting packs would change the tables of complete backups; `--full` has the same effect without that.
+
+## Resuming
+
+An interrupted backup resumed from its tables, and a table is written only when all 256 MiB of its range are stored. With 16 ranges at a time, up to 4 GiB were
+lost, and a small database always lost everything. The earlier test passed because its last interruption came after the tables.
+
+Naming packs by their contents would not help, because a pack does not hold the offsets of its pages. Each pack is now followed by a *part*, a table of its
+own entries, which costs one small request for each 8 MiB. Parts name only pages that were sent after the newest complete backup, so `--full` can resume from them too.
