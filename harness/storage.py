@@ -1,5 +1,9 @@
 """Waiting for storage nodes."""
 
+import os
+import shutil
+from pathlib import Path
+
 from harness.cluster import Cluster
 from harness.tools import wait_until
 
@@ -23,3 +27,20 @@ def restart_storage_node(cluster: Cluster, name: str, timeout_seconds: float = 6
         f"{name} registers",
         timeout_seconds,
     )
+
+
+def move_to_small_disk(cluster: Cluster, name: str) -> Path:
+    """Restarts a node on an empty tmpfs in its own mount namespace, and returns a path to that."""
+    process = cluster.get_process(name)
+    script = 'mount -t tmpfs -o size=256m,mode=0700 disk "$0" && exec "$@"'
+    wrapper = ["unshare", "--map-root-user", "--mount", "sh", "-c", script, process["data_dir"]]
+    process["command"] = wrapper + process["command"]
+    restart_storage_node(cluster, name)
+    wait_for_replication(cluster)
+    return Path(f"/proc/{process['pid']}/root{process['data_dir']}")
+
+
+def fill_disk(directory: Path) -> None:
+    """Allocates all free space of a small disk to the file `ballast`."""
+    with (directory / "ballast").open("wb") as file:
+        os.posix_fallocate(file.fileno(), 0, shutil.disk_usage(directory).free)

@@ -198,11 +198,14 @@ print(duckdb.execute(f"LOAD '{extension}'; {sys.argv[1]}").fetchall())
         assert output.strip() == f"[({expected_row_count},)]"
 
     def list_alerts():
-        return {alert["labels"]["alertname"] for alert in list_prometheus_items("alerts", "alerts")}
+        labels = [alert["labels"] for alert in list_prometheus_items("alerts", "alerts")]
+        return {label.get("code", label["alertname"]) for label in labels}
 
     def count_scraped_targets():
         targets = list_prometheus_items("targets", "activeTargets")
-        return sum(target["health"] == "up" for target in targets)
+        return sum(
+            (target["health"], target["scrapePool"]) == ("up", "pagelayer") for target in targets
+        )
 
     def read_and_spill_as(group_id):
         path = deployment.localize_paths("query-0", "/mnt/pagelayer/freight/latest/freight.duckdb")
@@ -230,8 +233,10 @@ print(duckdb.execute(f"LOAD '{extension}'; {sys.argv[1]}").fetchall())
     write_and_check_rows(6)
     [standby] = (process for (_, role), process in processes.items() if role == "gateway")
     standby.kill()
-    expected = {"PagelayerProcessDown", "PagelayerNoActiveGateway", "PagelayerStorageNodeDown"}
-    wait_until(lambda: list_alerts() == expected, "the alerts are pending")
+    expected = {"PagelayerProcessDown", "no_active_gateway", "gateway_down", "storage_node_down"}
+    wait_until(
+        lambda: list_alerts() - {"log_under_replicated"} == expected, "the alerts are pending"
+    )
     for host in ["node-0", "node-1"]:
         processes[host, "metadata"].kill()
-    wait_until(lambda: "PagelayerNoMetadataLeader" in list_alerts(), "the lost quorum is reported")
+    wait_until(lambda: "no_metadata_leader" in list_alerts(), "the lost quorum is reported")

@@ -6,17 +6,7 @@ import re
 import pyarrow as pa
 
 from harness import REPOSITORY_ROOT, wait_until
-from harness.tools import send_get_request
-
-
-def request_monitoring(cluster, name, path, token=None):
-    """Returns the status and the text, or `None` and "" while the port is closed."""
-    url = cluster.get_process(name)["metrics_uri"].removesuffix("/metrics") + path
-    try:
-        status, _, body = send_get_request(url, token)
-    except ConnectionError:
-        return None, ""
-    return status, body.decode()
+from tests.health_scenarios import request_monitoring
 
 
 def wait_for_readiness(cluster, name, expected_status):
@@ -32,7 +22,7 @@ def test_every_role_serves_health_metrics_and_status(shared_cluster):
         assert request_monitoring(cluster, name, "/health") == (200, "ok\n")
         wait_for_readiness(cluster, name, 200)
         assert "<title>pagelayer" in request_monitoring(cluster, name, "/")[1]
-        for path in ["/metrics", "/status.json"]:
+        for path in ["/metrics", "/metrics/problems", "/status.json"]:
             assert request_monitoring(cluster, name, path)[0] == 401
         status = json.loads(request_monitoring(cluster, name, "/status.json", token)[1])
         assert len(status["nodes"]) == 8
@@ -83,8 +73,6 @@ def test_status_shows_ingest_rate_and_cache_hits(cluster):
     [mount] = wait_until(list_mounts_with_reads, "the mount has reported its reads")
     assert mount["name"] == "mount-0"
     assert 0 <= mount["cache_hit_ratio"] <= 1
-    cluster.kill_process("mount-0")
-    wait_until(lambda: not cluster.get_status()["mounts"], "the mount is no longer listed")
 
 
 def test_every_role_logs_json_lines(cluster):

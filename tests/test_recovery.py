@@ -43,9 +43,8 @@ def wait_until_repaired(cluster):
     def is_repaired():
         status = cluster.get_status()
         states = {node["state"] for node in status["nodes"] if node["role"] == "storage"}
-        return states == {"up"} and not (
-            status["under_replicated_page_count"] or status["problems"]
-        )
+        has_log_problem = any(problem["code"].startswith("log_") for problem in status["problems"])
+        return states == {"up"} and not (status["under_replicated_page_count"] or has_log_problem)
 
     wait_until(is_repaired, "every copy is repaired")
 
@@ -91,7 +90,7 @@ def test_rejected_replay_halts_until_recover(tmp_path):
         for append in report["appends"]:
             cluster.run_cli("load", append["table"], tmp_path / append["file"])
         assert cluster.execute("FROM events") == [(1,), (2,), (3,), (4,)]
-        assert get_problems(cluster) == {}
+        wait_until(lambda: not get_problems(cluster), "no problem remains")
         result = cluster.run_cli("recover", "--output-dir", tmp_path, "--yes", check=False)
         assert "nothing to recover" in result.stderr
 

@@ -1,15 +1,18 @@
 """Storage nodes that crash, lose their disk or hold corrupt bytes."""
 
 import json
-import os
-import shutil
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
 
 from harness import wait_until
-from harness.storage import restart_storage_node, wait_for_replication
+from harness.storage import (
+    fill_disk,
+    move_to_small_disk,
+    restart_storage_node,
+    wait_for_replication,
+)
 
 ROW_COUNT = 100_000
 HEADER_BYTES, BLOCK_BYTES = 3 * 4096, 256 * 1024
@@ -158,17 +161,6 @@ def test_verify_names_a_damaged_copy_and_a_node_that_is_down(cluster):
     assert "storage-2" in cluster.run_cli("verify", check=False).stdout
 
 
-def move_to_small_disk(cluster, name):
-    """Restarts a node on an empty tmpfs in its own mount namespace, and returns a path to that."""
-    process = cluster.get_process(name)
-    script = 'mount -t tmpfs -o size=256m,mode=0700 disk "$0" && exec "$@"'
-    wrapper = ["unshare", "--map-root-user", "--mount", "sh", "-c", script, process["data_dir"]]
-    process["command"] = wrapper + process["command"]
-    restart_storage_node(cluster, name)
-    wait_for_replication(cluster)
-    return Path(f"/proc/{process['pid']}/root{process['data_dir']}")
-
-
 def test_full_disks_refuse_writes_keep_serving_reads_and_recover(cluster):
     directories = [
         move_to_small_disk(cluster, name) for name in cluster.get_process_names("storage")
@@ -177,8 +169,7 @@ def test_full_disks_refuse_writes_keep_serving_reads_and_recover(cluster):
     cluster.seal()
     expected = cluster.execute(SUMMARY_QUERY)
     for directory in directories:
-        with (directory / "ballast").open("wb") as file:
-            os.posix_fallocate(file.fileno(), 0, shutil.disk_usage(directory).free)
+        fill_disk(directory)
 
     # The first write is admitted and then waits; the second is refused at once.
     for message in ["outcome unknown.*disks are full", "disks are full"]:

@@ -1,4 +1,4 @@
-# Each `runbook` names a section of docs/operations/runbook.md. The rules assume one cluster with one database.
+# Each `runbook` names a section of docs/operations/runbook.md. The rules assume one cluster.
 # A metadata node keeps its cluster gauges after it loses the leadership, so rules join on the leader.
 groups:
   - name: pagelayer
@@ -11,48 +11,26 @@ groups:
           summary: The {{ $labels.role }} process on {{ $labels.instance }} does not answer
           runbook: A process is down
 
-      - alert: PagelayerNoMetadataLeader
-        expr: absent(pagelayer_metadata_is_leader == 1) or (count(up{job="pagelayer", role="metadata"} == 1) <= count(up{job="pagelayer", role="metadata"}) / 2)
+      # The problems of `pagelayer status`. docs/operations/monitoring.md lists the codes.
+      - alert: PagelayerCriticalProblem
+        expr: max by (code, subject, severity) (pagelayer_problem{severity="critical"})
+        for: 30s
+        annotations: &problem
+          summary: "{{ $labels.subject }} has the problem {{ $labels.code }}"
+          description: Run `pagelayer status`, which gives the cause, the effect and the remedy
+
+      - alert: PagelayerProblem
+        expr: max by (code, subject, severity) (pagelayer_problem{severity="warning"})
+        for: 2m
+        annotations: *problem
+
+      - alert: PagelayerProblemsUnknown
+        expr: absent(pagelayer_problem_count)
         for: 30s
         labels: {severity: critical}
         annotations:
-          summary: The metadata nodes have no quorum, so seals and new opens wait
+          summary: No metadata node reports the cluster's problems
           runbook: No metadata leader
-
-      - alert: PagelayerNoActiveGateway
-        expr: absent(pagelayer_gateway_active == 1)
-        for: 30s
-        labels: {severity: critical}
-        annotations:
-          summary: No gateway accepts writes
-          runbook: No active gateway
-
-      - alert: PagelayerGatewayHalted
-        expr: pagelayer_gateway_halted == 1
-        labels: {severity: critical}
-        annotations:
-          summary: The gateway on {{ $labels.instance }} cannot recover its log, and refuses writes until an administrator acts
-          runbook: The gateway is halted
-
-      - alert: PagelayerLogNotRepaired
-        expr: pagelayer_storage_missing_log_segments > 0
-        for: 1m
-        labels: {severity: critical}
-        annotations:
-          summary: The storage node on {{ $labels.instance }} cannot regain its copy of unsealed writes
-          runbook: The log is under-replicated or lost
-
-      # An idle database makes no snapshots, so the age of the latest one is not a fault by itself.
-      - alert: PagelayerWritesNotSealed
-        expr: >-
-          sum(increase(pagelayer_gateway_logged_bytes_total[2m])) > 0
-          and on () time() - max(pagelayer_metadata_latest_sealed_at_seconds) > 60
-          or on () max(pagelayer_gateway_seals_suspended) == 1
-        for: 1m
-        labels: {severity: critical}
-        annotations:
-          summary: Writes are acknowledged, but readers get no new snapshots
-          runbook: Snapshots are late
 
       - alert: PagelayerChainTooDeep
         expr: pagelayer_metadata_layers >= 14 and on (instance) pagelayer_metadata_is_leader == 1
@@ -61,14 +39,6 @@ groups:
         annotations:
           summary: Compaction is behind; seals wait at 16 layers
           runbook: Snapshots are late
-
-      - alert: PagelayerStorageNodeDown
-        expr: pagelayer_metadata_down_storage_nodes > 0 and on (instance) pagelayer_metadata_is_leader == 1
-        for: 2m
-        labels: {severity: warning}
-        annotations:
-          summary: Some pages have only two copies
-          runbook: A storage node or its disk is lost
 
       - alert: PagelayerRepairIsSlow
         expr: pagelayer_storage_missing_pages > 0

@@ -6,6 +6,7 @@ mod commands;
 mod context;
 mod gateway_connection;
 mod monitoring;
+mod observation;
 mod output;
 mod pin_report;
 mod problems;

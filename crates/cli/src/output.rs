@@ -65,3 +65,14 @@ pub fn format_table<const N: usize>(
     };
     rows.iter().map(format_row).collect()
 }
+
+/// Returns the start of a client's text on one line, without characters that control a terminal.
+pub fn summarize_sql(text: &str) -> String {
+    const MAX_CHARACTER_COUNT: usize = 120;
+    let words = text.split(|character: char| character.is_whitespace() || character.is_control());
+    let line = Vec::from_iter(words.filter(|word| !word.is_empty())).join(" ");
+    match line.char_indices().nth(MAX_CHARACTER_COUNT) {
+        Some((end, _)) => format!("{}…", &line[..end]),
+        None => line,
+    }
+}

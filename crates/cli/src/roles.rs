@@ -125,9 +125,11 @@ async fn run_role<T: clap::Args>(
     )?;
     let context = ProcessContext::from_config(load_config(global)?)?;
     cancel_on_signal(context.shutdown.clone())?;
-    let _monitoring =
+    let monitoring =
         monitoring::start(&context, name, role, options.metrics_listen.as_deref()).await?;
-    run(context, options.role).await
+    run(context, options.role).await?;
+    monitoring.stop().await;
+    Ok(())
 }
 
 /// Cancels `shutdown` on SIGINT or SIGTERM.

@@ -4,13 +4,15 @@ use std::time::Duration;
 
 use pagelayer_client::Cluster;
 use pagelayer_core::{CommitSequence, SnapshotId};
+use pagelayer_rpc::protocol::health::StatementInfo;
 use pagelayer_rpc::protocol::metadata::{
-    ClusterStatus, GetActivity, GetStatus, MountActivity, StorageNodeState,
+    Activity, ClusterStatus, MetadataError, MountActivity, SeriesValues, StorageNodeState,
 };
 use serde::Serialize;
 
+use crate::observation::{DatabaseObservation, MetadataOutage, observe_cluster};
 use crate::pin_report::{PinReport, collect_pins};
-use crate::problems::{Problem, collect_problems};
+use crate::problems::{Problem, check_metadata_outage, is_disk_full, list_problems};
 
 /// `status` must answer while storage nodes are down. `lease list` waits longer.
 const PIN_MEASUREMENT_TIMEOUT: Duration = Duration::from_millis(500);
@@ -18,16 +20,22 @@ const PIN_MEASUREMENT_TIMEOUT: Duration = Duration::from_millis(500);
 #[derive(Serialize)]
 pub struct StatusReport {
     pub database: String,
+    pub observed_at: String,
     pub problems: Vec<Problem>,
     pub latest_snapshot_id: Option<SnapshotId>,
     pub sealed_at: Option<String>,
     pub seal_age_seconds: Option<f64>,
+    /// The age of the oldest acknowledged write that readers cannot see, or 0 if they see all.
+    /// `None` while no gateway serves.
+    pub data_age_seconds: Option<f64>,
     pub commit_sequence: Option<CommitSequence>,
     pub size_bytes: u64,
     pub retained_snapshot_count: u64,
     pub layer_count: u64,
     pub active_gateway: Option<String>,
-    /// Whether the active gateway took no writes at its last report, up to 2 s ago.
+    /// When the active gateway began to serve.
+    pub active_since: Option<String>,
+    /// Whether the active gateway answers, but takes no writes.
     pub is_gateway_recovering: bool,
     /// The copies of pages and log segments that are missing, or on nodes that are down.
     pub under_replicated_page_count: u64,
@@ -35,11 +43,44 @@ pub struct StatusReport {
     pub databases: Vec<String>,
     pub nodes: Vec<NodeReport>,
     pub mounts: Vec<MountReport>,
-    /// Averaged over 10 s. `None` until the active gateway has reported.
+    /// Loads and SQL writes, averaged over 10 s. `None` until the active gateway has reported.
     pub ingested_rows_per_second: Option<f64>,
     pub statement_commits_per_second: Option<f64>,
+    pub statements: Vec<StatementInfo>,
     #[serde(flatten)]
     pub pins: PinReport,
+    /// Oldest first.
+    pub history: Vec<HistoryStep>,
+}
+
+#[derive(Serialize)]
+pub struct HistoryStep {
+    pub age_seconds: f64,
+    #[serde(flatten)]
+    pub values: SeriesValues,
+}
+
+/// What is known without a metadata leader.
+#[derive(Serialize)]
+pub struct OutageReport {
+    pub problems: Vec<Problem>,
+    pub nodes: Vec<NodeReport>,
+}
+
+impl From<&MetadataOutage> for OutageReport {
+    fn from(outage: &MetadataOutage) -> Self {
+        let nodes = outage.nodes.iter().map(|(node, is_up)| NodeReport {
+            name: node.name.clone(),
+            role: "metadata",
+            address: node.address.clone(),
+            state: if *is_up { "no leader" } else { "down" },
+            storage: None,
+        });
+        Self {
+            problems: vec![check_metadata_outage(outage)],
+            nodes: nodes.collect(),
+        }
+    }
 }
 
 #[derive(Serialize)]
@@ -55,6 +96,8 @@ pub struct NodeReport {
 #[derive(Serialize)]
 pub struct MountReport {
     pub name: String,
+    /// "up", or "down" with the figures of its last report.
+    pub state: &'static str,
     #[serde(flatten)]
     pub activity: MountActivity,
 }
@@ -65,81 +108,87 @@ pub struct StorageUsage {
     pub page_count: u64,
     pub used_bytes: u64,
     pub available_bytes: u64,
+    pub is_disk_full: bool,
 }
 
+/// Fails with [`MetadataOutage`] if no leader answers within `leader_timeout`.
 pub async fn collect_status(
     cluster: &Cluster,
     database_name: &str,
+    leader_timeout: Duration,
 ) -> anyhow::Result<StatusReport> {
-    let database_id = cluster.find_database(database_name).await?;
-    let pins = collect_pins(cluster, database_id, PIN_MEASUREMENT_TIMEOUT);
-    let (pins, problems) = tokio::try_join!(pins, collect_problems(cluster))?;
-    let status = cluster.call(GetStatus).await?;
-    let database = status
-        .databases
-        .iter()
-        .find(|database| database.name == database_name);
-    let database =
-        database.ok_or_else(|| anyhow::anyhow!("database {database_name} does not exist"))?;
-    let latest = database.latest_snapshot.as_ref();
+    let observation = observe_cluster(cluster, database_name, leader_timeout).await?;
+    let (status, config) = (&observation.status, &cluster.context().config);
+    let mut databases = observation.databases.iter();
+    let observed = databases.find(|database| database.status.name == database_name);
+    let (Some(observed), Some(database_id)) = (observed, status.view.databases.get(database_name))
+    else {
+        return Err(MetadataError::NotFound(format!("database {database_name:?}")).into());
+    };
     let now = cluster.context().environment.wall_time();
-    let activity = cluster.call(GetActivity).await?;
-    let gateway_activity = activity.gateways.iter().find(|report| {
-        report.database_name == database_name
-            && database.active_gateway.as_ref() == Some(&report.name)
+    let pins = collect_pins(cluster, *database_id, PIN_MEASUREMENT_TIMEOUT).await?;
+    let (database, term) = (&observed.status, observed.get_term());
+    let latest = database.latest_snapshot.as_ref();
+    let gateway_activity = observed.get_active_gateway().and_then(|(_, gateway)| {
+        match &gateway.report.as_ref()?.activity {
+            Activity::Gateway(activity) if term.is_some() => Some(activity),
+            _ => None,
+        }
     });
-    let gateway_activity = gateway_activity.map(|report| report.activity);
-    let mounts = activity.mounts.into_iter().map(|report| MountReport {
-        name: report.name,
-        activity: report.activity,
+    let mounts = (observation.list_mounts()).map(|(name, activity, silence)| MountReport {
+        name: name.clone(),
+        state: if silence.is_some() { "down" } else { "up" },
+        activity: activity.clone(),
+    });
+    let nodes = list_metadata_nodes(status).chain(list_storage_nodes(status));
+    let history = (observation.reports.history.0.iter()).map(|(time, values)| HistoryStep {
+        age_seconds: now.duration_since(*time).as_secs_f64(),
+        values: values.clone(),
     });
     Ok(StatusReport {
         database: database.name.clone(),
-        problems,
+        observed_at: now.to_string(),
+        problems: list_problems(&observation, &config.database),
         latest_snapshot_id: latest.map(|record| record.id),
         sealed_at: latest.map(|record| record.sealed_at.to_string()),
         seal_age_seconds: latest.map(|record| now.duration_since(record.sealed_at).as_secs_f64()),
+        data_age_seconds: term.map(|term| term.data_age.as_secs_f64()),
         commit_sequence: latest.map(|record| record.commit_sequence),
         size_bytes: latest.map_or(0, |record| record.file_sizes.total_bytes()),
         retained_snapshot_count: database.retained_snapshot_count,
         layer_count: database.layer_count,
         active_gateway: database.active_gateway.clone(),
-        is_gateway_recovering: gateway_activity.is_some_and(|activity| !activity.is_serving),
-        under_replicated_page_count: count_missing_copies(&status),
+        active_since: term.map(|term| now.saturating_sub(term.serving_duration).to_string()),
+        is_gateway_recovering: observed.is_recovering(),
+        under_replicated_page_count: count_missing_copies(status),
         metadata_leader: status.leader_name.clone(),
         databases: status.view.databases.keys().cloned().collect(),
-        nodes: list_nodes(&status, database_name).collect(),
+        nodes: nodes.chain(list_gateways(observed)).collect(),
         mounts: mounts.collect(),
         ingested_rows_per_second: gateway_activity.map(|rates| rates.ingested_rows_per_second),
         statement_commits_per_second: gateway_activity
             .map(|rates| rates.statement_commits_per_second),
+        statements: term.map(|term| term.statements.clone()).unwrap_or_default(),
         pins,
+        history: history.collect(),
     })
 }
 
-/// Lists the metadata nodes, the storage nodes and the gateways of one database.
-pub fn list_nodes(status: &ClusterStatus, database_name: &str) -> impl Iterator<Item = NodeReport> {
-    let databases =
-        (status.databases.iter()).filter(move |database| database.name == database_name);
-    let gateways = databases.flat_map(|database| {
-        database.gateways.iter().map(|gateway| NodeReport {
-            name: gateway.name.clone(),
-            role: "gateway",
-            address: gateway.flight_uri.clone(),
-            state: if database.active_gateway.as_ref() == Some(&gateway.name) {
-                "active"
-            } else {
-                "standby"
-            },
-            storage: None,
-        })
-    });
-    list_metadata_nodes(status)
-        .chain(list_storage_nodes(status))
-        .chain(gateways)
+fn list_gateways(database: &DatabaseObservation) -> impl Iterator<Item = NodeReport> {
+    database.gateways.iter().map(|(name, gateway)| NodeReport {
+        name: name.clone(),
+        role: "gateway",
+        address: gateway.flight_uri.clone(),
+        state: match gateway.health {
+            None => "down",
+            _ if database.status.active_gateway.as_ref() == Some(name) => "active",
+            _ => "standby",
+        },
+        storage: None,
+    })
 }
 
-fn list_metadata_nodes(status: &ClusterStatus) -> impl Iterator<Item = NodeReport> {
+pub fn list_metadata_nodes(status: &ClusterStatus) -> impl Iterator<Item = NodeReport> {
     status.view.metadata_nodes.iter().map(|node| {
         let is_down = status.unreachable_metadata_nodes.contains(&node.name);
         let state = if node.name == status.leader_name {
@@ -159,7 +208,7 @@ fn list_metadata_nodes(status: &ClusterStatus) -> impl Iterator<Item = NodeRepor
     })
 }
 
-fn list_storage_nodes(status: &ClusterStatus) -> impl Iterator<Item = NodeReport> {
+pub fn list_storage_nodes(status: &ClusterStatus) -> impl Iterator<Item = NodeReport> {
     status.view.storage_nodes.iter().map(|(node_id, node)| {
         let report = status
             .storage_reports
@@ -177,6 +226,11 @@ fn list_storage_nodes(status: &ClusterStatus) -> impl Iterator<Item = NodeReport
             page_count: report.page_count,
             used_bytes: report.used_bytes,
             available_bytes: report.available_bytes,
+            is_disk_full: node.is_up
+                && status
+                    .storage_reports
+                    .get(node_id)
+                    .is_some_and(is_disk_full),
         };
         NodeReport {
             name: node.name.clone(),

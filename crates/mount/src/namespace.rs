@@ -360,6 +360,8 @@ impl Namespace {
             handle,
             OpenFile {
                 _record: record,
+                _reader: (inode.file == FileId::Database)
+                    .then(|| crate::readers::ReaderRegistration::new(&pin, thread_id)),
                 database_id,
                 target,
                 pin,

@@ -32,6 +32,8 @@ pub struct OpenFile {
     /// Known only if a process has two paths to this snapshot; see `Namespace::read_spill_link`.
     pub process: Option<ProcessId>,
     pub read_ahead: FileReadAhead,
+    /// Set for a database file that was opened through this mount process.
+    pub _reader: Option<crate::readers::ReaderRegistration>,
 }
 
 impl OpenFile {

@@ -24,6 +24,11 @@ impl ProcessId {
         Some(Self { pid, start_ticks })
     }
 
+    /// Returns the name of its program, without the arguments, which may hold secrets.
+    pub fn read_command(self) -> Option<String> {
+        Some(read_process_file(self.pid, "comm")?.trim_end().to_owned())
+    }
+
     pub fn is_running(self) -> bool {
         Self::from_thread_id(self.pid) == Some(self)
     }

@@ -111,6 +111,7 @@ async fn restore_lease(
             target,
             pin,
             process: None,
+            _reader: None,
             read_ahead: database.read_ahead.open_file(),
         };
         namespace.insert_open_file(handle.handle, file);

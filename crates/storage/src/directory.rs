@@ -77,6 +77,11 @@ impl FileName {
     }
 }
 
+/// With less free space, a node that holds `page_count` pages has no room for a batch of new ones.
+pub fn get_min_available_bytes(page_count: u64) -> u64 {
+    page_count * RESERVED_BYTES_PER_PAGE + 3 * RESERVE_STEP_BYTES
+}
+
 /// On a filling disk, pages are refused first and then log appends. The rest is reserved for what
 /// frees space or recovers a log.
 #[derive(Clone, Copy, Debug)]

@@ -13,6 +13,7 @@ mod recover;
 mod seal;
 mod snapshot;
 pub mod sql;
+mod statement;
 mod status;
 mod table;
 mod token;
@@ -36,7 +37,10 @@ pub enum ClientCommand {
     /// List tables, and convert them to and from rolling partitions.
     #[command(subcommand)]
     Table(table::Command),
-    /// Show the nodes, the latest snapshot, the ingest rate and the pins.
+    /// List and cancel the gateway's running statements, loads and open transactions.
+    #[command(subcommand)]
+    Statement(statement::Command),
+    /// Show the problems, the nodes, the latest snapshot, the ingest rate and the pins.
     Status,
     /// Copy a DuckDB file into an empty database. An interrupted import resumes when repeated.
     Import(import::Options),
@@ -85,6 +89,7 @@ pub async fn run(context: &CommandContext, command: ClientCommand) -> anyhow::Re
         ClientCommand::Table(command) => table::run(context, command).await,
         ClientCommand::Seal => seal::run(context).await,
         ClientCommand::Sql(options) => sql::run(context, options).await,
+        ClientCommand::Statement(command) => statement::run(context, command).await,
         ClientCommand::Status => status::run(context).await,
     }
 }

@@ -35,6 +35,11 @@ pub enum Command {
         /// The node's name in `status`.
         name: String,
     },
+    /// Stop reporting a mount or gateway that is gone for good as down.
+    Forget {
+        /// The process's name in `status`.
+        name: String,
+    },
 }
 
 pub async fn run(context: &CommandContext, command: Command) -> anyhow::Result<()> {
@@ -53,6 +58,10 @@ pub async fn run(context: &CommandContext, command: Command) -> anyhow::Result<(
         Command::Add { name, .. } => {
             add_storage_node(context, name).await?;
             (name, "added")
+        }
+        Command::Forget { name } => {
+            super::status::forget_process(context, name).await?;
+            (name, "forgotten")
         }
         Command::Drain { name } => {
             drain_storage_node(context, name).await?;

@@ -1,14 +1,23 @@
 //! `pagelayer status`.
 
+use std::time::Duration;
+
+use anyhow::ensure;
 use bytesize::ByteSize;
+use pagelayer_rpc::protocol::metadata::{ProcessKey, ReportGateway, ReportMount, SeriesValues};
 
 use super::table::{PartitioningHint, create_hints, format_hints, try_list_tables};
 use crate::context::CommandContext;
+use crate::observation::{MetadataOutage, call_metadata_nodes, collect_reports};
 use crate::output::format_table;
 use crate::pin_report::format_pins;
 use crate::problems::format_problems;
 use crate::reader_versions::{ReaderVersions, collect_reader_versions, format_reader_versions};
-use crate::status_report::{NodeReport, StatusReport, collect_status};
+use crate::status_report::{NodeReport, OutageReport, StatusReport, collect_status};
+
+/// After this time without a metadata leader, the command says which nodes do not answer.
+const OUTAGE_NOTICE_TIMEOUT: Duration = Duration::from_secs(3);
+const LEADER_TIMEOUT: Duration = Duration::from_secs(25);
 
 #[derive(serde::Serialize)]
 struct Report {
@@ -20,7 +29,7 @@ struct Report {
 
 pub async fn run(context: &CommandContext) -> anyhow::Result<()> {
     let (status, oldest_duckdb_versions, tables) = tokio::join!(
-        collect_status(&context.cluster, &context.database_name),
+        wait_for_status(context),
         collect_reader_versions(&context.cluster),
         try_list_tables(context)
     );
@@ -37,6 +46,72 @@ pub async fn run(context: &CommandContext) -> anyhow::Result<()> {
     })
 }
 
+async fn wait_for_status(context: &CommandContext) -> anyhow::Result<StatusReport> {
+    let collect = |timeout| collect_status(&context.cluster, &context.database_name, timeout);
+    let find_outage = |result: &anyhow::Result<_>| {
+        let outage = result.as_ref().err()?.downcast_ref::<MetadataOutage>()?;
+        Some(OutageReport::from(outage))
+    };
+    let result = collect(OUTAGE_NOTICE_TIMEOUT).await;
+    let Some(report) = find_outage(&result) else {
+        return result;
+    };
+    let problems = format_problems(&report.problems);
+    eprintln!("{problems}waiting up to {LEADER_TIMEOUT:?} for a leader");
+    let result = collect(LEADER_TIMEOUT).await;
+    if let Some(report) = find_outage(&result) {
+        context.print_report(&report, || format_nodes(&report.nodes))?;
+    }
+    result
+}
+
+/// Reports the shutdown of the mount, or the database's gateway, that is called `name`.
+pub async fn forget_process(context: &CommandContext, name: &str) -> anyhow::Result<()> {
+    let (cluster, name) = (&context.cluster, name.to_owned());
+    let (reports, _) = collect_reports(cluster, &context.database_name).await;
+    let is_named = |key: &ProcessKey| {
+        key.name == name && (key.database_name.iter()).all(|name| *name == context.database_name)
+    };
+    let mut replies = Vec::new();
+    for key in reports.processes.into_keys().filter(is_named) {
+        let (name, values) = (key.name, SeriesValues::new());
+        replies.extend(match key.database_name {
+            Some(database_name) => {
+                let report = ReportGateway {
+                    database_name,
+                    name,
+                    activity: None,
+                    values,
+                };
+                call_metadata_nodes(cluster, &report).await
+            }
+            None => {
+                call_metadata_nodes(
+                    cluster,
+                    &ReportMount {
+                        name,
+                        activity: None,
+                        values,
+                    },
+                )
+                .await
+            }
+        });
+    }
+    ensure!(
+        !replies.is_empty(),
+        "no metadata node knows a mount, or a gateway of database {}, with the name {name:?}",
+        context.database_name
+    );
+    let results = replies.into_iter().map(|(_, reply)| anyhow::Ok(reply??));
+    results.reduce(Result::or).expect("there are replies")
+}
+
+fn format_nodes(nodes: &[NodeReport]) -> String {
+    let headings = ["NODE", "ROLE", "STATE", "ADDRESS", "USAGE"];
+    format_table(headings, nodes.iter().map(format_node))
+}
+
 fn format_status(report: &StatusReport) -> String {
     let latest = match (report.latest_snapshot_id, report.seal_age_seconds) {
         (Some(id), Some(age_seconds)) => format!(
@@ -45,8 +120,21 @@ fn format_status(report: &StatusReport) -> String {
         ),
         _ => "none".to_owned(),
     };
+    let up_mount_count = report
+        .mounts
+        .iter()
+        .filter(|mount| mount.state == "up")
+        .count();
     let summary = [
         ["latest snapshot".to_owned(), latest],
+        [
+            "data age".to_owned(),
+            (report.data_age_seconds).map_or("-".to_owned(), |seconds| format!("{seconds:.1} s")),
+        ],
+        [
+            "running statements".to_owned(),
+            report.statements.len().to_string(),
+        ],
         [
             "retained snapshots".to_owned(),
             report.retained_snapshot_count.to_string(),
@@ -55,7 +143,7 @@ fn format_status(report: &StatusReport) -> String {
             "ingested rows/s".to_owned(),
             (report.ingested_rows_per_second).map_or("-".to_owned(), |rate| format!("{rate:.0}")),
         ],
-        ["mounts".to_owned(), report.mounts.len().to_string()],
+        ["mounts".to_owned(), up_mount_count.to_string()],
         ["layers".to_owned(), report.layer_count.to_string()],
         [
             "active gateway".to_owned(),
@@ -71,10 +159,7 @@ fn format_status(report: &StatusReport) -> String {
             report.under_replicated_page_count.to_string(),
         ],
     ];
-    let nodes = format_table(
-        ["NODE", "ROLE", "STATE", "ADDRESS", "USAGE"],
-        report.nodes.iter().map(format_node),
-    );
+    let nodes = format_nodes(&report.nodes);
     let summary = format_table(["database", &report.database], summary);
     format_problems(&report.problems) + &[summary, nodes, format_pins(&report.pins)].join("\n")
 }

@@ -1,20 +1,24 @@
-//! Turns the metrics of a gateway or mount into rates, and sends them to the metadata leader.
+//! Turns the metrics of a gateway or mount into a report, and sends it to every metadata node.
 
 use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::time::Duration;
 
 use pagelayer_rpc::protocol::metadata::{
-    ACTIVITY_REPORT_INTERVAL, GatewayActivity, MountActivity, ReportGateway, ReportMount,
+    ACTIVITY_REPORT_INTERVAL, GatewayActivity, MountActivity, ReportGateway, ReportMount, Series,
+    SeriesValues,
 };
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
 
 use super::{Monitor, ProcessRole};
+use crate::observation::call_metadata_nodes;
 
 /// One minute.
 const MAX_SAMPLE_COUNT: usize = 31;
 /// Rates are averaged over this many intervals.
 const RATE_INTERVAL_COUNT: usize = 5;
+const FIRST_REPORT_INTERVAL: Duration = Duration::from_millis(200);
 
 /// The metrics at one instant, in Prometheus's text format.
 struct Sample {
@@ -23,7 +27,14 @@ struct Sample {
 }
 
 impl Sample {
-    /// Returns the metric `pagelayer_{name}`, which has no labels. An absent one is 0.
+    fn new(monitor: &Monitor) -> Self {
+        Self {
+            taken_at: Instant::now(),
+            text: monitor.recorder.render(),
+        }
+    }
+
+    /// Returns the series `pagelayer_{name}`. An absent one is 0.
     fn get_value(&self, name: &str) -> f64 {
         let prefix = format!("pagelayer_{name} ");
         let mut values = (self.text.lines()).filter_map(|line| line.strip_prefix(&prefix));
@@ -32,51 +43,115 @@ impl Sample {
             .and_then(|text| text.parse().ok())
             .unwrap_or(0.0)
     }
+
+    /// Returns the median and the p99 of a summary over the last minute, if it has values there.
+    fn get_quantiles(&self, name: &str, [median, p99]: [Series; 2]) -> SeriesValues {
+        let values = [(median, "0.5"), (p99, "0.99")].map(|(series, quantile)| {
+            let value = self.get_value(&format!("{name}{{quantile=\"{quantile}\"}}"));
+            (series, value)
+        });
+        (values.into_iter().filter(|(_, value)| *value > 0.0)).collect()
+    }
+}
+
+/// Newest first, and never empty.
+struct Samples(VecDeque<Sample>);
+
+impl Samples {
+    /// Returns the increase of a counter over the last `interval_count` intervals, and their length.
+    fn get_increase(&self, name: &str, interval_count: usize) -> (f64, Duration) {
+        let (newest, oldest) = (&self.0[0], &self.0[interval_count.min(self.0.len() - 1)]);
+        let increase = newest.get_value(name) - oldest.get_value(name);
+        (increase, newest.taken_at - oldest.taken_at)
+    }
+
+    fn get_rate(&self, name: &str) -> f64 {
+        let (increase, duration) = self.get_increase(name, RATE_INTERVAL_COUNT);
+        increase / duration.max(ACTIVITY_REPORT_INTERVAL).as_secs_f64()
+    }
+
+    fn summarize_mount(&self) -> (MountActivity, SeriesValues) {
+        let newest = &self.0[0];
+        let (hit_count, _) = self.get_increase("mount_read_hits_total", MAX_SAMPLE_COUNT);
+        let (miss_count, _) = self.get_increase("mount_read_misses_total", MAX_SAMPLE_COUNT);
+        let read_count = hit_count + miss_count;
+        let activity = MountActivity {
+            open_file_count: newest.get_value("mount_open_files") as u64,
+            read_bytes_per_second: self.get_rate("mount_read_bytes_total"),
+            cache_hit_ratio: (read_count > 0.0).then(|| hit_count / read_count),
+            cache_memory_bytes: newest.get_value("cache_memory_bytes") as u64,
+            cache_disk_bytes: newest.get_value("cache_disk_bytes") as u64,
+            readers: pagelayer_mount::list_readers(),
+        };
+        let series = [Series::RefreshP50Seconds, Series::RefreshP99Seconds];
+        let values = newest.get_quantiles("mount_refresh_seconds", series);
+        (activity, values)
+    }
+
+    fn summarize_gateway(&self) -> (GatewayActivity, SeriesValues) {
+        let newest = &self.0[0];
+        let activity = GatewayActivity {
+            ingested_rows_per_second: self.get_rate("gateway_written_rows_total"),
+            statement_commits_per_second: self.get_rate("gateway_statement_commits_total"),
+        };
+        if newest.get_value("gateway_active") == 0.0 {
+            return (activity, SeriesValues::new());
+        }
+        let series = [
+            Series::AcknowledgmentP50Seconds,
+            Series::AcknowledgmentP99Seconds,
+        ];
+        let mut values = newest.get_quantiles("gateway_acknowledgment_seconds", series);
+        let data_age_seconds = newest.get_value("gateway_data_age_seconds");
+        values.insert(Series::DataAgeSeconds, data_age_seconds);
+        let rows_per_second = activity.ingested_rows_per_second;
+        values.insert(Series::IngestedRowsPerSecond, rows_per_second);
+        (activity, values)
+    }
 }
 
 pub async fn report_activity(monitor: Arc<Monitor>) -> Infallible {
-    let take_sample = || Sample {
-        taken_at: Instant::now(),
-        text: monitor.recorder.render(),
-    };
-    let mut samples = VecDeque::from([take_sample()]);
+    let mut samples = Samples(VecDeque::from([Sample::new(&monitor)]));
     loop {
-        sleep(ACTIVITY_REPORT_INTERVAL).await;
-        samples.truncate(MAX_SAMPLE_COUNT - 1);
-        samples.push_front(take_sample());
-        let (newest, oldest) = (&samples[0], &samples[samples.len() - 1]);
-        let recent = samples.get(RATE_INTERVAL_COUNT).unwrap_or(oldest);
-        let get_increase = |since: &Sample, name| newest.get_value(name) - since.get_value(name);
-        let seconds = (newest.taken_at - recent.taken_at).as_secs_f64();
-        let get_rate = |name| get_increase(recent, name) / seconds;
-
-        let (cluster, name) = (monitor.get_cluster(), monitor.name.clone());
-        let result = if let ProcessRole::Mount { .. } = monitor.role {
-            let hit_count = get_increase(oldest, "mount_read_hits_total");
-            let read_count = hit_count + get_increase(oldest, "mount_read_misses_total");
-            let activity = MountActivity {
-                open_file_count: newest.get_value("mount_open_files") as u64,
-                read_bytes_per_second: get_rate("mount_read_bytes_total"),
-                cache_hit_ratio: (read_count > 0.0).then(|| hit_count / read_count),
-                cache_memory_bytes: newest.get_value("cache_memory_bytes") as u64,
-                cache_disk_bytes: newest.get_value("cache_disk_bytes") as u64,
-            };
-            let report = ReportMount { name, activity };
-            (cluster.call_with_timeout(report, ACTIVITY_REPORT_INTERVAL)).await
-        } else {
-            let report = ReportGateway {
-                database_name: monitor.get_database_name().to_owned(),
-                name,
-                activity: GatewayActivity {
-                    is_serving: newest.get_value("gateway_active") > 0.0,
-                    ingested_rows_per_second: get_rate("gateway_ingested_rows_total"),
-                    statement_commits_per_second: get_rate("gateway_statement_commits_total"),
-                },
-            };
-            (cluster.call_with_timeout(report, ACTIVITY_REPORT_INTERVAL)).await
-        };
-        if let Err(error) = result {
-            tracing::debug!(%error, "the activity report was not delivered");
+        sleep(FIRST_REPORT_INTERVAL).await;
+        if send_report(&monitor, Some(&samples)).await {
+            break;
         }
     }
+    let mut ticks = interval(ACTIVITY_REPORT_INTERVAL);
+    ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    loop {
+        ticks.tick().await;
+        samples.0.truncate(MAX_SAMPLE_COUNT - 1);
+        samples.0.push_front(Sample::new(&monitor));
+        send_report(&monitor, Some(&samples)).await;
+    }
+}
+
+pub async fn report_stop(monitor: &Monitor) {
+    send_report(monitor, None).await;
+}
+
+/// Returns whether any node has received it. Without `samples`, it says that the process has stopped.
+async fn send_report(monitor: &Monitor, samples: Option<&Samples>) -> bool {
+    let (cluster, name) = (monitor.get_cluster(), monitor.name.clone());
+    let replies = if let ProcessRole::Mount { .. } = monitor.role {
+        let (activity, values) = samples.map(Samples::summarize_mount).unzip();
+        let report = ReportMount {
+            name,
+            activity,
+            values: values.unwrap_or_default(),
+        };
+        call_metadata_nodes(cluster, &report).await
+    } else {
+        let (activity, values) = samples.map(Samples::summarize_gateway).unzip();
+        let report = ReportGateway {
+            database_name: monitor.get_database_name().to_owned(),
+            name,
+            activity,
+            values: values.unwrap_or_default(),
+        };
+        call_metadata_nodes(cluster, &report).await
+    };
+    (replies.iter()).any(|(_, reply)| matches!(reply, Ok(Ok(()))))
 }

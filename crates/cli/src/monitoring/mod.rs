@@ -2,15 +2,15 @@
 
 mod activity;
 mod readiness;
+mod status;
 
 use std::convert::Infallible;
 use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use axum::Json;
-use axum::extract::{Query, State};
-use axum::http::{StatusCode, header};
+use axum::extract::State;
+use axum::http::header;
 use axum::middleware::from_fn_with_state;
 use axum::response::IntoResponse;
 use axum::routing::get;
@@ -20,14 +20,11 @@ use pagelayer_core::Role;
 use pagelayer_rpc::ProcessContext;
 use pagelayer_rpc::http::{HTTP_ALPN_PROTOCOLS, require_role, serve_http};
 use pagelayer_rpc::listener::Listener;
-use serde::Deserialize;
 use tokio::task::JoinSet;
 
 use self::readiness::ReadinessCache;
-use crate::status_report::{StatusReport, collect_status};
 
 const UPKEEP_INTERVAL: Duration = Duration::from_secs(5);
-const STATUS_TIMEOUT: Duration = Duration::from_secs(8);
 const CONTENT_SECURITY_POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; connect-src 'self'; img-src data:; form-action 'none'; frame-ancestors 'none'";
 
 pub enum ProcessRole {
@@ -62,6 +59,11 @@ impl Monitor {
         self.cluster.get_or_init(|| Cluster::connect(&self.context))
     }
 
+    /// Metadata and storage nodes are members of the cluster, and have heartbeats instead.
+    fn sends_reports(&self) -> bool {
+        !matches!(self.role, ProcessRole::Metadata | ProcessRole::Storage)
+    }
+
     fn get_database_name(&self) -> &str {
         match &self.role {
             ProcessRole::Gateway {
@@ -72,13 +74,28 @@ impl Monitor {
     }
 }
 
+pub struct Monitoring {
+    monitor: Arc<Monitor>,
+    tasks: JoinSet<Infallible>,
+}
+
+impl Monitoring {
+    /// Reports a shutdown on request, after which the process does not count as down.
+    pub async fn stop(mut self) {
+        self.tasks.shutdown().await;
+        if self.monitor.sends_reports() {
+            activity::report_stop(&self.monitor).await;
+        }
+    }
+}
+
 /// Installs the metrics recorder and, with `address`, serves it until the result is dropped.
 pub async fn start(
     context: &ProcessContext,
     name: String,
     role: ProcessRole,
     address: Option<&str>,
-) -> anyhow::Result<JoinSet<Infallible>> {
+) -> anyhow::Result<Monitoring> {
     let recorder = PrometheusBuilder::new().install_recorder()?;
     let version = env!("CARGO_PKG_VERSION");
     metrics::gauge!("pagelayer_process_info", "name" => name.clone(), "role" => role.get_name(), "version" => version).set(1);
@@ -100,14 +117,14 @@ pub async fn start(
             recorder.run_upkeep();
         }
     });
-    if !matches!(monitor.role, ProcessRole::Metadata | ProcessRole::Storage) {
+    if monitor.sends_reports() {
         tasks.spawn(activity::report_activity(monitor.clone()));
     }
     if let Some(address) = address {
         let listener = Listener::bind(address, &context.tls, HTTP_ALPN_PROTOCOLS).await?;
-        tasks.spawn(serve_http(listener, create_router(monitor)));
+        tasks.spawn(serve_http(listener, create_router(monitor.clone())));
     }
-    Ok(tasks)
+    Ok(Monitoring { monitor, tasks })
 }
 
 fn create_router(monitor: Arc<Monitor>) -> axum::Router {
@@ -122,7 +139,8 @@ fn create_router(monitor: Arc<Monitor>) -> axum::Router {
     let access = (monitor.context.authenticator.clone(), Role::Reader);
     axum::Router::new()
         .route("/metrics", get(render_metrics))
-        .route("/status.json", get(get_status))
+        .route("/metrics/problems", get(status::render_problems))
+        .route("/status.json", get(status::get_status))
         .route_layer(from_fn_with_state(access, require_role))
         .route("/health", get(async || "ok\n"))
         .route("/ready", get(readiness::get_readiness))
@@ -138,6 +156,17 @@ fn create_router(monitor: Arc<Monitor>) -> axum::Router {
             "/status.js",
             serve_asset("text/javascript; charset=utf-8", include_str!("status.js")),
         )
+        .route(
+            "/charts.js",
+            serve_asset("text/javascript; charset=utf-8", include_str!("charts.js")),
+        )
+        .route(
+            "/elements.js",
+            serve_asset(
+                "text/javascript; charset=utf-8",
+                include_str!("elements.js"),
+            ),
+        )
         .with_state(monitor)
 }
 
@@ -149,23 +178,4 @@ async fn render_metrics(State(monitor): State<Arc<Monitor>>) -> impl IntoRespons
     }
     let headers = [(header::CONTENT_TYPE, "text/plain; version=0.0.4")];
     (headers, monitor.recorder.render())
-}
-
-#[derive(Deserialize)]
-struct StatusParameters {
-    database: Option<String>,
-}
-
-async fn get_status(
-    State(monitor): State<Arc<Monitor>>,
-    Query(parameters): Query<StatusParameters>,
-) -> Result<Json<StatusReport>, (StatusCode, String)> {
-    let name = (parameters.database.as_deref()).unwrap_or(monitor.get_database_name());
-    let collection = collect_status(monitor.get_cluster(), name);
-    let reason = match tokio::time::timeout(STATUS_TIMEOUT, collection).await {
-        Ok(Ok(report)) => return Ok(Json(report)),
-        Ok(Err(error)) => format!("{error:#}"),
-        Err(_) => format!("no metadata leader answered within {STATUS_TIMEOUT:?}"),
-    };
-    Err((StatusCode::SERVICE_UNAVAILABLE, reason))
 }

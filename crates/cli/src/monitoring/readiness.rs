@@ -10,7 +10,7 @@ use pagelayer_rpc::protocol::metadata::GetStatus;
 use tokio::time::Instant;
 
 use super::{Monitor, ProcessRole};
-use crate::status_report::list_nodes;
+use crate::status_report::{list_metadata_nodes, list_storage_nodes};
 
 /// The endpoint needs no token, so this bounds the load that it can put on the metadata leader.
 const CACHE_DURATION: Duration = Duration::from_millis(250);
@@ -47,7 +47,17 @@ async fn check_readiness(monitor: &Monitor) -> Readiness {
         let is_mounted = path.and_then(|path| Ok(list_fuse_mounts(&path)?.contains(&path)));
         return (is_mounted.unwrap_or(false).then_some("mounted")).ok_or("not mounted");
     }
-    let nodes = list_nodes(&status, monitor.get_database_name());
+    if let ProcessRole::Gateway { .. } = monitor.role {
+        let mut databases = status.databases.iter();
+        let database = databases.find(|database| database.name == monitor.get_database_name());
+        let database = database.ok_or("not a member")?;
+        return match (database.gateways.iter()).any(|gateway| gateway.name == monitor.name) {
+            true if database.active_gateway.as_ref() == Some(&monitor.name) => Ok("active"),
+            true => Ok("standby"),
+            false => Err("not a member"),
+        };
+    }
+    let nodes = list_metadata_nodes(&status).chain(list_storage_nodes(&status));
     let mut own_nodes = nodes.filter(|node| node.role == monitor.role.get_name());
     let node = own_nodes.find(|node| node.name == monitor.name);
     match node.ok_or("not a member")?.state {

@@ -1,37 +1,20 @@
-// Renders status.json. Every value from the cluster becomes a text node, never markup.
+// Polls status.json and renders it.
 
-const REFRESH_MILLISECONDS = 2000;
+import { createCharts } from "./charts.js";
+import { ABSENT, createElement, formatBytes, formatCount, formatSeconds, updateChildren } from "./elements.js";
+
+const REFRESH_MILLISECONDS = 1000;
+const STALE_MILLISECONDS = 4000;
+const REQUEST_TIMEOUT_MILLISECONDS = 8000;
 const MAX_LISTED_PIN_COUNT = 8;
-const UNHEALTHY_STATES = ["down", "catching up"];
-const ABSENT = "–";
+const UNHEALTHY_STATES = ["down", "catching up", "disk full", "no leader", "blocked"];
 
 const getElement = (id) => document.getElementById(id);
 const main = document.querySelector("main");
-let refreshTimer;
-
-function createElement(tag, children, className) {
-  const element = document.createElement(tag);
-  element.append(...[children].flat());
-  if (className) element.className = className;
-  return element;
-}
-
-function formatCount(value) {
-  return value == null ? ABSENT : Math.round(value).toLocaleString("en-US");
-}
-
-function formatBytes(value) {
-  if (value == null) return ABSENT;
-  const units = ["B", "KiB", "MiB", "GiB", "TiB", "PiB"];
-  const exponent = Math.min(Math.floor(Math.log2(Math.max(value, 1)) / 10), units.length - 1);
-  return `${(value / 1024 ** exponent).toFixed(exponent ? 1 : 0)} ${units[exponent]}`;
-}
-
-function formatSeconds(value) {
-  if (value == null) return ABSENT;
-  if (value < 120) return `${value.toFixed(1)} s`;
-  return value < 7200 ? `${Math.round(value / 60)} min` : `${(value / 3600).toFixed(1)} h`;
-}
+// Aborted at sign-out, which ends the polling.
+let session = new AbortController();
+let updatedAt;
+let failure = "";
 
 function formatPinnedSnapshots(lease) {
   const ids = lease.pins.map((pin) => pin.snapshot_id);
@@ -46,113 +29,184 @@ function sortByName(processes) {
   return processes.toSorted((left, right) => getKey(left).localeCompare(getKey(right), "en", { numeric: true }));
 }
 
+function createState(state) {
+  return createElement("span", state, { class: UNHEALTHY_STATES.includes(state) ? "bad" : "good" });
+}
+
+// The first item of each row is its key. At phone width, each cell shows its heading beside it.
 function renderTable(id, headings, rows) {
-  const createRow = (tag, cells) => createElement("tr", cells.map((cell) => createElement(tag, cell)));
-  const table = createElement("table", [createRow("th", headings), ...rows.map((row) => createRow("td", row))]);
-  getElement(id).replaceChildren(rows.length ? table : createElement("p", "None", "note"));
+  const createCell = (cell, index) =>
+    createElement("td", cell, { "data-heading": headings[index], class: cell === ABSENT ? "absent" : "" });
+  const table = createElement("table", [
+    createElement("tr", headings.map((heading) => createElement("th", heading)), { class: "headings" }),
+    ...rows.map(([key, ...cells]) => createElement("tr", cells.map(createCell), { key: `row ${key}` })),
+  ]);
+  updateChildren(getElement(id), [rows.length ? table : createElement("p", "None", { class: "note" })]);
 }
 
-function listProblems(status) {
-  const unhealthyNodes = status.nodes.filter((node) => UNHEALTHY_STATES.includes(node.state));
-  return [
-    ...status.problems.map((problem) => `${problem.message}. ${problem.remedy}`),
-    !status.active_gateway && "No gateway is active.",
-    status.active_gateway && !status.nodes.some((node) => node.state === "standby") && "No gateway stands by.",
-    status.is_gateway_recovering && `${status.active_gateway} is recovering, so writes wait.`,
-    status.under_replicated_page_count > 0 && "Some pages have fewer than three copies.",
-    ...unhealthyNodes.map((node) => `${node.name} is ${node.state}.`),
-  ].filter(Boolean);
+function renderProblems(problems) {
+  const counts = new Map();
+  const items = problems.map(({ code, severity, subject, message, remedy }) => {
+    const key = `${code} ${subject}`;
+    counts.set(key, (counts.get(key) ?? 0) + 1);
+    const heading = createElement("strong", `${severity}: ${code.replaceAll("_", " ")}`);
+    const parts = [heading, createElement("p", message), createElement("p", remedy, { class: "note" })];
+    return createElement("li", parts, { class: severity, key: `${key} ${counts.get(key)}` });
+  });
+  if (!items.length) items.push(createElement("li", "The cluster is healthy.", { class: "good" }));
+  updateChildren(getElement("problems"), items);
 }
 
-function renderStatus(status) {
+function renderNodes(nodes) {
+  renderTable("nodes", ["Name", "Role", "State", "Address", "Failure domain", "Pages", "Used", "Free"],
+    sortByName(nodes).map((node) => [
+      `${node.role} ${node.name}`, node.name, node.role, createState(node.is_disk_full ? "disk full" : node.state),
+      node.address || ABSENT, node.failure_domain ?? ABSENT,
+      ...[formatCount(node.page_count), formatBytes(node.used_bytes), formatBytes(node.available_bytes)]
+        .map((text) => (node.state === "down" ? ABSENT : text)),
+    ]));
+}
+
+function renderPins(status, now) {
+  const readers = status.mounts.filter((mount) => mount.state === "up").flatMap((mount) => mount.readers);
+  const leaseRows = status.leases.flatMap((lease) => [
+    [
+      lease.lease_id, lease.holder, lease.is_revoked ? `${lease.lease_id} (revoked)` : lease.lease_id,
+      formatPinnedSnapshots(lease), ABSENT,
+      formatSeconds(lease.pinned_since && Math.max(now - Date.parse(lease.pinned_since), 0) / 1000),
+      formatBytes(lease.held_bytes),
+    ],
+    ...readers.filter((reader) => reader.lease_id === lease.lease_id).map((reader) => [
+      `${lease.lease_id} ${reader.snapshot_id} ${reader.pid}`, lease.holder, lease.lease_id, reader.snapshot_id,
+      reader.pid ? `${reader.command ?? "unknown"} (pid ${reader.pid})` : "in another PID namespace",
+      formatSeconds(reader.open_seconds),
+      formatBytes(lease.pins.find((pin) => pin.snapshot_id === reader.snapshot_id)?.held_bytes),
+    ]),
+  ]);
+  const tagRows = status.tags.map((tag) =>
+    [`tag ${tag.name}`, `tag ${tag.name}`, ABSENT, tag.snapshot_id, ABSENT, ABSENT, formatBytes(tag.held_bytes)]);
+  renderTable("pins", ["Holder", "Lease", "Snapshots", "Reading process", "Age", "Space held"], [...leaseRows, ...tagRows]);
+  updateChildren(getElement("pinned-bytes"), [new Text(formatBytes(status.pinned_bytes))]);
+}
+
+function renderDatabase(status) {
   const databases = getElement("databases");
   if ([...databases.options].map((option) => option.text).join() !== status.databases.join()) {
     databases.replaceChildren(...status.databases.map((name) => new Option(name)));
     databases.value = status.database;
   }
-  const problems = listProblems(status).map((text) => createElement("li", text, "bad"));
-  if (!problems.length) problems.push(createElement("li", "The cluster is healthy.", "good"));
-  getElement("problems").replaceChildren(...problems);
-
   const summary = {
     "Latest snapshot": status.latest_snapshot_id ?? ABSENT,
-    "Seal age": formatSeconds(status.seal_age_seconds),
-    "Ingested rows/s": formatCount(status.ingested_rows_per_second),
+    "Data age": formatSeconds(status.data_age_seconds),
+    "Active gateway": status.active_gateway ?? "none",
     "Statement commits/s": status.statement_commits_per_second?.toFixed(1) ?? ABSENT,
     "Size": formatBytes(status.size_bytes),
     "Retained snapshots": formatCount(status.retained_snapshot_count),
     "Chain depth": formatCount(status.layer_count),
     "Under-replicated pages": formatCount(status.under_replicated_page_count),
   };
-  getElement("summary").replaceChildren(...Object.entries(summary).map(([name, value]) =>
+  updateChildren(getElement("summary"), Object.entries(summary).map(([name, value]) =>
     createElement("div", [createElement("dt", name), createElement("dd", value)])));
-
-  renderTable("nodes", ["Name", "Role", "State", "Address", "Failure domain", "Pages", "Used", "Free"],
-    sortByName(status.nodes).map((node) => [
-      node.name, node.role,
-      createElement("span", node.state, UNHEALTHY_STATES.includes(node.state) ? "bad" : "good"),
-      node.address, node.failure_domain ?? ABSENT,
-      ...[formatCount(node.page_count), formatBytes(node.used_bytes), formatBytes(node.available_bytes)]
-        .map((text) => (node.state === "down" ? ABSENT : text)),
+  updateChildren(getElement("charts"), createCharts(status.history));
+  renderTable("statements", ["Id", "Token", "State", "Age", "Blocked by", "Tables", "SQL"],
+    status.statements.map((statement) => [
+      statement.id, statement.id, statement.token ?? ABSENT, createState(statement.state),
+      formatSeconds(statement.age_seconds), statement.blocked_by.join(", ") || ABSENT,
+      statement.tables.join(", ") || ABSENT, createElement("code", statement.sql),
     ]));
-  renderTable("mounts", ["Name", "Open files", "Cache hits (1 min)", "Reads", "Memory cache", "Disk cache"],
+  renderTable("mounts", ["Name", "State", "Open files", "Cache hits (1 min)", "Reads", "Memory cache", "Disk cache"],
     sortByName(status.mounts).map((mount) => [
-      mount.name, formatCount(mount.open_file_count),
-      mount.cache_hit_ratio == null ? ABSENT : `${(mount.cache_hit_ratio * 100).toFixed(1)}%`,
-      `${formatBytes(mount.read_bytes_per_second)}/s`,
-      formatBytes(mount.cache_memory_bytes), formatBytes(mount.cache_disk_bytes),
+      mount.name, mount.name, createState(mount.state),
+      ...[
+        formatCount(mount.open_file_count),
+        mount.cache_hit_ratio == null ? ABSENT : `${(mount.cache_hit_ratio * 100).toFixed(1)}%`,
+        `${formatBytes(mount.read_bytes_per_second)}/s`,
+        formatBytes(mount.cache_memory_bytes), formatBytes(mount.cache_disk_bytes),
+      ].map((text) => (mount.state === "down" ? ABSENT : text)),
     ]));
-  renderTable("pins", ["Holder", "Lease", "Snapshots", "Pinned since", "Space held"], [
-    ...status.leases.map((lease) => [
-      lease.holder, lease.is_revoked ? `${lease.lease_id} (revoked)` : lease.lease_id,
-      formatPinnedSnapshots(lease),
-      lease.pinned_since ? new Date(lease.pinned_since).toLocaleString() : ABSENT,
-      formatBytes(lease.held_bytes),
-    ]),
-    ...status.tags.map((tag) => [`tag ${tag.name}`, ABSENT, tag.snapshot_id, ABSENT, formatBytes(tag.held_bytes)]),
-  ]);
+  renderPins(status, Date.parse(status.observed_at));
+}
+
+// Without a metadata leader, `status` has only problems and nodes.
+function renderStatus(status) {
+  renderProblems(status.problems);
+  renderNodes(status.nodes);
+  if (status.database) renderDatabase(status);
+  for (const element of document.querySelectorAll(".database")) element.hidden = !status.database;
+  main.hidden = false;
+  updatedAt = Date.now();
   getElement("updated").textContent = `Updated ${new Date().toLocaleTimeString()}`;
 }
 
-function showError(message) {
-  getElement("error").textContent = message;
+// Runs on its own timer, because a request to a paused server neither succeeds nor fails.
+function renderError() {
+  const ageMilliseconds = Date.now() - updatedAt;
+  const isStale = !main.hidden && (ageMilliseconds > STALE_MILLISECONDS || Boolean(failure));
+  const reason = failure || "The process that serves this page does not answer.";
+  const message = isStale ? `Stale: these figures are ${Math.round(ageMilliseconds / 1000)} s old. ${reason}` : failure;
+  updateChildren(getElement("error"), [new Text(message)]);
   getElement("error").hidden = !message;
-  main.classList.toggle("stale", Boolean(message));
+  main.classList.toggle("stale", isStale);
 }
 
-async function refreshStatus() {
-  const token = sessionStorage.getItem("token");
+function hideStatus() {
+  main.hidden = getElement("databases").hidden = true;
+  getElement("updated").textContent = "";
+}
+
+async function refreshStatus(token, signal) {
+  const response = await fetch(`status.json${location.search}`, {
+    headers: { authorization: `Bearer ${encodeURIComponent(token)}` },
+    signal: AbortSignal.any([signal, AbortSignal.timeout(REQUEST_TIMEOUT_MILLISECONDS)]),
+  });
+  const text = await response.text();
+  signal.throwIfAborted();
+  getElement("default-database").hidden = response.status !== 404;
+  if ([401, 403].includes(response.status)) return signOut(text);
+  if (response.status === 404) hideStatus();
+  if (response.headers.get("content-type") !== "application/json") throw new Error(text);
+  renderStatus(JSON.parse(text));
+  failure = "";
+}
+
+async function pollStatus() {
+  session.abort();
+  session = new AbortController();
+  const [token, signal] = [sessionStorage.getItem("token"), session.signal];
   getElement("login").hidden = Boolean(token);
-  if (!token) {
-    main.hidden = getElement("databases").hidden = true;
-    return;
-  }
-  try {
-    const headers = { authorization: `Bearer ${encodeURIComponent(token)}` };
-    const response = await fetch(`status.json${location.search}`, { headers, signal: AbortSignal.timeout(15000) });
-    if (response.status === 401) {
-      sessionStorage.removeItem("token");
-      showError(await response.text());
-      return refreshStatus();
+  getElement("sign-out").hidden = !token;
+  getElement("loading").hidden = !token;
+  while (token && !signal.aborted) {
+    try {
+      await refreshStatus(token, signal);
+    } catch (error) {
+      if (!signal.aborted) failure = `Cannot read the status: ${error.message}`;
     }
-    if (!response.ok) throw new Error(await response.text());
-    renderStatus(await response.json());
-    main.hidden = getElement("databases").hidden = false;
-    showError("");
-  } catch (error) {
-    showError(`Cannot read the status: ${error.message}`);
+    getElement("loading").hidden = true;
+    renderError();
+    await new Promise((resolve) => setTimeout(resolve, REFRESH_MILLISECONDS));
   }
-  clearTimeout(refreshTimer);
-  refreshTimer = setTimeout(refreshStatus, REFRESH_MILLISECONDS);
+}
+
+function signOut(reason) {
+  sessionStorage.removeItem("token");
+  hideStatus();
+  for (const element of main.querySelectorAll("[id]")) element.replaceChildren();
+  getElement("default-database").hidden = true;
+  failure = reason;
+  pollStatus();
 }
 
 getElement("login").addEventListener("submit", (event) => {
   event.preventDefault();
   sessionStorage.setItem("token", getElement("token").value.trim());
   event.target.reset();
-  refreshStatus();
+  failure = "";
+  pollStatus();
 });
+getElement("sign-out").addEventListener("click", () => signOut(""));
 getElement("databases").addEventListener("change", (event) => {
   location.search = new URLSearchParams({ database: event.target.value });
 });
-refreshStatus();
+setInterval(renderError, 500);
+pollStatus();

@@ -10,6 +10,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
+use super::activity;
 use super::admission::EXCLUSION_TIMEOUT;
 use super::cancellation::Cancellation;
 use super::footprint::{Footprint, TableSet};
@@ -47,6 +48,7 @@ pub struct MergeQueues(Mutex<BTreeMap<QueueKey, VecDeque<QueuedWrite>>>);
 type QueueKey = (TableSet, bool);
 
 struct QueuedWrite {
+    statement: Option<Arc<activity::Statement>>,
     request: Request,
     plan: Plan,
     reply: oneshot::Sender<Result<Outcome>>,
@@ -287,15 +289,17 @@ impl State {
                     queue_key.0
                 )));
             }
+            activity::record_queue(&queue_key.0);
             queue.push_back(QueuedWrite {
+                statement: activity::get_current_statement(),
                 request,
                 plan,
                 reply,
             });
         }
-        receiver
-            .await
-            .map_err(|_| SequencerError::OutcomeUnknown("the sequencer stopped".to_owned()))?
+        let reply = receiver.await;
+        activity::record_queue(&TableSet::default());
+        reply.map_err(|_| SequencerError::OutcomeUnknown("the sequencer stopped".to_owned()))?
     }
 
     async fn run_queue(self: Arc<Self>, queue_key: QueueKey) -> Result<()> {
@@ -314,7 +318,8 @@ impl State {
             // The groups that remain, last first.
             let mut groups: Vec<Vec<QueuedWrite>> = vec![writes];
             while let Some(group) = groups.pop() {
-                groups.extend(self.run_group(group).await.into_iter().rev());
+                let run = activity::run_as(group[0].statement.clone(), self.run_group(group));
+                groups.extend(run.await.into_iter().rev());
             }
         }
     }
@@ -337,6 +342,7 @@ impl State {
                 request,
                 plan,
                 reply,
+                ..
             } = writes.remove(0);
             let result = self
                 .run_with_retries(&mut lease, &request, Some(plan))

@@ -60,6 +60,13 @@ impl ExplicitTransactions {
         drop(entries);
     }
 
+    /// True also while a request of the transaction runs.
+    pub fn holds_resources(&self, id: TransactionId) -> bool {
+        (self.0.lock().get(&id)).is_some_and(|(entry, _)| {
+            (entry.try_lock().ok()).is_none_or(|entry| entry.holds_resources())
+        })
+    }
+
     fn get(&self, id: TransactionId) -> Result<(SharedEntry, Cancellation)> {
         self.0.lock().get(&id).cloned().ok_or_else(|| {
             SequencerError::Conflict(
@@ -364,6 +371,14 @@ impl State {
         let error = SequencerError::Cancelled("the transaction was rolled back".to_owned());
         rollback.cancel(error.clone());
         self.fail_transaction(&mut *entry.lock().await, error).await;
+    }
+
+    /// Interrupts the transaction's running statement, rolls back, and fails its later requests.
+    pub async fn cancel_transaction(&self, id: TransactionId, error: SequencerError) {
+        if let Ok((entry, rollback)) = self.transactions.get(id) {
+            rollback.cancel(error.clone());
+            self.fail_transaction(&mut *entry.lock().await, error).await;
+        }
     }
 
     /// Rolls back the transactions that are idle for too long, cancelled, or without a client.

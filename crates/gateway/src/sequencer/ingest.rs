@@ -11,6 +11,7 @@ use arrow::datatypes::SchemaRef;
 use bytes::Bytes;
 use futures::{StreamExt, stream};
 
+use super::activity;
 use super::autocommit::Request;
 use super::backlog::PendingAppend;
 use super::decoded_size::{get_decoded_bytes, get_min_cell_bytes};
@@ -49,7 +50,8 @@ impl State {
         if context.idempotency_key.is_some() || context.transaction_id.is_some() {
             spool.start_hashing();
         }
-        spool.extend(prepare_rows(batches)).await?;
+        let upload = spool.extend(prepare_rows(batches));
+        activity::get_cancellation().run(upload).await??;
         let load = Load {
             table,
             mode: target.mode,
@@ -208,10 +210,9 @@ impl State {
                 return Ok(is_appendable.then_some((description, lock)));
             }
             let owner = self.locks.create_owner();
-            lock = Some((
-                tables.clone(),
-                self.locks.acquire(owner, LockMode::Insert, tables).await,
-            ));
+            activity::record_tables(&tables);
+            let acquisition = self.locks.acquire(owner, LockMode::Insert, tables.clone());
+            lock = Some((tables, activity::get_cancellation().run(acquisition).await?));
         }
     }
 
@@ -275,7 +276,8 @@ impl State {
             else {
                 // A barrier waits for the insert lock, so its holder must not wait for space.
                 drop(lock);
-                awaited_reservation = Some(self.backlog.reserve(size_bytes as usize).await);
+                let reservation = self.backlog.reserve(size_bytes as usize);
+                awaited_reservation = Some(activity::get_cancellation().run(reservation).await?);
                 continue;
             };
             let Some(batches) = self.cast_loads(&description, settings, loads).await? else {

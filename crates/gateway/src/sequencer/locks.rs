@@ -24,7 +24,11 @@ pub enum LockMode {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct LockOwner(u64);
 
+/// The number of a client's statement, and the tables that it holds or waits for.
+pub type TableClaim = (u64, TableSet);
+
 struct LockRequest {
+    statement_number: Option<u64>,
     owner: LockOwner,
     mode: LockMode,
     tables: TableSet,
@@ -112,6 +116,18 @@ impl TableLocks {
         LockOwner(self.0.lock().allocate_number())
     }
 
+    /// Returns the barriers that statements hold, and the locks that they wait for.
+    pub fn list_claims(&self) -> (Vec<TableClaim>, Vec<TableClaim>) {
+        let list = |requests: &BTreeMap<u64, LockRequest>| {
+            let requests = requests.values();
+            let claims = requests
+                .filter_map(|request| Some((request.statement_number?, request.tables.clone())));
+            claims.collect()
+        };
+        let state = self.0.lock();
+        (list(&state.barriers), list(&state.waiting))
+    }
+
     /// Locks all of `tables` at once.
     pub async fn acquire(&self, owner: LockOwner, mode: LockMode, tables: TableSet) -> TableLock {
         let changed = Arc::new(Notify::new());
@@ -122,6 +138,7 @@ impl TableLocks {
             state.waiting.insert(
                 number,
                 LockRequest {
+                    statement_number: super::activity::get_current_number(),
                     owner,
                     mode,
                     tables,

@@ -10,6 +10,7 @@
 //!
 //! Dropping the future of a call cancels it, unless its commit has started.
 
+mod activity;
 mod admission;
 mod api;
 mod apply;
@@ -19,6 +20,7 @@ mod cancellation;
 mod catalog;
 mod commit_order;
 mod connections;
+mod data_age;
 mod decoded_size;
 mod error;
 mod explicit;
@@ -57,6 +59,7 @@ use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
 use pagelayer_core::disk::Disk;
 use pagelayer_core::{CommitSequence, Environment, Epoch, SnapshotRecord};
+use pagelayer_rpc::protocol::health::{StatementInfo, TermHealth};
 use tokio::sync::OnceCell;
 
 pub use self::api::*;
@@ -148,6 +151,10 @@ impl Sequencer {
             locks: Default::default(),
             row_group_writer: Default::default(),
             admission: Default::default(),
+            activity: Default::default(),
+            unpublished_writes: Default::default(),
+            started_at: tokio::time::Instant::now(),
+            seal_interval,
             sequences,
             commit_gate: Default::default(),
             commit_order: Default::default(),
@@ -168,6 +175,12 @@ impl Sequencer {
         sequencer.start_service("merge", sequencer.0.clone().run_merger(seal_interval));
         sequencer.start_service("staging", sequencer.0.clone().run_staging_cleanup());
         sequencer.start_service("expiry", run_expiry(sequencer.0.clone()));
+        sequencer.0.record_recovered_writes();
+        drop(
+            sequencer
+                .0
+                .run_task(sequencer.0.clone().follow_publication()),
+        );
         Ok(sequencer)
     }
 
@@ -195,6 +208,7 @@ impl Sequencer {
         state.close_sessions(true);
         state.connections.clear();
         state.backlog.clear();
+        metrics::gauge!("pagelayer_gateway_data_age_seconds").set(0);
     }
 
     /// Returns the cause once the sequencer has failed or stopped. The term must then end.
@@ -205,6 +219,28 @@ impl Sequencer {
     /// The age of the oldest unfinished apply, commit or checkpoint. Clients' statements do not count.
     pub fn get_stall_duration(&self) -> Duration {
         self.0.get_stall_duration()
+    }
+
+    pub fn get_health(&self) -> TermHealth {
+        let state = &self.0;
+        TermHealth {
+            serving_duration: state.started_at.elapsed(),
+            data_age: state.unpublished_writes.get_age(),
+            seal_interval: state.seal_interval,
+            are_seals_suspended: state.seals.is_suspended(),
+            stall_duration: state.get_stall_duration(),
+            is_disk_full: state.store.get_load().is_disk_full,
+            statements: self.list_statements(),
+        }
+    }
+
+    pub fn list_statements(&self) -> Vec<StatementInfo> {
+        self.0.list_statements()
+    }
+
+    /// Returns before the statement has ended.
+    pub fn cancel_statement(&self, id: &str) -> Result<()> {
+        self.0.cancel_statement(id)
     }
 
     /// Refuses new writes for good, cancels open transactions, and waits for the commits in
@@ -262,7 +298,12 @@ impl Sequencer {
                 .commit_transaction(transaction_id, idempotency_key.as_deref(), &cancellation)
                 .await
         });
-        Ok(self.run_confirmed("commit", commit).await?.commit_sequence)
+        let commit = self.run_confirmed("commit", commit);
+        Ok(self
+            .0
+            .track_commit(transaction_id, commit)
+            .await?
+            .commit_sequence)
     }
 
     pub async fn rollback_transaction(&self, transaction_id: TransactionId) -> Result<()> {
@@ -306,13 +347,14 @@ impl Sequencer {
         sql: &str,
         parameters: Vec<RecordBatch>,
     ) -> Result<Outcome> {
-        let (context, sql) = (context.clone(), sql.to_owned());
+        let (owned_context, owned_sql) = (context.clone(), sql.to_owned());
         let execution = self.0.run_request(async move |state, cancellation| {
             state
-                .execute_in_session(&context, &sql, parameters, &cancellation)
+                .execute_in_session(&owned_context, &owned_sql, parameters, &cancellation)
                 .await
         });
-        self.run_confirmed("execute", execution).await
+        let execution = self.run_confirmed("execute", execution);
+        self.0.track_request(context, sql, execution).await
     }
 
     /// Writes all of `batches` or none. Columns are matched by name.
@@ -326,8 +368,11 @@ impl Sequencer {
         if target.is_temporary && context.session.get_scope() != SessionScope::Persistent {
             return Err(session_scope::create_missing_session_error());
         }
+        let prefix = target.schema.as_ref().map(|schema| format!("{schema}."));
+        let description = format!("ingest into {}{}", prefix.unwrap_or_default(), target.table);
         let ingest = self.0.ingest(context, target, schema, batches);
-        let outcome = self.run_confirmed("ingest", ingest).await?;
+        let ingest = Box::pin(self.run_confirmed("ingest", ingest));
+        let outcome = self.0.track_request(context, &description, ingest).await?;
         if let (Some(row_count), false) = (outcome.row_count, outcome.is_duplicate) {
             metrics::counter!("pagelayer_gateway_ingested_rows_total").increment(row_count);
         }
@@ -367,6 +412,17 @@ impl Sequencer {
             .await;
         metrics::histogram!("pagelayer_gateway_call_seconds", "call" => call_name)
             .record(started_at.elapsed());
+        if let Some(outcome) = result.as_ref().ok().filter(|outcome| !outcome.is_duplicate) {
+            activity::record_rows(
+                outcome.row_count.unwrap_or(0),
+                outcome.commit_sequence.is_some(),
+            );
+            if let Some(commit_sequence) = outcome.commit_sequence {
+                (self.0.unpublished_writes).record_write(commit_sequence, Duration::ZERO);
+                metrics::histogram!("pagelayer_gateway_acknowledgment_seconds")
+                    .record(started_at.elapsed());
+            }
+        }
         result
     }
 }
@@ -377,6 +433,9 @@ async fn run_expiry(state: Arc<State>) -> Result<()> {
         state.expire_transactions().await;
         state.close_sessions(false);
         state.keys.remove_expired();
+        state.remove_ended_transactions();
+        metrics::gauge!("pagelayer_gateway_data_age_seconds")
+            .set(state.unpublished_writes.get_age());
         metrics::gauge!("pagelayer_gateway_backlog_bytes")
             .set(state.backlog.get_size_bytes() as f64);
     }

@@ -84,7 +84,7 @@ impl Operation {
         catalog: Option<&Catalog>,
     ) -> Result<Plan> {
         let version = catalog.and_then(Catalog::get_version);
-        Ok(match self {
+        let plan = match self {
             Self::Statement(statement) => {
                 statement.grant.check_text(&statement.sql)?;
                 let analysis = lease.analyze(&statement.sql).await?.analysis;
@@ -105,7 +105,9 @@ impl Operation {
                     version,
                 }
             }
-        })
+        };
+        super::activity::record_tables(&plan.footprint.get_used());
+        Ok(plan)
     }
 
     /// Runs in the connection's open transaction.

@@ -55,6 +55,12 @@ pub struct SealSignals {
     progress: watch::Sender<SealProgress>,
 }
 
+impl SealSignals {
+    pub fn is_suspended(&self) -> bool {
+        self.progress.borrow().is_suspended
+    }
+}
+
 impl State {
     /// Returns a published snapshot that holds every write acknowledged before the call.
     pub async fn request_seal(&self) -> Result<SnapshotRecord> {

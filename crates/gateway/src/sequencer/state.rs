@@ -11,6 +11,7 @@ use tokio::sync::{OnceCell, RwLock};
 use tokio::time::Instant;
 use tokio_util::task::TaskTracker;
 
+use super::activity::{self, Activity};
 use super::admission::Admission;
 use super::autocommit::MergeQueues;
 use super::backlog::Backlog;
@@ -53,6 +54,10 @@ pub struct State {
     pub catalog: Catalog,
     pub locks: TableLocks,
     pub admission: Admission,
+    pub activity: Activity,
+    pub unpublished_writes: super::data_age::UnpublishedWrites,
+    pub started_at: Instant,
+    pub seal_interval: Duration,
     /// Shared by each engine commit until its record is logged; exclusive from a seal's cut to its
     /// capture. Take it after table locks and before order locks, and never twice.
     pub commit_gate: Arc<RwLock<()>>,
@@ -160,8 +165,13 @@ impl State {
     {
         let cancellation = Cancellation::default();
         let _guard = cancellation.cancel_on_drop();
-        self.run_task(Box::pin(create_future(self.clone(), cancellation)))
-            .await
+        let request = Box::pin(create_future(self.clone(), cancellation.clone()));
+        let request = async move {
+            let source = activity::get_cancellation();
+            cancellation.run_linked(&source, request).await
+        };
+        let statement = activity::get_current_statement();
+        self.run_task(activity::run_as(statement, request)).await
     }
 
     /// Delays a reply that derives from engine state until that state is durable and current.

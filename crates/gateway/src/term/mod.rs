@@ -24,6 +24,7 @@ use pagelayer_rpc::protocol::gateway::{
     CheckImport, DiscardAppends, GatewayError, GetHalt, ListTables, ReplaceDatabase, Seal,
     WatchUploads,
 };
+use pagelayer_rpc::protocol::health::{CancelStatement, GatewayHealth, GetHealth, ListStatements};
 use pagelayer_rpc::protocol::metadata::{
     AcquireGateway, Acquisition, CreateDatabase, GatewayGrant, GatewayInfo,
 };
@@ -137,6 +138,19 @@ impl Gateway {
                         term.replace_database(gateway.cluster(), request).await
                     }
                 }
+            })
+            .add_route(self, |gateway, _: GetHealth| async move {
+                match (gateway.get_halted_term(), gateway.get_active_term()) {
+                    (Some(term), _) => GatewayHealth::Halted(term.halt.clone()),
+                    (None, Ok(term)) => GatewayHealth::Serving(term.sequencer.get_health()),
+                    (None, Err(_)) => GatewayHealth::Inactive,
+                }
+            })
+            .add_route(self, |gateway, _: ListStatements| async move {
+                Ok(gateway.get_active_term()?.sequencer.list_statements())
+            })
+            .add_route(self, |gateway, request: CancelStatement| async move {
+                Ok((gateway.get_active_term()?.sequencer).cancel_statement(&request.id)?)
             })
             .add_route(self, |gateway, _: GetHalt| async move {
                 Ok(gateway.get_halted_term().map(|term| term.halt.clone()))

@@ -1,73 +1,100 @@
-//! The newest activity report of each gateway and mount.
+//! The newest report of each gateway and mount, and the history of their figures.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use pagelayer_core::{Timestamp, encoding};
 use pagelayer_rpc::protocol::metadata::*;
 use tokio::time::Instant;
 
 use super::Service;
 
-const REPORT_LIFETIME: Duration = ACTIVITY_REPORT_INTERVAL.saturating_mul(3);
+/// A process that has been silent for this long is no longer reported as down.
+const REPORT_LIFETIME: Duration = Duration::from_secs(24 * 3600);
+/// Beyond this, the process that has been silent longest is forgotten.
 const MAX_REPORT_COUNT: usize = 10_000;
-const MAX_KEY_BYTES: usize = 512;
+const MAX_REPORT_BYTES: usize = 16 * 1024;
 
-pub struct ReportTable<T>(BTreeMap<String, (T, Instant)>);
+#[derive(Default)]
+pub struct ReportTable {
+    processes: BTreeMap<ProcessKey, (Activity, Instant)>,
+    /// By [`ProcessKey::database_name`].
+    histories: BTreeMap<Option<String>, History>,
+}
 
-impl<T: Clone> ReportTable<T> {
-    pub fn new() -> Self {
-        Self(BTreeMap::new())
-    }
-
-    fn insert(&mut self, key: String, report: T) -> MetadataResult<()> {
-        if self.0.len() >= MAX_REPORT_COUNT {
-            self.remove_expired();
-        }
-        let is_full = self.0.len() >= MAX_REPORT_COUNT && !self.0.contains_key(&key);
-        if is_full || key.len() > MAX_KEY_BYTES {
+impl ReportTable {
+    fn insert_report(
+        &mut self,
+        key: ProcessKey,
+        activity: Activity,
+        values: &SeriesValues,
+        now: Timestamp,
+    ) -> MetadataResult<()> {
+        let size_bytes = encoding::encode(&(&key, &activity)).len();
+        if size_bytes > MAX_REPORT_BYTES {
             return Err(MetadataError::Invalid(format!(
-                "expected at most {MAX_REPORT_COUNT} processes, with names of at most {MAX_KEY_BYTES} bytes"
+                "the report has {size_bytes} bytes, expected at most {MAX_REPORT_BYTES}"
             )));
         }
-        self.0.insert(key, (report, Instant::now()));
+        if !values.is_empty() {
+            let history = self.histories.entry(key.database_name.clone()).or_default();
+            history.record_values(now, values);
+            history.remove_expired(now);
+        }
+        self.processes.insert(key, (activity, Instant::now()));
+        if self.processes.len() > MAX_REPORT_COUNT {
+            let oldest = self.processes.iter().min_by_key(|(_, (_, time))| *time);
+            let key = oldest.expect("the table is not empty").0.clone();
+            self.processes.remove(&key);
+        }
         Ok(())
     }
 
-    fn remove_expired(&mut self) {
-        (self.0).retain(|_, (_, received_at)| received_at.elapsed() < REPORT_LIFETIME);
-    }
-
-    fn list_reports(&mut self) -> Vec<T> {
-        self.remove_expired();
-        self.0.values().map(|(report, _)| report.clone()).collect()
+    fn collect_reports(&mut self, database_name: String, now: Timestamp) -> Reports {
+        (self.processes).retain(|_, (_, received_at)| received_at.elapsed() < REPORT_LIFETIME);
+        self.histories.retain(|_, history| {
+            history.remove_expired(now);
+            !history.0.is_empty()
+        });
+        let mut history = self.histories.get(&None).cloned().unwrap_or_default();
+        let database_history = self.histories.get(&Some(database_name));
+        for (time, values) in database_history.iter().flat_map(|history| &history.0) {
+            history.record_values(*time, values);
+        }
+        let processes = self.processes.iter().map(|(key, (activity, received_at))| {
+            let (activity, age) = (activity.clone(), received_at.elapsed());
+            (key.clone(), ProcessReport { activity, age })
+        });
+        Reports {
+            processes: processes.collect(),
+            history,
+        }
     }
 }
 
 impl Service {
-    /// Skips the confirmation of leadership, which a display does not need.
-    fn check_leader_hint(&self) -> MetadataResult<()> {
-        match *self.is_leader.borrow() {
-            true => Ok(()),
-            false => Err(self.create_redirect()),
-        }
-    }
-
     pub(super) async fn report_gateway(&self, report: ReportGateway) -> MetadataResult<()> {
-        self.check_leader_hint()?;
-        let key = format!("{}/{}", report.database_name, report.name);
-        self.gateway_reports.lock().insert(key, report)
+        let key = ProcessKey {
+            database_name: Some(report.database_name),
+            name: report.name,
+        };
+        let activity = report.activity.map_or(Activity::Stopped, Activity::Gateway);
+        let now = self.context.environment.wall_time();
+        (self.reports.lock()).insert_report(key, activity, &report.values, now)
     }
 
     pub(super) async fn report_mount(&self, report: ReportMount) -> MetadataResult<()> {
-        self.check_leader_hint()?;
-        (self.mount_reports.lock()).insert(report.name.clone(), report)
+        let key = ProcessKey {
+            database_name: None,
+            name: report.name,
+        };
+        let activity = report.activity.map_or(Activity::Stopped, Activity::Mount);
+        let now = self.context.environment.wall_time();
+        (self.reports.lock()).insert_report(key, activity, &report.values, now)
     }
 
-    pub(super) async fn get_activity(&self, _: GetActivity) -> MetadataResult<ClusterActivity> {
-        self.check_leader_hint()?;
-        Ok(ClusterActivity {
-            gateways: self.gateway_reports.lock().list_reports(),
-            mounts: self.mount_reports.lock().list_reports(),
-        })
+    pub(super) async fn get_reports(&self, request: GetReports) -> MetadataResult<Reports> {
+        let now = self.context.environment.wall_time();
+        Ok((self.reports.lock()).collect_reports(request.database_name, now))
     }
 }

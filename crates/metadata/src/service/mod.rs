@@ -26,9 +26,7 @@ use openraft::{ReadPolicy, ServerState};
 use pagelayer_core::config::Settings;
 use pagelayer_core::encoding;
 use pagelayer_rpc::ProcessContext;
-use pagelayer_rpc::protocol::metadata::{
-    ClusterView, MetadataError, MetadataResult, ReportGateway, ReportMount,
-};
+use pagelayer_rpc::protocol::metadata::{ClusterView, MetadataError, MetadataResult};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use tokio::sync::{mpsc, oneshot, watch};
@@ -55,8 +53,7 @@ pub struct Service {
     gate: Arc<Gate>,
     state_machine: StateMachine,
     timers: Mutex<Timers>,
-    gateway_reports: Mutex<ReportTable<ReportGateway>>,
-    mount_reports: Mutex<ReportTable<ReportMount>>,
+    reports: Mutex<ReportTable>,
     read_sender: mpsc::Sender<ReadWaiter>,
     /// Whether Raft considers this node the leader. A hint.
     is_leader: watch::Sender<bool>,
@@ -74,8 +71,7 @@ impl Service {
             gate,
             state_machine,
             timers: Mutex::new(Timers::new(0)),
-            gateway_reports: Mutex::new(ReportTable::new()),
-            mount_reports: Mutex::new(ReportTable::new()),
+            reports: Mutex::default(),
             read_sender,
             is_leader: watch::Sender::new(false),
         };

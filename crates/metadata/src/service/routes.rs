@@ -57,7 +57,7 @@ pub fn add_routes(router: &mut Router, service: &Arc<Service>) {
         GetStatus => get_status,
         ReportGateway => report_gateway,
         ReportMount => report_mount,
-        GetActivity => get_activity,
+        GetReports => get_reports,
         AcquireGateway => acquire_gateway,
         RenewGateway => renew_gateway,
         GetActiveGateway => get_active_gateway,

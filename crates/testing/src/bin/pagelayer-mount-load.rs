@@ -103,10 +103,16 @@ impl Client {
         let cluster = Cluster::connect(self.cluster.context());
         let report = ReportMount {
             name: format!("mount-{}", self.lease.id()),
-            activity: Default::default(),
+            activity: Some(Default::default()),
+            values: Default::default(),
         };
         loop {
-            cluster.call(report.clone()).await?;
+            let context = cluster.context();
+            for node in &context.config.metadata_nodes {
+                let timeout = ACTIVITY_REPORT_INTERVAL;
+                // As in a mount, the next report replaces a lost one.
+                drop(context.rpc.call(&node.address, &report, timeout).await);
+            }
             sleep(ACTIVITY_REPORT_INTERVAL).await;
         }
     }

@@ -1,23 +1,61 @@
-//! Recent rates of gateways and mounts, for `status`. The leader keeps them only in memory, and
-//! nothing but the display depends on them.
+//! The reports of gateways and mounts, for `status`. Nothing but the display depends on them.
+//!
+//! Each process sends its report to every metadata node, and each node answers from its own memory.
+//! So a process that has stopped reporting stays known after a change of leader.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
+use pagelayer_core::{LeaseId, SnapshotId, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use super::define_metadata_request;
 
 pub const ACTIVITY_REPORT_INTERVAL: Duration = Duration::from_secs(2);
+pub const HISTORY_STEP: Duration = Duration::from_secs(5);
+pub const HISTORY_DURATION: Duration = Duration::from_secs(600);
+pub const MAX_REPORTED_READER_COUNT: usize = 64;
 
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Series {
+    IngestedRowsPerSecond,
+    DataAgeSeconds,
+    AcknowledgmentP50Seconds,
+    AcknowledgmentP99Seconds,
+    RefreshP50Seconds,
+    RefreshP99Seconds,
+}
+
+pub type SeriesValues = BTreeMap<Series, f64>;
+
+/// The highest value of each series in each [`HISTORY_STEP`], by the start of the step.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct History(pub BTreeMap<Timestamp, SeriesValues>);
+
+impl History {
+    pub fn record_values(&mut self, time: Timestamp, values: &SeriesValues) {
+        let step_start = Timestamp(time.0 - time.0.rem_euclid(HISTORY_STEP.as_micros() as i64));
+        let step = self.0.entry(step_start).or_default();
+        for (series, value) in values {
+            let highest = step.entry(*series).or_insert(*value);
+            *highest = highest.max(*value);
+        }
+    }
+
+    pub fn remove_expired(&mut self, now: Timestamp) {
+        let retained = now.saturating_sub(HISTORY_DURATION)..=now;
+        self.0.retain(|time, _| retained.contains(time));
+    }
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct GatewayActivity {
-    /// False on a standby, and while the holder of the lease recovers.
-    pub is_serving: bool,
     pub ingested_rows_per_second: f64,
     pub statement_commits_per_second: f64,
 }
 
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct MountActivity {
     pub open_file_count: u64,
     pub read_bytes_per_second: f64,
@@ -26,30 +64,72 @@ pub struct MountActivity {
     pub cache_hit_ratio: Option<f64>,
     pub cache_memory_bytes: u64,
     pub cache_disk_bytes: u64,
+    /// The oldest [`MAX_REPORTED_READER_COUNT`], oldest first.
+    pub readers: Vec<ReaderProcess>,
+}
+
+/// A process that has a snapshot's database file open.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReaderProcess {
+    pub lease_id: LeaseId,
+    pub snapshot_id: SnapshotId,
+    /// `None` outside the mount's PID namespace, as is `command`.
+    pub pid: Option<u32>,
+    pub command: Option<String>,
+    pub open_seconds: f64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct ProcessKey {
+    /// `None` for a mount, which serves every database.
+    pub database_name: Option<String>,
+    pub name: String,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Activity {
+    Gateway(GatewayActivity),
+    Mount(MountActivity),
+    /// The process has shut down on request, so its silence is no problem.
+    Stopped,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReportGateway {
     pub database_name: String,
     pub name: String,
-    pub activity: GatewayActivity,
+    /// `None` for [`Activity::Stopped`].
+    pub activity: Option<GatewayActivity>,
+    pub values: SeriesValues,
 }
-define_metadata_request!(ReportGateway => (), "report_gateway", Administrator);
+define_metadata_request!(ReportGateway => (), "record_gateway_report", Administrator);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReportMount {
     pub name: String,
-    pub activity: MountActivity,
+    /// `None` for [`Activity::Stopped`].
+    pub activity: Option<MountActivity>,
+    pub values: SeriesValues,
 }
-define_metadata_request!(ReportMount => (), "report_mount", Reader);
+define_metadata_request!(ReportMount => (), "record_mount_report", Reader);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct ClusterActivity {
-    pub gateways: Vec<ReportGateway>,
-    pub mounts: Vec<ReportMount>,
+pub struct ProcessReport {
+    pub activity: Activity,
+    /// The time since the node received it.
+    pub age: Duration,
 }
 
-/// Returns the newest report of each process that is still reporting.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Reports {
+    /// The newest report of each process.
+    pub processes: BTreeMap<ProcessKey, ProcessReport>,
+    pub history: History,
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct GetActivity;
-define_metadata_request!(GetActivity => ClusterActivity, "get_activity", Reader);
+pub struct GetReports {
+    /// The database whose history is returned, together with that of all mounts.
+    pub database_name: String,
+}
+define_metadata_request!(GetReports => Reports, "get_reports", Reader);

@@ -1,4 +1,5 @@
-//! Requests to the metadata service. Only the Raft leader answers, and every read is linearizable.
+//! Requests to the metadata service. Except for the reports in `activity`, only the Raft leader
+//! answers, and every read is linearizable.
 //!
 //! A client retries a request whose reply was lost, so every request is idempotent.
 

@@ -1,0 +1,230 @@
+//! Asks the cluster's processes for their state. `status`, the status page and the alerts all derive
+//! from one [`Observation`].
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use futures::future::join_all;
+use futures::{StreamExt, stream};
+use pagelayer_client::{ClientError, Cluster, SegmentHealth, inspect_log};
+use pagelayer_core::config::MetadataNode;
+use pagelayer_rpc::protocol::health::{GatewayHealth, GetHealth, TermHealth};
+use pagelayer_rpc::protocol::metadata::*;
+use pagelayer_rpc::{Request, RpcError};
+
+/// `status` must answer while nodes are paused.
+const NODE_TIMEOUT: Duration = Duration::from_secs(1);
+/// Two missed reports. It is shorter than the time for which the leader lists a silent gateway.
+const SILENCE_TIMEOUT: Duration = Duration::from_millis(4500);
+const CONCURRENT_DATABASE_COUNT: usize = 64;
+
+pub struct Observation {
+    pub status: ClusterStatus,
+    pub reports: Reports,
+    pub databases: Vec<DatabaseObservation>,
+}
+
+pub struct DatabaseObservation {
+    pub status: DatabaseStatus,
+    /// By name. Those that were shut down on request are absent.
+    pub gateways: BTreeMap<String, GatewayObservation>,
+    pub segments: Vec<SegmentHealth>,
+}
+
+#[derive(Default)]
+pub struct GatewayObservation {
+    pub flight_uri: String,
+    /// `None` if it is down.
+    pub health: Option<GatewayHealth>,
+    pub report: Option<ProcessReport>,
+}
+
+impl DatabaseObservation {
+    /// Returns the holder of the lease.
+    pub fn get_active_gateway(&self) -> Option<(&String, &GatewayObservation)> {
+        (self.gateways).get_key_value(self.status.active_gateway.as_ref()?)
+    }
+
+    pub fn get_term(&self) -> Option<&TermHealth> {
+        match &self.get_active_gateway()?.1.health {
+            Some(GatewayHealth::Serving(term)) => Some(term),
+            _ => None,
+        }
+    }
+
+    pub fn is_recovering(&self) -> bool {
+        self.get_active_gateway().is_some_and(|(_, gateway)| {
+            !matches!(gateway.health, None | Some(GatewayHealth::Serving(_)))
+        })
+    }
+}
+
+impl Observation {
+    /// Returns each mount's name and newest report, and the time since then if it is down.
+    pub fn list_mounts(&self) -> impl Iterator<Item = (&String, &MountActivity, Option<Duration>)> {
+        (self.reports.processes.iter()).filter_map(|(key, report)| {
+            let silence = Some(report.age).filter(|age| *age > SILENCE_TIMEOUT);
+            match &report.activity {
+                Activity::Mount(activity) => Some((&key.name, activity, silence)),
+                _ => None,
+            }
+        })
+    }
+}
+
+/// No metadata leader has answered.
+#[derive(Debug)]
+pub struct MetadataOutage {
+    /// Each metadata node, and whether it answers.
+    pub nodes: Vec<(MetadataNode, bool)>,
+    pub reason: String,
+}
+
+impl std::fmt::Display for MetadataOutage {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str(&self.reason)
+    }
+}
+
+impl std::error::Error for MetadataOutage {}
+
+/// Sends `request` to each metadata node, once.
+pub async fn call_metadata_nodes<R: Request>(
+    cluster: &Cluster,
+    request: &R,
+) -> Vec<(MetadataNode, Result<R::Response, RpcError>)> {
+    let (view, context) = (cluster.view(), cluster.context());
+    let nodes = match view.metadata_nodes.is_empty() {
+        true => &context.config.metadata_nodes,
+        false => &view.metadata_nodes,
+    };
+    let calls = nodes.iter().map(|node| async move {
+        let reply = context.rpc.call(&node.address, request, NODE_TIMEOUT).await;
+        (node.clone(), reply)
+    });
+    join_all(calls).await
+}
+
+/// Merges the reports of all metadata nodes, and lists whether each node answers.
+pub async fn collect_reports(
+    cluster: &Cluster,
+    database_name: &str,
+) -> (Reports, Vec<(MetadataNode, bool)>) {
+    let database_name = database_name.to_owned();
+    let (mut merged, mut nodes) = (Reports::default(), Vec::new());
+    for (node, reply) in call_metadata_nodes(cluster, &GetReports { database_name }).await {
+        nodes.push((node, !reply.as_ref().is_err_and(RpcError::is_retryable)));
+        let Ok(Ok(reports)) = reply else { continue };
+        for (key, report) in reports.processes {
+            if (merged.processes.get(&key)).is_none_or(|known| report.age < known.age) {
+                merged.processes.insert(key, report);
+            }
+        }
+        for (time, values) in &reports.history.0 {
+            merged.history.record_values(*time, values);
+        }
+    }
+    (merged, nodes)
+}
+
+/// Observes every database, and the history of `database_name`. Fails with [`MetadataOutage`] if no
+/// leader answers within `leader_timeout`.
+pub async fn observe_cluster(
+    cluster: &Cluster,
+    database_name: &str,
+    leader_timeout: Duration,
+) -> anyhow::Result<Observation> {
+    let observe_databases = async {
+        let (status, logs) = tokio::join!(
+            cluster.call_with_timeout(GetStatus, leader_timeout),
+            cluster.call_with_timeout(ListLogs, leader_timeout)
+        );
+        let logs = match logs {
+            // During a rolling upgrade, the leader may not know the request yet.
+            Err(ClientError::Rejected(_)) => Vec::new(),
+            result => result?,
+        };
+        let status = status?;
+        if cluster.view().version < status.view.version {
+            cluster.refresh_view().await?;
+        }
+        let mut logs =
+            BTreeMap::from_iter(logs.into_iter().map(|log| (log.database_name.clone(), log)));
+        let databases = stream::iter(status.databases.clone()).map(move |database| {
+            let log = logs.remove(&database.name);
+            observe_database(cluster, database, log)
+        });
+        let databases = databases.buffered(CONCURRENT_DATABASE_COUNT);
+        Ok((status, databases.collect::<Vec<_>>().await))
+    };
+    let (result, (reports, _)) =
+        tokio::join!(observe_databases, collect_reports(cluster, database_name));
+    let (status, mut databases) = match result {
+        Err(ClientError::Unavailable(reason)) => {
+            let (_, nodes) = collect_reports(cluster, database_name).await;
+            return Err(MetadataOutage { nodes, reason }.into());
+        }
+        result => result?,
+    };
+    for database in &mut databases {
+        add_gateway_reports(database, &reports);
+    }
+    Ok(Observation {
+        status,
+        reports,
+        databases,
+    })
+}
+
+async fn observe_database(
+    cluster: &Cluster,
+    status: DatabaseStatus,
+    log: Option<DatabaseLog>,
+) -> DatabaseObservation {
+    let (segments, holder) =
+        log.map_or_else(Default::default, |log| (log.segments, log.active_gateway));
+    // A new leader lists the holder of the lease only after its next renewal.
+    let listed = status.gateways.iter().cloned().chain(holder);
+    let listed = BTreeMap::from_iter(listed.map(|gateway| (gateway.name.clone(), gateway)));
+    let gateways = listed.into_values().map(|gateway| async move {
+        let rpc = &cluster.context().rpc;
+        let health = match (rpc.call(&gateway.rpc_address, &GetHealth, NODE_TIMEOUT)).await {
+            Ok(health) => Some(health),
+            // A gateway of an earlier release answers with a protocol error.
+            Err(error) => (!error.is_retryable()).then_some(GatewayHealth::Inactive),
+        };
+        let observation = GatewayObservation {
+            flight_uri: gateway.flight_uri,
+            health,
+            report: None,
+        };
+        (gateway.name, observation)
+    });
+    let (gateways, segments) = tokio::join!(
+        join_all(gateways),
+        inspect_log(cluster, &segments, NODE_TIMEOUT)
+    );
+    DatabaseObservation {
+        status,
+        gateways: gateways.into_iter().collect(),
+        segments,
+    }
+}
+
+/// Adds the gateways that the leader does not list, and removes those that have shut down.
+fn add_gateway_reports(database: &mut DatabaseObservation, reports: &Reports) {
+    let (name, gateways) = (&database.status.name, &mut database.gateways);
+    let processes = reports.processes.iter();
+    for (key, report) in processes.filter(|(key, _)| key.database_name.as_ref() == Some(name)) {
+        if let Activity::Stopped = report.activity {
+            gateways.retain(|name, gateway| *name != key.name || gateway.health.is_some());
+            continue;
+        }
+        let create_unlisted = || GatewayObservation {
+            health: (report.age <= SILENCE_TIMEOUT).then_some(GatewayHealth::Inactive),
+            ..GatewayObservation::default()
+        };
+        let gateway = gateways.entry(key.name.clone());
+        gateway.or_insert_with(create_unlisted).report = Some(report.clone());
+    }
+}

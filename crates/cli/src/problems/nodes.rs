@@ -1,0 +1,95 @@
+//! The problems of metadata nodes, storage nodes and mounts.
+
+use bytesize::ByteSize;
+use pagelayer_rpc::protocol::metadata::{ClusterStatus, StorageReport};
+
+use super::{Problem, Severity, format_duration};
+use crate::observation::{MetadataOutage, Observation};
+
+pub const FREE_SPACE_REMEDY: &str = "Free space on the disk, or add a storage node. `pagelayer lease list` shows the space that pins and tags hold.";
+
+pub fn is_disk_full(report: &StorageReport) -> bool {
+    report.available_bytes < pagelayer_storage::get_min_available_bytes(report.page_count)
+}
+
+pub fn check_metadata_outage(outage: &MetadataOutage) -> Problem {
+    let silent_nodes = outage.nodes.iter().filter(|(_, is_up)| !is_up);
+    let names: Vec<_> = silent_nodes.map(|(node, _)| node.name.as_str()).collect();
+    let cause = match names.as_slice() {
+        [] => format!("every metadata node answers, but {}", outage.reason),
+        [name] => format!("{name} does not answer, and {}", outage.reason),
+        names => format!("{} do not answer", names.join(" and ")),
+    };
+    Problem {
+        code: "no_metadata_leader",
+        severity: Severity::Critical,
+        subject: "metadata".to_owned(),
+        message: format!(
+            "the metadata nodes have no leader, so seals, failover and new opens of `latest` wait: {cause}"
+        ),
+        remedy: "Start the missing metadata nodes, or repair the network between them.".to_owned(),
+    }
+}
+
+pub fn check_nodes(observation: &Observation) -> Vec<Problem> {
+    let status = &observation.status;
+    let metadata_problems = (status.unreachable_metadata_nodes.iter()).map(|name| Problem {
+        code: "metadata_node_down",
+        severity: Severity::Warning,
+        subject: name.clone(),
+        message: format!("{name} is down, so the metadata quorum has one vote less to spare"),
+        remedy: "Restart it. If its disk is lost, start it with an empty directory.".to_owned(),
+    });
+    let mount_problems = observation.list_mounts().filter_map(|(name, _, silence)| {
+        Some(Problem {
+            code: "mount_down",
+            severity: Severity::Critical,
+            subject: name.clone(),
+            message: format!(
+                "mount {name} is down, so queries on its host wait or fail: it last reported {} ago",
+                format_duration(silence?)
+            ),
+            remedy: format!(
+                "Restart it. If its host is gone for good, run `pagelayer node forget {name}`."
+            ),
+        })
+    });
+    let problems = metadata_problems.chain(check_storage_nodes(status));
+    problems.chain(mount_problems).collect()
+}
+
+fn check_storage_nodes(status: &ClusterStatus) -> impl Iterator<Item = Problem> {
+    (status.view.storage_nodes.iter()).filter_map(|(node_id, node)| {
+        let name = &node.name;
+        let (code, message, remedy) = match status.storage_reports.get(node_id) {
+            _ if !node.is_up => (
+                "storage_node_down",
+                format!("{name} is down, so its pages have one copy less"),
+                "Restart it. If its disk is lost, start it with an empty directory, or run `pagelayer node remove`.",
+            ),
+            Some(report) if is_disk_full(report) => (
+                "disk_full",
+                format!(
+                    "the disk of {name} is full, with {} left, so it stores no copy of new writes",
+                    ByteSize(report.available_bytes)
+                ),
+                FREE_SPACE_REMEDY,
+            ),
+            report => (
+                "pages_under_replicated",
+                format!(
+                    "{name} is catching up, and lacks its copy of {} pages",
+                    report?.missing_page_count.filter(|count| *count > 0)?
+                ),
+                "Wait until it has copied them, or raise its --repair-rate. Replace no other disk meanwhile.",
+            ),
+        };
+        Some(Problem {
+            code,
+            severity: Severity::Warning,
+            subject: name.clone(),
+            message,
+            remedy: remedy.to_owned(),
+        })
+    })
+}

@@ -1,0 +1,315 @@
+//! The running statements, loads and open transactions, for `statement list` and `statement cancel`.
+//!
+//! - A request runs with its [`Statement`] in a task-local variable, so that the plans and table
+//!   locks below it are attributed to it without a parameter.
+//! - A cancellation takes effect only where the request has had none. A commit that the client has
+//!   requested is never cancelled.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use pagelayer_core::Timestamp;
+use pagelayer_rpc::protocol::health::{StatementInfo, StatementState};
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+use super::cancellation::Cancellation;
+use super::footprint::TableSet;
+use super::locks::TableClaim;
+use super::state::State;
+use super::{Outcome, RequestContext, Result, SequencerError, TransactionId};
+
+const MAX_SQL_BYTES: usize = 2000;
+const MAX_LISTED_STATEMENT_COUNT: usize = 1000;
+const MAX_LISTED_TABLE_COUNT: usize = 32;
+
+tokio::task_local! {
+    static CURRENT_STATEMENT: Option<Arc<Statement>>;
+}
+
+pub struct Statement {
+    number: u64,
+    token_name: Option<String>,
+    transaction_id: Option<TransactionId>,
+    started_at: (Instant, Timestamp),
+    cancellation: Cancellation,
+    progress: Mutex<Progress>,
+}
+
+struct Progress {
+    sql: String,
+    tables: TableSet,
+    /// The tables of the merge queue that it is in.
+    queued_tables: TableSet,
+    request_count: usize,
+    /// When its latest request started or ended.
+    changed_at: Instant,
+    is_committing: bool,
+    uncommitted_row_count: u64,
+}
+
+#[derive(Default)]
+pub struct Activity(Mutex<Registry>);
+
+#[derive(Default)]
+struct Registry {
+    last_number: u64,
+    /// Oldest first.
+    statements: BTreeMap<u64, Arc<Statement>>,
+    transactions: BTreeMap<TransactionId, Arc<Statement>>,
+}
+
+/// Ends a request, also if its future is dropped.
+struct RequestGuard<'a>(&'a Activity, Arc<Statement>);
+
+impl Drop for RequestGuard<'_> {
+    fn drop(&mut self) {
+        let Self(activity, statement) = self;
+        if statement.transaction_id.is_none() {
+            activity.0.lock().statements.remove(&statement.number);
+        }
+        let mut progress = statement.progress.lock();
+        progress.request_count -= 1;
+        progress.changed_at = Instant::now();
+    }
+}
+
+pub fn get_current_statement() -> Option<Arc<Statement>> {
+    CURRENT_STATEMENT.try_with(Clone::clone).ok().flatten()
+}
+
+pub fn get_current_number() -> Option<u64> {
+    get_current_statement().map(|statement| statement.number)
+}
+
+/// Runs `future` on behalf of `statement`, in any task.
+pub fn run_as<F: Future>(
+    statement: Option<Arc<Statement>>,
+    future: F,
+) -> impl Future<Output = F::Output> {
+    CURRENT_STATEMENT.scope(statement, future)
+}
+
+fn update_progress(change: impl FnOnce(&mut Progress)) {
+    if let Some(statement) = get_current_statement() {
+        change(&mut statement.progress.lock());
+    }
+}
+
+pub fn record_tables(tables: &TableSet) {
+    update_progress(|progress| progress.tables.extend(tables));
+}
+
+pub fn record_queue(tables: &TableSet) {
+    update_progress(|progress| progress.queued_tables = tables.clone());
+}
+
+/// Returns what an operator's cancellation of the current statement sets.
+pub fn get_cancellation() -> Cancellation {
+    let statement = get_current_statement();
+    let statement = statement.filter(|statement| !statement.progress.lock().is_committing);
+    statement.map_or_else(Cancellation::default, |statement| {
+        statement.cancellation.clone()
+    })
+}
+
+/// Adds `row_count` to the current statement's rows. With `is_committed`, counts them all as written.
+pub fn record_rows(row_count: u64, is_committed: bool) {
+    update_progress(|progress| {
+        progress.uncommitted_row_count += row_count;
+        if is_committed {
+            metrics::counter!("pagelayer_gateway_written_rows_total")
+                .increment(std::mem::take(&mut progress.uncommitted_row_count));
+        }
+    });
+}
+
+impl State {
+    /// Lists `request` while it runs, and afterwards while its transaction holds resources.
+    pub async fn track_request(
+        &self,
+        context: &RequestContext,
+        sql: &str,
+        request: impl Future<Output = Result<Outcome>>,
+    ) -> Result<Outcome> {
+        let guard = self.start_request(context, sql);
+        run_as(Some(guard.1.clone()), request).await
+    }
+
+    fn start_request(&self, context: &RequestContext, sql: &str) -> RequestGuard<'_> {
+        let mut registry = self.activity.0.lock();
+        let known = (context.transaction_id).and_then(|id| registry.transactions.get(&id));
+        let statement = known.cloned().unwrap_or_else(|| {
+            registry.last_number += 1;
+            let statement = self.create_statement(context, registry.last_number);
+            (registry.statements).insert(statement.number, statement.clone());
+            (registry.transactions).extend(context.transaction_id.zip(Some(statement.clone())));
+            statement
+        });
+        let mut progress = statement.progress.lock();
+        progress.sql = sql[..sql.floor_char_boundary(MAX_SQL_BYTES)].to_owned();
+        progress.request_count += 1;
+        progress.changed_at = Instant::now();
+        drop(progress);
+        RequestGuard(&self.activity, statement)
+    }
+
+    fn create_statement(&self, context: &RequestContext, number: u64) -> Arc<Statement> {
+        Arc::new(Statement {
+            number,
+            token_name: (context.principal.as_ref()).map(|principal| principal.token_name.clone()),
+            transaction_id: context.transaction_id,
+            started_at: (Instant::now(), self.environment.wall_time()),
+            cancellation: Cancellation::default(),
+            progress: Mutex::new(Progress {
+                sql: String::new(),
+                tables: TableSet::default(),
+                queued_tables: TableSet::default(),
+                request_count: 0,
+                changed_at: Instant::now(),
+                is_committing: false,
+                uncommitted_row_count: 0,
+            }),
+        })
+    }
+
+    /// Runs `commit`, unless the transaction was cancelled before.
+    pub async fn track_commit(
+        &self,
+        id: TransactionId,
+        commit: impl Future<Output = Result<Outcome>>,
+    ) -> Result<Outcome> {
+        let known = self.activity.0.lock().transactions.get(&id).cloned();
+        let Some(statement) = known else {
+            return commit.await;
+        };
+        let cancellation = {
+            let mut progress = statement.progress.lock();
+            progress.is_committing = true;
+            progress.request_count += 1;
+            progress.changed_at = Instant::now();
+            statement.cancellation.check()
+        };
+        let _guard = RequestGuard(&self.activity, statement.clone());
+        if let Err(error) = cancellation {
+            self.cancel_transaction(id, error).await;
+        }
+        run_as(Some(statement), commit).await
+    }
+
+    pub fn remove_ended_transactions(&self) {
+        let registry = &mut *self.activity.0.lock();
+        registry.transactions.retain(|id, statement| {
+            let is_open = statement.progress.lock().request_count > 0
+                || self.transactions.holds_resources(*id);
+            if !is_open {
+                registry.statements.remove(&statement.number);
+            }
+            is_open
+        });
+    }
+
+    fn format_statement_id(&self, number: u64) -> String {
+        format!("{}-{number}", self.store.epoch())
+    }
+
+    /// Returns the oldest statements first.
+    pub fn list_statements(&self) -> Vec<StatementInfo> {
+        self.remove_ended_transactions();
+        let registry = self.activity.0.lock();
+        let statements = registry.statements.values();
+        let statements = Vec::from_iter(statements.take(MAX_LISTED_STATEMENT_COUNT).cloned());
+        drop(registry);
+        let (barriers, waits) = self.locks.list_claims();
+        let describe =
+            |statement: &Arc<Statement>| self.describe_statement(statement, &barriers, &waits);
+        statements.iter().map(describe).collect()
+    }
+
+    fn describe_statement(
+        &self,
+        statement: &Statement,
+        barriers: &[TableClaim],
+        waits: &[TableClaim],
+    ) -> StatementInfo {
+        let progress = statement.progress.lock();
+        let collect_own_tables = |claims: &[TableClaim]| {
+            let mut tables = TableSet::default();
+            let own_claims = claims
+                .iter()
+                .filter(|(number, _)| *number == statement.number);
+            own_claims.for_each(|(_, claimed)| tables.extend(claimed));
+            tables
+        };
+        let mut awaited_tables = collect_own_tables(waits);
+        awaited_tables.extend(&progress.queued_tables);
+        let blockers = barriers.iter().filter(|(number, tables)| {
+            *number != statement.number && tables.intersects(&awaited_tables)
+        });
+        let blockers = BTreeSet::from_iter(blockers.map(|(number, _)| *number));
+        StatementInfo {
+            id: self.format_statement_id(statement.number),
+            sql: progress.sql.clone(),
+            token: statement.token_name.clone(),
+            started_at: statement.started_at.1.to_string(),
+            age_seconds: statement.started_at.0.elapsed().as_secs_f64(),
+            state_seconds: progress.changed_at.elapsed().as_secs_f64(),
+            state: match () {
+                () if statement.cancellation.check().is_err() => StatementState::Cancelling,
+                () if !blockers.is_empty() => StatementState::Blocked,
+                () if progress.is_committing => StatementState::Committing,
+                () if progress.request_count == 0 => StatementState::Idle,
+                () => StatementState::Running,
+            },
+            is_transaction: statement.transaction_id.is_some(),
+            tables: list_table_names(&progress.tables),
+            locked_tables: list_table_names(&collect_own_tables(barriers)),
+            blocked_by: Vec::from_iter(
+                (blockers.into_iter()).map(|number| self.format_statement_id(number)),
+            ),
+        }
+    }
+
+    pub fn cancel_statement(self: &Arc<Self>, id: &str) -> Result<()> {
+        self.remove_ended_transactions();
+        let number = id.rsplit('-').next().and_then(|text| text.parse().ok());
+        let number = number.filter(|number| self.format_statement_id(*number) == id);
+        let statement =
+            number.and_then(|number| self.activity.0.lock().statements.get(&number).cloned());
+        let statement = statement.ok_or_else(|| {
+            SequencerError::Invalid(format!(
+                "no running statement has the id {id:?}: see `pagelayer statement list`"
+            ))
+        })?;
+        let progress = statement.progress.lock();
+        if progress.is_committing {
+            return Err(SequencerError::Invalid(format!(
+                "transaction {id} is committing, and cannot be cancelled: if it waits, cancel the statement that blocks it"
+            )));
+        }
+        let error = SequencerError::Cancelled(format!("an administrator cancelled statement {id}"));
+        statement.cancellation.cancel(error.clone());
+        tracing::warn!(
+            id,
+            token = statement.token_name,
+            "cancelling a statement on request"
+        );
+        if let Some(transaction_id) = statement.transaction_id {
+            let state = self.clone();
+            drop(self.run_task(async move {
+                state.cancel_transaction(transaction_id, error).await;
+                Ok(())
+            }));
+        }
+        Ok(())
+    }
+}
+
+fn list_table_names(tables: &TableSet) -> Vec<String> {
+    if tables.is_all {
+        return vec!["*".to_owned()];
+    }
+    // The lock that stands for all staging tables has no schema.
+    let names = tables.names.iter().filter(|name| !name.schema.is_empty());
+    Vec::from_iter((names.take(MAX_LISTED_TABLE_COUNT)).map(ToString::to_string))
+}

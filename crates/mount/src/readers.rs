@@ -1,0 +1,56 @@
+//! The processes that have a database file open, for `status`. Like the metrics, the list is global
+//! to the mount process.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use pagelayer_client::SnapshotPin;
+use pagelayer_rpc::protocol::metadata::{MAX_REPORTED_READER_COUNT, ReaderProcess};
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+use crate::process::ProcessId;
+
+/// Oldest first.
+static READERS: Mutex<BTreeMap<u64, (ReaderProcess, Instant)>> = Mutex::new(BTreeMap::new());
+
+/// Lists a reader until it is dropped.
+pub struct ReaderRegistration(u64);
+
+impl ReaderRegistration {
+    pub fn new(pin: &SnapshotPin, thread_id: u32) -> Self {
+        let process = ProcessId::from_thread_id(thread_id);
+        let reader = ReaderProcess {
+            lease_id: pin.lease().id(),
+            snapshot_id: pin.snapshot_id(),
+            pid: process.map(|process| process.pid),
+            command: process.and_then(ProcessId::read_command),
+            open_seconds: 0.0,
+        };
+        let mut readers = READERS.lock();
+        let number = readers.last_key_value().map_or(0, |(number, _)| number + 1);
+        readers.insert(number, (reader, Instant::now()));
+        Self(number)
+    }
+}
+
+impl Drop for ReaderRegistration {
+    fn drop(&mut self) {
+        let entry = READERS.lock().remove(&self.0);
+        if let Some((_, opened_at)) = entry {
+            metrics::histogram!("pagelayer_mount_refresh_seconds").record(opened_at.elapsed());
+        }
+    }
+}
+
+/// Returns the oldest readers, each process once for each snapshot.
+pub fn list_readers() -> Vec<ReaderProcess> {
+    let mut listed = BTreeSet::new();
+    let readers = READERS.lock();
+    let distinct = (readers.values())
+        .filter(|(reader, _)| listed.insert((reader.lease_id, reader.snapshot_id, reader.pid)));
+    let readers = distinct.map(|(reader, opened_at)| ReaderProcess {
+        open_seconds: opened_at.elapsed().as_secs_f64(),
+        ..reader.clone()
+    });
+    readers.take(MAX_REPORTED_READER_COUNT).collect()
+}

@@ -1,0 +1,80 @@
+//! What a gateway tells an operator about its term and its clients' statements.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use super::gateway::{GatewayError, Halt};
+use crate::define_request;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum StatementState {
+    Running,
+    /// It waits for a table that another statement has locked.
+    Blocked,
+    /// An open transaction that waits for its client's next request.
+    Idle,
+    Committing,
+    Cancelling,
+}
+
+/// A statement, a load, or an explicit transaction with all its requests.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct StatementInfo {
+    /// The gateway's epoch and a number, so no id is used twice.
+    pub id: String,
+    /// The start of the text. For a transaction, that of its latest statement.
+    pub sql: String,
+    /// The token's name. `None` for a statement of the gateway itself.
+    pub token: Option<String>,
+    pub started_at: String,
+    pub age_seconds: f64,
+    /// The time since its latest request started or ended.
+    pub state_seconds: f64,
+    pub state: StatementState,
+    pub is_transaction: bool,
+    /// The tables that it reads or writes.
+    pub tables: Vec<String>,
+    /// The tables that no other statement can write meanwhile. `*` stands for every table.
+    pub locked_tables: Vec<String>,
+    /// The ids of the statements whose locks it waits for.
+    pub blocked_by: Vec<String>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct TermHealth {
+    pub serving_duration: Duration,
+    /// The age of the oldest acknowledged write that no published snapshot holds, or zero.
+    pub data_age: Duration,
+    pub seal_interval: Duration,
+    pub are_seals_suspended: bool,
+    /// The age of the oldest unfinished apply, commit or checkpoint in the engine.
+    pub stall_duration: Duration,
+    pub is_disk_full: bool,
+    /// Oldest first.
+    pub statements: Vec<StatementInfo>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum GatewayHealth {
+    /// It stands by, or recovers.
+    Inactive,
+    Serving(TermHealth),
+    Halted(Halt),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetHealth;
+define_request!(GetHealth => GatewayHealth, "gateway.get_health", Reader, Control);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListStatements;
+define_request!(ListStatements => Result<Vec<StatementInfo>, GatewayError>, "gateway.list_statements", Reader, Control);
+
+/// Interrupts a statement, and rolls its transaction back.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CancelStatement {
+    pub id: String,
+}
+define_request!(CancelStatement => Result<(), GatewayError>, "gateway.cancel_statement", Administrator, Control);

@@ -1,0 +1,160 @@
+"""Faults, each with the problems that it must cause. The JSON and browser tests share them.
+
+A scenario calls `check_problems` with a regular expression for the message and remedy of each
+expected problem code. An empty mapping expects a healthy cluster.
+"""
+
+import contextlib
+import re
+from concurrent.futures import ThreadPoolExecutor
+
+import pyarrow as pa
+from adbc_driver_manager import Error
+
+from harness import wait_until
+from harness.storage import fill_disk, move_to_small_disk
+from harness.tools import send_get_request
+
+# It serves the status in every scenario.
+SERVER_NAME = "storage-0"
+CLUSTER_ARGUMENTS = [
+    "--gateway-arg=--wal-limit=100KiB",
+    "--gateway-arg=--suspend-seals-at-wal-limit",
+    "--gateway-arg=--transaction-idle-timeout=10m",
+    "--mounts=2",
+]
+MARKUP_UPDATE = "UPDATE events SET id = length('<b id=injected>bold</b>')"
+
+
+def get_monitoring_url(cluster, name):
+    return cluster.get_process(name)["metrics_uri"].removesuffix("/metrics")
+
+
+def request_monitoring(cluster, name, path, token=None):
+    """Returns the status and the text, or `None` and "" while the port is closed."""
+    try:
+        status, _, body = send_get_request(get_monitoring_url(cluster, name) + path, token)
+    except ConnectionError:
+        return None, ""
+    return status, body.decode()
+
+
+def match_problems(problems, expected):
+    """`problems` holds pairs of a code and a text."""
+    if not expected:
+        return not problems
+    return all(
+        re.search(pattern, " ".join(text for code, text in problems if code == expected_code))
+        for expected_code, pattern in expected.items()
+    )
+
+
+def wait_for_first_reports(cluster):
+    """A process that is killed before its first report is never known."""
+
+    def has_reports():
+        status = cluster.get_status()
+        has_mounts = len(status["mounts"]) == len(cluster.get_process_names("mount"))
+        return has_mounts and status["ingested_rows_per_second"] is not None
+
+    wait_until(has_reports, "the mounts and the active gateway have reported")
+
+
+def create_rows(row_count):
+    return pa.table({"id": pa.array(range(row_count), pa.int64())})
+
+
+@contextlib.contextmanager
+def hold_update(cluster):
+    """Yields the connection of an open transaction that has updated `events`."""
+    cluster.ingest("events", create_rows(10))
+    with cluster.connect_writer(autocommit=False) as connection, connection.cursor() as cursor:
+        cursor.execute(MARKUP_UPDATE)
+        yield connection
+
+
+def fill_two_disks(cluster, check_problems):
+    directories = [move_to_small_disk(cluster, name) for name in ["storage-1", "storage-2"]]
+    cluster.ingest("events", create_rows(10))
+    for directory in directories:
+        fill_disk(directory)
+    with ThreadPoolExecutor() as executor:
+        ingest = executor.submit(cluster.ingest, "events", create_rows(500_000))
+        check_problems(
+            {
+                "disk_full": "disk of storage-. is full.*disk of storage-. is full",
+                "writes_refused": "refused.*(?=.*storage-1 is full)(?=.*storage-2 is full)",
+            }
+        )
+        assert "disks are full" in str(ingest.exception())
+    for directory in directories:
+        (directory / "ballast").unlink()
+    check_problems({})
+
+
+def block_seals(cluster, check_problems):
+    with hold_update(cluster) as connection:
+        cluster.ingest("other", create_rows(100_000))
+        cluster.run_cli("seal", check=False)
+        blocker = r"transaction \d+-\d+ of token writer, open for .*UPDATE events.*statement cancel"
+        check_problems({"snapshots_late": f"are late.*{blocker}"})
+        connection.commit()
+    cluster.seal()
+    check_problems({})
+
+
+def block_writes(cluster, check_problems):
+    with ThreadPoolExecutor() as executor, hold_update(cluster) as connection:
+        writes = [
+            executor.submit(cluster.ingest, "events", create_rows(1)),
+            executor.submit(cluster.execute, "DELETE FROM events WHERE id < 0"),
+        ]
+        blocker = rf"token writer, open for \d+s \(`{re.escape(MARKUP_UPDATE)}`\)"
+        try:
+            check_problems({"writes_blocked": f"{blocker}, locks main.events.*2 writes have"})
+        finally:
+            with contextlib.suppress(Error):
+                connection.rollback()
+        assert [write.exception() for write in writes] == [None, None]
+    check_problems({})
+
+
+def kill_mounts(cluster, check_problems):
+    wait_for_first_reports(cluster)
+    cluster.kill_process("mount-0")
+    check_problems({"mount_down": "mount-0 is down"})
+    cluster.kill_process("mount-1")
+    cluster.kill_process(leader := cluster.get_status()["metadata_leader"])
+    expected = {"mount_down": "mount-0 is down.*mount-1 is down"}
+    check_problems({**expected, "metadata_node_down": f"{leader} is down"})
+    cluster.restart_process(leader)
+    cluster.restart_process("mount-0")
+    cluster.run_cli("node", "forget", "mount-1")
+    check_problems({})
+
+
+def kill_gateways(cluster, check_problems):
+    wait_for_first_reports(cluster)
+    first = cluster.get_active_gateway()
+    [second] = set(cluster.get_process_names("gateway")) - {first}
+    cluster.kill_process(first)
+    check_problems({"gateway_down": rf"{first} .*is down; {second} took over \d+s ago"})
+    cluster.kill_process(second)
+    expected = {"gateway_down": "gateway-0 .*is down.*gateway-1 .*is down"}
+    check_problems({**expected, "no_active_gateway": "freight accepts no writes"})
+
+
+def kill_two_metadata_nodes(cluster, check_problems):
+    for name in ["metadata-0", "metadata-2"]:
+        cluster.kill_process(name)
+    check_problems({"no_metadata_leader": "metadata-0 and metadata-2 do not answer"})
+
+
+SCENARIOS = [
+    fill_two_disks,
+    block_seals,
+    block_writes,
+    kill_mounts,
+    kill_gateways,
+    kill_two_metadata_nodes,
+]
