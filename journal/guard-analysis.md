@@ -40,3 +40,15 @@ DuckDB runs the branches of a `UNION ALL` in turn, so the scan of the newest par
 
 Each connection keeps up to 64 approved statements while a process-wide catalog version is unchanged. Text alone does not help a client that
 writes literals into its SQL, so such an INSERT takes the analysis of `INSERT INTO table DEFAULT VALUES` and is only bound.
+
+## What an independent reader found
+
+About 100 statements ran with a token that is limited to some tables. The bound plan hid no read of rows and no write. The analysis by names did:
+a renamed partitioned table keeps its partitions' names, `query_table('main.a-b')` needs no quotes, and a trigger can write to its own table's name in another schema.
+`setseed()` looked like a plain query, so its seed stayed on a pooled connection, where `uuid()` then repeats. It now counts as session state.
+
+Macros in indexes and generated columns are refused by name, in every schema. The plan's dependencies were rejected for this: they mix in the macros of
+checks and defaults, and say nothing of another search path. Refusing each macro with a built-in's name was rejected because `add` is one.
+
+`duckdb_dependencies()` shows the same row for a table that owns a sequence and for one that only calls it in a default. A probe with a second sequence
+cannot be undone: dropping an owned sequence drops its owner. Partitioning therefore drops the defaults, looks, and restores them.

@@ -425,3 +425,15 @@ def test_session_jobs_write_to_no_wrong_table_and_their_checker_detects_one(clus
         records.append(planted_record)
         assert len(list(sessions.check_sessions(history))) == 1
         records.pop()
+
+
+def test_random_seed_belongs_to_its_session(shared_cluster):
+    def draw_after_other_seed():
+        assert post_sql(shared_cluster, "SELECT setseed(0.5)")[0] == 200
+        return post_sql(shared_cluster, "SELECT uuid()")[1]["rows"]
+
+    assert len({str(draw_after_other_seed()) for _ in range(20)}) == 20
+    statements = ["SELECT setseed(0.5)", "SELECT random()"]
+    assert shared_cluster.execute(*statements) == shared_cluster.execute(*statements)
+    status, reply, _ = post_sql(shared_cluster, "CREATE VIEW seeded AS SELECT setseed(0.5)")
+    assert (status, "query of its own" in reply["error"]) == (400, True)

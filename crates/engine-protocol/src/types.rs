@@ -196,7 +196,7 @@ pub struct ScriptStatement {
     pub sql: String,
     /// `Begin`, `Commit` or `Rollback`.
     pub control_kind: Option<StatementKind>,
-    /// It creates a setting, a variable or a temporary object.
+    /// It changes a setting or a variable, or creates a temporary object.
     pub creates_session_state: bool,
 }
 

@@ -283,6 +283,16 @@ impl Guard {
         let analysis = &mut inspector.analysis;
         analysis.uses_sequences |= reached.calls_any(SEQUENCE_FUNCTIONS);
         analysis.reads_unknown_tables |= reached.has(&Reference::ComputedTable);
+        // The seed stays on the connection. On a pooled one, other clients' uuid() values would repeat.
+        if reached.calls_any(&["setseed"]) {
+            if !matches!(analysis.kind, StatementKind::Query | StatementKind::Session) {
+                return Err(EngineError::invalid(
+                    "setseed() changes the session, so call it in a query of its own",
+                ));
+            }
+            analysis.kind = StatementKind::Session;
+            analysis.uses_connection_state = true;
+        }
         if let Some(sql) = &inspector.constant_setting {
             approved.statement = connection.parse_one(sql)?;
         }

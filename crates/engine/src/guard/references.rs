@@ -138,6 +138,9 @@ impl Scanner {
                 match Option::<Vec<_>>::from_iter(texts.map(get_plain_string)) {
                     Some(texts) if name == "query_table" || texts.len() == 1 => {
                         for text in texts {
+                            // Unlike in SQL, a name in query_table() needs no quotes.
+                            let parts = text.split('.').map(normalize_name);
+                            references.extend(parts.map(Reference::Name));
                             let prefix = if name == "query" { "" } else { "FROM " };
                             let sql = format!("{prefix}{text}");
                             let cursor = TokenCursor::new(connection, &sql)?;

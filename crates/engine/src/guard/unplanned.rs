@@ -26,15 +26,22 @@ impl Inspector<'_> {
         for verb in std::iter::once(cursor.find_verb(0)).chain(nested_writes) {
             target_names.extend(self.inspect_target(cursor, verb)?);
         }
+        let reaches_trigger = reached.has(&Reference::Name("trigger".to_owned()));
         let sql =
             "SELECT database_name, schema_name, table_name, sql FROM system.main.duckdb_tables()";
-        for [catalog, schema, name, sql] in self.connection.query_strings(sql, &[])? {
+        let rows = self.connection.query_strings(sql, &[])?;
+        let create_name =
+            |[catalog, schema, name, _]: &[String; 4]| TableName::new(catalog, schema, name);
+        let mut visible_names = Vec::from_iter(rows.iter().map(create_name));
+        crate::partition::replace_partition_names(self.connection, &mut visible_names)?;
+        for ([catalog, schema, name, sql], visible_name) in rows.into_iter().zip(visible_names) {
             let table = TableName::new(&catalog, &schema, &name);
-            let key = normalize_name(name.split(PARTITION_INFIX).next().unwrap_or_default());
+            let key = normalize_name(&visible_name.name);
             let is_read = reached.has(&Reference::Name(key.clone()))
                 || reached.has(&Reference::Name(normalize_name(&name)));
-            let is_trigger_target =
-                reached.has(&Reference::Write(key.clone())) && !target_names.contains(&key);
+            // A trigger can write to a table with its own table's name in another schema.
+            let is_trigger_target = reached.has(&Reference::Write(key.clone()))
+                && (!target_names.contains(&key) || (is_read && reaches_trigger));
             if is_trigger_target || (is_read && sql.contains("GENERATED ALWAYS")) {
                 let cursor = TokenCursor::new(self.connection, &sql)?;
                 let references = scanner.scan(self.connection, &cursor)?.0.into_iter();
@@ -107,8 +114,7 @@ impl Inspector<'_> {
                 _ => String::new(),
             };
             if self.inspect_plan(&substitute)? {
-                let name = target.reference.name.split(PARTITION_INFIX).next();
-                return Ok(name.map(normalize_name));
+                return Ok(Some(normalize_name(&target.reference.name)));
             }
             // Reports a missing table.
             for statement in self.connection.parse(&substitute)? {

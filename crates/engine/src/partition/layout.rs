@@ -20,14 +20,7 @@ pub fn convert_table(
 ) -> EngineResult<PartitionedTable> {
     let [catalog, schema, name] = [0, 1, 2].map(|index| path[index].clone());
     let definition = read_definition(connection, path)?;
-    let sql = format!(
-        "SELECT 1 FROM system.main.duckdb_tables() JOIN system.main.duckdb_dependencies() ON refobjid = table_oid {CATALOG_FILTER} AND deptype = 'a'"
-    );
     let obstacles = [
-        (
-            !query_catalog(connection, &sql, path)?.is_empty(),
-            "owns a sequence",
-        ),
         (definition.name.is_temporary(), "is temporary"),
         (
             definition.has_keys,
@@ -43,7 +36,11 @@ pub fn convert_table(
         (definition.has_indexes, "has an index"),
         (definition.has_triggers, "has a trigger"),
     ];
-    if let Some((_, reason)) = obstacles.iter().find(|(applies, _)| *applies) {
+    let obstacle = match obstacles.iter().find(|(applies, _)| *applies) {
+        Some((_, reason)) => Some(*reason),
+        None => owns_sequence(connection, path, &definition)?.then_some("owns a sequence"),
+    };
+    if let Some(reason) = obstacle {
         return Err(EngineError::invalid(format!(
             "table {name} cannot be partitioned: it {reason}"
         )));
@@ -71,6 +68,38 @@ pub fn convert_table(
         quote_identifier(&table.get_partition_name(1))
     ))?;
     Ok(table)
+}
+
+/// DuckDB lists the ownership of a sequence and its use in a default as one dependency, so the
+/// defaults are dropped meanwhile. As after any ALTER of a column, DROP TYPE then ignores the table.
+fn owns_sequence(
+    connection: &Connection,
+    path: &[String],
+    definition: &TableDefinition,
+) -> EngineResult<bool> {
+    let sql = format!(
+        "SELECT 1 FROM system.main.duckdb_tables() JOIN system.main.duckdb_dependencies() ON refobjid = table_oid
+         {CATALOG_FILTER} AND objid IN (SELECT sequence_oid FROM system.main.duckdb_sequences())"
+    );
+    let has_dependency = || Ok(!query_catalog(connection, &sql, path)?.is_empty());
+    if !has_dependency()? {
+        return Ok(false);
+    }
+    let (mut drop_sql, mut restore_sql) = (String::new(), String::new());
+    for column in &definition.columns {
+        let expression = column.default_expression.as_ref();
+        if let Some(expression) = expression.filter(|expression| expression.contains('(')) {
+            let (table, column) = (definition.name.to_sql(), quote_identifier(&column.name));
+            drop_sql += &format!("ALTER TABLE {table} ALTER {column} DROP DEFAULT;");
+            restore_sql += &format!("ALTER TABLE {table} ALTER {column} SET DEFAULT {expression};");
+        }
+    }
+    if drop_sql.is_empty() {
+        return Ok(true);
+    }
+    connection.run(&drop_sql)?;
+    let is_owner = has_dependency();
+    connection.run(&restore_sql).and(is_owner)
 }
 
 /// Copies the rows of the other partitions into the oldest, which becomes the plain table.
@@ -115,9 +144,22 @@ pub fn create_empty_copy(
     let path = table.get_newest_path();
     let columns = read_column_definitions(connection, &path)?;
     let columns = restore_type_names(connection, &path, columns)?;
+    let columns = qualify_json_type(connection, &columns)?;
     connection
         .run(&format!("CREATE TABLE {name_sql} {columns}"))
         .map(drop)
+}
+
+/// JSON is the only built-in type that a user's type can shadow. DuckDB quotes a column of that name.
+fn qualify_json_type(connection: &Connection, columns: &str) -> EngineResult<String> {
+    let mut qualified_columns = columns.to_owned();
+    let tokens = connection.tokenize(columns)?;
+    for pair in tokens.windows(2).rev() {
+        if pair[1].text == "JSON" && !pair[0].is(".") {
+            qualified_columns.insert_str(pair[1].range.start, "system.main.");
+        }
+    }
+    Ok(qualified_columns)
 }
 
 /// DuckDB prints a user's type as its definition. Names each one again in a column that has this

@@ -418,7 +418,7 @@ async fn split_classifies_statements_that_do_not_bind_yet() {
             (None, true),
             (None, false),
             (None, true),
-            (None, false),
+            (None, true),
             (commit, false)
         ]
     );
@@ -472,4 +472,35 @@ async fn a_kept_analysis_follows_the_catalog_that_the_connection_sees() {
     assert_eq!(get_targets(&mut fixture).await, "main.u");
     fixture.run("USE labels").await.unwrap();
     assert_eq!(get_targets(&mut fixture).await, "labels.u");
+}
+
+#[tokio::test]
+async fn a_statement_without_a_plan_hides_no_table() {
+    let mut fixture = Fixture::start(
+        "CREATE TABLE \"pay-roll\" (a INTEGER); CREATE TABLE t (a INTEGER); CREATE SCHEMA audit; CREATE TABLE audit.t (a INTEGER);
+         CREATE TRIGGER g AFTER UPDATE ON main.t FOR EACH STATEMENT DELETE FROM audit.t",
+    )
+    .await;
+    let sql = "PIVOT query_table('main.pay-roll') ON a";
+    let analysis = fixture.connection.analyze(sql).await.unwrap().analysis;
+    assert_eq!(summarize(&analysis), "Query [] [pay-roll] rows");
+    for sql in [
+        "ALTER TABLE \"pay-roll\" SET (partition_max_rows = 9)",
+        "ALTER TABLE \"pay-roll\" RENAME TO wages",
+    ] {
+        fixture.run(sql).await.unwrap();
+    }
+    let statement = fixture
+        .connection
+        .analyze("PIVOT wages ON a")
+        .await
+        .unwrap();
+    assert_eq!(summarize(&statement.analysis), "Query [] [wages] rows");
+    let sql = "UPDATE main.t SET a = 1 WHERE ? = ?";
+    let analysis = fixture.connection.analyze(sql).await.unwrap().analysis;
+    let written_table = TableName::new("freight", "audit", "t");
+    assert!(
+        analysis.written_tables.contains(&written_table),
+        "{analysis:?}"
+    );
 }

@@ -452,19 +452,26 @@ async fn a_partitioned_table_may_not_own_a_sequence() {
         .await
         .unwrap_err();
     assert!(error.message.ends_with("owns a sequence"), "{error}");
+    let script = "CREATE SEQUENCE ids; CREATE TABLE owner (id BIGINT DEFAULT nextval('ids'));
+        ALTER SEQUENCE ids OWNED BY owner; ALTER TABLE owner SET (partition_max_rows = 5)";
+    let error = fixture.run_script(script, None).await.unwrap_err();
+    assert!(error.message.ends_with("owns a sequence"), "{error}");
 }
 
 #[tokio::test]
 async fn a_partitioned_table_keeps_its_types_and_survives_cascade() {
     let mut fixture = Fixture::start(
         "CREATE SCHEMA s; CREATE TYPE s.code AS INTEGER; CREATE TYPE mood AS ENUM('a', 'b, c'); CREATE SEQUENCE ids;
-         CREATE TABLE t (id BIGINT DEFAULT nextval('ids'), code s.code NOT NULL, moods mood[]);
-         INSERT INTO t VALUES (1, 1, ['a'])",
+         CREATE TABLE t (id BIGINT, code s.code NOT NULL, moods mood[], JSON STRUCT(JSON JSON[]), text JSON);
+         CREATE TYPE main.\"json\" AS BOOLEAN; INSERT INTO t (id, code) VALUES (1, 1);
+         CREATE TABLE serial (id BIGINT DEFAULT nextval('ids'))",
     )
     .await;
     for sql in [
         "ALTER TABLE t SET (partition_max_rows = 1)",
-        "INSERT INTO t VALUES (2, 2, ['b, c'])",
+        "ALTER TABLE serial SET (partition_max_rows = 1)",
+        "INSERT INTO serial DEFAULT VALUES",
+        "INSERT INTO t (id, code, moods) VALUES (2, 2, ['b, c'])",
         // Drops the partition that CREATE TABLE made.
         "DELETE FROM t WHERE id = 1",
     ] {
@@ -474,13 +481,15 @@ async fn a_partitioned_table_keeps_its_types_and_survives_cascade() {
         ("DROP TYPE s.code", "Dependency Error"),
         ("DROP TYPE mood", "Dependency Error"),
         ("DROP TYPE mood CASCADE", "table t is partitioned"),
-        ("DROP SEQUENCE ids CASCADE", "table t is partitioned"),
+        ("DROP SEQUENCE ids CASCADE", "table serial is partitioned"),
         ("DROP SCHEMA s CASCADE", "table t is partitioned"),
     ] {
         let error = fixture.run(sql).await.unwrap_err();
         assert!(error.message.contains(expected_message), "{sql}: {error}");
     }
-    assert_eq!(fixture.run("SELECT code FROM t").await.unwrap(), "2");
+    let sql = "SELECT code, typeof(JSON), typeof(text), serial.id FROM t, serial";
+    let expected_row = "2,STRUCT(\"JSON\" JSON[]),JSON,1";
+    assert_eq!(fixture.run(sql).await.unwrap(), expected_row);
     for sql in ["DROP TABLE t CASCADE", "DROP TYPE mood"] {
         fixture.run(sql).await.unwrap();
     }
