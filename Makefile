@@ -7,6 +7,13 @@ HTTPFS_VERSIONS := 1.5.5 2.0.0
 PYTHON_SOURCES := harness bench clients/python/src
 # The systems that `make bench` runs after pagelayer.
 PEERS ?= duckdb-server ducklake
+# Tools that tests run through the Python package. Each has its own directory, because their
+# dependencies conflict. dbt-core 1.12 downloads a parser from GitHub while it is installed.
+CLIENT_dbt := dbt-core==1.11.17 dbt-duckdb==1.12.0
+CLIENT_dlt := dlt==1.34.0
+CLIENT_sqlmesh := sqlmesh==0.228.4
+CLIENT_streamlit := streamlit==1.59.1
+CLIENTS := dbt dlt sqlmesh streamlit
 # Each test worker runs a cluster of ten processes.
 TEST_WORKERS ?= $(shell n=$$(nproc); echo $$((n < 3 ? 3 : n > 8 ? 8 : n)))
 
@@ -69,7 +76,7 @@ lint: check-prerequisites .venv/installed
 	$(VENV)/mypy $(PYTHON_SOURCES)
 
 tools: .venv/installed $(OLD_DUCKDB_VERSIONS:%=.tools/duckdb-%/installed) \
-	$(HTTPFS_VERSIONS:%=.tools/duckdb-%-httpfs/installed)
+	$(HTTPFS_VERSIONS:%=.tools/duckdb-%-httpfs/installed) $(CLIENTS:%=.tools/client-%/installed)
 
 libduckdb: check-prerequisites
 	@scripts/fetch-libduckdb
@@ -85,6 +92,11 @@ check-prerequisites:
 
 .tools/duckdb-%/installed: | .venv/installed
 	$(VENV)/pip install --quiet --disable-pip-version-check --upgrade --target $(@D) duckdb==$*
+	touch $@
+
+.tools/client-%/installed: | .venv/installed
+	$(VENV)/pip install --quiet --disable-pip-version-check --upgrade --target $(@D) \
+		--constraint requirements-dev.txt $(CLIENT_$*)
 	touch $@
 
 # Third-party repackagings of DuckDB's signed extensions, used only by tests and the benchmark.

@@ -95,6 +95,9 @@ class Cluster(ProcessGroup):
     def endpoints(self) -> Endpoints:
         return Endpoints.from_description(self.description)
 
+    def get_writer_config(self) -> Path:
+        return Path(self.description["config"]).with_name("writer.toml")
+
     def connect_writer(
         self, autocommit: bool = True, options: Mapping[str, str] | None = None
     ) -> flight_sql.Connection:

@@ -69,6 +69,26 @@ def get_python_environment(duckdb_version: str | None = None) -> dict[str, str]:
     return {**os.environ, "PYTHONPATH": os.pathsep.join(map(str, import_paths))}
 
 
+def get_client_environment(name: str, package_directory: Path | None = None) -> dict[str, str]:
+    """Returns the variables under which Python imports the tool in .tools/client-NAME.
+
+    `package_directory` holds the package pagelayer; by default it comes from the checkout.
+    """
+    directory = REPOSITORY_ROOT / ".tools" / f"client-{name}"
+    if not directory.exists():
+        raise FileNotFoundError(f"{directory} does not exist: run `make tools`")
+    import_paths = [package_directory or REPOSITORY_ROOT / "clients/python/src", directory]
+    return {
+        "PYTHONPATH": os.pathsep.join(map(str, import_paths)),
+        # The tools would otherwise send usage statistics.
+        "DBT_SEND_ANONYMOUS_USAGE_STATS": "false",
+        "DO_NOT_TRACK": "1",
+        "RUNTIME__DLTHUB_TELEMETRY": "false",
+        "SQLMESH__DISABLE_ANONYMIZED_ANALYTICS": "true",
+        "STREAMLIT_BROWSER_GATHER_USAGE_STATS": "false",
+    }
+
+
 def run_python(
     source: str, *arguments: object, duckdb_version: str | None = None, timeout_seconds: float = 180
 ) -> str:

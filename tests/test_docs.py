@@ -53,7 +53,8 @@ def list_examples(path):
 
 
 def list_runnable_examples(path):
-    if EXCLUDED_PAGE in path.read_text():
+    # tests/clients/test_migration_guide.py runs that page, with the tools that it needs.
+    if EXCLUDED_PAGE in path.read_text() or path.name == "migration.md":
         return []
     return [token for token in list_examples(path) if not EXCLUDED_EXAMPLE.match(token.content)]
 
@@ -128,6 +129,7 @@ class ExampleRunner:
             "target/release/pagelayer up --data-dir data &": f"ln -s {cluster.data_directory} data",
             "target/release/pagelayer": str(get_binary_path()),
             "/mnt/pagelayer": description["mounts"][0],
+            '"writer.toml"': repr(str(cluster.get_writer_config())),
             "/backups": str(Path("backups").absolute()),
             "https://freight.example.com:7423": self.environment["HTTP_URI"],
             '["grpc+tls://gateway-0:7410", "grpc+tls://gateway-1:7410"]': "gateway_uris",
@@ -192,15 +194,12 @@ connection.execute(f"LOAD '{extension}'; {sys.argv[1]}").fetchall()
     "page", list(filter(list_runnable_examples, MANUAL_PAGES)), ids=lambda page: page.stem
 )
 def test_examples_run(page, start_cluster, tmp_path, monkeypatch):
-    is_import = page.name == "migration.md"
-    cluster_options = {"database": "warehouse"} if is_import else {}
     monkeypatch.chdir(tmp_path)
-    runner = ExampleRunner(start_cluster(seal_interval="1s", **cluster_options))
+    runner = ExampleRunner(start_cluster(seal_interval="1s"))
     for name, value in runner.environment.items():
         monkeypatch.setenv(name, value)
     runner.create_files()
-    if not is_import:
-        runner.create_tables(page)
+    runner.create_tables(page)
     try:
         for example in list_runnable_examples(page):
             runner.run_example(example.info, example.content, f"{page}:{example.map[0] + 1}")

@@ -1,18 +1,12 @@
 """What the tests of `pagelayer.connect` share."""
 
-from pathlib import Path
-
 import pagelayer
 
 LOCAL_CONFIG = {"threads": 2, "async_threads": 1, "autoinstall_known_extensions": False}
 
 
-def get_writer_config(cluster):
-    return Path(cluster.description["config"]).with_name("writer.toml")
-
-
 def connect(cluster, **config):
-    return pagelayer.connect(get_writer_config(cluster), config={**LOCAL_CONFIG, **config})
+    return pagelayer.connect(cluster.get_writer_config(), config={**LOCAL_CONFIG, **config})
 
 
 def fail_over(cluster):

@@ -10,7 +10,7 @@ import pandas as pd
 import pytest
 
 from harness import wait_until
-from tests.clients.support import connect, fail_over, get_writer_config
+from tests.clients.support import connect, fail_over
 
 
 @pytest.mark.parametrize(
@@ -42,7 +42,7 @@ def test_wrong_configuration_is_named(shared_cluster, tmp_path):
         pagelayer.connect(tmp_path / "missing.toml")
     with pytest.raises(duckdb.NotImplementedException, match="integer_division"):
         connect(shared_cluster, integer_division=True)
-    text, path = get_writer_config(shared_cluster).read_text(), tmp_path / "writer.toml"
+    text, path = shared_cluster.get_writer_config().read_text(), tmp_path / "writer.toml"
     endpoints = shared_cluster.endpoints
     for value, reason in [(endpoints.token, "refused"), (endpoints.database, "does not exist")]:
         path.write_text(text.replace(f'"{value}"', '"wrong"'))

@@ -1,15 +1,16 @@
-"""A SQLAlchemy engine whose pooled connections follow the latest snapshot.
+"""SQLAlchemy engines: one whose connections follow the latest snapshot, and one that writes.
 
 Needs the `sqlalchemy` extra.
 """
 
 import os
 from collections.abc import Mapping
-from typing import Any
+from typing import Any, cast
 
 import sqlalchemy
 from duckdb_engine import ConnectionWrapper
 
+import pagelayer
 from pagelayer.reader import Reader, Snapshot
 
 
@@ -44,5 +45,24 @@ def create_engine(
     @sqlalchemy.event.listens_for(engine, "checkout")
     def refresh_snapshot(connection: ReaderConnection, *_: object) -> None:
         connection.reader.refresh(snapshot)
+
+    return engine
+
+
+def create_writer_engine(
+    config_file: str | os.PathLike[str],
+    config: Mapping[str, Any] | None = None,
+    **engine_options: Any,
+) -> sqlalchemy.Engine:
+    """Each pooled connection is `pagelayer.connect(config_file, config=config)`."""
+    engine = sqlalchemy.create_engine(
+        "duckdb://",
+        creator=lambda: ConnectionWrapper(cast(Any, pagelayer.connect(config_file, config=config))),
+        **{"poolclass": sqlalchemy.QueuePool, **engine_options},
+    )
+
+    @sqlalchemy.event.listens_for(engine, "handle_error")
+    def discard_lost_session(context: sqlalchemy.engine.ExceptionContext) -> None:
+        context.is_disconnect |= isinstance(context.original_exception, pagelayer.SessionLostError)
 
     return engine

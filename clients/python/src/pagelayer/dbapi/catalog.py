@@ -25,9 +25,9 @@ QUERIES: dict[tuple[str, ...], str] = {
 def hide_partitions(syntax: Syntax) -> str:
     """Returns the SQL of a query, reading those views instead of DuckDB's."""
     replacements = [
-        create_replacement(reference, query)
+        create_replacement(syntax.tokens, reference, query)
         for reference in syntax.references
-        if reference.span and not syntax.target
+        if reference.token_range and not syntax.target
         if (query := QUERIES.get(tuple(part.lower() for part in reference.path[-2:])))
     ]
     return syntax.tokens.replace_spans(replacements)

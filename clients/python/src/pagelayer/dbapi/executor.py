@@ -65,13 +65,15 @@ class Executor:
                     continue
             query = value.get_request() if isinstance(value, Query) else value
             if isinstance(query, Request):
-                replacements.append(create_replacement(reference, f"({query.sql}\n)"))
+                replacements.append(
+                    create_replacement(syntax.tokens, reference, f"({query.sql}\n)")
+                )
                 request = request.include(query)
                 continue
-            name = f"pagelayer_scan_{id(value):x}" if reference.span else path[0]
+            name = f"pagelayer_scan_{id(value):x}" if reference.token_range else path[0]
             request = request.include(Request("", objects={name: value}))
-            if reference.span:
-                replacements.append(create_replacement(reference, name))
+            if reference.token_range:
+                replacements.append(create_replacement(syntax.tokens, reference, name))
         return request.replace_sql(syntax.tokens.replace_spans(replacements))
 
     def run_statement(
@@ -181,7 +183,9 @@ class Executor:
         if name in ("schema", "search_path"):
             if router.is_attached((*path, "main")):
                 raise create_unsupported_error(f"USE {path[0]}: qualify the names of its tables")
-            return router.run_on_gateway(request)
+            # The gateway takes no parameters in SET.
+            literals = {key: quote_literal(str(value)) for key, value in request.values.items()}
+            return router.run_on_gateway(Request(request.rename_parameters(literals)))
         if name == "variable":
             result = router.run(request)
             variable = tokens.read_name(index + 1)[0][0]

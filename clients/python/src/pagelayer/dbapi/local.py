@@ -1,6 +1,7 @@
 """The local DuckDB instance, which has the files, DataFrames, attached databases and UDFs."""
 
 import contextlib
+import dataclasses
 import functools
 import threading
 
@@ -8,7 +9,7 @@ import duckdb
 
 from pagelayer.dbapi.errors import create_unsupported_error
 from pagelayer.dbapi.syntax import SESSION_FUNCTIONS, Syntax, analyze_statement
-from pagelayer.dbapi.tokens import quote_identifier
+from pagelayer.dbapi.tokens import Tokens, quote_identifier
 
 # Settings that concern only resources, files or extensions. Any other could change results, and
 # would not reach the gateway.
@@ -19,6 +20,7 @@ LOCAL_SETTING_PREFIXES = (
     *("enable_server_cert", "extension_", "external_", "file_search_path", "force_download"),
     *("home_directory", "http", "max_memory", "max_temp_directory_size", "memory_limit", "mysql_"),
     *("pandas_", "parquet_", "partitioned_write_", "pg_", "preserve_insertion_order"),
+    *("disable_checkpoint_", "enable_checkpoint_"),
     *("progress_bar", "s3_", "secret_", "sqlite_", "temp_", "threads", "wal_", "worker_threads"),
 )
 # They read only their arguments, so they run on either side.
@@ -29,6 +31,7 @@ GATEWAY_TABLE_FUNCTIONS = {"histogram", "histogram_values", "query", "query_tabl
 LOCAL_CATALOG_FUNCTIONS = {"duckdb_extensions", "duckdb_secrets", "duckdb_temporary_files"}
 MAXIMUM_CACHED_SQL_LENGTH = 10_000
 CACHED_STATEMENT_COUNT = 256
+RECENT_STATEMENT_COUNT = 8
 
 
 def check_setting_is_local(name: str) -> None:
@@ -52,13 +55,11 @@ class LocalInstance:
         self.reload_time_zone()
         self.function_names: set[str] = set()
         self.database_names: set[str] = set()
-        self._analyze_cached = functools.lru_cache(CACHED_STATEMENT_COUNT)(self._analyze)
+        # Each step of routing asks for the same statement, and a job repeats it with new constants.
+        self.analyze = functools.lru_cache(RECENT_STATEMENT_COUNT)(self._analyze)
+        self._templates: dict[tuple[str | None, ...], Syntax] = {}
         self.has_source = functools.lru_cache(4096)(self._has_source)
         self._builtin_names: set[str] | None = None
-
-    def analyze(self, sql: str) -> Syntax:
-        is_cached = len(sql) <= MAXIMUM_CACHED_SQL_LENGTH
-        return self._analyze_cached(sql) if is_cached else self._analyze(sql)
 
     def split_script(self, sql: str) -> list[duckdb.Statement]:
         with self._lock:
@@ -92,8 +93,17 @@ class LocalInstance:
         return self.has_source(quote_identifier(*path) + "()")
 
     def _analyze(self, sql: str) -> Syntax:
+        tokens = Tokens(sql)
+        template = tokens.get_template()
         with self._lock:
-            return analyze_statement(self._parser, sql)
+            if syntax := self._templates.get(template):
+                return dataclasses.replace(syntax, tokens=tokens)
+            syntax = analyze_statement(self._parser, tokens)
+            if len(sql) <= MAXIMUM_CACHED_SQL_LENGTH and not syntax.has_constant_name():
+                if len(self._templates) >= CACHED_STATEMENT_COUNT:
+                    del self._templates[next(iter(self._templates))]
+                self._templates[template] = syntax
+            return syntax
 
     def _has_source(self, source: str) -> bool:
         """Whether the binder finds something for `FROM source`, even if it cannot read it."""

@@ -81,20 +81,20 @@ def create_request(statement: duckdb.Statement, parameters: Any) -> Request:
     return request.replace_sql(request.rename_parameters(markers))
 
 
-def get_reference_span(reference: Reference) -> Span:
-    if reference.span is None:
+def get_token_range(reference: Reference) -> tuple[int, int]:
+    if reference.token_range is None:
         raise create_unsupported_error(
             f"this form of statement cannot combine {'.'.join(reference.path)} with data that is "
             "elsewhere: write it as SELECT * FROM the table"
         )
-    return reference.span
+    return reference.token_range
 
 
-def create_replacement(reference: Reference, source: str) -> tuple[Span, str]:
+def create_replacement(tokens: Tokens, reference: Reference, source: str) -> tuple[Span, str]:
     """Replaces `reference` by `source`, under the name that qualifies its columns."""
     name = reference.path[-1]
     if not reference.is_function and len(reference.path) == 1 and "." in name:
         # DuckDB names a file's rows after its base name.
         name = name.rpartition("/")[2].partition(".")[0] or name
     alias = "" if reference.has_alias else f" AS {quote_identifier(name)}"
-    return get_reference_span(reference), f" {source}{alias} "
+    return tokens.get_span(*get_token_range(reference)), f" {source}{alias} "

@@ -1,12 +1,13 @@
 """The result of a statement, with the fetch methods of a DuckDB connection."""
 
+import contextlib
 from collections.abc import Callable
 from typing import Any
 
 import duckdb
 import pyarrow as pa
 
-from pagelayer.dbapi.values import PLAIN_TYPES, import_table
+from pagelayer.dbapi.values import get_plain_type, import_table
 
 SUCCESS_TABLE = pa.schema([("Success", pa.bool_())]).empty_table()
 
@@ -24,18 +25,18 @@ class GatewayResult:
         self._open_cursor = open_cursor
         self._cursor: duckdb.DuckDBPyConnection | None = None
         self._fetched_count = 0
-        self._is_plain = all(
-            field.type in PLAIN_TYPES and not field.metadata for field in table.schema
-        )
+        self._plain_types = [get_plain_type(field) for field in table.schema]
+        self._is_plain = all(self._plain_types)
 
     @property
     def description(self) -> Any:
         if not self._is_plain:
             return self._get_cursor().description
-        return [
-            (field.name, getattr(duckdb.sqltypes, PLAIN_TYPES[field.type]), *[None] * 5)
-            for field in self.table.schema
-        ]
+        with self._open_cursor() as cursor:
+            return [
+                (name, cursor.sqltype(str(type_name)), *[None] * 5)
+                for name, type_name in zip(self.table.column_names, self._plain_types, strict=True)
+            ]
 
     def fetchone(self) -> tuple[Any, ...] | None:
         return next(iter(self.fetchmany(1)), None)
@@ -44,11 +45,14 @@ class GatewayResult:
         return self.fetchmany(self.table.num_rows + 1)
 
     def fetchmany(self, size: int = 1) -> list[tuple[Any, ...]]:
-        if self._cursor is not None or not self._is_plain:
-            return self._get_cursor().fetchmany(size)
-        rows = self.table.slice(self._fetched_count, size)
-        self._fetched_count += rows.num_rows
-        return list(zip(*(column.to_pylist() for column in rows.columns), strict=True))
+        if self._cursor is None and self._is_plain:
+            rows = self.table.slice(self._fetched_count, size)
+            # Python has no infinite dates, and none outside the years 1 to 9999.
+            with contextlib.suppress(OverflowError, ValueError):
+                columns = [column.to_pylist() for column in rows.columns]
+                self._fetched_count += rows.num_rows
+                return list(zip(*columns, strict=True))
+        return self._get_cursor().fetchmany(size)
 
     def __getattr__(self, name: str) -> Any:
         return getattr(self._get_cursor(), name)

@@ -17,7 +17,7 @@ from pagelayer.batches import open_replayable
 from pagelayer.dbapi.catalog import hide_partitions
 from pagelayer.dbapi.errors import create_unsupported_error
 from pagelayer.dbapi.local import PURE_TABLE_FUNCTIONS, LocalInstance
-from pagelayer.dbapi.request import Request, create_replacement, get_reference_span
+from pagelayer.dbapi.request import Request, create_replacement, get_token_range
 from pagelayer.dbapi.results import SUCCESS_TABLE, GatewayResult, Result, create_count_table
 from pagelayer.dbapi.session import Phase, Session, Upload
 from pagelayer.dbapi.syntax import WRITE_WORDS, Reference, Syntax
@@ -228,7 +228,7 @@ class Router:
         syntax = self.instance.analyze(request.sql)
         replacements = []
         for reference in self.split_references(request)[1]:
-            text = syntax.tokens.source[slice(*get_reference_span(reference))].decode()
+            text = syntax.tokens.get_text(*get_token_range(reference))
             if syntax.verb == "create" and syntax.object_type == "view":
                 raise create_unsupported_error(f"a view in an attached database cannot read {text}")
             query = request.replace_sql(f"FROM {text} LIMIT {MAXIMUM_DOWNLOAD_ROW_COUNT + 1}")
@@ -239,7 +239,7 @@ class Router:
                     f"{MAXIMUM_DOWNLOAD_ROW_COUNT} rows: select its input into a temporary table"
                 )
             name = add_object(self.convert_to_relation(result))
-            replacements.append(create_replacement(reference, name))
+            replacements.append(create_replacement(syntax.tokens, reference, name))
         sql = syntax.tokens.replace_spans(replacements)
         return dataclasses.replace(request, sql=sql, objects=objects)
 
@@ -262,14 +262,14 @@ class Router:
             )
         replacements = []
         for reference in self.split_references(request)[0]:
-            text = syntax.tokens.source[slice(*get_reference_span(reference))].decode()
+            text = syntax.tokens.get_text(*get_token_range(reference))
             if syntax.object_type == "view":
                 raise create_unsupported_error(
                     f"a stored view cannot read {text}, which exists only on this host: "
                     "create a table or a temporary view instead"
                 )
             query = uploads.add(self.evaluate(request.replace_sql(f"FROM {text}")))
-            replacements.append(create_replacement(reference, f"({query})"))
+            replacements.append(create_replacement(syntax.tokens, reference, f"({query})"))
         sql = syntax.tokens.replace_spans(replacements)
         return self.run_on_gateway(request.replace_sql(sql), uploads.items)
 

@@ -11,7 +11,7 @@ from typing import Any
 
 import duckdb
 
-from pagelayer.dbapi.tokens import Span, Tokens
+from pagelayer.dbapi.tokens import Tokens
 
 QUERY_WORDS = ("select", "from", "with", "values", "table", "(", "pivot", "unpivot")
 WRITE_WORDS = ("insert", "update", "delete", "merge", "truncate")
@@ -25,12 +25,13 @@ SESSION_FUNCTIONS = {
 
 @dataclass(frozen=True)
 class Reference:
-    """A table or a call of a table function. `span` excludes its alias; the parser may omit it."""
+    """A table or a call of a table function. `token_range` excludes its alias."""
 
     path: tuple[str, ...]
     is_function: bool
     has_alias: bool
-    span: Span | None
+    # The parser omits it in some short forms, such as DESCRIBE t.
+    token_range: tuple[int, int] | None
 
 
 @dataclass
@@ -50,9 +51,20 @@ class Syntax:
     names: set[str] = field(default_factory=set)
     has_nested_write: bool = False
 
+    def has_constant_name(self) -> bool:
+        """Whether a string names a table, as in FROM 'file.csv'."""
+        names = {*self.target, *(part for item in self.references for part in item.path)}
+        return any(
+            token.is_constant
+            and (
+                token.text[0] not in "'.0123456789" or token.text[1:-1].replace("''", "'") in names
+            )
+            for token in self.tokens.items
+        )
 
-def analyze_statement(parser: duckdb.DuckDBPyConnection, sql: str) -> Syntax:
-    syntax = Syntax(tokens := Tokens(sql))
+
+def analyze_statement(parser: duckdb.DuckDBPyConnection, tokens: Tokens) -> Syntax:
+    syntax = Syntax(tokens)
     verb_index = 0
     if tokens.get_word(0) == "with":
         verb_index = tokens.find_word(1, *WRITE_WORDS, "select", "from", "values", "pivot")
@@ -195,7 +207,7 @@ def collect_names(syntax: Syntax, node: Any, cte_names: frozenset[str], offset: 
 
 
 def create_reference(tokens: Tokens, node: Any, path: tuple[str, ...], offset: int) -> Reference:
-    is_function, span = node["type"] == "TABLE_FUNCTION", None
+    is_function, token_range = node["type"] == "TABLE_FUNCTION", None
     if node.get("query_location_length"):
         start = node["query_location"] - offset
         index = bisect.bisect_left(tokens.items, start, key=lambda token: token.start)
@@ -205,5 +217,5 @@ def create_reference(tokens: Tokens, node: Any, path: tuple[str, ...], offset: i
         if is_function:
             end = tokens.skip_group(end)
             end += 2 * (node.get("with_ordinality") == "WITH_ORDINALITY")
-        span = tokens.get_span(index, end)
-    return Reference(path, is_function, "alias" in node, span)
+        token_range = (index, end)
+    return Reference(path, is_function, "alias" in node, token_range)

@@ -6,6 +6,7 @@ from typing import NamedTuple
 import duckdb
 
 Span = tuple[int, int]
+CONSTANT_TYPES = (duckdb.token_type.numeric_const, duckdb.token_type.string_const)
 
 
 class Token(NamedTuple):
@@ -16,6 +17,7 @@ class Token(NamedTuple):
     word: str
     # The number of enclosing brackets. A bracket does not enclose itself.
     depth: int
+    is_constant: bool
 
 
 class Tokens:
@@ -31,11 +33,18 @@ class Tokens:
             if token_type == duckdb.token_type.comment or text in (";", ""):
                 continue
             depth -= text in (")", "]", "}")
-            self.items.append(Token(start, start + len(data), text, text.lower(), depth))
+            is_constant = token_type in CONSTANT_TYPES
+            self.items.append(
+                Token(start, start + len(data), text, text.lower(), depth, is_constant)
+            )
             depth += text in ("(", "[", "{")
 
     def __len__(self) -> int:
         return len(self.items)
+
+    def get_template(self) -> tuple[str | None, ...]:
+        """Equal for two statements that differ only in their constants."""
+        return tuple(None if token.is_constant else token.text for token in self.items)
 
     def get_word(self, index: int) -> str:
         return self.items[index].word if 0 <= index < len(self.items) else ""

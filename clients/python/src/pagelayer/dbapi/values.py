@@ -17,7 +17,7 @@ TEXT_TYPE_IDS = {
     *("hugeint", "uhugeint", "bignum", "bit", "uuid", "enum", "interval"),
     *("time with time zone", "null"),
 }
-# pyarrow gives these the same Python values as DuckDB does.
+# pyarrow gives these the same Python values as DuckDB does, or raises an error.
 PLAIN_TYPES = {
     pa.bool_(): "BOOLEAN",
     pa.int8(): "TINYINT",
@@ -26,6 +26,8 @@ PLAIN_TYPES = {
     pa.int64(): "BIGINT",
     pa.float64(): "DOUBLE",
     pa.string(): "VARCHAR",
+    pa.date32(): "DATE",
+    pa.timestamp("us"): "TIMESTAMP",
 }
 PARAMETER_TYPES = {
     type(None): pa.null(),
@@ -34,6 +36,15 @@ PARAMETER_TYPES = {
     bytes: pa.binary(),
     datetime.date: pa.date32(),
 }
+
+
+def get_plain_type(field: pa.Field) -> str | None:
+    """The DuckDB type of a result column whose Python values pyarrow can produce."""
+    if field.metadata:
+        return None
+    if pa.types.is_decimal128(field.type):
+        return f"DECIMAL({field.type.precision}, {field.type.scale})"
+    return PLAIN_TYPES.get(field.type)
 
 
 def get_transfer_type(column_type: DuckDBPyType) -> str:
