@@ -1,4 +1,4 @@
-"""Embedded DuckDB with several row group sizes. docs/benchmarks.md describes the method.
+"""Embedded DuckDB with several row group sizes. journal/measurements-0.1.0.md has the method.
 
 Run it as `python -m bench.row_group_sizes`. It prints one JSON line for each size.
 """

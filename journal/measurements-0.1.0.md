@@ -3,9 +3,88 @@
 These are the full run records behind the figures of 0.1.0 in docs/benchmarks.md, with the worse and the disturbed runs. They describe that
 release, in which `--kernel-cache recycled` was the default.
 
+## The freight benchmark
+
+### Load
+
+| Part | Default |
+| --- | --- |
+| Ingest | 120 jobs, one table each, with Zipf-distributed rates that add up to 150,000 rows/s. A row has 13 columns and 140 bytes in Arrow. A job sends a batch with an idempotency key every second, or at 5,000 rows |
+| Initial data | 60 s of each job's rows, 200 carriers, and 200,000 shipments with a primary key |
+| Readers | 50 processes (2 for each core on a smaller machine) on 3 mounts. Each refreshes every 2.5 s with 4 DuckDB threads |
+| Recent refresh, 95% | Connect; count a Zipf-chosen table; aggregate its last 60 s; join those rows with the carriers; look up one event and one shipment; close |
+| Scan refresh, 5% | Connect; group all rows of the four largest tables, 39% of the data; close |
+
+Writers and readers are open-loop: latency counts from the scheduled start. A p99 is reported only
+from 1,000 samples or more.
+
+### Reported figures
+
+| Name | Meaning |
+| --- | --- |
+| `floor` | The same refresh, by the same process half an interval later, on a private copy in memory. The copy follows every snapshot, so both read the same data and attach as often. `warm` and `first_after_seal` are compared with the floor's refreshes of the same kind |
+| `first_after_seal` | A reader's first refresh on each new snapshot |
+| `warm` | Its other refreshes. `all` is both |
+| `steady_refresh` | Recent refreshes after the first 70 s, when their windows have left the initial data. The floor has that data from the start; a mount fetches it on first use |
+| `cold_host` | The first refresh on a mount that has just started with an empty cache, every 7 s |
+| `acknowledgment` | From a batch's scheduled time to its acknowledgment |
+| `seal_to_visible`, `acknowledgment_to_visible` | Until `latest` shows it on every reader mount, polled every 20 ms |
+| `processes` | Each server's mean core use, and its peak resident memory in each fifth of the run |
+
+The snapshot checks and the floor's copy read a mount of their own, so they warm no reader's cache.
+
+### Checks
+
+Every row is a function of the seed, so NumPy computes the expected answers without a database.
+
+- Every answer is right for the row counts that the refresh saw, and these equal its snapshot's.
+- Every snapshot holds whole batches, all those acknowledged before its `sealed_at`, and no batch
+  that was sent after a missing one had been acknowledged.
+- Sums over every column match for the rows that each snapshot adds, and at the end for all rows.
+- `latest` never goes back, and shows each snapshot within 15 s of its `sealed_at`.
+
+### Peers
+
+Both get the same rows, rate, readers and cores, and their answers are checked in the same way.
+Neither replicates its data.
+
+| Peer | Set-up |
+| --- | --- |
+| `duckdb-server` | One DuckDB 2.0.1 behind Arrow Flight. One thread commits all waiting batches together; `checkpoint_threshold` is 256 MB. Queries run in the server, on all cores |
+| `ducklake` | DuckLake on DuckDB 2.0.0 with a PostgreSQL catalog (needs the Debian package `postgresql`) and local Parquet files. One writer commits every 200 ms and merges small files every 10 s. Jobs send every 5 s, because the writer cannot commit 120 files a second. `shipments` has no key |
+
+### A running cluster, from many hosts
+
+`bench/start-role` starts one role on a host, from the files that `pagelayer init` wrote. Pass the same workload options
+to `setup` and to each `host`. A later run continues on the tables of an earlier one.
+
+```sh
+export PAGELAYER_TOKEN=WRITER_TOKEN
+python -m bench.freight setup --flight-uri URI && pagelayer seal
+
+# On each host. Hosts below --writer-hosts share the jobs; pass --config on one host.
+python -m bench.freight host --host-index 0 --writer-hosts 2 --start-time UNIX_TIME \
+    --flight-uri URI --flight-uri STANDBY_URI --mount /mnt/pagelayer --readers 13 \
+    --config administrator.toml --output host-0.json.gz
+
+python -m bench.freight merge host-*.json.gz
+```
+
+| Option | Effect |
+| --- | --- |
+| `--ca-file` | Trusts the cluster's certificate authority, for `grpc+tls://` |
+| `setup --generate` | Computes the history inside the gateway. `--history-seconds 6200` gives 930 million rows and 39 GB |
+| `--observer-mount` | The floor's copy and the snapshot checks read this mount, and so do not warm the first `--mount` |
+| `--sparse-floor` | For a host that cannot hold the database. The floor is a sparse copy of one snapshot with the blocks that recent refreshes read. It gets a new path at each seal, so DuckDB reopens it as often as the mount's file. `--no-floor` skips the copy |
+| `--scanners N` | N more sessions check every column of a million consecutive rows, at a random position in the history. `--pinned-scanners` of them keep their first snapshot |
+| `--label`, `--metrics-uri` | Records the host's CPU time, and its pagelayer process's memory and counters |
+| `--server-uri` | Drives `python -m bench.freight.peers.server DIRECTORY --uri URI` instead of pagelayer |
+| `merge --clock-error` | Seconds by which two hosts' clocks may differ. The checks of order and completeness allow for it |
+| `--ducklake-catalog`, `--s3-endpoint` | That server was started with `--ducklake CATALOG s3://BUCKET/ ENDPOINT`, and readers attach its DuckLake. Needs DuckDB 2.0.0 with the three extensions, and `AWS_ACCESS_KEY_ID` and `AWS_SECRET_ACCESS_KEY` |
+
 ## Reads on one machine
 
-docs/benchmarks.md describes the load, the *floor* (the same
+The section above describes the load, the *floor* (the same
 refresh on a warm local copy) and the peers. Times are in ms, and every answer is checked.
 
 Unless a section says otherwise, the hardware is an otherwise idle 32-core AMD EPYC VM, and the data is in tmpfs. 120 jobs write
@@ -262,6 +341,19 @@ The 3 GB limit does not cover the kernel's page cache. Bold figures miss their t
 
 Most of the time from a seal to its visibility is DuckDB's checkpoint, on one core. The gateway and its engine levelled off at 6.8 GB,
 and a storage node at 91 MB. With the same sessions on one host, a mount with a budget of 1,000 MB reached 1,124 MB in two minutes.
+
+### Stock connections beside `Reader`
+
+The same 104 VMs with default settings, except a 2 GB disk cache. Half of the hosts opened a stock connection for each refresh, and half
+used `pagelayer.Reader`. One run of 4 minutes each; times in ms.
+
+| | Steady | With gateway and storage power loss, a gateway pause and the metadata leader cut off |
+| --- | --- | --- |
+| Stock connection, p50 / p99 (floor p99) | 155 / 748 (742) | 153 / 550 (489) |
+| `Reader`, p50 / p99 (floor p99) | 65 / 296 (279) | 69 / 451 (352) |
+| Append acknowledgment, p50 / p99 | 31 / 99 | 20 / 2,674; gaps of 2.9 and 3.4 s |
+| Upsert of 10,000 rows, p50 / p90 / maximum | 503 / 4,091 / 6,116 | 922 / 8,646 / 18,650 |
+| Seal to visible, p50 / maximum; acknowledgment to visible, p99 | | 3,800 / 6,600; 22,300 |
 
 ### Faults
 
