@@ -21,6 +21,7 @@ from tests.history.records import (
     ProgressRead,
     SnapshotRead,
 )
+from tests.history.table_restores import TableWrite
 
 
 def get_final_read(history):
@@ -125,6 +126,11 @@ def acknowledge_write_after_drop(history):
     return [history.select(CloneDrop)[0]._replace(is_write_acknowledged=True)]
 
 
+def lose_append_after_table_restore(history):
+    last = max(history.select(TableWrite), key=lambda write: write.commit_sequence)
+    return [TableWrite(last.table_name, last.commit_sequence + 1, appended_id=-1)]
+
+
 PLANTED_BUGS = [
     ("P1", lose_acknowledged_write),
     ("P1", tear_write),
@@ -142,6 +148,7 @@ PLANTED_BUGS = [
     ("P5", read_from_replaced_gateway),
     ("I20", reuse_snapshot_id),
     ("I20", acknowledge_write_after_drop),
+    ("table restore", lose_append_after_table_restore),
     ("availability", refuse_to_open_latest),
 ]
 

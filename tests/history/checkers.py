@@ -13,7 +13,7 @@ from bench.freight.report import (
     split_writes,
 )
 from bench.workers import Failure
-from tests.history import clones, sessions, writers
+from tests.history import clones, sessions, table_restores, writers
 from tests.history.records import (
     Archival,
     Commit,
@@ -273,6 +273,7 @@ CHECKERS = {
     "I16": sessions.check_sessions,
     "I15": check_statement_order,
     "I20": clones.check_clones,
+    "table restore": table_restores.check_table_restores,
     "recovery": check_recovery,
     "availability": check_read_availability,
 }

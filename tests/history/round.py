@@ -16,7 +16,16 @@ from bench.freight.systems import GatewaySink, create_execute
 from bench.freight.workload import Workload
 from bench.workers import Failure, Task, run_tasks
 from harness import Cluster, wait_until
-from tests.history import clones, isolation, operations, order, readers, sessions, writers
+from tests.history import (
+    clones,
+    isolation,
+    operations,
+    order,
+    readers,
+    sessions,
+    table_restores,
+    writers,
+)
 from tests.history.checkers import find_violations
 from tests.history.faults import QUERY_MOUNT_NAMES, FaultInjector
 from tests.history.maintenance import INITIAL_STORAGE_NODE_COUNT, MaintenanceRunner
@@ -64,6 +73,10 @@ def create_tasks(cluster, workload):
         Task(readers.poll_command, (config_path, "seal", 7)),
         Task(readers.audit_snapshots, (endpoints, workload, 0)),
     ]
+    first_snapshot_id = cluster.get_status()["latest_snapshot_id"]
+    for table_name in table_restores.TABLE_NAMES:
+        arguments = (endpoints, config_path, seed, first_snapshot_id, table_name)
+        tasks.append(Task(table_restores.run_restore_job, arguments))
     for index in range(process_count):
         sink = GatewaySink(endpoints, index // 2 % 2, writers.get_call_timeout_seconds(index))
         tasks.append(Task(clients.run_jobs, (sink, workload, workload.jobs[index::process_count])))
@@ -85,7 +98,7 @@ def create_tables(cluster, workload):
     clients.create_tables(GatewaySink(cluster.endpoints), workload)
     for index in writers.get_model_job_indexes(workload):
         cluster.execute(*operations.format_setup(f"model_{index}"))
-    cluster.execute(*writers.QUEUE_SETUP, *order.SETUP, *sessions.SETUP)
+    cluster.execute(*writers.QUEUE_SETUP, *order.SETUP, *sessions.SETUP, *table_restores.SETUP)
     model_tables = [f"model_{index}_log" for index in writers.get_model_job_indexes(workload)]
     for table_name in [workload.jobs[1].table_name, "archive", *model_tables[:2]]:
         cluster.run_cli("table", "partition", table_name, "--max-rows", PARTITION_ROW_COUNT)

@@ -2,20 +2,24 @@
 
 use std::time::Duration;
 
-use pagelayer_core::TableSummary;
+use pagelayer_client::SnapshotReader;
+use pagelayer_core::{SnapshotSelector, TableSummary};
 use pagelayer_gateway::engine::{PARTITION_OPTION, TableReference};
-use pagelayer_rpc::protocol::gateway::ListTables;
+use pagelayer_rpc::protocol::gateway::{ListTables, RestoreTable};
 use pagelayer_rpc::protocol::metadata::GetActiveGateway;
 use serde::Serialize;
 
 use super::sql::execute_with_retries;
 use crate::context::CommandContext;
+use crate::gateway_connection::generate_idempotency_key;
 use crate::output::format_table;
+use crate::transfer::with_pinned_snapshot;
 
 /// About 800 row groups. See docs/guide/partitions.md.
 const DEFAULT_MAX_ROWS: u64 = 100_000_000;
 const DEFAULT_SCHEMA: &str = "main";
 const LIST_TIMEOUT: Duration = Duration::from_secs(60);
+const RESTORE_TIMEOUT: Duration = Duration::from_secs(6 * 3600);
 const SINGLE_ATTEMPT_TIMEOUT: Duration = Duration::from_millis(500);
 
 #[derive(clap::Subcommand)]
@@ -33,6 +37,23 @@ pub enum Command {
     /// Make a partitioned table plain again. Copies all partitions but the oldest, and writes to
     /// the table wait meanwhile.
     Unpartition(TableOptions),
+    /// Replace one table by its version in a snapshot, in one atomic write.
+    Restore(RestoreOptions),
+}
+
+#[derive(clap::Args)]
+pub struct RestoreOptions {
+    #[command(flatten)]
+    table: TableOptions,
+    /// An id, a tag, an RFC 3339 time or `latest`.
+    #[arg(long = "from", value_name = "SNAPSHOT")]
+    snapshot: SnapshotSelector,
+    /// Create a new table with this name in the same schema, and leave the current one unchanged.
+    #[arg(long = "as", value_name = "NAME")]
+    new_name: Option<String>,
+    /// Makes a repetition of the command with the same snapshot apply once [default: random].
+    #[arg(long, value_name = "KEY")]
+    idempotency_key: Option<String>,
 }
 
 #[derive(clap::Args)]
@@ -50,6 +71,7 @@ pub async fn run(context: &CommandContext, command: Command) -> anyhow::Result<(
             let tables = list_tables(context).await?;
             return context.print_report(&tables, || format_tables(&tables));
         }
+        Command::Restore(options) => return restore_table(context, options).await,
         Command::Partition { table, max_rows } => {
             (table, format!("SET ({PARTITION_OPTION} = {max_rows})"))
         }
@@ -66,6 +88,48 @@ pub async fn run(context: &CommandContext, command: Command) -> anyhow::Result<(
         .commit_sequence;
     let report = serde_json::json!({ "statement": sql, "commit_sequence": commit_sequence });
     context.print_report(&report, || format!("committed: {sql}"))
+}
+
+async fn restore_table(context: &CommandContext, options: RestoreOptions) -> anyhow::Result<()> {
+    let TableOptions { table, schema } = options.table;
+    let target = options.new_name.clone().unwrap_or_else(|| table.clone());
+    let key = (options.idempotency_key).unwrap_or_else(generate_idempotency_key);
+    let restore = async |reader: &SnapshotReader, _: &_| {
+        let snapshot_id = reader.record().id;
+        let request = RestoreTable {
+            snapshot_id,
+            schema: schema.clone(),
+            table,
+            new_name: options.new_name,
+            idempotency_key: key.clone(),
+        };
+        let database_id = context.find_database().await?;
+        let call = context
+            .cluster
+            .call_gateway(database_id, request, RESTORE_TIMEOUT);
+        match call.await {
+            Ok(restored) => Ok((snapshot_id, restored)),
+            Err(error) if error.is_retryable() => Err(anyhow::Error::new(error).context(format!(
+                "the outcome is unknown; repeat the command with --from {snapshot_id} --idempotency-key {key}"
+            ))),
+            Err(error) => Err(error.into()),
+        }
+    };
+    let (snapshot_id, restored) =
+        with_pinned_snapshot(context, "table restore", options.snapshot, restore).await?;
+    let report = serde_json::json!({
+        "schema": schema,
+        "table": target,
+        "snapshot_id": snapshot_id,
+        "row_count": restored.row_count,
+        "commit_sequence": restored.commit_sequence,
+    });
+    context.print_report(&report, || {
+        format!(
+            "restored {} rows from snapshot {snapshot_id} into {schema}.{target}, commit sequence {}",
+            restored.row_count, restored.commit_sequence
+        )
+    })
 }
 
 pub async fn list_tables(context: &CommandContext) -> anyhow::Result<Vec<TableSummary>> {

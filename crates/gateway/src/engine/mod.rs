@@ -11,6 +11,7 @@ mod connection;
 mod file_reader;
 mod local_cast;
 mod process;
+pub mod table_copy;
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -88,6 +89,14 @@ pub trait QueryRunner: Send + Sync + 'static {
     /// Runs a writer's query on the latest snapshot. `name` is a unique identifier that needs no
     /// quotes. Dropping the future ends the query. No error is fatal.
     async fn run_query(&self, name: &str, query: &str, grant: &Grant) -> EngineResult<QueryResult>;
+
+    /// Reads the definition and the stored columns of `table` in a snapshot, as `run_query` does.
+    async fn export_table(
+        &self,
+        name: &str,
+        snapshot_id: pagelayer_core::SnapshotId,
+        table: &TableName,
+    ) -> EngineResult<(table_copy::TableCopy, QueryResult)>;
 }
 
 /// One DuckDB instance. Dropping it kills the process.

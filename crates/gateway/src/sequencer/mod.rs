@@ -50,6 +50,7 @@ mod spool;
 mod staging;
 mod state;
 mod step_size;
+mod table_restore;
 mod transaction;
 
 use std::sync::Arc;

@@ -21,8 +21,8 @@ use pagelayer_core::disk::Disk;
 use pagelayer_core::{DatabaseId, SnapshotRecord};
 use pagelayer_rpc::Router;
 use pagelayer_rpc::protocol::gateway::{
-    CheckImport, DiscardAppends, GatewayError, GetHalt, ListTables, ReplaceDatabase, Seal,
-    WatchUploads,
+    CheckImport, DiscardAppends, GatewayError, GetHalt, ListTables, ReplaceDatabase, RestoreTable,
+    Seal, WatchUploads,
 };
 use pagelayer_rpc::protocol::health::{CancelStatement, GatewayHealth, GetHealth, ListStatements};
 use pagelayer_rpc::protocol::metadata::{
@@ -122,6 +122,10 @@ impl Gateway {
             )
             .add_route(self, |gateway, _: ListTables| async move {
                 Ok(gateway.get_active_term()?.sequencer.list_tables().await?)
+            })
+            .add_route(self, |gateway, request: RestoreTable| async move {
+                let sequencer = gateway.get_active_term()?.sequencer.clone();
+                Ok(sequencer.restore_table(request).await?)
             })
             .add_route(self, |gateway, request: WatchUploads| async move {
                 let volume = gateway.get_active_term()?.store.volume().clone();

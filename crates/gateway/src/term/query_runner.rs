@@ -4,11 +4,13 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use async_trait::async_trait;
+use pagelayer_core::{SnapshotId, SnapshotSelector};
 use tokio::sync::Semaphore;
 
+use crate::engine::table_copy::TableCopy;
 use crate::engine::{
-    EngineError, EngineErrorKind, EngineFiles, EngineLauncher, EngineResult, QueryResult,
-    QueryRunner, RESULT_TABLE, quote_string,
+    EngineConnection, EngineError, EngineErrorKind, EngineFiles, EngineLauncher, EngineResult,
+    QueryResult, QueryRunner, RESULT_TABLE, TableName, quote_string,
 };
 use crate::sequencer::Grant;
 use crate::volume::Volume;
@@ -48,6 +50,40 @@ impl SnapshotQueryRunner {
 #[async_trait]
 impl QueryRunner for SnapshotQueryRunner {
     async fn run_query(&self, name: &str, query: &str, grant: &Grant) -> EngineResult<QueryResult> {
+        // The guard and the grant decide on this snapshot's views and macros.
+        let check_query = async |mut connection: Box<dyn EngineConnection>| {
+            let analysis = connection.analyze(query).await?.analysis;
+            (grant.check_analysis(&analysis)).map_err(EngineError::denied)?;
+            Ok(((), query.to_owned()))
+        };
+        let stored = self.store_query(name, SnapshotSelector::Latest, check_query);
+        Ok(stored.await?.1)
+    }
+
+    async fn export_table(
+        &self,
+        name: &str,
+        snapshot_id: SnapshotId,
+        table: &TableName,
+    ) -> EngineResult<(TableCopy, QueryResult)> {
+        let read_definition = async |mut connection: Box<dyn EngineConnection>| {
+            let copy = TableCopy::read(&mut *connection, table).await?;
+            let query = format!("SELECT {} FROM {}", copy.column_list, table.to_sql());
+            Ok((copy, query))
+        };
+        let selector = SnapshotSelector::Id(snapshot_id);
+        self.store_query(name, selector, read_definition).await
+    }
+}
+
+impl SnapshotQueryRunner {
+    /// Opens a snapshot, and stores the result of the query that `prepare` returns with its value.
+    async fn store_query<T, F: Future<Output = EngineResult<(T, String)>>>(
+        &self,
+        name: &str,
+        selector: SnapshotSelector,
+        prepare: impl FnOnce(Box<dyn EngineConnection>) -> F,
+    ) -> EngineResult<(T, QueryResult)> {
         let _permit = self.permits.acquire().await;
         let directory = self.spill_directory.join(name);
         let result = QueryResult {
@@ -56,7 +92,7 @@ impl QueryRunner for SnapshotQueryRunner {
         let run = async {
             let view = self
                 .volume
-                .pin_latest_snapshot()
+                .pin_snapshot(selector)
                 .await
                 .map_err(EngineError::fatal)?;
             let files = EngineFiles {
@@ -67,10 +103,8 @@ impl QueryRunner for SnapshotQueryRunner {
                 is_read_only: true,
             };
             let engine = self.launcher.launch(files).await?;
+            let (value, query) = prepare(engine.connect().await?).await?;
             let mut connection = engine.connect().await?;
-            // The guard and the grant decide on this snapshot's views and macros.
-            let analysis = connection.analyze(query).await?.analysis;
-            (grant.check_analysis(&analysis)).map_err(EngineError::denied)?;
             let path = quote_string(&result.path.to_string_lossy());
             for sql in [
                 format!("ATTACH {path} AS {name}"),
@@ -81,10 +115,10 @@ impl QueryRunner for SnapshotQueryRunner {
             }
             engine.kill();
             engine.wait_for_exit().await;
-            EngineResult::Ok(())
+            EngineResult::Ok(value)
         };
         match run.await {
-            Ok(()) => Ok(result),
+            Ok(value) => Ok((value, result)),
             // Nothing was written, and the main engine is unaffected.
             Err(error) if error.is_fatal() => Err(EngineError::new(
                 EngineErrorKind::ResourceExhausted,

@@ -49,11 +49,13 @@ impl Inode {
 }
 
 impl Volume {
-    pub async fn pin_latest_snapshot(&self) -> Result<SnapshotView, ClientError> {
+    pub async fn pin_snapshot(
+        &self,
+        selector: SnapshotSelector,
+    ) -> Result<SnapshotView, ClientError> {
         let (cluster, database_id) = (&self.0.cluster, self.0.database_id);
         let holder = format!("long query in gateway epoch {}", self.0.epoch);
-        let pin_snapshot =
-            || Lease::pin_snapshot(cluster, database_id, &holder, SnapshotSelector::Latest);
+        let pin_snapshot = || Lease::pin_snapshot(cluster, database_id, &holder, selector.clone());
         let (pin, view) = retry_operation("pin a snapshot", pin_snapshot).await?;
         let mut views = self.0.snapshot_views.lock();
         views.next_number += 1;

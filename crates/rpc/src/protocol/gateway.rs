@@ -27,6 +27,23 @@ define_request!(Seal => Result<SnapshotRecord, GatewayError>, "gateway.seal", Wr
 pub struct ListTables;
 define_request!(ListTables => Result<Vec<TableSummary>, GatewayError>, "gateway.list_tables", Writer, Control);
 
+/// Replaces a table by its version in a snapshot, or creates that version as `new_name`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RestoreTable {
+    pub snapshot_id: SnapshotId,
+    pub schema: String,
+    pub table: String,
+    pub new_name: Option<String>,
+    pub idempotency_key: String,
+}
+define_request!(RestoreTable => Result<RestoredTable, GatewayError>, "gateway.restore_table", Administrator, Control);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RestoredTable {
+    pub row_count: u64,
+    pub commit_sequence: CommitSequence,
+}
+
 /// Returns the recently uploaded pages of the database file with an id above `after_id`, ascending.
 /// Waits up to a second for one. The pages are durable, but may never become part of a snapshot.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -1,0 +1,208 @@
+//! Reads a table's definition in one database, and writes the SQL that creates it in another.
+
+use super::{
+    EngineConnection, EngineError, EngineResult, PARTITION_INFIX, PARTITION_OPTION,
+    PROTECTED_SCHEMA, TableName, TableReference, quote_identifier, quote_string,
+};
+
+/// All of a table but its rows, its triggers and its ownership of sequences.
+pub struct TableCopy {
+    /// As it was spelled at the table's creation.
+    pub name: String,
+    /// The quoted names of the stored columns.
+    pub column_list: String,
+    /// Why a copy cannot replace the table.
+    pub replacement_obstacle: Option<&'static str>,
+    pub references_itself: bool,
+    /// The CREATE statement from its first parenthesis on.
+    column_definitions: String,
+    /// With the column's name, or `None` for the table.
+    comments: Vec<(Option<String>, String)>,
+    indexes: Vec<Index>,
+    partition_max_rows: Option<u64>,
+}
+
+struct Index {
+    name: String,
+    is_unique: bool,
+    /// In parentheses.
+    expressions: String,
+    comment: Option<String>,
+}
+
+impl TableCopy {
+    /// Fails if the table is missing, or if SQL cannot express its definition.
+    pub async fn read(
+        connection: &mut dyn EngineConnection,
+        table: &TableName,
+    ) -> EngineResult<Self> {
+        let summary = (connection.list_tables().await?.into_iter())
+            .find(|other| TableName::new(&table.catalog, &other.schema, &other.name) == *table)
+            .ok_or_else(|| EngineError::invalid("the snapshot has no such table"))?;
+        let description = connection.describe_table(&table.to_reference()).await?;
+        let definition = description.expect("the table is listed").definition;
+        let columns = definition.columns.iter();
+        let columns = Vec::from_iter(columns.map(|column| quote_identifier(&column.name)));
+
+        let plan = format!(
+            "system.main.json_serialize_plan({}, skip_empty := true)",
+            quote_string(&format!("FROM {}", table.to_sql()))
+        );
+        let sql =
+            format!("SELECT unnest(system.main.json_extract({plan}, '$..returned_types[*]'))");
+        let has_nested_collation = |[column_type]: &[String; 1]| {
+            column_type.contains(r#""collation":""#)
+                && !column_type.starts_with(r#"{"id":"VARCHAR""#)
+        };
+        if query_text(connection, &sql)
+            .await?
+            .iter()
+            .any(has_nested_collation)
+        {
+            return Err(EngineError::invalid(
+                "it has a collation inside a nested type, which CREATE TABLE cannot express",
+            ));
+        }
+        let [schema, name] = [&summary.schema, &summary.name].map(|text| quote_string(text));
+        // All partitions have one definition.
+        let stored_name = match summary.partition_max_rows {
+            None => name,
+            Some(_) => format!(
+                "(SELECT system.main.concat(stem, '{PARTITION_INFIX}', partition_numbers[1])
+                  FROM {PROTECTED_SCHEMA}.partitioned_tables WHERE schema_name = {schema} AND table_name = {name})"
+            ),
+        };
+        let filter = format!(
+            "WHERE database_name = system.main.current_database() AND schema_name = {schema} AND table_name = {stored_name}"
+        );
+
+        let sql = format!("SELECT sql FROM system.main.duckdb_tables() {filter}");
+        let [statement] = (query_text(connection, &sql).await?.pop())
+            .ok_or_else(|| EngineError::invalid("the catalog does not list its definition"))?;
+        let sql = format!(
+            "SELECT '', comment FROM system.main.duckdb_tables() {filter} AND comment IS NOT NULL
+             UNION ALL SELECT column_name, comment FROM system.main.duckdb_columns() {filter} AND comment IS NOT NULL"
+        );
+        let comments = query_text(connection, &sql).await?.into_iter();
+        let comments = comments.map(|[column, text]| (get_nonempty(column), text));
+        let sql = format!(
+            "SELECT index_name, is_unique, sql, comment FROM system.main.duckdb_indexes() {filter}"
+        );
+        let indexes = query_text(connection, &sql).await?.into_iter();
+        let indexes = indexes.map(|[name, is_unique, statement, comment]| Index {
+            name,
+            is_unique: is_unique == "true",
+            expressions: strip_to_parenthesis(&statement),
+            comment: get_nonempty(comment),
+        });
+        let sql = format!("SELECT referenced_table FROM system.main.duckdb_constraints() {filter}");
+        let references_itself = (query_text(connection, &sql).await?.iter())
+            .any(|[other]| other.eq_ignore_ascii_case(&summary.name));
+        Ok(Self {
+            column_list: columns.join(", "),
+            replacement_obstacle: find_replacement_obstacle(connection, table).await?,
+            references_itself,
+            column_definitions: strip_to_parenthesis(&statement),
+            comments: comments.collect(),
+            indexes: indexes.collect(),
+            partition_max_rows: summary.partition_max_rows,
+            name: summary.name,
+        })
+    }
+
+    /// The statements that create `table` with the rows of `source_sql`. Index names are unique in
+    /// a schema, so each starts with `index_prefix`.
+    pub fn format_statements(
+        &self,
+        table: &TableReference,
+        source_sql: &str,
+        index_prefix: &str,
+    ) -> Vec<String> {
+        let (table_sql, columns) = (table.to_sql(), &self.column_list);
+        let mut statements = vec![
+            format!("CREATE TABLE {table_sql} {}", self.column_definitions),
+            format!("INSERT INTO {table_sql} ({columns}) FROM {source_sql}"),
+        ];
+        let format_comment =
+            |object: String, text: &str| format!("COMMENT ON {object} IS {}", quote_string(text));
+        for (column, text) in &self.comments {
+            let object = match column {
+                Some(column) => format!("COLUMN {table_sql}.{}", quote_identifier(column)),
+                None => format!("TABLE {table_sql}"),
+            };
+            statements.push(format_comment(object, text));
+        }
+        for index in &self.indexes {
+            let reference = TableReference {
+                name: format!("{index_prefix}{}", index.name),
+                ..table.clone()
+            };
+            statements.push(format!(
+                "CREATE {}INDEX {} ON {table_sql} {}",
+                if index.is_unique { "UNIQUE " } else { "" },
+                quote_identifier(&reference.name),
+                index.expressions
+            ));
+            let object = format!("INDEX {}", reference.to_sql());
+            statements.extend(
+                index
+                    .comment
+                    .as_ref()
+                    .map(|text| format_comment(object, text)),
+            );
+        }
+        statements.extend(self.partition_max_rows.map(|max_rows| {
+            format!("ALTER TABLE {table_sql} SET ({PARTITION_OPTION} = {max_rows})")
+        }));
+        statements
+    }
+}
+
+/// What would be lost if `table` were dropped and created again. `None` also if it is missing.
+pub async fn find_replacement_obstacle(
+    connection: &mut dyn EngineConnection,
+    table: &TableName,
+) -> EngineResult<Option<&'static str>> {
+    let description = connection.describe_table(&table.to_reference()).await?;
+    if description.is_some_and(|table| table.definition.has_triggers) {
+        return Ok(Some("has a trigger"));
+    }
+    let sql = "SELECT database_name, schema_name, table_name FROM system.main.duckdb_tables()
+        JOIN system.main.duckdb_dependencies() ON refobjid = table_oid
+        WHERE deptype = 'a' AND objid IN (SELECT sequence_oid FROM system.main.duckdb_sequences())";
+    let is_owner = (query_text(connection, sql).await?.iter())
+        .any(|[catalog, schema, name]| TableName::new(catalog, schema, name) == *table);
+    Ok(is_owner.then_some("owns a sequence"))
+}
+
+/// NULL becomes the empty text.
+async fn query_text<const N: usize>(
+    connection: &mut dyn EngineConnection,
+    sql: &str,
+) -> EngineResult<Vec<[String; N]>> {
+    let mut rows = Vec::new();
+    for batch in connection.execute_trusted(sql, None).await? {
+        for row_index in 0..batch.num_rows() {
+            let mut row = [const { String::new() }; N];
+            for (text, column) in row.iter_mut().zip(batch.columns()) {
+                *text = arrow::util::display::array_value_to_string(column, row_index)?;
+            }
+            rows.push(row);
+        }
+    }
+    Ok(rows)
+}
+
+fn get_nonempty(text: String) -> Option<String> {
+    (!text.is_empty()).then_some(text)
+}
+
+/// Removes the part of a CREATE statement that names the object, and the final semicolon.
+fn strip_to_parenthesis(statement: &str) -> String {
+    let mut is_quoted = false;
+    let suffix = statement.trim_start_matches(|character| {
+        is_quoted ^= character == '"';
+        is_quoted || character != '('
+    });
+    suffix.trim_end_matches(';').to_owned()
+}
