@@ -52,3 +52,6 @@ checks and defaults, and say nothing of another search path. Refusing each macro
 
 `duckdb_dependencies()` shows the same row for a table that owns a sequence and for one that only calls it in a default. A probe with a second sequence
 cannot be undone: dropping an owned sequence drops its owner. Partitioning therefore drops the defaults, looks, and restores them.
+
+A writer could still write a file: `WITH c AS (COPY main.as TO ...) PIVOT ...` has no plan, and the search for `TO` skipped it as an alias. The clause search now
+knows that `AS` can be a name, and the check for `COPY` no longer depends on that search.

@@ -166,8 +166,10 @@ impl Scanner {
             }));
             references.insert(Reference::Call(name));
         }
-        let is_copy =
-            |index| cursor.is_at(index, &["copy"]) && cursor.find_clause(index, &["to"]).is_some();
+        // An expression can start with the name `copy`. Any later TO counts, whatever precedes it.
+        let is_copy = |index| {
+            cursor.is_at(index, &["copy"]) && cursor[index..].iter().any(|token| token.is("to"))
+        };
         if cursor.find_nested_verbs().any(is_copy) {
             references.insert(Reference::Denied("run COPY".to_owned()));
         }

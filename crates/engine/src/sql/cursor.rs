@@ -91,9 +91,19 @@ impl<'a> TokenCursor<'a> {
     /// The first `words` on the level of `start`, other than a field name, an alias or IS DISTINCT FROM.
     pub fn find_clause(&self, start: usize, words: &[&str]) -> Option<usize> {
         self.iterate_level(start).find(|&index| {
+            let previous = index.wrapping_sub(1);
             self.is_at(index, words)
-                && !self.is_any_at(index.wrapping_sub(1), &[".", "as", "distinct"])
+                && !self.is_label(index)
+                && (!self.is_at(previous, &["distinct"]) || self.is_label(previous))
         })
+    }
+
+    /// Whether the token follows a dot or the keyword AS, where a reserved word, even AS, is a name.
+    fn is_label(&self, index: usize) -> bool {
+        let earlier_tokens = self[..index].iter().rev();
+        let as_count = earlier_tokens.take_while(|token| token.is("as")).count();
+        let follows_dot = self.is_at(index.wrapping_sub(as_count + 1), &["."]);
+        (as_count % 2 == 1) != follows_dot
     }
 
     pub fn get_text(&self, range: Range<usize>) -> &'a str {

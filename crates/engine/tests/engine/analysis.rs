@@ -85,6 +85,14 @@ async fn analysis_names_the_tables_and_effects() {
             "INSERT INTO t VALUES (1, 'a'), (2, 'b') ON CONFLICT DO NOTHING RETURNING a",
             "Modify [t] [t] durable rows",
         ),
+        (
+            "INSERT INTO t SELECT ?, ? AS as ON CONFLICT DO NOTHING",
+            "Modify [t] [t] durable",
+        ),
+        (
+            "INSERT INTO t SELECT ?, ? AS distinct RETURNING a",
+            "Insert [t] [] durable rows",
+        ),
         ("TRUNCATE u", "Modify [u] [u] durable"),
         (
             "WITH gone AS (DELETE FROM u RETURNING a) FROM gone",

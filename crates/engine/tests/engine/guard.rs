@@ -53,6 +53,8 @@ async fn files_are_unreachable() {
             "EXPORT DATABASE 'DIRECTORY/spill/export'",
             "IMPORT DATABASE 'DIRECTORY/spill'",
             "PREPARE leak AS COPY t TO 'DIRECTORY/spill/out.csv'",
+            "WITH c AS (COPY main.as TO 'DIRECTORY/spill/out.csv') PIVOT t ON b",
+            "WITH c AS (COPY main.distinct TO 'DIRECTORY/spill/out.csv') PIVOT t ON b",
             "EXECUTE leak",
             "CREATE SECRET (TYPE http)",
             "CREATE OR REPLACE PERSISTENT SECRET s (TYPE http)",
