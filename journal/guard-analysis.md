@@ -54,4 +54,5 @@ checks and defaults, and say nothing of another search path. Refusing each macro
 cannot be undone: dropping an owned sequence drops its owner. Partitioning therefore drops the defaults, looks, and restores them.
 
 A writer could still write a file: `WITH c AS (COPY main.as TO ...) PIVOT ...` has no plan, and the search for `TO` skipped it as an alias. The clause search now
-knows that `AS` can be a name, and the check for `COPY` no longer depends on that search.
+knows that `AS` can be a name, and the check for `COPY` no longer depends on that search. A nested `WITH materialized(a) AS (...) DELETE` hid its verb in the same way, and emptied a protected table.
+A nested `WITH` that leads to no known verb is now refused when there is no plan.

@@ -9,6 +9,21 @@ use crate::duckdb::StatementType::{self, *};
 use crate::duckdb::{Connection, Token};
 use crate::sql::{TokenCursor, is_string};
 
+pub const QUERY_VERBS: &[&str] = &[
+    "select",
+    "from",
+    "values",
+    "table",
+    "(",
+    "pivot",
+    "pivot_wider",
+    "unpivot",
+    "pivot_longer",
+    "describe",
+    "desc",
+    "summarize",
+];
+
 /// The kind of a statement that controls a transaction.
 pub fn get_control_kind(
     statement_type: StatementType,
@@ -30,20 +45,6 @@ pub fn classify(
 ) -> EngineResult<StatementKind> {
     const OBJECT_TYPES: &[&str] = &[
         "table", "view", "index", "schema", "sequence", "type", "macro", "function", "trigger",
-    ];
-    const QUERY_VERBS: &[&str] = &[
-        "select",
-        "from",
-        "values",
-        "table",
-        "(",
-        "pivot",
-        "pivot_wider",
-        "unpivot",
-        "pivot_longer",
-        "describe",
-        "desc",
-        "summarize",
     ];
     let (verb, object_type) = (cursor.find_verb(0), cursor.find_object_type());
     let is_definition = cursor.is_any_at(0, &["create", "alter", "drop"]);

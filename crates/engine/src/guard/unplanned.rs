@@ -9,6 +9,7 @@ use pagelayer_engine_protocol::types::*;
 use super::builtins::*;
 use super::plan::Inspector;
 use super::references::{Reference, References, Scanner, normalize_name};
+use super::syntax::QUERY_VERBS;
 use crate::sql::TokenCursor;
 
 impl Inspector<'_> {
@@ -19,6 +20,16 @@ impl Inspector<'_> {
         reached: &References,
         scanner: &Scanner,
     ) -> EngineResult<()> {
+        // A WITH clause that the cursor misreads would hide the write that follows it.
+        for start in cursor.find_nested_statements() {
+            let verb = cursor.find_verb(start);
+            if verb != start && !cursor.is_write_verb(verb) && !cursor.is_any_at(verb, QUERY_VERBS)
+            {
+                return Err(EngineError::denied(
+                    "writers may not use this form of a nested WITH clause: DuckDB gives no plan that shows what it changes",
+                ));
+            }
+        }
         let nested_writes = cursor
             .find_nested_verbs()
             .filter(|&verb| cursor.is_write_verb(verb));

@@ -37,14 +37,24 @@ impl TokenCursor<'_> {
 
     /// Whether the token at `index` may open the body of a common table expression.
     fn starts_body(&self, index: usize) -> bool {
-        index > 0 && self[index].is("(") && self[index - 1].is_any(&["as", "materialized"])
+        // A table can have the name `materialized`, and a column list after it.
+        let prefixes: [&[&str]; 3] = [
+            &["as"],
+            &["as", "materialized"],
+            &["as", "not", "materialized"],
+        ];
+        let precedes =
+            |words: &[&str]| index >= words.len() && self.is_at(index - words.len(), words);
+        self[index].is("(") && prefixes.into_iter().any(precedes)
     }
 
-    /// The verb indexes of the bodies of all common table expressions, at any depth.
+    /// The first indexes of the bodies of all common table expressions, at any depth.
+    pub fn find_nested_statements(&self) -> impl Iterator<Item = usize> {
+        (1..=self.len()).filter(|&index| self.starts_body(index - 1))
+    }
+
     pub fn find_nested_verbs(&self) -> impl Iterator<Item = usize> {
-        (0..self.len())
-            .filter(|&index| self.starts_body(index))
-            .map(|index| self.find_verb(index + 1))
+        (self.find_nested_statements()).map(|start| self.find_verb(start))
     }
 
     pub fn is_write_verb(&self, index: usize) -> bool {

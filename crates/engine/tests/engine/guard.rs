@@ -163,6 +163,8 @@ async fn protected_tables_are_read_only() {
         "EXPLAIN ANALYZE DELETE FROM __pagelayer.progress",
 "EXPLAIN WITH gone AS (DELETE FROM t RETURNING *) PIVOT gone ON b",
 "WITH gone AS (TRUNCATE __pagelayer.progress) SELECT ?",
+        "WITH gone AS (WITH materialized(a) AS (SELECT 1) DELETE FROM __pagelayer.progress RETURNING *) PIVOT t ON b",
+        "WITH gone AS (WITH a AS NOT MATERIALIZED (SELECT 1), DELETE FROM __pagelayer.progress) PIVOT t ON b",
 "WITH forged AS (INSERT INTO __pagelayer.progress VALUES (2) RETURNING *) PIVOT t ON b",
         "ALTER TABLE __pagelayer.progress ADD COLUMN c TIMESTAMP DEFAULT now()",
         "DROP SCHEMA __pagelayer CASCADE",
