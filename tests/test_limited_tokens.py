@@ -8,6 +8,8 @@ import urllib.parse
 import urllib.request
 from concurrent.futures import ThreadPoolExecutor
 
+import duckdb
+import pagelayer
 import pyarrow as pa
 import pytest
 from adbc_driver_manager import Error
@@ -308,6 +310,14 @@ def test_allowed_tables_work_on_every_path(cluster, job, config_path):
     run_cli(config_path, "seal")
     assert cluster.query("FROM scratch.keyed ORDER BY id") == [(1,), (2,)]
     run_cli(config_path, "sql", "DROP SCHEMA scratch CASCADE")
+
+
+def test_python_connection_works_with_a_limited_configuration(job, config_path):
+    with pagelayer.connect(config_path) as connection:
+        connection.execute("CREATE TABLE job_python AS FROM own.events")
+        assert connection.execute("FROM job_python").fetchall() == [(1,)]
+        with pytest.raises(duckdb.Error, match=DENIAL):
+            connection.execute("FROM secret")
 
 
 def test_long_query_on_allowed_tables_commits(cluster, job):

@@ -20,11 +20,13 @@ pub struct Principal {
 
 /// What a limited token needs to find its gateway and to seal. None of them returns a page, a
 /// value of a table or another token's SQL, or pins a snapshot.
-const LIMITED_TOKEN_METHODS: [&str; 6] = [
+const LIMITED_TOKEN_METHODS: [&str; 8] = [
     "gateway.seal",
     "metadata.get_active_gateway",
+    "metadata.get_gateway_silence",
     "metadata.get_latest",
     "metadata.get_status",
+    "metadata.list_gateways",
     "metadata.list_snapshots",
     "metadata.watch_cluster",
 ];
