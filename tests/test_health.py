@@ -58,6 +58,22 @@ def test_fault_causes_its_problems(start_cluster, scenario):
     scenario(cluster, lambda expected: wait_for_problems(cluster, expected))
 
 
+def test_snapshots_are_late_while_the_engine_is_paused(start_cluster):
+    cluster = start_cluster("--gateway-arg=--stall-timeout=10m", seal_interval="500ms")
+    for _ in range(2):
+        cluster.ingest("events", create_rows(10))
+    cluster.seal()
+    _, *engines = cluster.get_process_tree(cluster.get_active_gateway())
+    with cluster.connect_writer() as connection, connection.cursor() as cursor:
+        for engine in engines:
+            engine.suspend()
+        cursor.adbc_ingest("events", create_rows(10), mode="append")
+        wait_for_problems(cluster, {"snapshots_late": "are late.*the engine has spent"})
+        for engine in engines:
+            engine.resume()
+    wait_for_problems(cluster, {})
+
+
 def test_only_silence_without_a_shutdown_is_a_problem(cluster):
     cluster.run_cli("clone", "latest", "branch")
     wait_for_problems(cluster, {})

@@ -24,6 +24,9 @@ scrape_configs:
 
   - job_name: pagelayer-problems
     metrics_path: /metrics/problems
+    # A scrape asks the other processes, and takes up to 5 s while some do not answer.
+    scrape_interval: 10s
+    scrape_timeout: 10s
     scheme: https
     tls_config: *tls
     authorization: *authorization

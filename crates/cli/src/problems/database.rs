@@ -133,9 +133,10 @@ fn check_storage(status: &ClusterStatus, database: &DatabaseObservation) -> Opti
             if causes.is_empty() { "" } else { ": " },
             causes.join(", ")
         ),
-        remedy: format!(
-            "Start the storage nodes that are down. {FREE_SPACE_REMEDY} Writes then resume by themselves."
-        ),
+        remedy: match nodes.values().all(|node| node.is_up) {
+            true => format!("{FREE_SPACE_REMEDY} Writes then resume by themselves."),
+            false => "Start the storage nodes that are down, and free space on those that are full. Writes then resume by themselves.".to_owned(),
+        },
     })
 }
 
