@@ -39,12 +39,16 @@ expected lineage, and the command finds its snapshot by digest after a refusal, 
 Returning to the newest snapshot is the only choice after a rejected replay. After a rejected apply it would drop good statements, which
 the log cannot give back as SQL, so there `recover` drops only the appends of the rejected transaction.
 
-Two wrong guesses:
+Wrong guesses:
 
 - Every engine error looked like a rejection. But the end of a term fails all file operations, so an outage of storage also produces engine errors.
   Only a failure that ended the term counts.
 - Letting the standby try after every failure looked harmless. With bad appends in three tables, `recover` needed five runs, because the
   two gateways alternated and each knew only its own discarded ranges. A gateway now keeps the lease from its last failure until the halt ends, and the same case takes three runs.
+- The decision to discard first lived only in the gateway's memory until the next seal. If that gateway died first, a standby with more memory could apply the
+  appends that the administrator was about to load again. The halted term now writes the decision to the log, as a `Discard` record.
+- A rejection named every table of the failed transaction, so `recover` dropped the appends of healthy tables. Retrying each table in the same term does not help, because an
+  internal error invalidates the engine. The term after a rejection applies the recovered appends one table at a time instead.
 
 ## Data of 0.1.0
 

@@ -10,6 +10,8 @@ from harness import REPOSITORY_ROOT, Cluster
 from tests.format_fixture import archive_killed_cluster
 
 HALTED_DIRECTORY = REPOSITORY_ROOT / "tests/data/halted"
+# More tables than apply transactions, so that some share one with the rejected append.
+HEALTHY_TABLES = [f"healthy_{index}" for index in range(20)]
 
 
 def write_rejected_statement(cluster):
@@ -24,6 +26,9 @@ def write_rejected_statement(cluster):
 def write_rejected_append(cluster):
     """Both field names become the key 1."""
     cluster.execute("DELETE FROM orders WHERE id = 1")
+    for table_name in HEALTHY_TABLES:
+        cluster.execute(f"CREATE TABLE {table_name} (id BIGINT)")
+        cluster.ingest(table_name, pa.table({"id": [1]}))
     cluster.ingest("counts", pa.table({"by_hour": [{"1": 5}, {"01": 6}]}))
 
 

@@ -11,7 +11,7 @@ from harness import Cluster, wait_until
 from harness.membership import remove_node, start_storage_node
 from tests.conftest import running_clusters
 from tests.format_fixture import extract_archive
-from tests.halted_fixture import HALTED_DIRECTORY
+from tests.halted_fixture import HALTED_DIRECTORY, HEALTHY_TABLES
 
 
 @contextlib.contextmanager
@@ -98,14 +98,18 @@ def test_rejected_replay_halts_until_recover(tmp_path):
 def test_recover_drops_only_the_rejected_appends(tmp_path):
     with open_halted_cluster("apply") as cluster:
         assert "main.counts" in wait_for_problem(cluster, "apply_rejected")["message"]
+        # The standby must know of the discard although no seal has followed it.
+        trigger = cluster.arm_crash_point(cluster.get_active_gateway(), "seal.after_cut", "kill")
         [append] = cluster.run_cli_json("recover", "--output-dir", tmp_path, "--yes")["appends"]
         assert pa.ipc.open_stream(tmp_path / append["file"]).read_all().num_rows == 2
-        cluster.kill_process(cluster.get_active_gateway())
+        assert not trigger.exists()
         cluster.run_cli("sql", "INSERT INTO counts VALUES (MAP {1: 5})")
         cluster.seal()
         assert cluster.query("FROM events") == [(1,), (2,), (3,), (4,)]
         assert cluster.query("FROM orders") == [(0,), (2,)]
         assert cluster.query("FROM counts") == [({1: 5},)]
+        healthy_rows = cluster.query(" UNION ALL ".join(f"FROM {name}" for name in HEALTHY_TABLES))
+        assert healthy_rows == [(1,)] * len(HEALTHY_TABLES)
 
 
 def test_restore_of_a_halted_database_saves_the_unsealed_writes(tmp_path):

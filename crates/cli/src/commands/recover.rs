@@ -101,12 +101,13 @@ pub async fn run(context: &CommandContext, options: Options) -> anyhow::Result<(
             let request = DiscardAppends { halt_epoch };
             cluster
                 .call_gateway(database_id, request, GATEWAY_TIMEOUT)
-                .await?;
+                .await
+                .context("the saved appends may or may not have been dropped: keep the files, repeat the command, and load only the rows that the table then lacks")?;
             cluster.call_gateway(database_id, Seal, SEAL_TIMEOUT).await
         }
     };
     let snapshot_id = record
-        .context("the gateway has not resumed: repeat the command")?
+        .context("the saved writes are dropped, and the gateway has not resumed: keep the files, and repeat the command")?
         .id;
     context.print_report(&Report { saved, snapshot_id }, || {
         format!("the database accepts writes again, from snapshot {snapshot_id}")

@@ -113,10 +113,14 @@ impl State {
         // The backlog's limit then also bounds the bytes that wait for the log.
         self.store.wait_until_durable(newest_position).await?;
         let work = Vec::from_iter(work.iter().map(|(table, appends)| (table, &appends[..])));
-        let Some(error) = self.try_commit_appends(&work, true).await? else {
-            return Ok(());
-        };
-        tracing::warn!(%error, "applying acknowledged appends in smaller transactions");
+        let is_suspect = (work.iter())
+            .any(|(_, appends)| Some(appends[0].position) <= self.last_suspect_position);
+        if !is_suspect {
+            let Some(error) = self.try_commit_appends(&work, true).await? else {
+                return Ok(());
+            };
+            tracing::warn!(%error, "applying acknowledged appends in smaller transactions");
+        }
         for (table, appends) in work {
             self.apply_in_steps(table, appends).await?;
         }

@@ -74,8 +74,8 @@ pub use self::options::Options;
 pub(crate) use self::protected::PROTECTED_TABLES;
 use self::protected::ProtectedTables;
 pub(crate) use self::record::get_batch_bytes;
-pub(crate) use self::recovery::parse_append;
-pub use self::recovery::{DiscardedAppends, Rejection};
+pub use self::recovery::Rejection;
+pub(crate) use self::recovery::{encode_discard, parse_append};
 use self::seal::Sealer;
 use self::seal_deadline::SealDeadline;
 pub use self::session::{Session, SessionScope};
@@ -98,7 +98,8 @@ pub struct SequencerContext {
     pub seal_interval: Duration,
     pub publication_delay: Duration,
     pub options: Options,
-    pub discarded_appends: Vec<DiscardedAppends>,
+    /// An earlier term has failed to apply the recovered appends.
+    pub has_rejected_appends: bool,
 }
 
 /// Its tasks run until [`Sequencer::stop`] or a failure.
@@ -118,7 +119,7 @@ impl Sequencer {
             seal_interval,
             publication_delay,
             options,
-            discarded_appends,
+            has_rejected_appends,
         } = context;
         let connections = ConnectionPool::new(engine.clone());
         let mut connection = connections.acquire().await?;
@@ -130,7 +131,6 @@ impl Sequencer {
             &mut *connection,
             &protected,
             &backlog,
-            &discarded_appends,
         )
         .await?;
         let sequences = sequences::Sequences::new(&mut *connection).await?;
@@ -139,6 +139,7 @@ impl Sequencer {
             spool_space: SpoolSpace::new(environment.clone(), spool_disk),
             has_protected_tables: OnceCell::new_with(recovered.has_protected_tables.then_some(())),
             keys: Keys::new(&options, recovered.keys, recovered.unsequenced_keys),
+            last_suspect_position: has_rejected_appends.then_some(recovered.last_commit_sequence),
             last_commit_sequence: recovered.last_commit_sequence.0.into(),
             environment,
             options,

@@ -9,6 +9,7 @@ use arrow::ipc::reader::StreamDecoder;
 use arrow::ipc::writer::StreamWriter;
 use bytes::Bytes;
 use pagelayer_core::encoding::{DecodeError, StoredFormat};
+use pagelayer_rpc::protocol::gateway::AppendRange;
 use serde::{Deserialize, Serialize};
 
 use super::keys::KeyRecord;
@@ -30,6 +31,8 @@ pub enum RecordHeader {
     },
     /// Follows the file contents of an engine commit and gives it its commit sequence.
     Commit { keys: Vec<KeyRecord> },
+    /// Recovery leaves out the earlier appends in `ranges`, which an administrator has saved.
+    Discard { ranges: Vec<AppendRange> },
 }
 
 impl RecordHeader {

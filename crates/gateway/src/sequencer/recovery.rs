@@ -3,7 +3,7 @@
 //! An append is pending exactly if it lies above its table's progress row. A statement whose file
 //! contents are in the log has committed, with or without its commit record.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use futures::TryStreamExt;
@@ -22,14 +22,6 @@ use crate::store::{SequencerRecord, Store};
 
 /// The commit sequence in a key's row until the number is known.
 pub const UNKNOWN_SEQUENCE: CommitSequence = CommitSequence(0);
-
-/// Appends that an operator has saved, and that recovery leaves out.
-#[derive(Clone, Debug)]
-pub struct DiscardedAppends {
-    pub range: AppendRange,
-    /// Exclusive.
-    pub end_position: CommitSequence,
-}
 
 /// A failure of work that the next term must repeat.
 #[derive(Clone, Debug)]
@@ -75,7 +67,7 @@ impl Sequencer {
     }
 }
 
-/// Returns the table, row count and Arrow IPC stream of an append, or `None` for a commit record.
+/// Returns the table, row count and Arrow IPC stream of an append, or `None` for another record.
 pub fn parse_append(record: &Bytes) -> Result<Option<(TableName, u64, Bytes)>, DecodeError> {
     Ok(match RecordHeader::decode(record)? {
         (
@@ -84,8 +76,12 @@ pub fn parse_append(record: &Bytes) -> Result<Option<(TableName, u64, Bytes)>, D
             },
             body,
         ) => Some((table, row_count, body)),
-        (RecordHeader::Commit { .. }, _) => None,
+        (RecordHeader::Commit { .. } | RecordHeader::Discard { .. }, _) => None,
     })
+}
+
+pub fn encode_discard(ranges: Vec<AppendRange>) -> SequencerRecord {
+    SequencerRecord::encode(&RecordHeader::Discard { ranges }.encode())
 }
 
 pub struct Recovered {
@@ -102,7 +98,6 @@ pub async fn recover(
     connection: &mut dyn EngineConnection,
     protected: &ProtectedTables,
     backlog: &Backlog,
-    discarded: &[DiscardedAppends],
 ) -> Result<Recovered> {
     let has_protected_tables = protected.check_exist(connection).await?;
     let mut progress = BTreeMap::new();
@@ -116,10 +111,8 @@ pub async fn recover(
         let rows = protected.read_keys(connection).await?;
         Ok(environment.run_blocking(|| index_keys(rows)).await)
     };
-    let (mut keys, (logged_keys, mut last_commit_sequence)) = futures::try_join!(
-        load_keys,
-        replay_records(store, &progress, backlog, discarded)
-    )?;
+    let (mut keys, (logged_keys, mut last_commit_sequence)) =
+        futures::try_join!(load_keys, replay_records(store, &progress, backlog))?;
     let unsequenced = keys
         .values()
         .filter(|key| key.commit_sequence == UNKNOWN_SEQUENCE);
@@ -171,9 +164,10 @@ async fn replay_records(
     store: &dyn Store,
     progress: &BTreeMap<TableName, CommitSequence>,
     backlog: &Backlog,
-    discarded: &[DiscardedAppends],
 ) -> Result<(Vec<CommittedKey>, CommitSequence)> {
     let mut keys = Vec::new();
+    let mut appends: Vec<(TableName, PendingAppend, bool)> = Vec::new();
+    let mut discarded_positions = BTreeSet::new();
     let mut last_commit_sequence = CommitSequence(0);
     let mut records = store.take_recovered_records();
     while let Some((position, record)) = records.try_next().await? {
@@ -187,33 +181,34 @@ async fn replay_records(
                 row_count,
                 key,
             } => {
-                if discarded.iter().any(|appends| {
-                    position < appends.end_position
-                        && appends.range.contains(&table.schema, &table.name, position)
-                }) {
-                    continue;
-                }
-                if progress
-                    .get(&table)
-                    .is_none_or(|applied| position > *applied)
-                {
-                    let reservation = backlog.try_reserve(body.len());
-                    backlog.push(&table, reservation, || {
-                        Ok(PendingAppend {
-                            position,
-                            row_count,
-                            key,
-                            body,
-                        })
-                    })?;
-                }
+                let is_applied = (progress.get(&table)).is_some_and(|applied| position <= *applied);
+                let append = PendingAppend {
+                    position,
+                    row_count,
+                    key,
+                    body: if is_applied { Bytes::new() } else { body },
+                };
+                appends.push((table, append, is_applied));
                 Vec::from_iter(key)
+            }
+            RecordHeader::Discard { ranges } => {
+                let discarded = appends.extract_if(.., |(table, append, _)| {
+                    (ranges.iter())
+                        .any(|range| range.contains(&table.schema, &table.name, append.position))
+                });
+                discarded_positions.extend(discarded.map(|(_, append, _)| append.position));
+                continue;
             }
         };
         keys.extend(record_keys.into_iter().map(|record| CommittedKey {
             record,
             commit_sequence: position,
         }));
+    }
+    keys.retain(|key| !discarded_positions.contains(&key.commit_sequence));
+    for (table, append, _) in appends.into_iter().filter(|(_, _, is_applied)| !is_applied) {
+        let reservation = backlog.try_reserve(append.body.len());
+        backlog.push(&table, reservation, || Ok(append))?;
     }
     Ok((keys, last_commit_sequence))
 }

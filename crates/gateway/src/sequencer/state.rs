@@ -67,6 +67,8 @@ pub struct State {
     pub sequences: super::sequences::Sequences,
     /// Client transactions that may be visible in the engine and are not yet in the log.
     pub unlogged_commit_count: AtomicUsize,
+    /// The appends up to here are applied one table at a time, so that a rejection names only its cause.
+    pub last_suspect_position: Option<CommitSequence>,
     /// The highest commit sequence that this term has assigned or recovered.
     pub last_commit_sequence: AtomicU64,
     pub merge_queues: MergeQueues,

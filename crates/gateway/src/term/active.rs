@@ -169,13 +169,12 @@ impl Gateway {
             .crash_point("failover.after_engine_start")
             .await;
 
-        let discarded_appends = self.0.failures.lock().list_discarded_appends();
-        let has_discarded_appends = !discarded_appends.is_empty();
+        let has_rejected_appends = self.0.failures.lock().has_rejected_appends();
         let sequencer = Sequencer::start(SequencerContext {
             environment: process.environment.clone(),
             store: store.clone(),
             engine: engine.clone(),
-            discarded_appends,
+            has_rejected_appends,
             query_runner: context.host.create_query_runner(store.volume().clone()),
             spool_disk: context.spool_disk.clone(),
             seal_interval: process.config.settings.seal_interval,
@@ -185,12 +184,6 @@ impl Gateway {
         let sequencer = sequencer.await.context("sequencer start")?;
         tracing::info!(?log_duration, ?engine_duration, sequencer_duration = ?started_at.elapsed() - log_duration - engine_duration, "recovered");
         signal.spawn(watchdog::watch_sequencer(sequencer.clone(), stall_timeout));
-        if has_discarded_appends {
-            // Only this process knows of the decision, until a seal moves the recovery point.
-            let sequencer = sequencer.clone();
-            // A failure of the sequencer reaches the watchdog.
-            tokio::spawn(async move { sequencer.seal().await });
-        }
         Ok(Arc::new(ActiveTerm {
             database_id,
             signal: signal.clone(),

@@ -21,7 +21,7 @@ use tokio::time::{sleep, timeout};
 use super::active::{ActiveTerm, START_TIMEOUT_FACTOR, TermOutcome};
 use super::{Gateway, GatewayState, watchdog};
 use crate::engine::EngineError;
-use crate::sequencer::{DiscardedAppends, Rejection, SequencerError};
+use crate::sequencer::{Rejection, SequencerError, encode_discard};
 use crate::term_signal::TermSignal;
 
 /// A standby gets a try between these terms, in case the cause lies in this host.
@@ -39,7 +39,6 @@ pub(super) struct FailureHistory {
     rejection_count: u32,
     crash_count: u32,
     last_rejection: Option<Rejection>,
-    discarded_appends: Vec<DiscardedAppends>,
 }
 
 impl FailureHistory {
@@ -78,8 +77,8 @@ impl FailureHistory {
         self.last_rejection = Some(Rejection { cause, error });
     }
 
-    pub fn list_discarded_appends(&self) -> Vec<DiscardedAppends> {
-        self.discarded_appends.clone()
+    pub fn has_rejected_appends(&self) -> bool {
+        (self.last_rejection.as_ref()).is_some_and(|last| matches!(last.cause, HaltCause::Apply(_)))
     }
 
     fn clear_rejections(&mut self) {
@@ -112,8 +111,8 @@ pub(super) struct HaltedTerm {
     pub halt: Halt,
     /// Set by the first request that ends the halt.
     pub is_resuming: AtomicBool,
-    /// Keeps the empty open segment on healthy nodes.
-    _log_writer: Option<LogWriter>,
+    /// `None` if the log is lost.
+    log_writer: Option<LogWriter>,
 }
 
 impl HaltedTerm {
@@ -165,7 +164,6 @@ impl Gateway {
         let reason = signal.end("the gateway is shutting down");
         tracing::warn!(%epoch, reason = reason.0, "the term has ended");
         if is_resuming && !shutdown.is_cancelled() {
-            // It keeps the lease, because a standby does not know which appends are discarded.
             return TermOutcome::Replaced;
         }
         self.release_lease(database_id, epoch).await;
@@ -225,7 +223,7 @@ impl Gateway {
             signal: signal.clone(),
             halt,
             is_resuming: AtomicBool::new(false),
-            _log_writer: log_writer,
+            log_writer,
         }))
     }
 
@@ -260,11 +258,11 @@ impl Gateway {
         *self.0.halted_term.lock() = None;
     }
 
-    pub(super) fn discard_appends(&self, halt_epoch: Epoch) -> Result<(), GatewayError> {
+    pub(super) async fn discard_appends(&self, halt_epoch: Epoch) -> Result<(), GatewayError> {
         let term = self.get_halted_term();
         let term = term.filter(|term| term.halt.epoch == halt_epoch);
-        let Some((term, HaltCause::Apply(ranges))) =
-            term.as_ref().map(|term| (term, &term.halt.cause))
+        let Some((term, HaltCause::Apply(ranges), Some(log))) =
+            (term.as_ref()).map(|term| (term, &term.halt.cause, &term.log_writer))
         else {
             return Err(GatewayError::Rejected(format!(
                 "the gateway is not halted on an append in epoch {halt_epoch}: repeat the command"
@@ -273,17 +271,17 @@ impl Gateway {
         if term.is_resuming.swap(true, Ordering::Relaxed) {
             return Err(GatewayError::NotActive("the halt is ending".to_owned()));
         }
-        let mut failures = self.0.failures.lock();
-        failures.clear_rejections();
-        // Another rejection halts at once: a standby would start again without these ranges.
-        failures.rejection_count = MAX_REJECTION_COUNT - 1;
-        let discarded = ranges.iter().map(|range| DiscardedAppends {
-            range: range.clone(),
-            end_position: term.halt.end_position,
+        self.0.failures.lock().clear_rejections();
+        let position = log.append(encode_discard(ranges.clone()).into_bytes());
+        let (signal, log) = (term.signal.clone(), log.clone());
+        // The term must end also if the caller disconnects.
+        let commit = tokio::spawn(async move {
+            let result = signal.run(log.wait_durable(position)).await;
+            signal.end("an administrator has discarded the rejected appends");
+            result
         });
-        failures.discarded_appends.extend(discarded);
-        term.signal
-            .end("an administrator has discarded the rejected appends");
+        (commit.await.expect("the task does not panic"))
+            .map_err(|reason| GatewayError::NotActive(reason.0))?;
         Ok(())
     }
 }

@@ -160,7 +160,7 @@ impl Gateway {
                 Ok(gateway.get_halted_term().map(|term| term.halt.clone()))
             })
             .add_route(self, |gateway, request: DiscardAppends| async move {
-                gateway.discard_appends(request.halt_epoch)
+                gateway.discard_appends(request.halt_epoch).await
             });
         router
     }

@@ -42,6 +42,10 @@ impl SequencerRecord {
         decode_body(&self.0)
     }
 
+    pub(crate) fn into_bytes(self) -> Bytes {
+        self.0
+    }
+
     /// The size of the record in the log.
     pub fn encoded_bytes(&self) -> usize {
         self.0.len()

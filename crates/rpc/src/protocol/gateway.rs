@@ -101,7 +101,7 @@ impl AppendRange {
 pub enum HaltCause {
     /// The engine cannot open, or cannot seal, the files that the log describes.
     Replay,
-    /// The engine cannot apply these appends, which share one transaction.
+    /// The engine cannot apply these appends.
     Apply(Vec<AppendRange>),
     /// Acknowledged records may be on no storage node.
     LostLog,
