@@ -49,6 +49,8 @@ Wrong guesses:
   appends that the administrator was about to load again. The halted term now writes the decision to the log, as a `Discard` record.
 - A rejection named every table of the failed transaction, so `recover` dropped the appends of healthy tables. Retrying each table in the same term does not help, because an
   internal error invalidates the engine. The term after a rejection applies the recovered appends one table at a time instead.
+- An engine that was killed while it opened the files counted as a rejection. Killing each new engine within 150 ms halted a healthy database for good after six kills.
+  Such an exit now counts as a crash, and a halt that rests only on crashes tries another term after `--stall-timeout`, doubling each time.
 
 ## Data of 0.1.0
 

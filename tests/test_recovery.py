@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import shutil
 
 import adbc_driver_manager
 import pyarrow as pa
@@ -9,6 +10,7 @@ import pytest
 
 from harness import Cluster, wait_until
 from harness.membership import remove_node, start_storage_node
+from harness.tools import get_binary_path
 from tests.conftest import running_clusters
 from tests.format_fixture import extract_archive
 from tests.halted_fixture import HALTED_DIRECTORY, HEALTHY_TABLES
@@ -124,6 +126,23 @@ def test_restore_of_a_halted_database_saves_the_unsealed_writes(tmp_path):
         [path] = tmp_path.glob("*.json")
         assert [append["row_count"] for append in json.loads(path.read_text())["appends"]] == [2, 1]
         assert cluster.execute("FROM events") == [(1,)]
+
+
+def test_halt_after_engine_exits_ends_without_recover(start_cluster, tmp_path):
+    cluster = start_cluster(mounts=0)
+    write_unsealed_row(cluster)
+    stop_gateways(cluster)
+    engine_path = tmp_path / "pagelayer-engine"
+    engine_path.write_text("#!/bin/sh\nkill -KILL $$\n")
+    engine_path.chmod(0o755)
+    cluster.get_process("gateway-0")["command"][0] = shutil.copy(get_binary_path(), tmp_path)
+    cluster.restart_process("gateway-0")
+    wait_until(lambda: "replay_rejected" in get_problems(cluster), "the gateway halts", 120)
+
+    engine_path.unlink()
+    engine_path.symlink_to(get_binary_path().with_name(engine_path.name))
+    wait_until(lambda: cluster.run_cli("seal", check=False).returncode == 0, "seals resume", 120)
+    assert cluster.execute("FROM events") == [(1,), (2,)]
 
 
 def test_disks_are_replaced_in_turn_without_a_gateway(cluster):

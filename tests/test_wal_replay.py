@@ -59,7 +59,6 @@ def generate_statement(generator):
             f"ALTER VIEW {view} RENAME TO v{1 - number % 2}",
             f"DROP VIEW IF EXISTS {view} CASCADE",
             f"COMMENT ON VIEW {view} IS '{number}'",
-            f"COMMENT ON COLUMN {view}.a IS '{number}'",
             f"CREATE SCHEMA IF NOT EXISTS s{number % 3}",
             f"ANALYZE {table}",
         ]

@@ -32,12 +32,28 @@ pub fn replays_exactly(connection: &Connection, plan: &Value) -> EngineResult<bo
             "ALTER_TABLE" => is_listed_table_change(info),
             "ALTER_VIEW" => info["alter_view_type"] == "RENAME_VIEW",
             "SET_COMMENT" => is_relation("entry_catalog_type"),
-            "SET_COLUMN_COMMENT" => is_relation("catalog_entry_type"),
+            // A replay knows only the columns that a view had when it was last stored.
+            "SET_COLUMN_COMMENT" => info["catalog_entry_type"] == "TABLE_ENTRY",
             _ => false,
         },
         _ => false,
     };
-    Ok(is_listed && !has_dependencies(connection, &path)?)
+    Ok(is_listed
+        && !has_dependencies(connection, &path)?
+        && !(plan["type"] == "LOGICAL_ALTER" && may_call_functions(connection, &path)?))
+}
+
+/// Whether the table at `path` has a generated column, a check, or a default that is not a literal.
+/// The replay of an `ALTER` binds them again, without the session's variables and temporary macros.
+fn may_call_functions(connection: &Connection, path: &[&str]) -> EngineResult<bool> {
+    let sql = "SELECT 1 FROM (
+            SELECT database_name, schema_name, table_name FROM system.main.duckdb_columns()
+                WHERE is_generated OR system.main.contains(column_default, '(') UNION ALL
+            SELECT database_name, schema_name, table_name FROM system.main.duckdb_constraints()
+                WHERE constraint_type = 'CHECK'
+        ) WHERE database_name = $1 AND system.main.lower(schema_name) = system.main.lower($2)
+            AND system.main.lower(table_name) = system.main.lower($3)";
+    Ok(path.len() == 3 && !connection.query_text(sql, path)?.is_empty())
 }
 
 /// None of these evaluates an expression.

@@ -26,6 +26,19 @@ pub use process::ProcessLauncher;
 
 use crate::sequencer::Grant;
 
+/// The start of the error of an engine that has been spawned and has not opened its database.
+pub(crate) const OPEN_FAILED: &str = "the engine cannot open the database";
+
+/// Whether a failed engine has reported its own error, as opposed to being killed or stalled.
+pub(crate) async fn has_reported_failure(engine: &dyn Engine) -> bool {
+    const TIMEOUT: std::time::Duration = std::time::Duration::from_millis(500);
+    let check = async {
+        engine.ping().await.is_ok()
+            || (engine.wait_for_exit().await.message).ends_with("(exit status: 1)")
+    };
+    tokio::time::timeout(TIMEOUT, check).await.unwrap_or(false)
+}
+
 /// The operator's settings for the engine.
 #[derive(Clone, Debug, Default, clap::Args)]
 pub struct EngineOptions {

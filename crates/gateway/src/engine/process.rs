@@ -173,16 +173,16 @@ impl EngineLauncher for ProcessLauncher {
         if files.is_read_only {
             process.lower_priority();
         }
-        if let Err(error) = process.open_connection().await?.call(request, &[]).await {
+        let open = async { process.open_connection().await?.call(request, &[]).await };
+        if let Err(error) = open.await {
             // A read-only engine runs one long query, whose runner makes a fatal error retryable.
-            let kind = match files.is_read_only && error.is_fatal() {
-                true => error.kind,
+            let is_fatal =
+                error.is_fatal() && (files.is_read_only || !has_reported_failure(&process).await);
+            let kind = match is_fatal {
+                true => EngineErrorKind::Fatal,
                 false => EngineErrorKind::Invalid,
             };
-            return Err(EngineError::new(
-                kind,
-                format!("the engine cannot open the database: {error}"),
-            ));
+            return Err(EngineError::new(kind, format!("{OPEN_FAILED}: {error}")));
         }
         Ok(Arc::new(process))
     }

@@ -15,7 +15,8 @@ use crate::engine::{EngineConnection, TableReference, quote_string};
 /// After this wait for running statements, a counter is logged by skipping a value instead.
 const EXCLUSION_TIMEOUT: Duration = Duration::from_millis(100);
 
-/// A sequence's qualified name, and its `CREATE` statement, which starts at its counter.
+/// A sequence's qualified name, and its object id followed by its `CREATE` statement, which starts at
+/// its counter. The id distinguishes a sequence from a dropped one that had the same counter.
 type Counter = (String, String);
 
 pub struct Sequences {
@@ -71,7 +72,7 @@ fn parse_counter(sql: &str) -> Option<i64> {
 }
 
 async fn read_counters(connection: &mut dyn EngineConnection) -> Result<BTreeSet<Counter>> {
-    let sql = "SELECT database_name, schema_name, sequence_name, sql FROM system.main.duckdb_sequences() WHERE NOT temporary";
+    let sql = "SELECT database_name, schema_name, sequence_name, system.main.concat(sequence_oid, ' ', sql) FROM system.main.duckdb_sequences() WHERE NOT temporary";
     let mut counters = BTreeSet::new();
     for batch in connection.execute_trusted(sql, None).await? {
         counters.extend((0..batch.num_rows()).map(|row| {

@@ -5,6 +5,7 @@
 //!
 //! Invariants:
 //! - An outage of other nodes is no rejection.
+//! - A killed engine proves no rejection, so a halt that rests on kills ends after a delay.
 //! - A halted term has fenced the log, so no write is acknowledged beyond its `end_position`.
 //! - No record is left out unless an operator has asked for it under the halted term's epoch.
 
@@ -20,7 +21,7 @@ use tokio::time::{sleep, timeout};
 
 use super::active::{ActiveTerm, START_TIMEOUT_FACTOR, TermOutcome};
 use super::{Gateway, GatewayState, watchdog};
-use crate::engine::EngineError;
+use crate::engine::{EngineError, OPEN_FAILED, has_reported_failure};
 use crate::sequencer::{Rejection, SequencerError, encode_discard};
 use crate::term_signal::TermSignal;
 
@@ -28,7 +29,6 @@ use crate::term_signal::TermSignal;
 const MAX_REJECTION_COUNT: u32 = 3;
 /// An engine that exits may have been killed from outside, so it gets more terms.
 const MAX_CRASH_COUNT: u32 = 10;
-const PING_TIMEOUT: Duration = Duration::from_millis(500);
 const LOG_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 
 /// What this gateway's terms have found at one recovery point. Progress erases it.
@@ -38,6 +38,8 @@ pub(super) struct FailureHistory {
     recovery_point: (u64, RecoveryPoint),
     rejection_count: u32,
     crash_count: u32,
+    /// The halts that have ended after their delay.
+    retry_count: u32,
     last_rejection: Option<Rejection>,
 }
 
@@ -70,6 +72,11 @@ impl FailureHistory {
         {
             self.rejection_count += 1;
             HaltCause::Replay
+        } else if (error.downcast_ref::<EngineError>())
+            .is_some_and(|error| error.message.starts_with(OPEN_FAILED))
+        {
+            self.crash_count += 1;
+            HaltCause::Replay
         } else {
             return;
         };
@@ -79,6 +86,17 @@ impl FailureHistory {
 
     pub fn has_rejected_appends(&self) -> bool {
         (self.last_rejection.as_ref()).is_some_and(|last| matches!(last.cause, HaltCause::Apply(_)))
+    }
+
+    /// Doubles each time, so that `recover` gets enough time under one epoch.
+    fn get_retry_delay(&self, stall_timeout: Duration) -> Option<Duration> {
+        (self.rejection_count < MAX_REJECTION_COUNT)
+            .then(|| stall_timeout.saturating_mul(2_u32.saturating_pow(self.retry_count)))
+    }
+
+    fn allow_retry(&mut self) {
+        self.crash_count = MAX_CRASH_COUNT - 1;
+        self.retry_count += 1;
     }
 
     fn clear_rejections(&mut self) {
@@ -133,9 +151,9 @@ impl Gateway {
         else {
             return;
         };
-        let is_alive = matches!(timeout(PING_TIMEOUT, term.engine.ping()).await, Ok(Ok(())));
+        let is_reported = has_reported_failure(&*term.engine).await;
         let mut failures = self.0.failures.lock();
-        failures.rejection_count += u32::from(is_alive);
+        failures.rejection_count += u32::from(is_reported);
         failures.crash_count += 1;
         failures.last_rejection = Some(rejection);
     }
@@ -236,9 +254,9 @@ impl Gateway {
         let message = term.describe_refusal();
         self.0.state.send_replace(GatewayState::Halted { message });
         halted_gauge.set(1);
-        let watch_log = async {
+        let watch_cause = async {
             if term.halt.cause != HaltCause::LostLog {
-                return std::future::pending().await;
+                return self.wait_for_retry(term).await;
             }
             // An old disk may return, and repair may join the readable parts of damaged replicas.
             while term.is_resuming.load(Ordering::Relaxed)
@@ -251,11 +269,25 @@ impl Gateway {
         };
         let shutdown = &cluster.context().shutdown;
         shutdown
-            .run_until_cancelled(term.signal.run(watch_log))
+            .run_until_cancelled(term.signal.run(watch_cause))
             .await;
         halted_gauge.set(0);
         self.0.state.send_replace(GatewayState::Starting);
         *self.0.halted_term.lock() = None;
+    }
+
+    /// Returns only with the reason to end the halted term.
+    async fn wait_for_retry(&self, term: &HaltedTerm) -> Result<(), &'static str> {
+        let stall_timeout = self.0.context.term_options.stall_timeout;
+        let delay = self.0.failures.lock().get_retry_delay(stall_timeout);
+        if let Some(delay) = delay {
+            sleep(delay).await;
+            if !term.is_resuming.swap(true, Ordering::Relaxed) {
+                self.0.failures.lock().allow_retry();
+                return Err("the engine's exits may have had an external cause");
+            }
+        }
+        std::future::pending().await
     }
 
     pub(super) async fn discard_appends(&self, halt_epoch: Epoch) -> Result<(), GatewayError> {

@@ -276,7 +276,8 @@ impl Gateway {
     }
 
     fn get_halted_term(&self) -> Option<Arc<HaltedTerm>> {
-        self.0.halted_term.lock().clone()
+        let term = self.0.halted_term.lock().clone();
+        term.filter(|term| term.signal.check_active().is_ok())
     }
 
     fn get_active_term(&self) -> Result<Arc<ActiveTerm>, GatewayError> {
