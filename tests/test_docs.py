@@ -144,8 +144,6 @@ class ExampleRunner:
         self.cluster.run_cli("init", "--output-dir", "config", "--server-hosts", "node-0")
         pyarrow.parquet.write_table(frame, "exports/events.parquet")
         pyarrow.csv.write_csv(frame, "today.csv")
-        with duckdb.connect("warehouse.duckdb", config={"threads": 1}) as connection:
-            connection.from_arrow(frame).create("events")
 
     def create_tables(self, page):
         self.cluster.ingest("events", self.namespace["frame"])
