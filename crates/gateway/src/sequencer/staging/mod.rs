@@ -364,6 +364,7 @@ impl StagedLoad<'_> {
     /// Takes the target's barrier, and applies its pending appends.
     async fn begin_transaction(&mut self, lease: &mut ConnectionLease) -> Result<Transaction> {
         let footprint = Footprint {
+            read: self.target.read_tables.clone(),
             barrier: self.tables.clone(),
             swapped: self.tables.clone(),
             changes_catalog: true,

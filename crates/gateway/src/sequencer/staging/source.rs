@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use crate::engine::{QueryTarget, StatementKind, TableName};
+use crate::sequencer::footprint::TableSet;
 use crate::sequencer::long_query::LongQuery;
 use crate::sequencer::operation::{Load, Operation};
 use crate::sequencer::protected::read_integers;
@@ -28,6 +29,8 @@ pub(super) struct Target {
     pub table: TableName,
     /// The write without its rows, if it creates the table.
     pub creation: Option<Operation>,
+    /// What `creation` reads, such as the result of a long query.
+    pub read_tables: TableSet,
     pub replaces_table: bool,
 }
 
@@ -131,6 +134,10 @@ impl<'a> StagingSource<'a> {
         Ok(Some(Target {
             table: table.clone(),
             creation: creates_table.then_some(operation),
+            read_tables: match creates_table {
+                true => plan.footprint.read,
+                false => TableSet::default(),
+            },
             replaces_table,
         }))
     }
