@@ -75,3 +75,12 @@ failed; with them 0 of 1,500.
 
 A statement is planned again if the catalog changed between its plan and its snapshot, and is retried if it then
 uses more tables. A retried script first gets its settings and variables back, since a rollback keeps a `USE`.
+
+## Kinds that left the list
+
+Hand-written cases with a failover before the seal found two listed kinds whose replay halted the gateway. The generator had no session state, and never
+commented on a column that a view gained later.
+
+- A comment on a view's column. The replay knows only the columns that the view had when it was last stored.
+- An `ALTER` of a table with a generated column, a check or a default that calls a function. The replay binds these without the session's variables and temporary
+  macros. Unlisting only generated columns was a wrong guess: `DROP COLUMN` also failed on a table with a check and a default.
