@@ -1,6 +1,8 @@
 """Where `pagelayer.connect` differs from DuckDB: refusals, failovers and visibility."""
 
 import contextlib
+import socket
+import ssl
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
@@ -8,9 +10,10 @@ import duckdb
 import pagelayer
 import pandas as pd
 import pytest
+from pagelayer import discovery
 
 from harness import wait_until
-from tests.clients.support import connect, fail_over
+from tests.clients.support import LOCAL_CONFIG, connect, fail_over
 
 
 @pytest.mark.parametrize(
@@ -48,6 +51,53 @@ def test_wrong_configuration_is_named(shared_cluster, tmp_path):
         path.write_text(text.replace(f'"{value}"', '"wrong"'))
         with pytest.raises(duckdb.ConnectionException, match=reason):
             pagelayer.connect(path)
+
+
+@pytest.mark.parametrize(
+    "call", ["table('missing')", "execute('PREPARE p AS SELECT 1')"], ids=range(2)
+)
+def test_commit_reports_a_rollback_that_duckdb_would_not_do(shared_cluster, table_name, call):
+    with connect(shared_cluster) as connection:
+        connection.execute(f"BEGIN; CREATE TABLE {table_name} (id INTEGER)")
+        with pytest.raises(duckdb.Error):
+            eval(f"connection.{call}")
+        with pytest.raises(duckdb.TransactionException, match="earlier error"):
+            connection.commit()
+
+
+def test_discovery_uses_tls_except_on_loopback(shared_cluster, tmp_path, monkeypatch):
+    shared_cluster.run_cli("init", "--output-dir", tmp_path / "tls", "--server-hosts", "localhost")
+    path = tmp_path / "writer.toml"
+    path.write_text(
+        shared_cluster.get_writer_config().read_text() + '[tls]\nca_file = "tls/ca.pem"'
+    )
+    with pagelayer.connect(path, config=LOCAL_CONFIG) as connection:
+        assert connection.execute("SELECT 1").fetchall() == [(1,)]
+
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    context.load_cert_chain(tmp_path / "tls/server.pem", tmp_path / "tls/server.key")
+    monkeypatch.setattr(discovery, "is_loopback", lambda _: False)
+    config = discovery.load_config(path)
+    with socket.create_server(("127.0.0.1", 0)) as server, ThreadPoolExecutor() as pool:
+        server.settimeout(60)
+        address = f"localhost:{server.getsockname()[1]}"
+        pool.submit(discovery.call_list_gateways, config, address)
+        with context.wrap_socket(server.accept()[0], server_side=True) as stream:
+            assert config.cluster_id.encode() in stream.recv(4096)
+
+
+def test_limited_token_writes_and_waits_for_readers(start_cluster, tmp_path):
+    cluster, path = start_cluster(seal_interval="1s"), tmp_path / "limited.toml"
+    cluster.execute("CREATE TABLE items (id BIGINT)", "CREATE TABLE secrets (id BIGINT)")
+    options = ["--role", "writer", "--allow", "main.items", "--output", path]
+    cluster.run_cli("token", "create", "limited", *options)
+    with pagelayer.connect(path, config=LOCAL_CONFIG) as connection:
+        connection.register("frame", pd.DataFrame({"id": [1]}))
+        connection.execute("INSERT INTO items FROM frame")
+        connection.execute("BEGIN; UPDATE items SET id = 2 FROM frame; COMMIT")
+        with pytest.raises(duckdb.PermissionException):
+            connection.execute("INSERT INTO secrets FROM frame")
+        assert cluster.query("FROM items", connection.wait_for_readers()) == [(2,)]
 
 
 def test_partitioned_table_is_listed_as_one_table(shared_cluster, table_name):

@@ -92,6 +92,13 @@ def create_connection_error(message: str) -> duckdb.Error:
     return duckdb.ConnectionException(f"Connection Error: {message}")
 
 
+def is_loopback(host: str) -> bool:
+    """Servers use TLS on every other address."""
+    with contextlib.suppress(ValueError):
+        return ipaddress.ip_address(host).is_loopback
+    return host == "localhost"
+
+
 def create_tls_context(config: ClusterConfig) -> ssl.SSLContext:
     context = ssl.create_default_context(cafile=config.ca_file)
     # Python 3.13 would require extensions that the servers' own verifier does not.
@@ -106,11 +113,11 @@ def call_list_gateways(config: ClusterConfig, address: str) -> io.BytesIO:
         stream = stack.enter_context(
             socket.create_connection((host, int(port)), CALL_TIMEOUT_SECONDS)
         )
-        if config.ca_file is not None:
+        if not is_loopback(host):
+            if config.ca_file is None:
+                raise create_connection_error(f"{address} is not on loopback: set tls.ca_file")
             context = create_tls_context(config)
             stream = stack.enter_context(context.wrap_socket(stream, server_hostname=host))
-        elif not ipaddress.ip_address(stream.getpeername()[0]).is_loopback:
-            raise create_connection_error(f"{address} is not on loopback: set tls.ca_file")
         replies = stack.enter_context(stream.makefile("rb"))
 
         def exchange_frames(header: bytes, body: bytes) -> tuple[io.BytesIO, io.BytesIO]:

@@ -12,7 +12,8 @@ TABLES_QUERY = f"""(
         if({IS_PARTITIONED.format("table_catalog", "table_schema", "table_name")},
            'BASE TABLE', table_type) AS table_type)
     FROM system.information_schema.tables
-    WHERE {IS_VISIBLE.format("table_schema", "table_name")})"""
+    WHERE {IS_VISIBLE.format("table_schema", "table_name")}
+        AND NOT (table_catalog = 'temp' AND starts_with(table_name, 'pagelayer_upload_')))"""
 VIEWS_QUERY = f"""(
     FROM system.information_schema.views
     WHERE NOT {IS_PARTITIONED.format("table_catalog", "table_schema", "table_name")})"""

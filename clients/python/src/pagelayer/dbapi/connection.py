@@ -19,9 +19,8 @@ from pagelayer.dbapi.local import LocalInstance, check_setting_is_local
 from pagelayer.dbapi.relation import Relation, quote_table_name
 from pagelayer.dbapi.request import Request, convert_parameters, create_request
 from pagelayer.dbapi.results import Result
-from pagelayer.dbapi.router import Router
+from pagelayer.dbapi.router import REFUSAL_ERRORS, Router
 from pagelayer.dbapi.session import Phase, Session
-from pagelayer.dbapi.syntax import WRITE_WORDS
 from pagelayer.dbapi.visibility import wait_for_snapshot
 from pagelayer.discovery import ClusterConfig, Gateway, list_gateways, load_config
 
@@ -145,10 +144,12 @@ class Connection:
     def sql(self, query: str, *, alias: str = "", params: Any = None) -> Relation | None:
         """A query gives a relation that runs when it is read. Any other statement runs now."""
         frame = sys._getframe(1)
-        with self._guard_call() as executor:
+        with self._guard_call(checks_session=False) as executor:
             statement = self._run_leading_statements(query, frame)
             if statement is None:
                 return None
+            if statement.type != StatementType.TRANSACTION:
+                self._session.check_usable()
             request = create_request(statement, params)
             syntax = self._instance.analyze(request.sql)
             is_query = statement.type == StatementType.SELECT and not syntax.has_nested_write
@@ -160,10 +161,6 @@ class Connection:
                 relation = Relation.from_local(self, rows.materialize())
             else:
                 result = executor.run_statement(statement.type, request, frame)
-                has_rows = syntax.verb in ("pragma", "select", "from", *WRITE_WORDS)
-                if not (has_rows or result.rowcount >= 0):
-                    result.fetchall()
-                    return None
                 relation = Relation.from_local(self, self._router.convert_to_relation(result))
         return relation.set_alias(alias) if alias else relation
 
@@ -272,7 +269,7 @@ class Connection:
 
     def _execute(self, query: Any, parameters: Any, frame: types.FrameType) -> Self:
         self._discard_result()
-        with self._guard_call(checks_session=False) as executor:
+        with self._guard_call(checks_session=False, is_execute=True) as executor:
             if statement := self._run_leading_statements(query, frame):
                 request = create_request(statement, parameters)
                 self._result = executor.run_statement(statement.type, request, frame)
@@ -302,8 +299,10 @@ class Connection:
             raise duckdb.ConnectionException("Connection Error: Connection already closed!")
 
     @contextlib.contextmanager
-    def _guard_call(self, checks_session: bool = True) -> Iterator[Executor]:
-        """As in DuckDB, any failed statement fails its transaction."""
+    def _guard_call(
+        self, checks_session: bool = True, is_execute: bool = False
+    ) -> Iterator[Executor]:
+        """Any error fails the open transaction."""
         self._check_open()
         if checks_session:
             self._session.check_usable()
@@ -312,8 +311,9 @@ class Connection:
             yield self._executor
         except duckdb.ResourceInUseException:
             raise
-        except BaseException:
-            self._executor.fail_transaction()
+        except BaseException as error:
+            # In DuckDB, a call that only binds, such as `table`, leaves the transaction usable.
+            self._executor.fail_transaction(is_execute and isinstance(error, REFUSAL_ERRORS))
             raise
 
 

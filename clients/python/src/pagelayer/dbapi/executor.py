@@ -125,8 +125,8 @@ class Executor:
                 raise
             return None
 
-    def fail_transaction(self) -> None:
-        self.session.fail_transaction()
+    def fail_transaction(self, would_fail_in_duckdb: bool) -> None:
+        self.session.fail_transaction(would_fail_in_duckdb)
         self._end_local_transaction("ROLLBACK")
 
     def _has_table(self, path: Sequence[str]) -> bool:

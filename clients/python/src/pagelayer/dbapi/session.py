@@ -50,7 +50,10 @@ class Phase(enum.Enum):
     # After BEGIN. The gateway learns of it with the first statement.
     PENDING = enum.auto()
     OPEN = enum.auto()
+    # As in DuckDB, COMMIT then rolls back without an error.
     FAILED = enum.auto()
+    # After an error that DuckDB's transaction would have survived. COMMIT raises an error.
+    ABORTED = enum.auto()
 
 
 @dataclass(frozen=True)
@@ -124,16 +127,18 @@ class Session(Writer):
     def check_usable(self) -> None:
         if self._session_loss_cause is not None:
             raise convert_error(SessionLostError(self._session_loss_cause))
-        if self.phase is Phase.FAILED:
+        if self.phase in (Phase.FAILED, Phase.ABORTED):
             raise create_transaction_error("Current transaction is aborted (please ROLLBACK)")
 
-    def fail_transaction(self) -> None:
-        if self.phase is not Phase.AUTOCOMMIT:
+    def fail_transaction(self, would_fail_in_duckdb: bool) -> None:
+        if self.phase in (Phase.PENDING, Phase.OPEN):
             self.rollback()
-            self.phase = Phase.FAILED
+            self.phase = Phase.FAILED if would_fail_in_duckdb else Phase.ABORTED
 
     def commit(self) -> None:
         phase, self.phase = self.phase, Phase.AUTOCOMMIT
+        if phase is Phase.ABORTED:
+            raise create_transaction_error("the transaction was rolled back by an earlier error")
         if phase is not Phase.OPEN:
             return
         assert self._connection is not None

@@ -128,7 +128,9 @@ def read_target(syntax: Syntax, verb_index: int) -> None:
         while tokens.get_word(end) == "conflict" and tokens.get_word(end - 1) != "on":
             end = tokens.find_word(end + 1, "returning", "conflict")
         end -= tokens.get_word(end) == "conflict"
-        syntax.source = (index, end) if tokens.get_word(index) in QUERY_WORDS else None
+        # The target's columns give VALUES their types and defaults.
+        is_query = tokens.get_word(index) in set(QUERY_WORDS) - {"values"}
+        syntax.source = (index, end) if is_query else None
 
 
 def convert_to_query(syntax: Syntax, verb_index: int) -> bytearray | None:
@@ -199,6 +201,9 @@ def collect_names(syntax: Syntax, node: Any, cte_names: frozenset[str], offset: 
         skipped_keys |= {"table", "table_ref"}
     elif name := node.get("function_name") or node.get("type_name"):
         syntax.names.add(name.lower())
+    elif node_type == "COLLATE":
+        # Arrow has no collations. No function has this name, so the gateway evaluates it.
+        syntax.names.add("collate")
     elif node_type == "COLUMN_REF":
         syntax.names |= {node["column_names"][0].lower()} & SESSION_FUNCTIONS
     for key, child in node.items():

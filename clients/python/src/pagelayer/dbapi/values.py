@@ -60,12 +60,8 @@ def get_transfer_type(column_type: DuckDBPyType) -> str:
     if types == [str(child) for _, child in children]:
         return str(column_type)
     if column_type.id == "struct":
-        return format_struct([name for name, _ in children], types)
+        return f"STRUCT({format_columns([name for name, _ in children], types)})"
     return f"{types[0]}[]" if column_type.id == "list" else f"MAP({types[0]}, {types[1]})"
-
-
-def format_struct(names: Sequence[str], types: Sequence[str]) -> str:
-    return f"STRUCT({format_columns(names, types)})"
 
 
 def format_columns(names: Sequence[str], types: Sequence[str]) -> str:
@@ -88,15 +84,18 @@ def restore_type(imported_type: DuckDBPyType, field: pa.Field, array: pa.Array) 
         return str(type_name.decode())
     if pa.types.is_dictionary(field.type) and len(array.dictionary):
         return f"ENUM({', '.join(map(quote_literal, array.dictionary.to_pylist()))})"
-    if imported_type.id not in ("list", "array", "map", "struct"):
+    if imported_type.id not in ("list", "array", "map", "struct", "union"):
         return str(imported_type)
     children: list[Any] = imported_type.children
-    if imported_type.id == "struct":
+    if imported_type.id in ("struct", "union"):
+        # A union's first child is its tag.
+        members = children[imported_type.id == "union" :]
         types = [
             restore_type(child, field.type.field(index), array.field(index))
-            for index, (_, child) in enumerate(children)
+            for index, (_, child) in enumerate(members)
         ]
-        return format_struct([name for name, _ in children], types)
+        columns = format_columns([name for name, _ in members], types)
+        return f"{imported_type.id.upper()}({columns})" if members else str(imported_type)
     if imported_type.id == "map":
         key_type = restore_type(children[0][1], field.type.key_field, array.keys)
         return (
