@@ -95,6 +95,7 @@ def test_limited_token_writes_and_waits_for_readers(start_cluster, tmp_path):
         connection.register("frame", pd.DataFrame({"id": [1]}))
         connection.execute("INSERT INTO items FROM frame")
         connection.execute("BEGIN; UPDATE items SET id = 2 FROM frame; COMMIT")
+        assert connection.table("items").filter("id > 1").fetchall() == [(2,)]
         with pytest.raises(duckdb.PermissionException):
             connection.execute("INSERT INTO secrets FROM frame")
         assert cluster.query("FROM items", connection.wait_for_readers()) == [(2,)]

@@ -234,9 +234,17 @@ class Executor:
 
     def describe_query(self, request: Request) -> tuple[list[str], list[str]]:
         """Returns the names and the types of the query's columns."""
-        result = self.router.run(request.replace_sql(f"DESCRIBE {request.sql}"), is_described=True)
-        rows = result.fetchall()
-        return [row[0] for row in rows], [row[1] for row in rows]
+        # DESCRIBE is exact, but a limited token may not run it, and a refusal fails a transaction.
+        if self.session.phase is Phase.AUTOCOMMIT:
+            with contextlib.suppress(duckdb.PermissionException):
+                statement = request.replace_sql(f"DESCRIBE {request.sql}")
+                rows = self.router.run(statement, is_described=True).fetchall()
+                return [row[0] for row in rows], [row[1] for row in rows]
+        query = self.instance.analyze(request.sql).tokens.get_text(0)
+        result = self.router.run(request.replace_sql(f"FROM ({query}) LIMIT 0"), is_described=True)
+        columns = result.description
+        result.fetchall()
+        return [column[0] for column in columns], [str(column[1]) for column in columns]
 
     def _define_view(self, request: Request, original: Syntax) -> Result:
         """A temporary view over local data is kept here, and expanded where it is used."""

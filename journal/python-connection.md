@@ -1,0 +1,60 @@
+# A DuckDB connection on the gateway
+
+## Problem
+
+Readers moved by changing a path, but each ingest job needed a rewrite: jobs name files and DataFrames in SQL, and keep transactions
+open across calls. dbt did not run.
+
+## Where a statement runs
+
+| Option | Result |
+| --- | --- |
+| Send it to the gateway, and run it locally after an error | Rejected: any error fails a transaction |
+| Mirror the gateway's catalog locally, and bind there | Not built: the mirror is stale after any other client's DDL |
+| `get_table_names` | It binds, fails on a missing target, omits files, and gives no positions |
+| **`json_serialize_sql`, and the gateway's binder for names that could be both** | Chosen |
+
+DuckDB serializes only queries. INSERT, UPDATE and DELETE parse as the body of a CTE. MERGE, CREATE AS, CALL and a PIVOT without an IN list do not,
+so their other tokens are overwritten with spaces, which keeps every offset. A subquery in a WHEN clause of MERGE is therefore not seen, and fails on the gateway if it reads local data.
+
+Relations are DuckDB's own, built over an empty placeholder query. `sql_query()` gives their SQL, in which the placeholder is replaced. That avoids both a second
+implementation of about 100 methods and DuckDB's private binding calls.
+
+## Types
+
+Arrow alone cannot tell HUGEINT from DECIMAL(38, 0), or UUID from VARCHAR. A DESCRIBE for each result with a string column would double the round trips and
+does not cover RETURNING, so the gateway names these types in field metadata. Uploads send them as text and cast them back, because
+`arrow_lossless_conversion` would also change the user's own Arrow results.
+
+## Sessions
+
+An upload is a temporary table, which gives a session state, and a session with state cannot fail over. So the client tracks whether the *user* created state, repeats
+uploads and the time zone in a new session, and closes a session that held only uploads. A plain `INSERT ... SELECT` of local rows is a bulk ingest instead, so it takes the append path.
+
+ADBC cannot repeat a failed commit, and an empty commit with the same key succeeds whether or not the key is known. The client sends a different, empty write with that key:
+a refusal proves that the commit took effect, and success takes the key.
+
+## dbt
+
+`modify_cursor` lets a plugin replace each cursor, so nothing is patched. dbt derives the database's name from `path`, hence the placeholder attachment.
+`disable_transactions`, which a prototype needed, is not used: a seal between dbt's two renames would publish a snapshot without the table.
+
+## Wrong guesses
+
+- A failed statement fails DuckDB's transaction, but a failed `table()` or `sql()` does not. COMMIT after it rolled back silently, as DuckDB does after a failed
+  statement, and so lost writes that DuckDB would have kept. It now raises an error.
+- Evaluating a local source query whole dropped its COLLATE, and took the defaults from `VALUES (..., DEFAULT)`.
+- TLS depends on the address, not on `tls.ca_file`.
+- ADBC reports "transactions not supported" when no gateway answered while it connected. Only the test that kills gateways under load found it.
+
+## Speed
+
+`python -m bench.connect`, on a 32-core VM at a load average of about 50, so only ratios mean much.
+
+Skipping ADBC's prepare and close was expected to pay for the analysis. It did not: a query with a literal took 20.4 ms against ADBC's 16.1 at the median, and one with dates and
+decimals 26.4 against 18.2. Serializing a parse tree took 2.5 ms, and converting a result through DuckDB 4.8 ms. Statements that differ only in constants
+now share a tree, and pyarrow converts the types for which it agrees with DuckDB. docs/benchmarks.md has the result.
+
+A load of 5 million Parquet rows takes three times DuckDB's time: 1.3 to 2.1 s to read and spool it, and then the upload and the insert. Overlapping the spool with the
+upload would give about 2x. It is not built, because the ingest's timeout needs the size in advance, and a read error must never end the stream cleanly.
+The reader's peak memory was 0.7 to 1.0 GB for 5 million rows and 0.6 to 0.9 GB for 15 million, under varied read-ahead and memory settings; 0.2 GB of it is the imports.
