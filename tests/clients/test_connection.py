@@ -5,11 +5,13 @@ import socket
 import ssl
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from unittest.mock import Mock
 
 import duckdb
 import pagelayer
 import pandas as pd
 import pytest
+from adbc_driver_manager import OperationalError
 from pagelayer import discovery
 
 from harness import wait_until
@@ -98,7 +100,10 @@ def test_limited_token_writes_and_waits_for_readers(start_cluster, tmp_path):
         assert connection.table("items").filter("id > 1").fetchall() == [(2,)]
         with pytest.raises(duckdb.PermissionException):
             connection.execute("INSERT INTO secrets FROM frame")
-        assert cluster.query("FROM items", connection.wait_for_readers()) == [(2,)]
+        with connection.cursor() as cursor:
+            cursor.execute("BEGIN; INSERT INTO items VALUES (3)")
+            assert cluster.query("FROM items", connection.wait_for_readers()) == [(2,)]
+            cursor.commit()
 
 
 def test_partitioned_table_is_listed_as_one_table(shared_cluster, table_name):
@@ -148,6 +153,21 @@ def test_failover_ends_transactions_and_state_but_nothing_else(start_cluster):
             (3,),
             (9,),
         ]
+
+
+def test_commit_whose_reply_is_lost_finds_its_outcome(shared_cluster, table_name, monkeypatch):
+    with connect(shared_cluster) as connection:
+        connection.execute(f"BEGIN; CREATE TABLE {table_name} AS SELECT 1 AS id")
+        driver_connection = connection._session._connection
+        handle = driver_connection.adbc_connection
+
+        def commit_and_fail(is_enabled):
+            handle.set_autocommit(is_enabled)
+            raise OperationalError("no reply (Unavailable; EndTransaction)", status_code=10)
+
+        stub = Mock(wraps=handle, set_autocommit=commit_and_fail)
+        monkeypatch.setattr(driver_connection, "_conn", stub)
+        assert connection.commit().execute(f"FROM {table_name}").fetchall() == [(1,)]
 
 
 def test_writes_take_effect_once_while_gateways_are_killed(cluster):

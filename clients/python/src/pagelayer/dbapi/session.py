@@ -16,6 +16,7 @@ from typing import TypeVar
 import adbc_driver_flightsql.dbapi as flight_sql
 import duckdb
 import pyarrow as pa
+from adbc_driver_manager import AdbcStatement
 from adbc_driver_manager._lib import _blocking_call
 from adbc_driver_manager._reader import AdbcRecordBatchReader
 
@@ -37,8 +38,9 @@ from pagelayer.writer import (
     parse_grpc_code,
 )
 
-# A write that changes nothing. It gets a commit sequence, and commits its idempotency key.
-EMPTY_WRITE = "DROP VIEW IF EXISTS pagelayer_missing_view"
+# A write that changes nothing, and that a limited token may send too.
+# It gets a commit sequence, and commits its idempotency key.
+EMPTY_WRITE = "DROP INDEX IF EXISTS pagelayer_missing_index"
 REUSED_KEY_MESSAGE = "was used for a different request"
 MAXIMUM_REPLACEMENT_COUNT = 8
 
@@ -112,8 +114,7 @@ class Session(Writer):
         """Binds `sql`. Unlike running it, this never waits for appends or a checkpoint."""
 
         def fetch_schema(cursor: flight_sql.Cursor) -> pa.Schema:
-            cursor.adbc_statement.set_sql_query(sql)
-            handle = cursor.adbc_statement.execute_schema()
+            handle = set_unprepared_sql(cursor, sql).execute_schema()
             return pa.Schema._import_from_c(handle.address)
 
         return self._call(fetch_schema)
@@ -308,15 +309,26 @@ def execute_query(
     cursor: flight_sql.Cursor, sql: str, parameters: pa.RecordBatch | None = None
 ) -> tuple[pa.Table, int]:
     """Unlike `cursor.execute`, it saves two round trips for a statement without parameters."""
-    statement = cursor.adbc_statement
-    statement.set_sql_query(sql)
     if parameters is not None:
-        statement.prepare()
-        statement.bind(parameters)
+        try:
+            cursor.execute(sql, parameters)
+        except flight_sql.Error:
+            # The cursor would take a statement whose preparation failed to be prepared.
+            cursor._last_query = None
+            raise
+        return cursor.fetch_arrow_table(), cursor.rowcount
+    statement = set_unprepared_sql(cursor, sql)
     # The wrapper cancels the call on SIGINT.
     stream, row_count = _blocking_call(statement.execute_query, (), {}, statement.cancel)
     with AdbcRecordBatchReader._import_from_c(stream.address) as reader:
         return reader.read_all(), row_count
+
+
+def set_unprepared_sql(cursor: flight_sql.Cursor, sql: str) -> AdbcStatement:
+    # `cursor.execute` would otherwise take its last statement to be still prepared.
+    cursor._last_query = None
+    cursor.adbc_statement.set_sql_query(sql)
+    return cursor.adbc_statement
 
 
 def create_failover_error(cause: Exception) -> duckdb.Error:
