@@ -137,12 +137,13 @@ def measure_dbt(cluster: Cluster, arguments: argparse.Namespace) -> Iterator[Cas
     ):
         load = pool.submit(local.run_on_cluster, cluster, sink, options, False)
         for index in range(BUILD_COUNT):
-            time.sleep(arguments.duration / (2 * BUILD_COUNT + 1))
+            time.sleep(arguments.duration / (4 * BUILD_COUNT))
             dbt_project.add_scans(connection, index, SCANS_PER_BUILD)
             start = time.time()
             dbt_project.build_project(project, index)
             periods.append((start, time.time()))
-            with cluster.connect_reader(connection.wait_for_readers()) as reader:
+            snapshot_id = connection.wait_for_readers()
+            with pagelayer.Reader(cluster.endpoints.mounts[0], "freight", snapshot_id) as reader:
                 assert dbt_project.read_digests(reader) == expected_digests[index]
         result = load.result()
 
