@@ -53,7 +53,8 @@ a refusal proves that the commit took effect, and success takes the key.
 
 Skipping ADBC's prepare and close was expected to pay for the analysis. It did not: a query with a literal took 20.4 ms against ADBC's 16.1 at the median, and one with dates and
 decimals 26.4 against 18.2. Serializing a parse tree took 2.5 ms, and converting a result through DuckDB 4.8 ms. Statements that differ only in constants
-now share a tree, and pyarrow converts the types for which it agrees with DuckDB. docs/benchmarks.md has the result.
+now share a tree, and pyarrow converts the types for which it agrees with DuckDB. That left 1.0 and 1.3 ms more than ADBC.
+Preparing a statement with parameters on each call cost 5 to 8 ms more, so the prepared statement is now reused.
 
 A load of 5 million Parquet rows takes three times DuckDB's time: 1.3 to 2.1 s to read and spool it, and then the upload and the insert. Overlapping the spool with the
 upload would give about 2x. It is not built, because the ingest's timeout needs the size in advance, and a read error must never end the stream cleanly.

@@ -20,7 +20,7 @@ pub struct Principal {
 
 /// What a limited token needs to find its gateway and to seal. None of them returns a page, a
 /// value of a table or another token's SQL, or pins a snapshot.
-const LIMITED_TOKEN_METHODS: [&str; 9] = [
+const LIMITED_TOKEN_METHODS: [&str; 8] = [
     "gateway.seal",
     "metadata.get_active_gateway",
     "metadata.get_gateway_silence",
