@@ -90,6 +90,14 @@ class Chooser:
         generated_names = [name for name, _ in columns if name.startswith("generated_")]
         return Table(schema, name, path, columns, generated_names)
 
+    def count_keys(self, table):
+        rows = self.query_catalog(
+            "SELECT schema_name, table_name FROM duckdb_indexes() WHERE is_unique UNION ALL "
+            "SELECT schema_name, table_name FROM duckdb_constraints() "
+            "WHERE constraint_type IN ('PRIMARY KEY', 'UNIQUE')"
+        )
+        return rows.count((table.schema, table.name))
+
     def choose_sequence(self):
         """Returns the name, and the name with the schema."""
         return self.random.choice(
@@ -154,10 +162,10 @@ class Chooser:
         self.next_id += count
         return self.next_id - count
 
-    def choose_rows(self, table, first_id=None):
+    def choose_rows(self, table, first_id=None, max_count=4):
         """Returns a column list and VALUES."""
         columns = [column for column in table.writable_columns if self.random.random() < 0.8]
-        count = self.random.randint(1, 4)
+        count = self.random.randint(1, max_count)
         first_id = self.reserve_ids(count) if first_id is None else first_id
         rows = []
         for index in range(count):

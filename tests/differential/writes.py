@@ -38,7 +38,9 @@ def insert_own_rows(chooser, table):
 
 def upsert_rows(chooser):
     table = chooser.choose_table(is_updated=True)
-    rows = chooser.choose_rows(table, chooser.random.randrange(chooser.next_id))
+    # With two keys, which of two conflicting new rows remains depends on the number of threads.
+    max_count = 4 if chooser.count_keys(table) < 2 else 1
+    rows = chooser.choose_rows(table, chooser.random.randrange(chooser.next_id), max_count)
     name, _ = chooser.choose(*table.writable_columns)
     sql = chooser.choose(
         f"INSERT OR REPLACE INTO {table.path} {rows}",
@@ -55,7 +57,9 @@ def update_rows(chooser):
         *[f"{name} = {chooser.choose_literal(type_name)}"] * 4,
         f"{name} = {chooser.choose_number()}",
         f"{chooser.choose(*table.columns[1:])[0]} = DEFAULT",
-        f"id = id + {chooser.next_id}",
+        # Whether a new key collides with an old one that also changes depends on the row groups.
+        f"id = id + {chooser.random.randrange(10**6, 10**9)}",
+        f"id = {chooser.random.randrange(chooser.next_id)}",
     )
     sql = f"UPDATE {table.path} SET {change} WHERE {chooser.choose_condition()}"
     return chooser.choose(Step("sql", sql), Step("sql", sql), add_returning(sql, table))
