@@ -24,11 +24,13 @@ shared machine. They and about 450 more programs found these:
 | Fault | Cause |
 | --- | --- |
 | An `UPDATE` from NULL to a text is lost by a WAL replay | DuckDB: `ValidityColumnData::UpdateWithBase` misses the NULLs of a DICT_FSST segment when appended rows follow it in the same vector. It needs an explicit index, or a key in a file of storage version 1.5 |
-| An `UPDATE` to -0.0 gives 0.0 | Not examined |
+| An `UPDATE` to -0.0 gives 0.0 after a replay, and one to '30 days' gives '1 month' | DuckDB: `TemplatedGetEffectiveUpdates` skips a value that compares equal to the stored one. Updates of intervals are now checkpointed. The sign of a zero is left open (wal-replay.md), so the generator writes -0.0 only to tables without updates |
 | A checkpoint that no process can open | DuckDB: `COMMENT` on a table whose generated column calls a macro, under another search path or with foreign keys |
 | No checkpoint succeeds after a failover | DuckDB: an index calls a macro that only the creating session's search path finds |
 | A sequence disappears, or its table cannot be changed | `OWNED BY` a partitioned table makes the view the owner |
-| A user type can be dropped under a partitioned table | Not examined |
+| A user type can be dropped under a partitioned table | A new partition was created from SQL in which DuckDB prints the type's definition, so it had no dependency |
+| A new partition's `JSON` column has another type | A user type named `json` shadowed the built-in one. 3 of about 1,700 programs |
+| A partitioned table that owns a sequence cannot be dropped | `duckdb_dependencies()` hides the ownership if a default also uses the sequence. 2 of about 1,700 programs |
 
 So two assumptions were wrong: that row changes always replay exactly, and that a checkpoint is always a safe state.
 
@@ -37,6 +39,15 @@ So two assumptions were wrong: that row changes always replay exactly, and that 
 - `ALTER ... TYPE` also converts deleted rows that are not vacuumed yet, so whether it fails depends on the checkpoints. The generator uses only casts that cannot fail.
 - A script that does not parse leaves its transaction usable, in DuckDB too. The test expected a commit after it to have no effect.
 - ADBC cannot use a connection after a failed commit, and cannot encode a slice of a union.
+- DuckDB forgets `OWNED BY` when it reopens a file: before, `DROP TABLE` also drops the sequence, and `DROP SEQUENCE ... CASCADE` the table. That is DuckDB's own behavior, and a failover has the same effect. The test reopened the reference before each crash point, even one that was not reached.
+- With two keys, which of two conflicting new rows `INSERT OR IGNORE` keeps differs between one thread and two, in embedded DuckDB too. Such a table gets upserts of one row.
+- `SET id = id + 187` on a unique index failed only in the reference. The likely cause, which was not confirmed, is that DuckDB checks each chunk by itself, so that the row groups decide whether a new key meets an old one that also changes. The generator now uses offsets that cannot collide, and constants that must.
+
+## Planted bugs
+
+`scripts/plant-bugs` reverts eight fixes. The first generator missed four within two minutes, because each needs several steps in a row: a `nextval` that no commit logs,
+an ingest whose path one rare type decides, a trigger on a table with unapplied appends, and an insert from a table's own partitions. With a scenario for each,
+all eight are found within the first 16 seeds, in 16 to 54 s on 8 cores. The simulation finds its 14 within 500 seeds.
 
 ## Order
 
