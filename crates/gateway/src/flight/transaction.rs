@@ -37,6 +37,9 @@ pub(super) struct Announcement {
     pub state: ClientState,
     connection_id: ConnectionId,
     sent_at: Instant,
+    /// Whether a request has relied on it. The driver's updates of its header can be reordered, so
+    /// the header may stay outdated although the driver has received the reply.
+    is_used: bool,
 }
 
 /// A header cannot hold a line feed, so no client's idempotency key equals this one.
@@ -101,6 +104,7 @@ impl Call {
                 state,
                 connection_id: self.client.connection_id,
                 sent_at: Instant::now(),
+                is_used: false,
             });
             *self.client.session.flight.last_announcement.lock() = announcement;
             self.write_announcement(response.metadata_mut(), state, handle);
@@ -118,12 +122,19 @@ impl Call {
                 false => Ok(None),
             };
         };
-        let announcement = *self.client.session.flight.last_announcement.lock();
-        let is_received = |last: &Announcement| {
+        let mut announcement = self.client.session.flight.last_announcement.lock();
+        let received = announcement.as_mut().filter(|last| {
+            let is_recent = last.sent_at.elapsed() < HEADER_UPDATE_TIMEOUT;
             last.connection_id == self.client.connection_id
-                && (last.state == state || last.sent_at.elapsed() < HEADER_UPDATE_TIMEOUT)
-        };
-        match announcement.filter(is_received).map(|last| last.state) {
+                && (last.state == state || is_recent || last.is_used)
+        });
+        let received_state = received.map(|last| {
+            last.is_used = true;
+            last.state
+        });
+        let has_announcement = announcement.is_some();
+        drop(announcement);
+        match received_state {
             Some(ClientState::Open(transaction_id)) => return Ok(Some(transaction_id)),
             Some(_) => return Ok(None),
             None => {}
@@ -131,8 +142,7 @@ impl Call {
         match state {
             ClientState::Open(transaction_id) => Ok(Some(transaction_id)),
             ClientState::Connected
-                if announcement.is_none()
-                    && !self.sequencer.has_key(&format_begin_key(handle.id)) =>
+                if !has_announcement && !self.sequencer.has_key(&format_begin_key(handle.id)) =>
             {
                 Ok(None)
             }
