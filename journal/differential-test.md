@@ -31,6 +31,8 @@ shared machine. They and about 450 more programs found these:
 | A user type can be dropped under a partitioned table | A new partition was created from SQL in which DuckDB prints the type's definition, so it had no dependency |
 | A new partition's `JSON` column has another type | A user type named `json` shadowed the built-in one. 3 of about 1,700 programs |
 | A partitioned table that owns a sequence cannot be dropped | `duckdb_dependencies()` hides the ownership if a default also uses the sequence. 2 of about 1,700 programs |
+| A healthy ADBC connection gets `Aborted`, in about 6% of the programs | The gateway believed the driver's transaction header 1 s after a begin or commit, but the driver can keep an outdated one. The reply now stays valid once a request has relied on it. A connection that is idle for that second can still be refused |
+| Open: after `USE ops`, `ALTER TABLE t ALTER c TYPE level` gives a partitioned table `ops.level`, and a plain one `main.level` | DuckDB finds `ops.level` only if the statement names the table's schema, as the statement for each partition does. Seed 300099 |
 
 So two assumptions were wrong: that row changes always replay exactly, and that a checkpoint is always a safe state.
 
