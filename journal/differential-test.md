@@ -45,6 +45,11 @@ So two assumptions were wrong: that row changes always replay exactly, and that 
 - With two keys, which of two conflicting new rows `INSERT OR IGNORE` keeps differs between one thread and two, in embedded DuckDB too. Such a table gets upserts of one row.
 - `SET id = id + 187` on a unique index failed only in the reference. The likely cause, which was not confirmed, is that DuckDB checks each chunk by itself, so that the row groups decide whether a new key meets an old one that also changes. The generator now uses offsets that cannot collide, and constants that must.
 
+## The last run
+
+Seeds 300,000 to 300,539 ran 107,976 statements with 3,337 failovers. Five programs differ: the type lookup, and four refusals for an outdated header.
+Without the header's timeout only the type lookup differs, but a client that misses a reply behind a proxy could then ingest in the wrong mode.
+
 ## Planted bugs
 
 `scripts/plant-bugs` reverts eight fixes. The first generator missed four within two minutes, because each needs several steps in a row: a `nextval` that no commit logs,
