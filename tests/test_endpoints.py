@@ -21,19 +21,25 @@ from tests.conftest import create_cluster_factory
 
 # None of these writes a page, a snapshot or the log, deletes anything, or takes part in Raft.
 READER_METHODS = {
+    "gateway.get_halt",
+    "gateway.get_health",
+    "gateway.list_statements",
     "gateway.watch_uploads",
     "metadata.create_lease",
     "metadata.get_active_gateway",
-    "metadata.get_activity",
+    "metadata.get_gateway_silence",
     "metadata.get_latest",
+    "metadata.get_reports",
     "metadata.get_snapshot",
     "metadata.get_status",
+    "metadata.list_gateways",
     "metadata.list_leases",
+    "metadata.list_logs",
     "metadata.list_peers",
     "metadata.list_snapshots",
+    "metadata.record_mount_report",
     "metadata.release_lease",
     "metadata.renew_lease",
-    "metadata.report_mount",
     "metadata.update_lease",
     "metadata.watch_cluster",
     "metadata.watch_database",
@@ -42,6 +48,7 @@ READER_METHODS = {
     "mount.watch_uploads",
     "storage.get_pages",
     "storage.get_unpopular_page",
+    "storage.inspect_log",
 }
 WRITER_METHODS = {"gateway.list_tables", "gateway.seal"}
 PERMITTED_METHODS = {"reader": READER_METHODS, "writer": READER_METHODS | WRITER_METHODS}
@@ -54,8 +61,16 @@ GATEWAY_ROUTES = {
     "/v1/snapshot": "writer",
     "/v1/files/{*path}": "reader",
 }
-MONITORING_ROUTES = {"/metrics": "reader", "/status.json": "reader"}
-PUBLIC_ROUTES = {"/", "/health", "/ready", "/status.css", "/status.js"}
+MONITORING_ROUTES = {"/metrics": "reader", "/metrics/problems": "reader", "/status.json": "reader"}
+PUBLIC_ROUTES = {
+    "/",
+    "/health",
+    "/ready",
+    "/status.css",
+    "/status.js",
+    "/charts.js",
+    "/elements.js",
+}
 
 DESCRIPTOR = flight.FlightDescriptor.for_command(b"")
 FLIGHT_CALLS = {

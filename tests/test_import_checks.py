@@ -83,12 +83,14 @@ def test_unusable_objects_are_reported(cluster, tmp_path):
             CREATE MACRO bad_macro() AS TABLE FROM '{csv_path}';
             CREATE VIEW good_view AS FROM t;
             CREATE MACRO good_macro(x) AS x.field + 1;
-            CREATE MACRO good_table_macro(name) AS TABLE FROM query_table(name);
+            CREATE MACRO good_table_macro(x) AS TABLE FROM t WHERE id = x;
+            -- Its argument could name a view over files, so the guard refuses it in this database.
+            CREATE MACRO bad_table_macro(name) AS TABLE FROM query_table(name);
         """)
     rename_index_type(path)
     lines = cluster.run_cli("import", path).stderr.splitlines()
     warnings = [line for line in lines if line.startswith("warning: ")]
-    names = ["bad_index", "bad_macro", 'bad"" view', "bad_indirect_view"]
+    names = ["bad_index", "bad_macro", "bad_table_macro", 'bad"" view', "bad_indirect_view"]
     assert len(warnings) == len(names), "\n".join(warnings)
     for name, warning in zip(names, warnings, strict=True):
         assert f'"main"."{name}"' in warning
