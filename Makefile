@@ -46,10 +46,10 @@ fixtures: build .venv/installed
 	$(VENV)/python -m tests.format_fixture
 
 demo: build .venv/installed
-	$(VENV)/python -m bench.demo $(ARGS)
+	$(VENV)/python -m bench demo $(ARGS)
 
 bench: build .venv/installed $(if $(filter ducklake,$(PEERS)),.tools/duckdb-2.0.0/ducklake-installed)
-	$(VENV)/python -m bench.freight run $(PEERS:%=--peer %) $(ARGS)
+	$(VENV)/python -m bench freight run $(PEERS:%=--peer %) $(ARGS)
 
 history: build .venv/installed
 	$(VENV)/python -m tests.history $(ARGS)

@@ -1,1 +1,1 @@
-"""Benchmarks. Run one with `python -m bench.<name>`."""
+"""Benchmarks. `python -m bench` lists them."""

@@ -1,6 +1,6 @@
 """`pagelayer.connect` against embedded DuckDB and ADBC, and dbt beside the freight load.
 
-Run it as `python -m bench.connect load|statements|dbt`. It prints one JSON line for each case.
+Run it as `python -m bench connect load|statements|dbt`. It prints one JSON line for each case.
 """
 
 import argparse
@@ -186,7 +186,3 @@ def main() -> None:
     with Cluster(database="freight", retention="1s") as cluster:
         for case in measurements[arguments.measurement](cluster, arguments):
             print(json.dumps(case | {"load_average": round(os.getloadavg()[0], 1)}), flush=True)
-
-
-if __name__ == "__main__":
-    main()

@@ -45,10 +45,7 @@ def run_demo(duration_seconds: float) -> int:
     return 1 if report["violation_count"] else 0
 
 
-if __name__ == "__main__":
+def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--duration", type=float, default=45, help="seconds")
-    try:
-        sys.exit(run_demo(parser.parse_args().duration))
-    except KeyboardInterrupt:
-        sys.exit(130)
+    return run_demo(parser.parse_args().duration)

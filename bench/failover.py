@@ -1,6 +1,6 @@
 """Write gaps while processes fail under the freight load. docs/benchmarks.md describes the method.
 
-Run it as `python -m bench.failover FAULT`. It prints one JSON line.
+Run it as `python -m bench failover FAULT`. It prints one JSON line.
 """
 
 import argparse
@@ -20,7 +20,7 @@ from bench.freight import clients, local
 from bench.freight.host import HostOptions
 from bench.freight.records import Result, Write
 from bench.freight.report import create_report
-from bench.freight.workload import Workload
+from bench.freight.workload import add_workload_arguments, parse_workload
 from bench.measure import sleep_until
 from harness import Cluster
 
@@ -33,7 +33,6 @@ FAULTS = [
     "terminate-gateway",
     "busy-cores",
 ]
-CLIENT_START_SECONDS = 30
 
 
 def choose_target(cluster: Cluster, fault: str, fault_index: int) -> str:
@@ -93,7 +92,7 @@ def count_terms(cluster: Cluster) -> int:
 
 def run_benchmark(cluster: Cluster, arguments: argparse.Namespace) -> dict[str, Any]:
     options = HostOptions(
-        workload=Workload(rows_per_second=arguments.rows_per_second, history_seconds=1),
+        workload=parse_workload(arguments),
         duration_seconds=arguments.count * arguments.interval,
         reader_count=arguments.readers,
         reader_options=clients.ReaderOptions(2.5, 0, False),
@@ -102,7 +101,7 @@ def run_benchmark(cluster: Cluster, arguments: argparse.Namespace) -> dict[str, 
         floor_directory=None,
     )
     sink = local.load_history(cluster, options)
-    start = time.time() + CLIENT_START_SECONDS
+    start = time.time() + arguments.start_delay
     options = dataclasses.replace(options, start_time=start)
     initial_term_count = count_terms(cluster)
     with ThreadPoolExecutor(1) as executor:
@@ -124,20 +123,16 @@ def run_benchmark(cluster: Cluster, arguments: argparse.Namespace) -> dict[str, 
 
 
 def main() -> int:
-    parser = argparse.ArgumentParser(prog="python -m bench.failover", description=__doc__)
+    parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("fault", choices=FAULTS)
     parser.add_argument("--count", type=int, default=20, help="intervals, each with one fault")
     parser.add_argument("--interval", type=float, default=15, help="seconds")
-    parser.add_argument("--rows-per-second", type=int, default=Workload.rows_per_second)
+    add_workload_arguments(parser, history_seconds=1)
     parser.add_argument("--readers", type=int, default=4, help="reader processes")
-    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--start-delay", type=float, default=30, help="seconds for the clients")
     arguments = parser.parse_args()
     with Cluster(database="freight") as cluster, contextlib.ExitStack() as stack:
         stack.callback(lambda: print(cluster.format_logs(), file=sys.stderr))
         report = run_benchmark(cluster, arguments)
     print(json.dumps(report))
     return 1 if report["freight"]["violation_count"] else 0
-
-
-if __name__ == "__main__":
-    sys.exit(main())

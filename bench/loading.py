@@ -1,6 +1,6 @@
 """`pagelayer load` and HTTP against embedded DuckDB. docs/benchmarks.md describes the method.
 
-Run it as `python -m bench.loading`. It prints one JSON line for each case.
+Run it as `python -m bench loading`. It prints one JSON line for each case.
 """
 
 import argparse
@@ -100,7 +100,3 @@ def main() -> None:
                 case = {"file": path.name, "bytes": path.stat().st_size, "is_new_table": is_new}
                 print(json.dumps(case | result), flush=True)
             path.unlink()
-
-
-if __name__ == "__main__":
-    main()

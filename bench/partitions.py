@@ -1,6 +1,6 @@
 """A table of 300,000 row groups, plain and partitioned. docs/benchmarks.md describes the method.
 
-Run `python -m bench.partitions DIRECTORY prepare` once, and then the other steps. Each prints one
+Run `python -m bench partitions DIRECTORY prepare` once, and then the other steps. Each prints one
 JSON line.
 """
 
@@ -67,8 +67,9 @@ def prepare_files(directory: Path, group_count: int) -> dict[str, Any]:
     old_row = row_groups.select_groups(f"(SELECT {recent_ages.start + 1} AS age)")
     with start_cluster(history, NO_VACUUM, publication_delay="10ms") as cluster:
         seconds = time_call(lambda: cluster.run_cli("table", "partition", "events"))
-        for _ in range(PARTITION_COUNT - 2):
-            cluster.execute(f"INSERT INTO events {old_row}")
+        for index in range(PARTITION_COUNT - 1):
+            if index > 0:
+                cluster.execute(f"INSERT INTO events {old_row}")
             cluster.run_cli("table", "partition", "events", "--max-rows", 1)
             cluster.run_cli("table", "partition", "events")
         partitioned.unlink(missing_ok=True)
@@ -288,7 +289,3 @@ def main() -> None:
                 cluster.run_cli("table", "partition", "other_events", "--max-rows", 1_000_000)
             result = measure_ingest(cluster, arguments.layout, arguments.duration)
     print(json.dumps(result))
-
-
-if __name__ == "__main__":
-    main()

@@ -11,11 +11,8 @@ from pathlib import Path
 
 import duckdb
 
-from bench.synthetic import DATABASE_NAME, SMALL_PAGE_BYTES, SyntheticDatabase
 from harness import Cluster
 from harness.tools import get_binary_path
-
-SEAL_PAGE_COUNT = 1_000_000
 
 Report = dict[str, dict[str, float]]
 
@@ -75,22 +72,10 @@ def measure_transfers(source: Path) -> Report:
     return report
 
 
-def measure_large_clones(page_count: int, repeat_count: int) -> list[float]:
-    """The pages are tiny, so that the index of a large database fits one machine."""
-    with Cluster(mounts=0) as cluster:
-        database = SyntheticDatabase(cluster, SMALL_PAGE_BYTES)
-        for first_index in range(0, page_count, SEAL_PAGE_COUNT):
-            database.run_command("append", min(SEAL_PAGE_COUNT, page_count - first_index))
-        arguments = ["--database", DATABASE_NAME, "clone", "latest"]
-        names = [f"clone-{index}" for index in range(repeat_count)]
-        return [measure_cli(cluster, *arguments, name)["seconds"] for name in names]
-
-
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--mebibytes", type=int, nargs="+", default=[8, 512, 2048])
     parser.add_argument("--repeats", type=int, default=3)
-    parser.add_argument("--clone-pages", type=int, default=8_400_000)
     arguments = parser.parse_args()
     for mebibytes in arguments.mebibytes:
         with tempfile.TemporaryDirectory() as directory:
@@ -98,9 +83,3 @@ def main() -> None:
             create_file(source, mebibytes)
             for _ in range(arguments.repeats):
                 print(json.dumps({"mebibytes": mebibytes, **measure_transfers(source)}), flush=True)
-    clone_seconds = measure_large_clones(arguments.clone_pages, arguments.repeats)
-    print(json.dumps({"page_count": arguments.clone_pages, "clone_seconds": clone_seconds}))
-
-
-if __name__ == "__main__":
-    main()

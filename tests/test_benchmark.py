@@ -21,7 +21,7 @@ SMALL_LOAD = [*SMALL_WORKLOAD, "--duration=6", "--readers=1", "--refresh-interva
 
 def start_benchmark(*arguments, environment=None):
     return subprocess.Popen(
-        [sys.executable, "-m", "bench.freight", *map(str, arguments)],
+        [sys.executable, "-m", "bench", "freight", *map(str, arguments)],
         cwd=REPOSITORY_ROOT,
         env={**os.environ, **(environment or {})},
         stdout=subprocess.PIPE,

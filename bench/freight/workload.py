@@ -5,6 +5,7 @@ without a database. Payload columns cycle through a pool of random rows, which m
 zero-copy slice plus two computed columns.
 """
 
+import argparse
 import functools
 from dataclasses import dataclass
 
@@ -109,6 +110,27 @@ class Workload:
                 for start in range(0, job.history_row_count, step)
             ),
         )
+
+
+def add_workload_arguments(
+    parser: argparse.ArgumentParser, history_seconds: int = Workload.history_seconds
+) -> None:
+    add = parser.add_argument
+    add("--seed", type=int, default=Workload.seed)
+    add("--jobs", type=int, default=Workload.job_count)
+    add("--rows-per-second", type=int, default=Workload.rows_per_second)
+    add("--max-batch-rows", type=int, default=Workload.max_batch_rows)
+    add("--history-seconds", type=int, default=history_seconds, help="preloaded rows")
+
+
+def parse_workload(arguments: argparse.Namespace) -> Workload:
+    return Workload(
+        arguments.seed,
+        arguments.jobs,
+        arguments.rows_per_second,
+        arguments.max_batch_rows,
+        max(1, arguments.history_seconds),
+    )
 
 
 @functools.cache

@@ -14,6 +14,7 @@ import duckdb
 
 from bench.freight import clients, floor_copy
 from bench.freight.records import Emit, RangeScan, Refresh
+from bench.freight.workload import add_workload_arguments, parse_workload
 from bench.measure import sleep_until
 from bench.reads.load import FreightLoad, print_figures, summarize_refreshes
 from bench.workers import Failure, Period, Task
@@ -88,7 +89,7 @@ def read_peak_resident_bytes(pid: int) -> int:
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(prog="python -m bench.reads.disturbances", description=__doc__)
+    parser = argparse.ArgumentParser(description=__doc__)
     add = parser.add_argument
     add("--phases", nargs="+", default=PHASES, choices=PHASES)
     add("--repetitions", type=int, default=3)
@@ -98,7 +99,9 @@ def main() -> None:
     add("--archive-gigabytes", type=float, default=10)
     add("--floor", action="store_true", help="repeat each refresh on a local copy, as a control")
     add("--memory-cache-size", default="1GiB")
+    add_workload_arguments(parser)
     arguments = parser.parse_args()
+    workload = parse_workload(arguments)
     options = clients.ReaderOptions(arguments.refresh_interval, 0, False)
     # Without a disk cache, each scan of the archive is cold.
     cache_arguments = ["--disk-cache-size=0", f"--memory-cache-size={arguments.memory_cache_size}"]
@@ -110,7 +113,7 @@ def main() -> None:
         local_path = cluster.directory / "freight.duckdb"
         expected = create_archive(local_path, arguments.archive_gigabytes)
         cluster.run_cli("import", local_path, timeout_seconds=1200)
-        load, path = FreightLoad(cluster), cluster.endpoints.get_database_path()
+        load, path = FreightLoad(cluster, workload), cluster.endpoints.get_database_path()
         source, floor, readers = load.create_source(0, 4), None, []
         if arguments.floor:
             observed = load.create_source(1, 4)
@@ -122,7 +125,7 @@ def main() -> None:
             for index in range(arguments.readers)
         ]
         # The first run fills the caches, and is not reported.
-        load.run(readers, 20)
+        load.run(readers, min(20, arguments.duration))
         for phase in arguments.phases * arguments.repetitions:
             pid = cluster.get_process("storage-0")["pid"]
             tasks = {
@@ -152,7 +155,3 @@ def main() -> None:
             if phase == "killed":
                 cluster.restart_process("storage-0")
             wait_until(lambda: is_replicated(cluster), "every page has three replicas", 300)
-
-
-if __name__ == "__main__":
-    main()

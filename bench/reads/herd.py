@@ -17,7 +17,7 @@ from bench.freight.dashboards import draw_dashboard
 from bench.freight.records import Emit, Refresh
 from bench.freight.systems import FileSource
 from bench.freight.usage import get_storage_reads_by_cause
-from bench.freight.workload import Workload
+from bench.freight.workload import Workload, add_workload_arguments, parse_workload
 from bench.measure import compute_ratio
 from bench.reads import network
 from bench.reads.load import FreightLoad, print_figures, summarize_refreshes
@@ -89,7 +89,7 @@ def measure_strategy(strategy: str, mount_count: int, options: argparse.Namespac
         has_faults = strategy == "peers_with_faults"
         paused_names, killed_names = (names[start::FAULT_STEP] * has_faults for start in (1, 2))
         live_names = [name for name in names if name not in paused_names + killed_names]
-        load = FreightLoad(cluster, Workload(history_seconds=options.history_seconds))
+        load = FreightLoad(cluster, parse_workload(options))
         if options.link_rate:
             network.limit_processes(cluster, names + storage_names, options.link_rate)
         live_sources = [load.create_source(names.index(name), 1) for name in live_names]
@@ -175,7 +175,7 @@ def measure_strategy(strategy: str, mount_count: int, options: argparse.Namespac
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(prog="python -m bench.reads.herd", description=__doc__)
+    parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--mounts", type=int, nargs="+", default=[60, 300])
     parser.add_argument("--strategies", nargs="+", default=list(STRATEGIES), choices=STRATEGIES)
     parser.add_argument("--duration", type=float, default=45, help="seconds")
@@ -183,7 +183,7 @@ def main() -> None:
     parser.add_argument("--memory-cache-size", default="160MiB")
     parser.add_argument("--kernel-cache", default="off")
     parser.add_argument("--readers", type=int, default=12, help="processes")
-    parser.add_argument("--history-seconds", type=int, default=5)
+    add_workload_arguments(parser, history_seconds=5)
     parser.add_argument(
         "--link-rate", type=float, help="MB/s that each mount and storage node sends; needs root"
     )
@@ -193,7 +193,3 @@ def main() -> None:
     for mount_count in arguments.mounts:
         for strategy in arguments.strategies:
             measure_strategy(strategy, mount_count, arguments)
-
-
-if __name__ == "__main__":
-    main()

@@ -77,7 +77,7 @@ def measure_scan(
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(prog="python -m bench.reads.scans", description=__doc__)
+    parser = argparse.ArgumentParser(description=__doc__)
     add = parser.add_argument
     add("--rows", type=int, default=20_000_000)
     add("--cores", type=int, nargs="+", default=[1, 2, 8], choices=LINK_MEGABYTES_PER_SECOND)
@@ -111,7 +111,3 @@ def main() -> None:
     for (core_count, name, variant), runs in samples.items():
         figures = {key: sorted(round(run[key], 2) for run in runs) for key in runs[0]}
         print(json.dumps({"cores": core_count, "query": name, "variant": variant, **figures}))
-
-
-if __name__ == "__main__":
-    main()

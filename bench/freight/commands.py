@@ -22,7 +22,7 @@ from bench.freight.peers.server import ServerClient
 from bench.freight.records import Result, load_result, merge_results
 from bench.freight.report import create_report, format_report
 from bench.freight.systems import GatewaySink, Sink, Source
-from bench.freight.workload import Workload
+from bench.freight.workload import Workload, add_workload_arguments, parse_workload
 from bench.workers import Task
 from harness import Cluster, Endpoints
 
@@ -31,12 +31,7 @@ CORE_COUNT = len(os.sched_getaffinity(0))
 
 def create_parser() -> argparse.ArgumentParser:
     workload = argparse.ArgumentParser(add_help=False)
-    add = workload.add_argument
-    add("--seed", type=int, default=Workload.seed)
-    add("--jobs", type=int, default=Workload.job_count)
-    add("--rows-per-second", type=int, default=Workload.rows_per_second)
-    add("--max-batch-rows", type=int, default=Workload.max_batch_rows)
-    add("--history-seconds", type=int, default=Workload.history_seconds, help="preloaded rows")
+    add_workload_arguments(workload)
 
     load = argparse.ArgumentParser(add_help=False)
     add = load.add_argument
@@ -65,7 +60,7 @@ def create_parser() -> argparse.ArgumentParser:
     gateway.add_argument("--ca-file", type=Path)
     gateway.add_argument("--database", default="freight")
 
-    parser = argparse.ArgumentParser(prog="python -m bench.freight", description=__doc__)
+    parser = argparse.ArgumentParser(description=__doc__)
     commands = parser.add_subparsers(required=True)
 
     command = commands.add_parser("run", parents=[workload, load], help="start a cluster and run")
@@ -106,13 +101,7 @@ def get_default_floor_directory() -> Path:
 
 
 def get_workload(arguments: argparse.Namespace) -> Workload:
-    workload = Workload(
-        arguments.seed,
-        arguments.jobs,
-        arguments.rows_per_second,
-        arguments.max_batch_rows,
-        max(1, arguments.history_seconds),
-    )
+    workload = parse_workload(arguments)
     return ducklake.adapt_workload(workload) if arguments.ducklake_catalog else workload
 
 
@@ -242,6 +231,6 @@ def merge_files(arguments: argparse.Namespace) -> int:
     return print_report(merge_results(map(load_result, arguments.files)), arguments.clock_error)
 
 
-if __name__ == "__main__":
-    parsed_arguments = create_parser().parse_args()
-    sys.exit(parsed_arguments.function(parsed_arguments))
+def main() -> int:
+    arguments = create_parser().parse_args()
+    return int(arguments.function(arguments))

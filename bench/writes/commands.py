@@ -38,7 +38,7 @@ def create_parser() -> argparse.ArgumentParser:
     add("--load-delay", type=float, default=30, help="seconds before that stream starts")
     add("--create-table-as-seconds", type=float, default=0)
 
-    parser = argparse.ArgumentParser(prog="python -m bench.writes", description=__doc__)
+    parser = argparse.ArgumentParser(description=__doc__)
     commands = parser.add_subparsers(required=True)
 
     command = commands.add_parser("appends", parents=[common, side_loads], help="the ingest jobs")
@@ -197,10 +197,10 @@ def run_side_loads(arguments: argparse.Namespace) -> dict[str, Any]:
     return create_load_report(run_to_end(tasks, arguments.duration, arguments.start_time))
 
 
-if __name__ == "__main__":
-    parsed_arguments = create_parser().parse_args()
-    final_report = parsed_arguments.function(parsed_arguments)
-    final_report["core_count"] = len(os.sched_getaffinity(0))
-    final_report["load_average"] = round(os.getloadavg()[0], 1)
-    print(json.dumps(final_report))
-    sys.exit(1 if final_report["violation_count"] else 0)
+def main() -> int:
+    arguments = create_parser().parse_args()
+    report = arguments.function(arguments)
+    report["core_count"] = len(os.sched_getaffinity(0))
+    report["load_average"] = round(os.getloadavg()[0], 1)
+    print(json.dumps(report))
+    return 1 if report["violation_count"] else 0

@@ -1,0 +1,40 @@
+"""Runs one benchmark: `python -m bench NAME [ARGUMENT...]`. `NAME --help` lists its options."""
+
+import importlib
+import sys
+
+# Each module has a `main` function that parses `sys.argv` and returns the exit status.
+# tests/test_benchmark_programs.py runs each of them.
+PROGRAMS = {
+    "connect": ("bench.connect", "pagelayer.connect against embedded DuckDB and ADBC"),
+    "demo": ("bench.demo", "the freight load with live figures"),
+    "disturbances": ("bench.reads.disturbances", "refreshes beside storage faults and scans"),
+    "failover": ("bench.failover", "write gaps while processes fail"),
+    "freight": ("bench.freight.commands", "the main benchmark: refreshes while loads run"),
+    "herd": ("bench.reads.herd", "storage reads for each new page with many mounts"),
+    "loading": ("bench.loading", "file loads against embedded DuckDB"),
+    "partitions": ("bench.partitions", "a table of 300,000 row groups"),
+    "scans": ("bench.reads.scans", "cold and cached scans over a slow link"),
+    "transfers": ("bench.transfers", "import, export, backup, clone and restore"),
+    "writes": ("bench.writes.commands", "appends, upserts and long writes"),
+}
+
+
+def main() -> int | None:
+    name = sys.argv[1] if len(sys.argv) > 1 else "--help"
+    if name not in PROGRAMS:
+        is_help = name in ("-h", "--help")
+        lines = [f"  {key:14}{summary}" for key, (_, summary) in PROGRAMS.items()]
+        heading = __doc__ if is_help else f"there is no benchmark {name!r}; the names are:"
+        print(heading, *lines, sep="\n", file=sys.stdout if is_help else sys.stderr)
+        return 0 if is_help else 2
+    sys.argv[:2] = [f"python -m bench {name}"]
+    try:
+        exit_status: int | None = importlib.import_module(PROGRAMS[name][0]).main()
+    except KeyboardInterrupt:
+        return 130
+    return exit_status
+
+
+if __name__ == "__main__":
+    sys.exit(main())

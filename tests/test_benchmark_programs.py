@@ -1,0 +1,63 @@
+"""Each benchmark program runs to its end on a small input, and prints its figures."""
+
+import os
+import shutil
+import subprocess
+import sys
+
+import pytest
+
+from bench.__main__ import PROGRAMS
+from harness import REPOSITORY_ROOT
+
+SMALL = "--jobs=4 --rows-per-second=2000 --history-seconds=2"
+# Commands that run in order, and a text in the last one's output.
+CASES = [
+    (["connect load --rows 2000 --repeats=1"], "load_average"),
+    (["demo --duration=1"], "0 violations"),
+    (
+        [
+            f"disturbances {SMALL} --phases cold_scan --repetitions=1 --duration=1 --readers=1 "
+            "--archive-gigabytes=0.01"
+        ],
+        "scan_count",
+    ),
+    ([f"failover kill-storage {SMALL} --count=1 --interval=4 --readers=0"], "max_gap_seconds"),
+    ([f"freight run {SMALL} --duration=3 --readers=1 --mounts=1"], "p50_floor_ratio"),
+    ([f"herd {SMALL} --mounts 2 --strategies peers --duration=24"], "reads_per_new_page"),
+    (["loading --rows=2000 --repeats=1 --formats csv"], "is_new_table"),
+    (
+        ["partitions {directory} prepare --row-groups=1700", "partitions {directory} scan"],
+        "scan_seconds",
+    ),
+    (["scans --rows=200000 --cores 1 --queries one_column --repetitions=1"], "cold_ms"),
+    (["transfers --mebibytes 1 --repeats=1"], "backup_restore"),
+    (["writes appends --jobs=4 --rows-per-second=2000 --duration=2"], "seal_steps"),
+]
+
+
+def run_benchmark(*arguments):
+    command = [sys.executable, "-m", "bench", *arguments]
+    return subprocess.run(command, cwd=REPOSITORY_ROOT, capture_output=True, text=True)
+
+
+def test_each_program_has_a_case():
+    assert {commands[0].split()[0] for commands, _ in CASES} == set(PROGRAMS)
+
+
+def test_unknown_name_lists_the_programs():
+    result = run_benchmark("absent")
+    assert result.returncode == 2
+    assert all(name in result.stderr for name in ["'absent'", *PROGRAMS])
+
+
+@pytest.mark.parametrize(
+    ("commands", "expected_text"), CASES, ids=[commands[0].split()[0] for commands, _ in CASES]
+)
+def test_program_prints_its_figures(commands, expected_text, tmp_path):
+    if commands[0].startswith("scans") and (os.geteuid() != 0 or not shutil.which("tc")):
+        pytest.skip("needs root and iproute2")
+    for command in commands:
+        result = run_benchmark(*(word.format(directory=tmp_path) for word in command.split()))
+        assert result.returncode == 0, result.stdout + result.stderr
+    assert expected_text in result.stdout
