@@ -13,11 +13,11 @@ use pagelayer_rpc::protocol::health::{StatementInfo, StatementState};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
+use super::api::{Outcome, RequestContext, TransactionId};
 use super::cancellation::Cancellation;
-use super::footprint::TableSet;
-use super::locks::TableClaim;
+use super::catalog::{TableClaim, TableSet};
+use super::error::{Result, SequencerError};
 use super::state::State;
-use super::{Outcome, RequestContext, Result, SequencerError, TransactionId};
 
 const MAX_SQL_BYTES: usize = 2000;
 const MAX_LISTED_STATEMENT_COUNT: usize = 1000;

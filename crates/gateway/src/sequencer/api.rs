@@ -8,7 +8,8 @@ use futures::stream::BoxStream;
 use pagelayer_core::CommitSequence;
 use pagelayer_rpc::Principal;
 
-use super::{Result, Session};
+use super::error::Result;
+use super::session::Session;
 
 /// An `Err` item aborts the request that reads the stream.
 pub type BatchStream = BoxStream<'static, Result<RecordBatch>>;

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use tokio_util::sync::CancellationToken;
 
-use super::{Result, SequencerError};
+use super::error::{Result, SequencerError};
 use crate::engine::Interrupter;
 
 /// An interrupt that arrives before its call has started has no effect, so it is repeated.

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 
-use super::Result;
+use super::error::Result;
 use crate::engine::{Engine, EngineConnection};
 
 const MAX_IDLE_CONNECTIONS: usize = 64;

@@ -11,46 +11,20 @@
 //! Dropping the future of a call cancels it, unless its commit has started.
 
 mod activity;
-mod admission;
 mod api;
-mod apply;
-mod autocommit;
-mod backlog;
+mod append;
 mod cancellation;
 mod catalog;
-mod commit_order;
+mod commit;
 mod connections;
-mod data_age;
-mod decoded_size;
 mod error;
-mod explicit;
-mod fingerprint;
-mod footprint;
-mod grants;
-mod ingest;
-mod input;
-mod keys;
-mod locks;
-mod long_query;
-mod operation;
+mod load;
 mod options;
-mod partitions;
-mod protected;
-mod record;
-mod recovery;
-mod row_groups;
-mod script;
+mod request;
+mod rows;
 mod seal;
-mod seal_deadline;
-mod sequences;
 mod session;
-mod session_scope;
-mod settings;
-mod spool;
-mod staging;
 mod state;
-mod step_size;
-mod table_restore;
 mod transaction;
 
 use std::sync::Arc;
@@ -64,22 +38,21 @@ use pagelayer_rpc::protocol::health::{StatementInfo, TermHealth};
 use tokio::sync::OnceCell;
 
 pub use self::api::*;
-use self::backlog::Backlog;
+pub use self::append::Rejection;
+use self::append::{Backlog, recover};
+pub(crate) use self::append::{encode_discard, parse_append};
+pub use self::catalog::Grant;
+pub(crate) use self::commit::PROTECTED_TABLES;
+pub(crate) use self::commit::get_batch_bytes;
+use self::commit::{Keys, ProtectedTables, Sequences, count_user_objects};
 use self::connections::ConnectionPool;
 pub use self::error::{Result, SequencerError};
-pub use self::grants::Grant;
-pub(crate) use self::input::check_decompressed_size;
-use self::keys::Keys;
 pub use self::options::Options;
-pub(crate) use self::protected::PROTECTED_TABLES;
-use self::protected::ProtectedTables;
-pub(crate) use self::record::get_batch_bytes;
-pub use self::recovery::Rejection;
-pub(crate) use self::recovery::{encode_discard, parse_append};
-use self::seal::Sealer;
-use self::seal_deadline::SealDeadline;
+use self::request::create_missing_session_error;
+use self::rows::SpoolSpace;
+pub(crate) use self::rows::check_decompressed_size;
+use self::seal::{SealDeadline, Sealer};
 pub use self::session::{Session, SessionScope};
-use self::spool::SpoolSpace;
 use self::state::State;
 use crate::engine::{Engine, QueryRunner, TableDescription, TableReference};
 use crate::store::Store;
@@ -125,7 +98,7 @@ impl Sequencer {
         let mut connection = connections.acquire().await?;
         let protected = ProtectedTables::new(&mut *connection, store.lineage()).await?;
         let backlog = Backlog::new(options.max_backlog_size.as_u64() as usize);
-        let recovered = recovery::recover(
+        let recovered = recover(
             &environment,
             &*store,
             &mut *connection,
@@ -133,7 +106,7 @@ impl Sequencer {
             &backlog,
         )
         .await?;
-        let sequences = sequences::Sequences::new(&mut *connection).await?;
+        let sequences = Sequences::new(&mut *connection).await?;
         connections.release(connection);
         let sequencer = Self(Arc::new(State {
             spool_space: SpoolSpace::new(environment.clone(), spool_disk),
@@ -259,7 +232,7 @@ impl Sequencer {
     pub async fn is_empty(&self) -> Result<bool> {
         self.run_call(async {
             let mut connection = self.0.connections.acquire().await?;
-            Ok(protected::count_user_objects(&mut *connection).await? == 0)
+            Ok(count_user_objects(&mut *connection).await? == 0)
         })
         .await
     }
@@ -368,7 +341,7 @@ impl Sequencer {
         batches: BatchStream,
     ) -> Result<Outcome> {
         if target.is_temporary && context.session.get_scope() != SessionScope::Persistent {
-            return Err(session_scope::create_missing_session_error());
+            return Err(create_missing_session_error());
         }
         let prefix = target.schema.as_ref().map(|schema| format!("{schema}."));
         let description = format!("ingest into {}{}", prefix.unwrap_or_default(), target.table);

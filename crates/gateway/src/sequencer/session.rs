@@ -9,8 +9,8 @@ use tokio::sync::OwnedMutexGuard;
 use tokio::time::Instant;
 
 use super::connections::Connection;
+use super::error::{Result, SequencerError};
 use super::state::State;
-use super::{Result, SequencerError};
 use crate::engine::EngineConnection;
 
 const MAX_STATEFUL_SESSIONS: usize = 1024;

@@ -12,23 +12,20 @@ use tokio::time::Instant;
 use tokio_util::task::TaskTracker;
 
 use super::activity::{self, Activity};
-use super::admission::Admission;
-use super::autocommit::MergeQueues;
-use super::backlog::Backlog;
+use super::api::Outcome;
+use super::append::Backlog;
 use super::cancellation::Cancellation;
-use super::catalog::Catalog;
+use super::catalog::{Catalog, TableLocks};
+use super::commit::{ClaimResult, CommitOrder, KeyClaim, Keys, ProtectedTables, Sequences};
 use super::connections::ConnectionPool;
-use super::explicit::ExplicitTransactions;
-use super::keys::{ClaimResult, KeyClaim, Keys};
-use super::locks::TableLocks;
-use super::partitions::Partitions;
-use super::protected::ProtectedTables;
-use super::row_groups::RowGroupWriter;
-use super::seal::SealSignals;
+use super::error::{Result, SequencerError};
+use super::load::StagingTables;
+use super::options::Options;
+use super::request::{ExplicitTransactions, MergeQueues};
+use super::rows::{RowGroupWriter, SpoolSpace};
+use super::seal::{Partitions, SealSignals, UnpublishedWrites};
 use super::session::SessionRegistry;
-use super::spool::SpoolSpace;
-use super::staging::StagingTables;
-use super::{Options, Outcome, Result, SequencerError};
+use super::transaction::Admission;
 use crate::engine::{Engine, QueryRunner};
 use crate::store::Store;
 
@@ -55,16 +52,16 @@ pub struct State {
     pub locks: TableLocks,
     pub admission: Admission,
     pub activity: Activity,
-    pub unpublished_writes: super::data_age::UnpublishedWrites,
+    pub unpublished_writes: UnpublishedWrites,
     pub started_at: Instant,
     pub seal_interval: Duration,
     /// Shared by each engine commit until its record is logged; exclusive from a seal's cut to its
     /// capture. Take it after table locks and before order locks, and never twice.
     pub commit_gate: Arc<RwLock<()>>,
-    pub commit_order: super::commit_order::CommitOrder,
+    pub commit_order: CommitOrder,
     /// Exclusive while the WAL holds a commit that must not enter the log (I13).
     pub capture_lock: RwLock<()>,
-    pub sequences: super::sequences::Sequences,
+    pub sequences: Sequences,
     /// Client transactions that may be visible in the engine and are not yet in the log.
     pub unlogged_commit_count: AtomicUsize,
     /// The appends up to here are applied one table at a time, so that a rejection names only its cause.

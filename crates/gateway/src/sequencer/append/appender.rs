@@ -1,0 +1,383 @@
+//! Ingest: spools the client's stream, then commits it through the append path if it can.
+//!
+//! An append is cast and logged under its table's insert lock, so no barrier separates the table
+//! that it was checked against from the table that it is applied to (I5). The log holds final
+//! values, cast with the session's settings, and only those that the engine can apply (I14).
+
+use std::sync::Arc;
+
+use arrow::array::RecordBatch;
+use arrow::datatypes::SchemaRef;
+use bytes::Bytes;
+use futures::{StreamExt, stream};
+
+use super::backlog::PendingAppend;
+use crate::engine::{CastSettings, EngineErrorKind, TableDescription, TableReference};
+use crate::sequencer::activity;
+use crate::sequencer::api::{BatchStream, IngestMode, IngestTarget, Outcome, RequestContext};
+use crate::sequencer::catalog::{LockMode, TableLock, TableSet};
+use crate::sequencer::commit::{CommittedKey, KeyClaim, RecordHeader, encode_batches};
+use crate::sequencer::error::{Result, SequencerError};
+use crate::sequencer::request::WriteRequest;
+use crate::sequencer::rows::{
+    Spool, get_decoded_bytes, get_min_cell_bytes, hash_operation, prepare_rows,
+};
+use crate::sequencer::session::Session;
+use crate::sequencer::state::{KeyCheck, State};
+use crate::sequencer::transaction::{Load, Operation};
+use crate::store::{MAX_RECORD_BYTES, SequencerRecord};
+
+/// A larger ingest takes the statement path, where it does not delay the log's other records.
+const MAX_APPEND_BYTES: u64 = 8 << 20;
+/// A larger record is encoded off the async worker threads.
+const MAX_INLINE_ENCODING_BYTES: u64 = 256 << 10;
+
+impl State {
+    pub async fn ingest(
+        self: &Arc<Self>,
+        context: &RequestContext,
+        target: IngestTarget,
+        schema: SchemaRef,
+        batches: BatchStream,
+    ) -> Result<Outcome> {
+        self.check_writable()?;
+        let table = create_table_reference(&target)?;
+        let mut spool = Spool::new(&self.spool_space, schema);
+        // A transaction's key arrives only with its commit.
+        if context.idempotency_key.is_some() || context.transaction_id.is_some() {
+            spool.start_hashing();
+        }
+        let upload = spool.extend(prepare_rows(batches));
+        activity::get_cancellation().run(upload).await??;
+        let load = Load {
+            table,
+            mode: target.mode,
+            rows: Arc::new(spool),
+            grant: self.get_grant(context),
+        };
+        let session = context.session.clone();
+        if let Some(id) = context.transaction_id {
+            let operations = vec![Operation::Load(load)];
+            return self
+                .run_request(async move |state, cancellation| {
+                    state
+                        .run_in_transaction(id, &session, operations, &cancellation)
+                        .await
+                })
+                .await;
+        }
+        let request = format!("ingest {} {}", load.table.to_sql(), load.rows.row_count());
+        let key = context.idempotency_key.as_deref();
+        let operation = key.map(|_| Operation::Load(load.clone()));
+        let values_hash = operation.map(|operation| hash_operation(None, &operation));
+        match self
+            .check_key(key, &request, values_hash.transpose()?)
+            .await?
+        {
+            KeyCheck::Duplicate(outcome) => Ok(outcome),
+            KeyCheck::New(claim) => self.commit_loads(session, vec![load], claim).await,
+        }
+    }
+
+    /// Commits `loads` atomically. The outcome is not yet confirmed.
+    pub async fn commit_loads(
+        self: &Arc<Self>,
+        session: Session,
+        loads: Vec<Load>,
+        claim: Option<KeyClaim>,
+    ) -> Result<Outcome> {
+        if self.may_append(&loads) {
+            let (table, settings) = self.resolve_in_session(&session, &loads[0].table).await?;
+            let append = self.try_append(&table, settings.as_ref(), &loads, claim.as_ref());
+            if let Some(outcome) = append.await? {
+                return Ok(outcome);
+            }
+        }
+        let operations = loads.into_iter().map(Operation::Load).collect();
+        self.run_request(async move |state, cancellation| {
+            state
+                .run_autocommit(
+                    &session,
+                    WriteRequest {
+                        operations,
+                        claim: Ok(claim),
+                        cancellation,
+                    },
+                )
+                .await
+        })
+        .await
+    }
+
+    fn may_append(&self, loads: &[Load]) -> bool {
+        let is_append =
+            |load: &Load| matches!(load.mode, IngestMode::Append | IngestMode::CreateAppend);
+        let max_bytes = MAX_APPEND_BYTES.min(self.options.staging_threshold.as_u64());
+        !self.options.force_statement_path
+            && loads
+                .iter()
+                .all(|load| is_append(load) && load.table == loads[0].table)
+            && loads.iter().map(|load| load.rows.size_bytes()).sum::<u64>() <= max_bytes
+    }
+
+    /// Returns whether `load` can wait for the commit of its transaction. If so, checks it and
+    /// makes it independent of `session`.
+    pub async fn prepare_deferral(
+        self: &Arc<Self>,
+        session: &Session,
+        load: &mut Load,
+    ) -> Result<bool> {
+        if !matches!(load.mode, IngestMode::Append | IngestMode::CreateAppend) {
+            return Ok(false);
+        }
+        let (table, settings) = self.resolve_in_session(session, &load.table).await?;
+        let Some((description, _)) = self.lock_appendable_table(&table).await? else {
+            return Ok(false);
+        };
+        let cast = self.cast_loads(&description, settings.as_ref(), std::slice::from_ref(load));
+        match (cast.await?, settings) {
+            (None, Some(_)) => return Ok(false),
+            (Some(batches), Some(_)) => {
+                let mut spool = Spool::new(&self.spool_space, description.schema.clone());
+                spool.extend(stream::iter(batches).map(Ok).boxed()).await?;
+                load.rows = Arc::new(spool);
+            }
+            (_, None) => {}
+        }
+        load.table = description.definition.name.to_reference();
+        Ok(true)
+    }
+
+    /// Returns a reference that means the same on every connection as `table` does in `session`,
+    /// and the session's settings.
+    async fn resolve_in_session(
+        self: &Arc<Self>,
+        session: &Session,
+        table: &TableReference,
+    ) -> Result<(TableReference, Option<CastSettings>)> {
+        if !session.has_state() {
+            return Ok((table.clone(), None));
+        }
+        let (state, session, table) = (self.clone(), session.clone(), table.clone());
+        self.run_task(async move {
+            let mut lease = state.lease_connection(&session).await?;
+            let name = lease.resolve_table(&table).await;
+            let settings = lease.get_cast_settings().await;
+            state.release_connection(lease);
+            Ok((name?.to_reference(), settings?))
+        })
+        .await
+    }
+
+    /// Returns the table's description, and whether it is from the cache.
+    pub async fn describe_table(
+        &self,
+        table: &TableReference,
+    ) -> Result<Option<(Arc<TableDescription>, bool)>> {
+        if let Some(description) = self.catalog.get_description(table) {
+            return Ok(Some((description, true)));
+        }
+        let mut connection = self.connections.acquire().await?;
+        let description = connection.describe_table(table).await;
+        self.connections.release(connection);
+        Ok(description?.map(|description| (Arc::new(description), false)))
+    }
+
+    /// Returns the table's description and insert lock if it exists and supports the append path.
+    async fn lock_appendable_table(
+        &self,
+        table: &TableReference,
+    ) -> Result<Option<(Arc<TableDescription>, TableLock)>> {
+        let mut lock: Option<(TableSet, TableLock)> = None;
+        loop {
+            let Some((description, is_cached)) = self.describe_table(table).await? else {
+                return Ok(None);
+            };
+            let is_appendable = description.definition.supports_append_path();
+            if is_cached && !is_appendable {
+                return Ok(None);
+            }
+            // Only a description that was read under the table's lock is current.
+            let tables = TableSet::from_name(&description.definition.name);
+            if let Some((_, lock)) = lock.take().filter(|(locked, _)| *locked == tables) {
+                if !is_cached {
+                    self.catalog
+                        .insert_description(table.clone(), description.clone());
+                }
+                return Ok(is_appendable.then_some((description, lock)));
+            }
+            let owner = self.locks.create_owner();
+            activity::record_tables(&tables);
+            let acquisition = self.locks.acquire(owner, LockMode::Insert, tables.clone());
+            lock = Some((tables, activity::get_cancellation().run(acquisition).await?));
+        }
+    }
+
+    /// Converts the rows of `loads` to the table's schema. `None` if no log record can hold them.
+    async fn cast_loads(
+        &self,
+        description: &TableDescription,
+        settings: Option<&CastSettings>,
+        loads: &[Load],
+    ) -> Result<Option<Vec<RecordBatch>>> {
+        for load in loads {
+            load.grant.check_tables([&description.definition.name])?;
+        }
+        let estimates = loads
+            .iter()
+            .map(|load| estimate_cast_bytes(description, load));
+        if estimates.fold(0, u64::saturating_add) > MAX_RECORD_BYTES as u64 {
+            return Ok(None);
+        }
+        let mut cast_batches = Vec::new();
+        for load in loads {
+            let mut batches = load.rows.read_all().await?;
+            if batches.is_empty() {
+                batches.push(RecordBatch::new_empty(load.rows.schema().clone()));
+            }
+            for batch in batches {
+                match self.engine.cast_batch(description, settings, batch).await {
+                    Err(error) if error.kind == EngineErrorKind::ResourceExhausted => {
+                        return Ok(None);
+                    }
+                    batch => cast_batches.push(batch?),
+                }
+            }
+        }
+        let max_row_bytes = description.definition.max_append_row_bytes;
+        let has_large_rows = cast_batches.iter().any(|batch| {
+            get_decoded_bytes(batch) as u64 > max_row_bytes.saturating_mul(batch.num_rows() as u64)
+        });
+        Ok((!has_large_rows).then_some(cast_batches))
+    }
+
+    /// Returns `None` if the loads need the statement path.
+    async fn try_append(
+        &self,
+        table: &TableReference,
+        settings: Option<&CastSettings>,
+        loads: &[Load],
+        claim: Option<&KeyClaim>,
+    ) -> Result<Option<Outcome>> {
+        let row_count = loads.iter().map(|load| load.rows.row_count()).sum();
+        let mut size_bytes = loads.iter().map(|load| load.rows.size_bytes()).sum::<u64>();
+        let mut awaited_reservation = None;
+        loop {
+            // A writer that waits for a barrier holds no space that other tables need.
+            let Some((description, lock)) = self.lock_appendable_table(table).await? else {
+                return Ok(None);
+            };
+            let reservation = awaited_reservation.take();
+            let Some(mut reservation) =
+                reservation.or_else(|| self.backlog.try_reserve(size_bytes as usize))
+            else {
+                // A barrier waits for the insert lock, so its holder must not wait for space.
+                drop(lock);
+                let reservation = self.backlog.reserve(size_bytes as usize);
+                awaited_reservation = Some(activity::get_cancellation().run(reservation).await?);
+                continue;
+            };
+            let Some(batches) = self.cast_loads(&description, settings, loads).await? else {
+                return Ok(None);
+            };
+            let name = &description.definition.name;
+            let key = claim.map(|claim| claim.create_record(row_count));
+            let header = RecordHeader::Append {
+                table: name.clone(),
+                row_count,
+                key,
+            }
+            .encode();
+            let (body_offset, schema) = (header.len(), description.schema.clone());
+            let compress = match self.options.zstd_log {
+                true => SequencerRecord::encode_with_zstd,
+                false => SequencerRecord::encode,
+            };
+            let encode_record = move || -> Result<_> {
+                let payload = Bytes::from(encode_batches(header, &schema, &batches)?);
+                Ok((payload.len() <= MAX_RECORD_BYTES).then(|| (compress(&payload), payload)))
+            };
+            let encoded = if size_bytes <= MAX_INLINE_ENCODING_BYTES {
+                encode_record()
+            } else {
+                self.environment.run_blocking(encode_record).await
+            };
+            let Some((record, payload)) = encoded? else {
+                return Ok(None);
+            };
+            // Casts and defaults can make the rows larger.
+            match self
+                .backlog
+                .try_reserve(payload.len().saturating_sub(size_bytes as usize))
+            {
+                Some(extra) => reservation.merge(extra),
+                None => {
+                    size_bytes = payload.len() as u64;
+                    continue;
+                }
+            }
+            self.environment.crash_point("append.before_log").await;
+            let _gate = self.backlog.append_gate.read().await;
+            let commit_sequence = self.backlog.push(name, Some(reservation), || {
+                self.lifecycle.refusal.check()?;
+                let position = self.store.append_record(record)?;
+                self.record_commit_sequence(position);
+                Ok(PendingAppend {
+                    position,
+                    row_count,
+                    key,
+                    body: payload.slice(body_offset..),
+                })
+            })?;
+            self.catalog.record_append(&TableSet::from_name(name));
+            if let Some(record) = key {
+                self.keys.record_append(CommittedKey {
+                    record,
+                    commit_sequence,
+                });
+            }
+            metrics::counter!("pagelayer_gateway_appended_rows_total").increment(row_count);
+            return Ok(Some(Outcome {
+                row_count: Some(row_count),
+                commit_sequence: Some(commit_sequence),
+                ..Outcome::default()
+            }));
+        }
+    }
+}
+
+/// Missing columns, NULLs and defaults can make the cast rows any number of times larger.
+fn estimate_cast_bytes(description: &TableDescription, load: &Load) -> u64 {
+    let columns = description.definition.columns.iter();
+    let cell_bytes = columns
+        .zip(description.schema.fields())
+        .map(|(column, field)| {
+            let default_bytes = column.default_expression.as_ref().map_or(0, String::len);
+            get_min_cell_bytes(field.data_type()).saturating_add(default_bytes) as u64
+        });
+    let row_bytes = cell_bytes.fold(0, u64::saturating_add);
+    row_bytes
+        .saturating_mul(load.rows.row_count())
+        .max(load.rows.size_bytes())
+}
+
+fn create_table_reference(target: &IngestTarget) -> Result<TableReference> {
+    let mut table = TableReference {
+        catalog: target.catalog.clone().filter(|name| !name.is_empty()),
+        schema: target.schema.clone().filter(|name| !name.is_empty()),
+        name: target.table.clone(),
+    };
+    if target.is_temporary {
+        if let Some(catalog) = table
+            .catalog
+            .filter(|name| !name.eq_ignore_ascii_case("temp"))
+        {
+            return Err(SequencerError::Invalid(format!(
+                "a temporary table cannot be in catalog {catalog:?}: leave the catalog unset"
+            )));
+        }
+        table.catalog = Some("temp".to_owned());
+        table.schema.get_or_insert_with(|| "main".to_owned());
+    }
+    Ok(table)
+}

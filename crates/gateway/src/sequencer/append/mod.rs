@@ -1,0 +1,9 @@
+//! The append path: rows are acknowledged from the log, and reach the engine later.
+
+mod appender;
+mod apply;
+mod backlog;
+mod recovery;
+
+pub use self::backlog::Backlog;
+pub use self::recovery::{Rejection, UNKNOWN_SEQUENCE, encode_discard, parse_append, recover};

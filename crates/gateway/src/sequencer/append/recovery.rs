@@ -1,0 +1,213 @@
+//! Rebuilds the backlog and the idempotency keys from the engine's files and the log.
+//!
+//! An append is pending exactly if it lies above its table's progress row. A statement whose file
+//! contents are in the log has committed, with or without its commit record.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use futures::TryStreamExt;
+use pagelayer_core::encoding::DecodeError;
+use pagelayer_core::{Checksum, CommitSequence, Environment};
+use pagelayer_rpc::protocol::gateway::{AppendRange, HaltCause};
+
+use super::backlog::{Backlog, PendingAppend};
+use crate::engine::{EngineConnection, TableName};
+use crate::sequencer::Sequencer;
+use crate::sequencer::commit::{CommittedKey, ProtectedTables, RecordHeader};
+use crate::sequencer::error::{Result, SequencerError};
+use crate::sequencer::state::State;
+use crate::store::{SequencerRecord, Store};
+
+/// The commit sequence in a key's row until the number is known.
+pub const UNKNOWN_SEQUENCE: CommitSequence = CommitSequence(0);
+
+/// A failure of work that the next term must repeat.
+#[derive(Clone, Debug)]
+pub struct Rejection {
+    pub cause: HaltCause,
+    pub error: String,
+}
+
+impl State {
+    /// Ends the sequencer because the transaction that applies `work` has failed.
+    pub fn reject_appends(
+        &self,
+        work: &[(&TableName, &[PendingAppend])],
+        error: &SequencerError,
+    ) -> SequencerError {
+        let ranges = work.iter().map(|(table, appends)| AppendRange {
+            schema: table.schema.clone(),
+            table: table.name.clone(),
+            first_position: appends[0].position,
+        });
+        self.record_rejection(HaltCause::Apply(ranges.collect()), error.to_string());
+        self.fail(format!("cannot apply acknowledged appends: {error}"))
+    }
+
+    /// Ends the sequencer because one of its background services has failed.
+    pub fn reject_files(&self, service_name: &str, error: &SequencerError) -> SequencerError {
+        let reason = format!("{service_name} failed: {error}");
+        self.record_rejection(HaltCause::Replay, reason.clone());
+        self.fail(reason)
+    }
+
+    /// Only the first failure is a cause; later ones follow from it.
+    fn record_rejection(&self, cause: HaltCause, error: String) {
+        if self.lifecycle.failure.check().is_ok() {
+            (self.lifecycle.rejection).get_or_init(|| Rejection { cause, error });
+        }
+    }
+}
+
+impl Sequencer {
+    pub fn get_rejection(&self) -> Option<Rejection> {
+        self.0.lifecycle.rejection.get().cloned()
+    }
+}
+
+/// Returns the table, row count and Arrow IPC stream of an append, or `None` for another record.
+pub fn parse_append(record: &Bytes) -> Result<Option<(TableName, u64, Bytes)>, DecodeError> {
+    Ok(match RecordHeader::decode(record)? {
+        (
+            RecordHeader::Append {
+                table, row_count, ..
+            },
+            body,
+        ) => Some((table, row_count, body)),
+        (RecordHeader::Commit { .. } | RecordHeader::Discard { .. }, _) => None,
+    })
+}
+
+pub fn encode_discard(ranges: Vec<AppendRange>) -> SequencerRecord {
+    SequencerRecord::encode(&RecordHeader::Discard { ranges }.encode())
+}
+
+pub struct Recovered {
+    pub has_protected_tables: bool,
+    pub keys: BTreeMap<Checksum, CommittedKey>,
+    /// The keys whose row lacks the commit sequence.
+    pub unsequenced_keys: Vec<CommittedKey>,
+    pub last_commit_sequence: CommitSequence,
+}
+
+pub async fn recover(
+    environment: &Environment,
+    store: &dyn Store,
+    connection: &mut dyn EngineConnection,
+    protected: &ProtectedTables,
+    backlog: &Backlog,
+) -> Result<Recovered> {
+    let has_protected_tables = protected.check_exist(connection).await?;
+    let mut progress = BTreeMap::new();
+    if has_protected_tables {
+        progress = protected.read_progress(connection).await?;
+    }
+    let load_keys = async {
+        if !has_protected_tables {
+            return Ok(BTreeMap::new());
+        }
+        let rows = protected.read_keys(connection).await?;
+        Ok(environment.run_blocking(|| index_keys(rows)).await)
+    };
+    let (mut keys, (logged_keys, mut last_commit_sequence)) =
+        futures::try_join!(load_keys, replay_records(store, &progress, backlog))?;
+    let unsequenced = keys
+        .values()
+        .filter(|key| key.commit_sequence == UNKNOWN_SEQUENCE);
+    let unsequenced_hashes: Vec<_> = unsequenced.map(|key| key.record.hash).collect();
+    keys.extend(logged_keys.into_iter().map(|key| (key.record.hash, key)));
+
+    // A statement without a commit record was never acknowledged. It gets one now, ahead of every
+    // write that can see it, so that each later recovery finds the same commit sequence.
+    let unlogged_keys: Vec<_> = (unsequenced_hashes.iter().map(|hash| keys[hash]))
+        .filter(|key| key.commit_sequence == UNKNOWN_SEQUENCE)
+        .map(|key| key.record)
+        .collect();
+    let mut position = UNKNOWN_SEQUENCE;
+    if !unlogged_keys.is_empty() {
+        let header = RecordHeader::Commit {
+            keys: unlogged_keys,
+        };
+        position = store.append_record(SequencerRecord::encode(&header.encode()))?;
+    }
+    let mut unsequenced_keys = Vec::new();
+    for hash in unsequenced_hashes {
+        let key = keys.get_mut(&hash).expect("no key is removed");
+        if key.commit_sequence == UNKNOWN_SEQUENCE {
+            key.commit_sequence = position;
+        }
+        last_commit_sequence = last_commit_sequence.max(key.commit_sequence);
+        unsequenced_keys.push(*key);
+    }
+    Ok(Recovered {
+        has_protected_tables,
+        keys,
+        unsequenced_keys,
+        last_commit_sequence,
+    })
+}
+
+/// Of a key's rows, keeps the one with the highest clock value and commit sequence.
+fn index_keys(mut rows: Vec<CommittedKey>) -> BTreeMap<Checksum, CommittedKey> {
+    rows.sort_unstable_by_key(|key| {
+        // The order of `Checksum`, with a faster comparison.
+        let hash = u128::from_be_bytes(key.record.hash.0);
+        (hash, key.record.clock_seconds, key.commit_sequence)
+    });
+    rows.into_iter().map(|key| (key.record.hash, key)).collect()
+}
+
+/// Queues the pending appends. Returns the keys of all records in log order, and the last position.
+async fn replay_records(
+    store: &dyn Store,
+    progress: &BTreeMap<TableName, CommitSequence>,
+    backlog: &Backlog,
+) -> Result<(Vec<CommittedKey>, CommitSequence)> {
+    let mut keys = Vec::new();
+    let mut appends: Vec<(TableName, PendingAppend, bool)> = Vec::new();
+    let mut discarded_positions = BTreeSet::new();
+    let mut last_commit_sequence = CommitSequence(0);
+    let mut records = store.take_recovered_records();
+    while let Some((position, record)) = records.try_next().await? {
+        last_commit_sequence = position;
+        let (header, body) = RecordHeader::decode(&record)
+            .map_err(|error| SequencerError::Invalid(format!("log record {position}: {error}")))?;
+        let record_keys = match header {
+            RecordHeader::Commit { keys } => keys,
+            RecordHeader::Append {
+                table,
+                row_count,
+                key,
+            } => {
+                let is_applied = (progress.get(&table)).is_some_and(|applied| position <= *applied);
+                let append = PendingAppend {
+                    position,
+                    row_count,
+                    key,
+                    body: if is_applied { Bytes::new() } else { body },
+                };
+                appends.push((table, append, is_applied));
+                Vec::from_iter(key)
+            }
+            RecordHeader::Discard { ranges } => {
+                let discarded = appends.extract_if(.., |(table, append, _)| {
+                    (ranges.iter())
+                        .any(|range| range.contains(&table.schema, &table.name, append.position))
+                });
+                discarded_positions.extend(discarded.map(|(_, append, _)| append.position));
+                continue;
+            }
+        };
+        keys.extend(record_keys.into_iter().map(|record| CommittedKey {
+            record,
+            commit_sequence: position,
+        }));
+    }
+    keys.retain(|key| !discarded_positions.contains(&key.commit_sequence));
+    for (table, append, _) in appends.into_iter().filter(|(_, _, is_applied)| !is_applied) {
+        let reservation = backlog.try_reserve(append.body.len());
+        backlog.push(&table, reservation, || Ok(append))?;
+    }
+    Ok((keys, last_commit_sequence))
+}

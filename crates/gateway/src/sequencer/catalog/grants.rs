@@ -1,0 +1,197 @@
+//! Decides what a token that is limited to some tables may do (journal/limited-tokens.md).
+//!
+//! - Each operation carries its sender's [`Grant`], and gets no plan that the grant does not
+//!   cover. An append is checked against the table that it is cast for.
+//! - Whatever the analysis reports as unknown is refused.
+//! - A limited token stores nothing that writes when another token runs it: no trigger, no macro,
+//!   and no call on a sequence that it lacks.
+
+use arrow::array::RecordBatch;
+use pagelayer_core::TablePattern;
+use pagelayer_rpc::Principal;
+
+use crate::engine::{
+    EngineConnection, ObjectType, PROTECTED_SCHEMA, StatementAnalysis, TableName, quote_string,
+};
+use crate::sequencer::Sequencer;
+use crate::sequencer::api::RequestContext;
+use crate::sequencer::error::{Result, SequencerError};
+use crate::sequencer::state::State;
+
+const SEQUENCE_FUNCTIONS: [&str; 3] = ["currval", "nextval", "setval"];
+
+/// The objects that a request may use. The default value covers all.
+#[derive(Clone, Default)]
+pub struct Grant(Option<Limit>);
+
+#[derive(Clone)]
+struct Limit {
+    principal: Principal,
+    database_catalog: String,
+    /// The attached result of the statement's own long query.
+    result_catalog: Option<String>,
+}
+
+impl State {
+    pub fn get_grant(&self, context: &RequestContext) -> Grant {
+        let principal = (context.principal.as_ref()).filter(|token| token.allowed_tables.is_some());
+        Grant(principal.map(|principal| Limit {
+            principal: principal.clone(),
+            database_catalog: self.protected.catalog.clone(),
+            result_catalog: None,
+        }))
+    }
+}
+
+impl Sequencer {
+    pub fn get_grant(&self, context: &RequestContext) -> Grant {
+        self.0.get_grant(context)
+    }
+}
+
+impl Grant {
+    /// The same grant, which also covers the attached database `catalog`.
+    pub fn with_result(&self, catalog: &str) -> Self {
+        Self(self.0.clone().map(|limit| Limit {
+            result_catalog: Some(catalog.to_owned()),
+            ..limit
+        }))
+    }
+
+    pub fn check_tables<'a>(&self, tables: impl IntoIterator<Item = &'a TableName>) -> Result<()> {
+        let Some(limit) = &self.0 else {
+            return Ok(());
+        };
+        (tables.into_iter()).try_for_each(|table| limit.check_object("table", table))
+    }
+
+    /// Call it before `sql` is bound, because binding can advance a sequence. The analysis does not
+    /// name sequences, so each mention of a sequence function, also in a string or a comment, must
+    /// be a call on a qualified literal.
+    pub fn check_text(&self, sql: &str) -> Result<()> {
+        let Some(limit) = &self.0 else {
+            return Ok(());
+        };
+        let sql = sql.to_ascii_lowercase();
+        for function in SEQUENCE_FUNCTIONS {
+            for arguments in sql.split(function).skip(1) {
+                let (schema, name) = parse_sequence_argument(arguments).ok_or_else(|| {
+                    limit.create_denial(&format!(
+                        "use the word {function} except as in {function}('SCHEMA.SEQUENCE'); pass a text with that word as a parameter"
+                    ))
+                })?;
+                let sequence = TableName::new(&limit.database_catalog, schema, name);
+                limit.check_object("sequence", &sequence)?;
+            }
+        }
+        Ok(())
+    }
+
+    pub fn check_analysis(&self, analysis: &StatementAnalysis) -> Result<()> {
+        let Some(limit) = &self.0 else {
+            return Ok(());
+        };
+        self.check_tables(analysis.written_tables.iter().chain(&analysis.read_tables))?;
+        if analysis.reads_unknown_tables || analysis.writes_unknown_tables {
+            return Err(limit.create_denial(
+                "run a statement whose tables are unknown, such as DESCRIBE, SHOW, a PRAGMA, a catalog function or query_table() of a computed name",
+            ));
+        }
+        for (object_type, name) in &analysis.defined_objects {
+            match object_type {
+                ObjectType::Macro | ObjectType::Trigger => {
+                    return Err(limit.create_denial(
+                        "create, change or drop a macro or a trigger: it would run in other tokens' statements",
+                    ));
+                }
+                // `written_tables` has its table.
+                ObjectType::Index => {}
+                ObjectType::Schema => limit.check_schema(name)?,
+                ObjectType::View => limit.check_object("view", name)?,
+                ObjectType::Sequence => limit.check_object("sequence", name)?,
+                ObjectType::Type => limit.check_object("type", name)?,
+            }
+        }
+        Ok(())
+    }
+
+    /// Call it after the statement has run, in its transaction: the plan of CREATE VIEW does not
+    /// show what the view reads.
+    pub async fn check_defined_views(
+        &self,
+        analysis: &StatementAnalysis,
+        connection: &mut dyn EngineConnection,
+    ) -> Result<()> {
+        for (object_type, view) in &analysis.defined_objects {
+            if self.0.is_none() || *object_type != ObjectType::View {
+                continue;
+            }
+            let [catalog, schema, name] =
+                [&view.catalog, &view.schema, &view.name].map(|part| quote_string(part));
+            let sql = format!(
+                "SELECT 1 FROM system.main.duckdb_views() WHERE (lower(database_name), lower(schema_name), lower(view_name))
+                    = (lower({catalog}), lower({schema}), lower({name}))"
+            );
+            let batches = connection.execute_trusted(&sql, None).await?;
+            if batches.iter().map(RecordBatch::num_rows).sum::<usize>() > 0 {
+                let query = format!("FROM {}", view.to_sql());
+                self.check_analysis(&connection.analyze(&query).await?.analysis)?;
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Limit {
+    fn list_patterns(&self) -> impl Iterator<Item = &TablePattern> {
+        self.principal
+            .allowed_tables
+            .iter()
+            .flat_map(|list| &**list)
+    }
+
+    fn check_object(&self, kind: &str, name: &TableName) -> Result<()> {
+        let matches = |pattern: &TablePattern| pattern.matches_table(&name.schema, &name.name);
+        let is_allowed = name.is_temporary()
+            || self.result_catalog.as_ref() == Some(&name.catalog)
+            || (name.catalog == self.database_catalog
+                && !name.schema.contains(PROTECTED_SCHEMA)
+                && !name.name.contains(PROTECTED_SCHEMA)
+                && self.list_patterns().any(matches));
+        match is_allowed {
+            true => Ok(()),
+            false => Err(self.create_denial(&format!("use {kind} {name}"))),
+        }
+    }
+
+    fn check_schema(&self, name: &TableName) -> Result<()> {
+        let matches = |pattern: &TablePattern| pattern.matches_schema(&name.schema);
+        match name.catalog == self.database_catalog && self.list_patterns().any(matches) {
+            true => Ok(()),
+            false => Err(self.create_denial(&format!("change schema {}", name.schema))),
+        }
+    }
+
+    fn create_denial(&self, action: &str) -> SequencerError {
+        let patterns = Vec::from_iter(self.list_patterns().map(ToString::to_string));
+        SequencerError::Denied(format!(
+            "token {:?} is limited to {}, so it may not {action}",
+            self.principal.token_name,
+            patterns.join(", ")
+        ))
+    }
+}
+
+/// The schema and the name in `('SCHEMA.NAME')` or `('SCHEMA.NAME',` at the start of `text`. The
+/// literal is no number, so it cannot be the second argument of `'other'.setval(...)`.
+fn parse_sequence_argument(text: &str) -> Option<(&str, &str)> {
+    let text = text.trim_ascii_start().strip_prefix('(')?;
+    let (literal, rest) = (text.trim_ascii_start().strip_prefix('\''))?.split_once('\'')?;
+    let (schema, name) = literal.split_once('.')?;
+    let is_identifier = |part: &str| {
+        part.starts_with(|first: char| first.is_alphabetic() || first == '_')
+            && (part.chars()).all(|character| character.is_alphanumeric() || character == '_')
+    };
+    let is_complete = rest.trim_ascii_start().starts_with([')', ',']);
+    (is_complete && is_identifier(schema) && is_identifier(name)).then_some((schema, name))
+}

@@ -1,0 +1,223 @@
+//! Table locks.
+//!
+//! - A barrier excludes every other owner's barriers and inserts on its tables.
+//! - An insert lock is held only while an append is validated and logged, or while a transaction
+//!   commits, and its holder never waits for another table lock.
+//! - Requests are granted in arrival order, except that inserts pass a waiting barrier: only a
+//!   barrier that is held delays them.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+
+use super::footprint::TableSet;
+use crate::sequencer::activity;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum LockMode {
+    Insert,
+    Barrier,
+}
+
+/// Locks of one owner never exclude each other.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct LockOwner(u64);
+
+/// The number of a client's statement, and the tables that it holds or waits for.
+pub type TableClaim = (u64, TableSet);
+
+struct LockRequest {
+    statement_number: Option<u64>,
+    owner: LockOwner,
+    mode: LockMode,
+    tables: TableSet,
+    changed: Arc<Notify>,
+}
+
+impl LockRequest {
+    fn overlaps(&self, other: &Self) -> bool {
+        self.owner != other.owner && self.tables.intersects(&other.tables)
+    }
+}
+
+/// Each map is keyed by arrival number.
+#[derive(Default)]
+struct LockState {
+    next_number: u64,
+    waiting: BTreeMap<u64, LockRequest>,
+    inserts: BTreeMap<u64, LockRequest>,
+    barriers: BTreeMap<u64, LockRequest>,
+}
+
+impl LockState {
+    fn allocate_number(&mut self) -> u64 {
+        self.next_number += 1;
+        self.next_number
+    }
+
+    fn try_grant(&mut self, number: u64) {
+        let request = &self.waiting[&number];
+        if self.barriers.values().any(|held| held.overlaps(request)) {
+            return;
+        }
+        // An earlier request may be waiting for this owner, so an owner with a barrier passes it.
+        let must_queue = request.mode == LockMode::Barrier
+            && !self
+                .barriers
+                .values()
+                .any(|held| held.owner == request.owner);
+        let mut earlier_requests = self.waiting.range(..number).map(|(_, earlier)| earlier);
+        if must_queue
+            && earlier_requests
+                .any(|earlier| earlier.mode == LockMode::Barrier && earlier.overlaps(request))
+        {
+            return;
+        }
+        let request = self.waiting.remove(&number).expect("it was indexed above");
+        request.changed.notify_one();
+        match request.mode {
+            LockMode::Insert => self.inserts.insert(number, request),
+            LockMode::Barrier => self.barriers.insert(number, request),
+        };
+    }
+
+    fn is_acquired(&self, number: u64) -> bool {
+        match self.barriers.get(&number) {
+            Some(barrier) => !self.inserts.values().any(|insert| insert.overlaps(barrier)),
+            None => self.inserts.contains_key(&number),
+        }
+    }
+
+    fn release(&mut self, number: u64) {
+        if let Some(insert) = self.inserts.remove(&number) {
+            for barrier in self
+                .barriers
+                .values()
+                .filter(|barrier| barrier.overlaps(&insert))
+            {
+                barrier.changed.notify_one();
+            }
+            return;
+        }
+        self.barriers.remove(&number);
+        self.waiting.remove(&number);
+        for number in self.waiting.keys().copied().collect::<Vec<_>>() {
+            self.try_grant(number);
+        }
+    }
+}
+
+#[derive(Default)]
+pub struct TableLocks(Arc<Mutex<LockState>>);
+
+impl TableLocks {
+    pub fn create_owner(&self) -> LockOwner {
+        LockOwner(self.0.lock().allocate_number())
+    }
+
+    /// Returns the barriers that statements hold, and the locks that they wait for.
+    pub fn list_claims(&self) -> (Vec<TableClaim>, Vec<TableClaim>) {
+        let list = |requests: &BTreeMap<u64, LockRequest>| {
+            let requests = requests.values();
+            let claims = requests
+                .filter_map(|request| Some((request.statement_number?, request.tables.clone())));
+            claims.collect()
+        };
+        let state = self.0.lock();
+        (list(&state.barriers), list(&state.waiting))
+    }
+
+    /// Locks all of `tables` at once.
+    pub async fn acquire(&self, owner: LockOwner, mode: LockMode, tables: TableSet) -> TableLock {
+        let changed = Arc::new(Notify::new());
+        let lock = {
+            let mut state = self.0.lock();
+            let number = state.allocate_number();
+            let changed = changed.clone();
+            state.waiting.insert(
+                number,
+                LockRequest {
+                    statement_number: activity::get_current_number(),
+                    owner,
+                    mode,
+                    tables,
+                    changed,
+                },
+            );
+            state.try_grant(number);
+            TableLock {
+                state: self.0.clone(),
+                number,
+            }
+        };
+        while !self.0.lock().is_acquired(lock.number) {
+            changed.notified().await;
+        }
+        lock
+    }
+}
+
+pub struct TableLock {
+    state: Arc<Mutex<LockState>>,
+    number: u64,
+}
+
+impl Drop for TableLock {
+    fn drop(&mut self) {
+        self.state.lock().release(self.number);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::pin::pin;
+
+    use futures::poll;
+
+    use super::*;
+    use crate::engine::TableName;
+
+    fn acquire(
+        locks: &TableLocks,
+        mode: LockMode,
+        names: &[&str],
+    ) -> impl Future<Output = TableLock> {
+        let names: Vec<_> = names
+            .iter()
+            .map(|name| TableName::new("d", "main", name))
+            .collect();
+        locks.acquire(locks.create_owner(), mode, TableSet::new(&names, false))
+    }
+
+    #[tokio::test]
+    async fn barrier_waits_for_inserts_and_then_holds_new_ones() {
+        let locks = TableLocks::default();
+        let insert = acquire(&locks, LockMode::Insert, &["a"]).await;
+        let mut barrier = pin!(acquire(&locks, LockMode::Barrier, &["a"]));
+        assert!(poll!(&mut barrier).is_pending());
+        let mut later_insert = pin!(acquire(&locks, LockMode::Insert, &["a"]));
+        assert!(poll!(&mut later_insert).is_pending());
+        let mut later_barrier = pin!(acquire(&locks, LockMode::Barrier, &["a"]));
+        assert!(poll!(&mut later_barrier).is_pending());
+        drop(insert);
+        drop(barrier.await);
+        assert!(poll!(&mut later_barrier).is_pending());
+        drop(later_insert.await);
+        later_barrier.await;
+    }
+
+    #[tokio::test]
+    async fn waiting_barrier_delays_barriers_but_not_inserts() {
+        let locks = TableLocks::default();
+        let _held = acquire(&locks, LockMode::Barrier, &["a"]).await;
+        let mut waiting = Box::pin(acquire(&locks, LockMode::Barrier, &["a", "b"]));
+        assert!(poll!(&mut waiting).is_pending());
+        assert!(poll!(pin!(acquire(&locks, LockMode::Insert, &["b"]))).is_ready());
+        let mut queued = pin!(acquire(&locks, LockMode::Barrier, &["b"]));
+        assert!(poll!(&mut queued).is_pending());
+        drop(waiting);
+        assert!(poll!(&mut queued).is_ready());
+    }
+}

@@ -1,0 +1,274 @@
+//! Idempotency keys.
+//!
+//! - At most one request holds the claim on a key, and a key is recorded in the same log record
+//!   or engine transaction as its write.
+//! - Keys expire by the key clock, which resumes at the newest stored key in each term and runs
+//!   on monotonic time. It is never ahead of real time, so no clock jump expires a key early.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use pagelayer_core::{Checksum, CommitSequence};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::sync::Notify;
+use tokio::time::Instant;
+
+use crate::sequencer::api::Outcome;
+use crate::sequencer::error::{Result, SequencerError};
+use crate::sequencer::options::Options;
+use crate::sequencer::rows::combine_hashes;
+
+const MAX_KEY_BYTES: usize = 1024;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KeyRecord {
+    pub hash: Checksum,
+    /// Identifies the request, so that a key reused for another one is refused.
+    pub fingerprint: u64,
+    pub row_count: u64,
+    /// The key clock at the commit.
+    pub clock_seconds: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct CommittedKey {
+    pub record: KeyRecord,
+    pub commit_sequence: CommitSequence,
+}
+
+impl CommittedKey {
+    pub fn to_outcome(self) -> Outcome {
+        Outcome {
+            rows: None,
+            row_count: Some(self.record.row_count),
+            commit_sequence: Some(self.commit_sequence),
+            is_duplicate: true,
+        }
+    }
+}
+
+/// A stored fingerprint is the hash of the request's description, with its low bits replaced by
+/// those of the values' hash. Release 0.1.0 stored it without that replacement.
+struct Fingerprint {
+    request_hash: u64,
+    values_hash: Option<u64>,
+}
+
+impl Fingerprint {
+    const VALUE_BITS: u64 = (1 << 44) - 1;
+
+    fn new(request: &str, values_hash: Option<u64>) -> Self {
+        Self {
+            request_hash: u128::from_le_bytes(Checksum::compute(request.as_bytes()).0) as u64,
+            values_hash: values_hash.map(|hash| combine_hashes(request, [hash])),
+        }
+    }
+
+    fn to_stored(&self) -> u64 {
+        let low_bits = self.values_hash.unwrap_or(self.request_hash) & Self::VALUE_BITS;
+        (self.request_hash & !Self::VALUE_BITS) | low_bits
+    }
+
+    fn matches(&self, stored: u64) -> bool {
+        match self.values_hash {
+            Some(_) => stored == self.to_stored() || stored == self.request_hash,
+            None => (stored ^ self.request_hash) & !Self::VALUE_BITS == 0,
+        }
+    }
+}
+
+#[derive(Default)]
+struct KeyState {
+    /// A B-tree never pauses writers to rehash millions of keys.
+    committed: BTreeMap<Checksum, CommittedKey>,
+    /// The committed keys, oldest first.
+    expiry_queue: VecDeque<(u64, Checksum)>,
+    claimed: BTreeSet<Checksum>,
+    /// Keys whose row in the database lacks the commit sequence.
+    unsequenced: Vec<CommittedKey>,
+}
+
+pub struct Keys {
+    state: Mutex<KeyState>,
+    claim_released: Notify,
+    started_at: Instant,
+    start_clock_seconds: u64,
+    retention: Duration,
+    max_key_count: usize,
+}
+
+pub enum ClaimResult {
+    Claimed(KeyClaim),
+    Duplicate(CommittedKey),
+}
+
+impl Keys {
+    pub fn new(
+        options: &Options,
+        committed: BTreeMap<Checksum, CommittedKey>,
+        unsequenced: Vec<CommittedKey>,
+    ) -> Arc<Self> {
+        let mut expiry_queue: Vec<_> = committed
+            .iter()
+            .map(|(hash, key)| (key.record.clock_seconds, *hash))
+            .collect();
+        expiry_queue.sort_unstable_by_key(|(clock_seconds, _)| *clock_seconds);
+        Arc::new(Self {
+            start_clock_seconds: expiry_queue.last().map_or(0, |(seconds, _)| *seconds),
+            state: Mutex::new(KeyState {
+                committed,
+                expiry_queue: expiry_queue.into(),
+                claimed: BTreeSet::new(),
+                unsequenced,
+            }),
+            claim_released: Notify::new(),
+            started_at: Instant::now(),
+            retention: options.idempotency_key_retention,
+            max_key_count: options.max_idempotency_keys,
+        })
+    }
+
+    pub fn is_committed(&self, key: &str) -> bool {
+        let hash = Checksum::compute(key.as_bytes());
+        self.state.lock().committed.contains_key(&hash)
+    }
+
+    /// Waits while another request holds `key`. `request` describes what the key is for, and
+    /// `values_hash` covers what it writes. Without that, any request of the description matches.
+    pub async fn claim(
+        self: &Arc<Self>,
+        key: &str,
+        request: &str,
+        values_hash: Option<u64>,
+    ) -> Result<ClaimResult> {
+        if key.is_empty() || key.len() > MAX_KEY_BYTES {
+            return Err(SequencerError::Invalid(format!(
+                "the idempotency key has {} bytes: expected 1 to {MAX_KEY_BYTES}",
+                key.len()
+            )));
+        }
+        let hash = Checksum::compute(key.as_bytes());
+        let fingerprint = Fingerprint::new(request, values_hash);
+        loop {
+            let claim_released = self.claim_released.notified();
+            {
+                let mut state = self.state.lock();
+                if let Some(committed) = state.committed.get(&hash) {
+                    if !fingerprint.matches(committed.record.fingerprint) {
+                        return Err(SequencerError::Invalid(format!(
+                            "idempotency key {key:?} was used for a different request (commit sequence {}): use a new key for each write",
+                            committed.commit_sequence
+                        )));
+                    }
+                    return Ok(ClaimResult::Duplicate(*committed));
+                }
+                if state.committed.len() >= self.max_key_count {
+                    return Err(SequencerError::ResourceExhausted(format!(
+                        "the gateway holds {} idempotency keys, the limit set by --max-idempotency-keys",
+                        state.committed.len()
+                    )));
+                }
+                if state.claimed.insert(hash) {
+                    let keys = self.clone();
+                    return Ok(ClaimResult::Claimed(KeyClaim {
+                        keys,
+                        hash,
+                        fingerprint: fingerprint.to_stored(),
+                    }));
+                }
+            }
+            claim_released.await;
+        }
+    }
+
+    fn get_clock_seconds(&self) -> u64 {
+        self.start_clock_seconds + self.started_at.elapsed().as_secs()
+    }
+
+    /// Keys with a lower clock value have expired.
+    pub fn get_expiry_clock_seconds(&self) -> u64 {
+        // Both the stored and the current value are rounded down.
+        self.get_clock_seconds()
+            .saturating_sub(self.retention.as_secs() + 1)
+    }
+
+    pub fn remove_expired(&self) {
+        let expiry_clock_seconds = self.get_expiry_clock_seconds();
+        let mut state = self.state.lock();
+        while let Some(&(clock_seconds, hash)) = state.expiry_queue.front()
+            && clock_seconds < expiry_clock_seconds
+        {
+            state.expiry_queue.pop_front();
+            state.committed.remove(&hash);
+        }
+        metrics::gauge!("pagelayer_gateway_idempotency_keys").set(state.committed.len() as f64);
+    }
+
+    /// Records a key of the append path, whose row is written with its commit sequence.
+    pub fn record_append(&self, key: CommittedKey) {
+        let mut state = self.state.lock();
+        state.committed.insert(key.record.hash, key);
+        state
+            .expiry_queue
+            .push_back((key.record.clock_seconds, key.record.hash));
+    }
+
+    /// Records a key of the statement path, whose row was written before its commit sequence existed.
+    pub fn record_statement(&self, key: CommittedKey) {
+        self.record_append(key);
+        self.state.lock().unsequenced.push(key);
+    }
+
+    pub fn take_unsequenced(&self) -> Vec<CommittedKey> {
+        std::mem::take(&mut self.state.lock().unsequenced)
+    }
+}
+
+/// The right to commit under one key. Record the key before dropping it.
+pub struct KeyClaim {
+    keys: Arc<Keys>,
+    hash: Checksum,
+    fingerprint: u64,
+}
+
+impl KeyClaim {
+    pub fn create_record(&self, row_count: u64) -> KeyRecord {
+        KeyRecord {
+            hash: self.hash,
+            fingerprint: self.fingerprint,
+            row_count,
+            clock_seconds: self.keys.get_clock_seconds(),
+        }
+    }
+}
+
+impl Drop for KeyClaim {
+    fn drop(&mut self) {
+        self.keys.state.lock().claimed.remove(&self.hash);
+        self.keys.claim_released.notify_waiters();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_fingerprint_without_values_matches_a_retry_with_them() {
+        let request = "ingest \"events\" 3";
+        let stored = u128::from_le_bytes(Checksum::compute(request.as_bytes()).0) as u64;
+        assert!(Fingerprint::new(request, Some(7)).matches(stored));
+        assert!(!Fingerprint::new("ingest \"events\" 4", Some(7)).matches(stored));
+    }
+
+    #[test]
+    fn values_are_compared_when_both_requests_have_them() {
+        let stored = Fingerprint::new("commit", Some(7)).to_stored();
+        assert!(Fingerprint::new("commit", Some(7)).matches(stored));
+        assert!(Fingerprint::new("commit", None).matches(stored));
+        assert!(!Fingerprint::new("commit", Some(8)).matches(stored));
+        assert!(!Fingerprint::new("key", None).matches(stored));
+    }
+}

@@ -1,0 +1,261 @@
+//! The gateway's own tables in the database. Rows are inserted and deleted but never updated,
+//! because an update would block checkpoints.
+//!
+//! - `append_progress`: the database holds a table's appends of one lineage up to `log_position`.
+//! - `idempotency_keys`: one row for each committed key. A statement's row has commit sequence 0,
+//!   and the next seal adds a second row with the number.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, AsArray, RecordBatch, StringArray, UInt64Array};
+use arrow::compute::cast;
+use arrow::datatypes::{DataType, UInt64Type};
+use pagelayer_core::{Checksum, CommitSequence};
+
+use super::keys::{CommittedKey, KeyRecord};
+use crate::engine::{
+    EngineConnection, PROTECTED_SCHEMA, TableName, TableReference, quote_identifier,
+};
+use crate::sequencer::error::{Result, SequencerError};
+
+/// The suffix is the format version.
+pub const PROGRESS_TABLE: &str = "append_progress_v1";
+pub const KEY_TABLE: &str = "idempotency_keys_v1";
+pub const PROTECTED_TABLES: [&str; 2] = [PROGRESS_TABLE, KEY_TABLE];
+const KEY_COLUMNS: [&str; 6] = [
+    "hash_high",
+    "hash_low",
+    "fingerprint",
+    "row_count",
+    "clock_seconds",
+    "commit_sequence",
+];
+
+pub struct ProtectedTables {
+    pub catalog: String,
+    lineage: u64,
+}
+
+impl ProtectedTables {
+    pub async fn new(connection: &mut dyn EngineConnection, lineage: u64) -> Result<Self> {
+        let reference = TableReference::unqualified(PROGRESS_TABLE);
+        let catalog = connection.resolve_table(&reference).await?.catalog;
+        Ok(Self { catalog, lineage })
+    }
+
+    fn get_name(&self, table: &str) -> TableName {
+        TableName::new(&self.catalog, PROTECTED_SCHEMA, table)
+    }
+
+    /// Returns whether the tables exist. Refuses the tables of another format version.
+    pub async fn check_exist(&self, connection: &mut dyn EngineConnection) -> Result<bool> {
+        let sql = format!(
+            "SELECT table_name FROM system.main.duckdb_tables() WHERE schema_name = '{PROTECTED_SCHEMA}'"
+        );
+        let mut exist = false;
+        for batch in connection.execute_trusted(&sql, None).await? {
+            for name in read_strings(&batch, 0)?.iter().flatten() {
+                let is_known = PROTECTED_TABLES.contains(&name);
+                let is_other_version = ["append_progress_v", "idempotency_keys_v"]
+                    .iter()
+                    .any(|prefix| name.starts_with(prefix));
+                if is_other_version && !is_known {
+                    return Err(SequencerError::Invalid(format!(
+                        "the database has table {PROTECTED_SCHEMA}.{name}, but this release supports {PROGRESS_TABLE} and {KEY_TABLE}"
+                    )));
+                }
+                exist |= is_known;
+            }
+        }
+        Ok(exist)
+    }
+
+    pub async fn create(&self, connection: &mut dyn EngineConnection) -> Result<()> {
+        let catalog = quote_identifier(&self.catalog);
+        let progress_table = self.get_name(PROGRESS_TABLE).to_sql();
+        let key_table = self.get_name(KEY_TABLE).to_sql();
+        let key_columns = KEY_COLUMNS.map(|name| format!("{name} UBIGINT")).join(", ");
+        let sql = format!(
+            "CREATE SCHEMA IF NOT EXISTS {catalog}.{PROTECTED_SCHEMA};
+             CREATE TABLE IF NOT EXISTS {progress_table} (lineage UBIGINT, schema_name VARCHAR, table_name VARCHAR, log_position UBIGINT);
+             CREATE TABLE IF NOT EXISTS {key_table} ({key_columns})"
+        );
+        connection.begin().await?;
+        connection.execute_trusted(&sql, None).await?;
+        Ok(connection.commit().await?)
+    }
+
+    pub async fn read_progress(
+        &self,
+        connection: &mut dyn EngineConnection,
+    ) -> Result<BTreeMap<TableName, CommitSequence>> {
+        let sql = format!(
+            "SELECT lineage, schema_name, table_name, log_position FROM {}",
+            self.get_name(PROGRESS_TABLE).to_sql()
+        );
+        let mut progress = BTreeMap::<TableName, CommitSequence>::new();
+        for batch in connection.execute_trusted(&sql, None).await? {
+            let (lineages, positions) = (read_integers(&batch, 0)?, read_integers(&batch, 3)?);
+            let (schemas, tables) = (read_strings(&batch, 1)?, read_strings(&batch, 2)?);
+            for row in (0..batch.num_rows()).filter(|&row| lineages.value(row) == self.lineage) {
+                let table = TableName::new(&self.catalog, schemas.value(row), tables.value(row));
+                let position = progress.entry(table).or_default();
+                *position = CommitSequence(positions.value(row)).max(*position);
+            }
+        }
+        Ok(progress)
+    }
+
+    pub async fn insert_progress(
+        &self,
+        connection: &mut dyn EngineConnection,
+        progress: &[(TableName, CommitSequence)],
+    ) -> Result<()> {
+        let schemas = StringArray::from_iter_values(progress.iter().map(|row| &row.0.schema));
+        let tables = StringArray::from_iter_values(progress.iter().map(|row| &row.0.name));
+        let batch = RecordBatch::try_from_iter([
+            (
+                "lineage",
+                create_integers(progress.iter().map(|_| self.lineage)),
+            ),
+            ("schema_name", Arc::new(schemas) as ArrayRef),
+            ("table_name", Arc::new(tables) as ArrayRef),
+            (
+                "log_position",
+                create_integers(progress.iter().map(|row| row.1.0)),
+            ),
+        ])?;
+        connection
+            .append(&self.get_name(PROGRESS_TABLE), vec![batch])
+            .await?;
+        Ok(())
+    }
+
+    /// A key may appear more than once.
+    pub async fn read_keys(
+        &self,
+        connection: &mut dyn EngineConnection,
+    ) -> Result<Vec<CommittedKey>> {
+        let key_table = self.get_name(KEY_TABLE).to_sql();
+        let sql = format!("SELECT {} FROM {key_table}", KEY_COLUMNS.join(", "));
+        let mut keys = Vec::new();
+        for batch in connection.execute_trusted(&sql, None).await? {
+            let columns = (0..KEY_COLUMNS.len()).map(|index| read_integers(&batch, index));
+            let columns = columns.collect::<Result<Vec<_>>>()?;
+            keys.extend(
+                (0..batch.num_rows())
+                    .map(|row| decode_key(std::array::from_fn(|index| columns[index].value(row)))),
+            );
+        }
+        Ok(keys)
+    }
+
+    pub async fn insert_keys(
+        &self,
+        connection: &mut dyn EngineConnection,
+        keys: &[CommittedKey],
+    ) -> Result<()> {
+        if keys.is_empty() {
+            return Ok(());
+        }
+        let columns = KEY_COLUMNS.iter().enumerate().map(|(index, name)| {
+            (
+                name,
+                create_integers(keys.iter().map(|key| encode_key(key)[index])),
+            )
+        });
+        let batch = RecordBatch::try_from_iter(columns)?;
+        connection
+            .append(&self.get_name(KEY_TABLE), vec![batch])
+            .await?;
+        Ok(())
+    }
+
+    /// Deletes the progress below `append_position`, a committed R, and the expired keys.
+    pub async fn delete_obsolete_rows(
+        &self,
+        connection: &mut dyn EngineConnection,
+        append_position: CommitSequence,
+        expiry_clock_seconds: u64,
+    ) -> Result<()> {
+        let sql = format!(
+            "DELETE FROM {} WHERE lineage <> {} OR log_position < {append_position};
+             DELETE FROM {} WHERE clock_seconds < {expiry_clock_seconds}",
+            self.get_name(PROGRESS_TABLE).to_sql(),
+            self.lineage,
+            self.get_name(KEY_TABLE).to_sql()
+        );
+        connection.execute_trusted(&sql, None).await?;
+        Ok(())
+    }
+}
+
+/// Counts the schemas, tables, views, sequences, types and macros that users created.
+pub async fn count_user_objects(connection: &mut dyn EngineConnection) -> Result<u64> {
+    let counts = ["schemas", "tables", "views", "sequences", "types", "functions"].map(|kind| {
+        let filter = if kind == "sequences" { "true" } else { "NOT internal" };
+        format!(
+            "(SELECT count(*) FROM duckdb_{kind}() WHERE {filter} AND database_name = current_database() AND schema_name <> '{PROTECTED_SCHEMA}')"
+        )
+    });
+    let sql = format!("SELECT {}", counts.join(" + "));
+    let mut object_count = 0;
+    for batch in connection.execute_trusted(&sql, None).await? {
+        object_count += read_integers(&batch, 0)?.values().iter().sum::<u64>();
+    }
+    Ok(object_count)
+}
+
+fn encode_key(
+    CommittedKey {
+        record,
+        commit_sequence,
+    }: &CommittedKey,
+) -> [u64; 6] {
+    let hash = u128::from_be_bytes(record.hash.0);
+    [
+        (hash >> 64) as u64,
+        hash as u64,
+        record.fingerprint,
+        record.row_count,
+        record.clock_seconds,
+        commit_sequence.0,
+    ]
+}
+
+fn decode_key(values: [u64; 6]) -> CommittedKey {
+    let [
+        hash_high,
+        hash_low,
+        fingerprint,
+        row_count,
+        clock_seconds,
+        commit_sequence,
+    ] = values;
+    let hash = Checksum((u128::from(hash_high) << 64 | u128::from(hash_low)).to_be_bytes());
+    CommittedKey {
+        record: KeyRecord {
+            hash,
+            fingerprint,
+            row_count,
+            clock_seconds,
+        },
+        commit_sequence: CommitSequence(commit_sequence),
+    }
+}
+
+fn create_integers(values: impl Iterator<Item = u64>) -> ArrayRef {
+    Arc::new(UInt64Array::from_iter_values(values))
+}
+
+pub fn read_integers(batch: &RecordBatch, column_index: usize) -> Result<UInt64Array> {
+    let column = cast(batch.column(column_index), &DataType::UInt64)?;
+    Ok(column.as_primitive::<UInt64Type>().clone())
+}
+
+fn read_strings(batch: &RecordBatch, column_index: usize) -> Result<StringArray> {
+    Ok(cast(batch.column(column_index), &DataType::Utf8)?
+        .as_string()
+        .clone())
+}

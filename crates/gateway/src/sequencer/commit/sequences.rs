@@ -1,0 +1,90 @@
+//! Logs the counters of sequences whose values a client may have seen before any commit.
+//!
+//! DuckDB logs a counter only with the commit of a transaction that advanced it. After a rollback
+//! and a failover, the sequence would return the same values again.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use arrow::array::AsArray;
+use tokio::sync::{Mutex, RwLock, RwLockReadGuard};
+
+use crate::engine::{EngineConnection, TableReference, quote_string};
+use crate::sequencer::error::{Result, SequencerError};
+
+/// After this wait for running statements, a counter is logged by skipping a value instead.
+const EXCLUSION_TIMEOUT: Duration = Duration::from_millis(100);
+
+/// A sequence's qualified name, and its object id followed by its `CREATE` statement, which starts at
+/// its counter. The id distinguishes a sequence from a dropped one that had the same counter.
+type Counter = (String, String);
+
+pub struct Sequences {
+    /// Shared by each statement that may advance a sequence.
+    use_lock: RwLock<()>,
+    logged: Mutex<BTreeSet<Counter>>,
+}
+
+impl Sequences {
+    pub async fn new(connection: &mut dyn EngineConnection) -> Result<Self> {
+        Ok(Self {
+            use_lock: RwLock::default(),
+            logged: Mutex::new(read_counters(connection).await?),
+        })
+    }
+
+    pub async fn start_use(&self) -> RwLockReadGuard<'_, ()> {
+        self.use_lock.read().await
+    }
+
+    /// Writes each counter that has changed to the WAL. `connection` has no open transaction.
+    pub async fn write_counters(&self, connection: &mut dyn EngineConnection) -> Result<()> {
+        let mut logged = self.logged.lock().await;
+        // `setval` would move a counter back behind a concurrent `nextval`.
+        let exclusion = tokio::time::timeout(EXCLUSION_TIMEOUT, self.use_lock.write()).await;
+        let counters = read_counters(connection).await?;
+        for (name, sql) in counters.difference(&logged) {
+            let name = quote_string(name);
+            let call = match (&exclusion, parse_counter(sql)) {
+                (Ok(_), Some(counter)) => format!("setval({name}, {counter}, false)"),
+                _ => format!("nextval({name})"),
+            };
+            // An exhausted sequence has a counter outside its range, and returns no more values.
+            let exhaust = format!("setval({name}, system.main.currval({name}), true)");
+            match run_call(connection, &call).await {
+                Err(SequencerError::Invalid(_)) => run_call(connection, &exhaust).await?,
+                result => result?,
+            }
+        }
+        *logged = counters;
+        Ok(())
+    }
+}
+
+async fn run_call(connection: &mut dyn EngineConnection, call: &str) -> Result<()> {
+    let sql = format!("SELECT system.main.{call}");
+    Ok(connection.execute_trusted(&sql, None).await.map(drop)?)
+}
+
+fn parse_counter(sql: &str) -> Option<i64> {
+    let (_, rest) = sql.rsplit_once(" START ")?;
+    rest.split(' ').next()?.parse().ok()
+}
+
+async fn read_counters(connection: &mut dyn EngineConnection) -> Result<BTreeSet<Counter>> {
+    let sql = "SELECT database_name, schema_name, sequence_name, system.main.concat(sequence_oid, ' ', sql) FROM system.main.duckdb_sequences() WHERE NOT temporary";
+    let mut counters = BTreeSet::new();
+    for batch in connection.execute_trusted(sql, None).await? {
+        counters.extend((0..batch.num_rows()).map(|row| {
+            let [catalog, schema, name, sql] = [0, 1, 2, 3]
+                .map(|index| batch.column(index).as_string::<i32>().value(row).to_owned());
+            let reference = TableReference {
+                catalog: Some(catalog),
+                schema: Some(schema),
+                name,
+            };
+            (reference.to_sql(), sql)
+        }));
+    }
+    Ok(counters)
+}

@@ -1,0 +1,426 @@
+//! Explicit transactions.
+//!
+//! One holds nothing in the engine until it runs SQL or an ingest outside the append path. Until
+//! then its appends stay spooled, so a slow client that only appends blocks no checkpoint.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+use crate::sequencer::api::{Outcome, TransactionId};
+use crate::sequencer::cancellation::Cancellation;
+use crate::sequencer::catalog::Footprint;
+use crate::sequencer::error::{Result, SequencerError};
+use crate::sequencer::rows::hash_operation;
+use crate::sequencer::session::{ConnectionLease, Session, WeakSession};
+use crate::sequencer::state::{KeyCheck, State};
+use crate::sequencer::transaction::{Load, Operation, Transaction};
+
+/// Beyond this, the oldest transaction that holds nothing is forgotten.
+const MAX_TRANSACTIONS: usize = 16_384;
+const MAX_DEFERRED_LOADS: usize = 4096;
+
+enum Phase {
+    /// Its table references are valid on every connection.
+    Deferred(Vec<Load>),
+    Open(Box<(Transaction, ConnectionLease)>),
+    Failed(SequencerError),
+}
+
+struct Entry {
+    phase: Phase,
+    row_count: u64,
+    /// Covers its operations other than queries, if there are any.
+    values_hash: Option<u64>,
+    /// The session of its last request.
+    session: Option<WeakSession>,
+    last_used_at: Instant,
+}
+
+impl Entry {
+    fn holds_resources(&self) -> bool {
+        match &self.phase {
+            Phase::Deferred(loads) => !loads.is_empty(),
+            Phase::Open(_) => true,
+            Phase::Failed(_) => false,
+        }
+    }
+}
+
+type SharedEntry = Arc<tokio::sync::Mutex<Entry>>;
+
+#[derive(Default)]
+pub struct ExplicitTransactions(Mutex<BTreeMap<TransactionId, (SharedEntry, Cancellation)>>);
+
+impl ExplicitTransactions {
+    pub fn clear(&self) {
+        let entries = std::mem::take(&mut *self.0.lock());
+        drop(entries);
+    }
+
+    /// True also while a request of the transaction runs.
+    pub fn holds_resources(&self, id: TransactionId) -> bool {
+        (self.0.lock().get(&id)).is_some_and(|(entry, _)| {
+            (entry.try_lock().ok()).is_none_or(|entry| entry.holds_resources())
+        })
+    }
+
+    fn get(&self, id: TransactionId) -> Result<(SharedEntry, Cancellation)> {
+        self.0.lock().get(&id).cloned().ok_or_else(|| {
+            SequencerError::Conflict(
+                "the transaction is not open: it has ended, or the gateway failed over; roll back and start again".to_owned(),
+            )
+        })
+    }
+}
+
+impl State {
+    pub fn begin_transaction(&self) -> Result<TransactionId> {
+        let mut registry = self.transactions.0.lock();
+        if registry.len() >= MAX_TRANSACTIONS {
+            let unused = registry.iter().filter_map(|(id, (entry, _))| {
+                let entry = entry
+                    .try_lock()
+                    .ok()
+                    .filter(|entry| !entry.holds_resources())?;
+                Some((entry.last_used_at, *id))
+            });
+            let Some((_, id)) = unused.min() else {
+                return Err(SequencerError::ResourceExhausted(format!(
+                    "{MAX_TRANSACTIONS} transactions are open, which is the limit"
+                )));
+            };
+            registry.remove(&id);
+        }
+        let id = TransactionId(self.environment.random_u64());
+        let entry = Entry {
+            phase: Phase::Deferred(Vec::new()),
+            row_count: 0,
+            values_hash: None,
+            session: None,
+            last_used_at: Instant::now(),
+        };
+        registry.insert(id, (Arc::new(entry.into()), Cancellation::default()));
+        Ok(id)
+    }
+
+    /// Runs `work` on the connection that sees the transaction's uncommitted changes.
+    pub async fn use_connection<T>(
+        &self,
+        id: Option<TransactionId>,
+        session: &Session,
+        work: impl AsyncFnOnce(&mut ConnectionLease) -> Result<T>,
+    ) -> Result<T> {
+        if let Some((entry, _)) = id.and_then(|id| self.transactions.get(id).ok())
+            && let Phase::Open(open) = &mut entry.lock().await.phase
+        {
+            return work(&mut open.1).await;
+        }
+        let mut lease = self.lease_connection(session).await?;
+        let result = work(&mut lease).await;
+        self.release_connection(lease);
+        result
+    }
+
+    /// As in DuckDB, any error fails the transaction.
+    pub async fn run_in_transaction(
+        self: &Arc<Self>,
+        id: TransactionId,
+        session: &Session,
+        operations: Vec<Operation>,
+        cancellation: &Cancellation,
+    ) -> Result<Outcome> {
+        let (entry, rollback) = self.transactions.get(id)?;
+        let mut entry = cancellation.run(entry.lock()).await?;
+        entry.session = Some(session.downgrade());
+        let mut total = Outcome::default();
+        let work = async {
+            for operation in operations {
+                let values_hash = hash_operation(entry.values_hash, &operation)?;
+                let outcome = self
+                    .run_operation(&mut entry, session, operation, cancellation)
+                    .await?;
+                if outcome.row_count.is_some() {
+                    entry.values_hash = Some(values_hash);
+                }
+                total.append(outcome);
+            }
+            Ok(())
+        };
+        let result: Result<()> = cancellation.run_linked(&rollback, work).await;
+        entry.last_used_at = Instant::now();
+        entry.row_count += total.row_count.unwrap_or(0);
+        match result {
+            Ok(()) => Ok(total),
+            Err(error) => Err(self.fail_transaction(&mut entry, error).await),
+        }
+    }
+
+    async fn run_operation(
+        self: &Arc<Self>,
+        entry: &mut Entry,
+        session: &Session,
+        mut operation: Operation,
+        cancellation: &Cancellation,
+    ) -> Result<Outcome> {
+        if let Phase::Deferred(loads) = &mut entry.phase {
+            if let Operation::Load(load) = &mut operation
+                && loads.len() < MAX_DEFERRED_LOADS
+                && cancellation
+                    .run(self.prepare_deferral(session, load))
+                    .await??
+            {
+                loads.push(load.clone());
+                return Ok(Outcome {
+                    row_count: Some(load.rows.row_count()),
+                    ..Outcome::default()
+                });
+            }
+            let deferred = loads.clone();
+            entry.phase = self
+                .open_transaction(session, &operation, cancellation)
+                .await?;
+            for load in deferred {
+                self.run_in_open(entry, &Operation::Load(load), cancellation)
+                    .await?;
+            }
+        }
+        self.run_in_open(entry, &operation, cancellation).await
+    }
+
+    async fn open_transaction(
+        self: &Arc<Self>,
+        session: &Session,
+        first: &Operation,
+        cancellation: &Cancellation,
+    ) -> Result<Phase> {
+        let mut lease = cancellation.run(self.lease_connection(session)).await??;
+        let begin = async {
+            let mut expected: Footprint = first.plan(&mut lease, &self.catalog).await?.footprint;
+            // Its later statements may read any table, and its commit may record a key.
+            expected.read.is_all = true;
+            self.create_protected_tables().await?;
+            Transaction::begin(
+                self,
+                &mut *lease,
+                self.locks.create_owner(),
+                &expected,
+                cancellation,
+            )
+            .await
+        };
+        match begin.await {
+            Ok(mut transaction) => {
+                transaction.release_checkpoint_turn();
+                lease.mark_in_transaction();
+                Ok(Phase::Open(Box::new((transaction, lease))))
+            }
+            Err(error) => {
+                self.release_connection(lease);
+                Err(error)
+            }
+        }
+    }
+
+    async fn run_in_open(
+        &self,
+        entry: &mut Entry,
+        operation: &Operation,
+        cancellation: &Cancellation,
+    ) -> Result<Outcome> {
+        let (transaction, lease) = match &mut entry.phase {
+            Phase::Open(open) => &mut **open,
+            Phase::Failed(error) => return Err(error.clone()),
+            Phase::Deferred(_) => unreachable!("the caller opens the transaction"),
+        };
+        let plan = transaction.plan(lease, operation, None).await?;
+        if plan.footprint.changes_session {
+            self.bind_connection(lease)?;
+            lease.mark_in_transaction();
+        }
+        let result = transaction
+            .run(&mut **lease, operation, &plan, cancellation)
+            .await;
+        if plan.footprint.uses_sequences {
+            self.log_sequences().await?;
+        }
+        result
+    }
+
+    /// Rolls back, and makes every later request of the transaction fail. Returns `error`.
+    async fn fail_transaction(&self, entry: &mut Entry, error: SequencerError) -> SequencerError {
+        if matches!(entry.phase, Phase::Failed(_)) {
+            return error;
+        }
+        let later_error = match &error {
+            SequencerError::Invalid(_)
+            | SequencerError::Denied(_)
+            | SequencerError::Cancelled(_) => SequencerError::Invalid(format!(
+                "the transaction has failed, so roll it back; the cause was: {error}"
+            )),
+            error => error.clone(),
+        };
+        if let Phase::Open(open) = std::mem::replace(&mut entry.phase, Phase::Failed(later_error)) {
+            let (transaction, mut lease) = *open;
+            if transaction.rollback(&mut *lease).await.is_ok() {
+                self.release_connection(lease);
+            }
+        }
+        error
+    }
+
+    /// Ends the transaction, also on an error. The outcome is not yet confirmed.
+    pub async fn commit_transaction(
+        self: &Arc<Self>,
+        id: TransactionId,
+        key: Option<&str>,
+        cancellation: &Cancellation,
+    ) -> Result<Outcome> {
+        // The retry of a commit may name a transaction that has ended, or that has failed on the
+        // rows of the first attempt.
+        let mut values_hash = None;
+        if let (Some(_), Ok((entry, _))) = (key, self.transactions.get(id)) {
+            let entry = cancellation.run(entry.lock()).await?;
+            values_hash = entry.values_hash.filter(|_| entry.holds_resources());
+        }
+        let claim = match cancellation
+            .run(self.check_key(key, "commit", values_hash))
+            .await??
+        {
+            KeyCheck::New(claim) => claim,
+            KeyCheck::Duplicate(outcome) => {
+                self.rollback_transaction(id).await;
+                return Ok(outcome);
+            }
+        };
+        let Some((entry, _)) = self.transactions.0.lock().remove(&id) else {
+            return Err(SequencerError::OutcomeUnknown(
+                "the transaction is not open: an earlier commit may have ended it, or the gateway failed over".to_owned(),
+            ));
+        };
+        let mut entry = entry.lock().await;
+        let ended = Phase::Failed(SequencerError::Invalid(
+            "the transaction has ended".to_owned(),
+        ));
+        match std::mem::replace(&mut entry.phase, ended) {
+            Phase::Failed(error) => Err(error),
+            Phase::Deferred(loads) if loads.is_empty() => Ok(Outcome::default()),
+            Phase::Deferred(loads) => {
+                self.check_writable()?;
+                cancellation
+                    .run(self.commit_loads(Session::default(), loads, claim))
+                    .await?
+            }
+            Phase::Open(open) => {
+                let (transaction, mut lease) = *open;
+                let keys = Vec::from_iter(
+                    claim
+                        .as_ref()
+                        .map(|claim| claim.create_record(entry.row_count)),
+                );
+                let result = transaction.commit(&mut *lease, keys, cancellation).await;
+                self.release_connection(lease);
+                Ok(Outcome {
+                    commit_sequence: result?,
+                    ..Outcome::default()
+                })
+            }
+        }
+    }
+
+    /// Commits a transaction that holds only `key`. The outcome is not yet confirmed.
+    pub async fn record_key(
+        self: &Arc<Self>,
+        key: &str,
+        cancellation: &Cancellation,
+    ) -> Result<Outcome> {
+        let claim = match cancellation
+            .run(self.check_key(Some(key), "key", None))
+            .await??
+        {
+            KeyCheck::New(claim) => claim,
+            KeyCheck::Duplicate(outcome) => return Ok(outcome),
+        };
+        let keys = claim.iter().map(|claim| claim.create_record(0)).collect();
+        let footprint = Footprint {
+            writes_database: true,
+            ..Footprint::default()
+        };
+        let mut connection = cancellation.run(self.connections.acquire()).await??;
+        let owner = self.locks.create_owner();
+        let mut transaction =
+            Transaction::begin(self, &mut *connection, owner, &footprint, cancellation).await?;
+        transaction.footprint = footprint;
+        let commit_sequence = transaction
+            .commit(&mut *connection, keys, cancellation)
+            .await?;
+        self.connections.release(connection);
+        Ok(Outcome {
+            commit_sequence,
+            ..Outcome::default()
+        })
+    }
+
+    /// Interrupts the transaction's running statement. An unknown transaction is rolled back already.
+    pub async fn rollback_transaction(&self, id: TransactionId) {
+        let Some((entry, rollback)) = self.transactions.0.lock().remove(&id) else {
+            return;
+        };
+        let error = SequencerError::Cancelled("the transaction was rolled back".to_owned());
+        rollback.cancel(error.clone());
+        self.fail_transaction(&mut *entry.lock().await, error).await;
+    }
+
+    /// Interrupts the transaction's running statement, rolls back, and fails its later requests.
+    pub async fn cancel_transaction(&self, id: TransactionId, error: SequencerError) {
+        if let Ok((entry, rollback)) = self.transactions.get(id) {
+            rollback.cancel(error.clone());
+            self.fail_transaction(&mut *entry.lock().await, error).await;
+        }
+    }
+
+    /// Rolls back the transactions that are idle for too long, cancelled, or without a client.
+    pub async fn expire_transactions(&self) {
+        let entries: Vec<_> = self
+            .transactions
+            .0
+            .lock()
+            .values()
+            .map(|(entry, _)| entry.clone())
+            .collect();
+        for entry in entries {
+            if let Ok(mut entry) = entry.try_lock()
+                && let Some(error) = self.get_expiry_error(&entry)
+            {
+                tracing::warn!(%error, "rolling back a transaction");
+                self.fail_transaction(&mut entry, error).await;
+            }
+        }
+    }
+
+    fn get_expiry_error(&self, entry: &Entry) -> Option<SequencerError> {
+        let (option, timeout) = match &entry.phase {
+            _ if !entry.holds_resources() => return None,
+            Phase::Open(open) => match open.0.get_cancellation().check() {
+                Ok(()) => (
+                    "--transaction-idle-timeout",
+                    self.options.transaction_idle_timeout,
+                ),
+                Err(error) => return Some(error),
+            },
+            _ => ("--session-idle-timeout", self.options.session_idle_timeout),
+        };
+        let reason = if entry.session.as_ref().is_some_and(WeakSession::is_closed) {
+            "its session was closed".to_owned()
+        } else if entry.last_used_at.elapsed() >= timeout {
+            format!("it was idle for {option} ({timeout:?})")
+        } else {
+            return None;
+        };
+        Some(SequencerError::Conflict(format!(
+            "the transaction was rolled back because {reason}"
+        )))
+    }
+}

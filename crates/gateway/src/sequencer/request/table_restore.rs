@@ -1,0 +1,133 @@
+//! Restores one table from a snapshot (journal/table-restore.md).
+//!
+//! A second engine copies the rows into a local file, which blocks nothing. One ordinary
+//! transaction then drops the table, creates it and inserts the rows, so the restore is ordered,
+//! atomic and idempotent as any other write is.
+
+use std::sync::Arc;
+
+use pagelayer_rpc::protocol::gateway::{RestoreTable, RestoredTable};
+
+use super::autocommit::WriteRequest;
+use crate::engine::table_copy::{TableCopy, find_replacement_obstacle};
+use crate::engine::{RESULT_TABLE, TableName, TableReference, quote_string};
+use crate::sequencer::Sequencer;
+use crate::sequencer::api::{Outcome, RequestContext};
+use crate::sequencer::cancellation::Cancellation;
+use crate::sequencer::catalog::Grant;
+use crate::sequencer::error::{Result, SequencerError};
+use crate::sequencer::session::Session;
+use crate::sequencer::state::{KeyCheck, State};
+use crate::sequencer::transaction::{Operation, Statement};
+
+impl Sequencer {
+    pub async fn restore_table(&self, request: RestoreTable) -> Result<RestoredTable> {
+        let description = format!(
+            "table restore {}.{} --from {}",
+            request.schema, request.table, request.snapshot_id
+        );
+        let restore = self.0.run_request(async move |state, cancellation| {
+            let result = state.restore_table(&request, &cancellation).await;
+            result.map_err(|error| match error {
+                SequencerError::Invalid(reason) => SequencerError::Invalid(format!(
+                    "cannot restore table {}.{} from snapshot {}: {reason}",
+                    request.schema, request.table, request.snapshot_id
+                )),
+                error => error,
+            })
+        });
+        let context = RequestContext::default();
+        let restore = self.run_confirmed("restore_table", restore);
+        let outcome = (self.0.track_request(&context, &description, restore)).await?;
+        Ok(RestoredTable {
+            row_count: outcome.row_count.unwrap_or_default(),
+            commit_sequence: outcome.commit_sequence.unwrap_or_default(),
+        })
+    }
+}
+
+impl State {
+    async fn restore_table(
+        self: &Arc<Self>,
+        request: &RestoreTable,
+        cancellation: &Cancellation,
+    ) -> Result<Outcome> {
+        self.check_writable()?;
+        let description = format!("{request:?}");
+        let key_check = self.check_key(Some(&request.idempotency_key), &description, None);
+        let claim = match cancellation.run(key_check).await?? {
+            KeyCheck::Duplicate(outcome) => return Ok(outcome),
+            KeyCheck::New(claim) => claim,
+        };
+        let runner = (self.query_runner.as_ref()).ok_or_else(|| {
+            SequencerError::Invalid("the gateway has no second engine".to_owned())
+        })?;
+        let table = TableName::new(&self.protected.catalog, &request.schema, &request.table);
+        let name = format!("table_restore_{:016x}", self.environment.random_u64());
+        let export = runner.export_table(&name, request.snapshot_id, &table);
+        let (copy, rows) = cancellation
+            .run(self.lifecycle.refusal.run(export))
+            .await???;
+        self.environment
+            .crash_point("table_restore.after_export")
+            .await;
+
+        let mut connection = self.connections.acquire().await?;
+        let current_obstacle = find_replacement_obstacle(&mut *connection, &table).await?;
+        let source_sql = format!("{name}.main.{RESULT_TABLE}");
+        let statements = format_statements(request, &table, &copy, current_obstacle, &source_sql)?;
+        let create_operation = |sql| {
+            Operation::Statement(Statement {
+                sql,
+                parameters: Vec::new(),
+                grant: Grant::default(),
+            })
+        };
+        let write = WriteRequest {
+            operations: statements.into_iter().map(create_operation).collect(),
+            claim: Ok(claim),
+            cancellation: cancellation.clone(),
+        };
+        let path = quote_string(&rows.path.to_string_lossy());
+        let sql = format!("ATTACH {path} AS {name} (READ_ONLY)");
+        connection.execute_trusted(&sql, None).await?;
+        let result = self.run_autocommit(&Session::default(), write).await;
+        match connection
+            .execute_trusted(&format!("DETACH {name}"), None)
+            .await
+        {
+            Ok(_) => self.connections.release(connection),
+            Err(error) => tracing::warn!(%error, name, "cannot detach the rows of a table restore"),
+        }
+        result
+    }
+}
+
+fn format_statements(
+    request: &RestoreTable,
+    table: &TableName,
+    copy: &TableCopy,
+    current_obstacle: Option<&str>,
+    source_sql: &str,
+) -> Result<Vec<String>> {
+    let target = TableReference {
+        name: request.new_name.as_ref().unwrap_or(&copy.name).clone(),
+        ..table.to_reference()
+    };
+    if let Some(new_name) = &request.new_name {
+        if copy.references_itself {
+            return Err(SequencerError::Invalid(
+                "it has a foreign key to itself, which would reference the original table: clone the snapshot instead".to_owned(),
+            ));
+        }
+        return Ok(copy.format_statements(&target, source_sql, &format!("{new_name}_")));
+    }
+    if let Some(obstacle) = current_obstacle.or(copy.replacement_obstacle) {
+        return Err(SequencerError::Invalid(format!(
+            "it {obstacle}, now or in the snapshot, and a restore would lose that: restore it with --as NAME, and copy the rows"
+        )));
+    }
+    let mut statements = vec![format!("DROP TABLE IF EXISTS {}", table.to_sql())];
+    statements.extend(copy.format_statements(&target, source_sql, ""));
+    Ok(statements)
+}

@@ -1,0 +1,304 @@
+//! Tracks the open engine transactions of clients. An open transaction can make DuckDB refuse a
+//! checkpoint, so a seal pauses admission and lets the short ones finish.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::sync::{Mutex, OwnedMutexGuard, watch};
+use tokio::time::Instant;
+
+use crate::sequencer::cancellation::Cancellation;
+use crate::sequencer::catalog::TableSet;
+use crate::sequencer::error::{Result, SequencerError};
+
+/// Each open transaction has a thread in the engine. Further ones wait.
+const MAX_OPEN_TRANSACTIONS: usize = 256;
+
+/// Admission pauses for an open transaction only until it is this old.
+pub const SHORT_TRANSACTION_AGE: Duration = Duration::from_millis(750);
+/// How long a commit that needs a checkpoint waits for the other transactions to end.
+pub const EXCLUSION_TIMEOUT: Duration = Duration::from_secs(5);
+
+struct OpenTransaction {
+    /// Its latest operation.
+    description: String,
+    /// The tables whose lock it waits for.
+    awaited_tables: TableSet,
+    /// It waits for all others to end.
+    awaits_exclusion: bool,
+    started_at: Instant,
+    has_barrier: bool,
+    /// Its statement can start again outside the engine.
+    is_restartable: bool,
+    cancellation: Cancellation,
+}
+
+impl OpenTransaction {
+    fn is_long(&self) -> bool {
+        self.started_at.elapsed() >= SHORT_TRANSACTION_AGE
+    }
+}
+
+#[derive(Default)]
+struct AdmissionState {
+    pause_count: usize,
+    next_number: u64,
+    /// Oldest first.
+    open: BTreeMap<u64, OpenTransaction>,
+}
+
+impl AdmissionState {
+    fn can_admit(&self) -> bool {
+        self.pause_count == 0 && self.open.len() < MAX_OPEN_TRANSACTIONS
+    }
+}
+
+#[derive(Default)]
+pub struct Admission(watch::Sender<AdmissionState>, Arc<Mutex<()>>);
+
+impl Admission {
+    async fn wait_until(&self, predicate: impl FnMut(&AdmissionState) -> bool) {
+        let mut receiver = self.0.subscribe();
+        let result = receiver.wait_for(predicate).await;
+        result.expect("self holds the sender");
+    }
+
+    pub async fn wait_until_available(&self) {
+        self.wait_until(AdmissionState::can_admit).await;
+    }
+
+    pub fn try_admit(&self) -> Option<AdmissionTicket> {
+        let mut ticket = None;
+        self.0.send_if_modified(|state| {
+            if state.can_admit() {
+                state.next_number += 1;
+                let cancellation = Cancellation::default();
+                let transaction = OpenTransaction {
+                    description: String::new(),
+                    awaited_tables: TableSet::default(),
+                    awaits_exclusion: false,
+                    started_at: Instant::now(),
+                    has_barrier: false,
+                    is_restartable: false,
+                    cancellation: cancellation.clone(),
+                };
+                state.open.insert(state.next_number, transaction);
+                let (state, number) = (self.0.clone(), state.next_number);
+                ticket = Some(AdmissionTicket {
+                    state,
+                    number,
+                    cancellation,
+                });
+            }
+            false
+        });
+        ticket
+    }
+
+    pub fn pause(&self) -> AdmissionPause {
+        AdmissionPause::start(&self.0)
+    }
+
+    /// Transactions that need a checkpoint exclude each other, so they begin one at a time. That only
+    /// saves retries, and the holder may wait for the caller's locks, so the wait has a timeout.
+    pub async fn wait_for_checkpoint_turn(&self) -> Option<OwnedMutexGuard<()>> {
+        let turn = self.1.clone().lock_owned();
+        tokio::time::timeout(EXCLUSION_TIMEOUT, turn).await.ok()
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.0.borrow().open.is_empty()
+    }
+
+    /// Waits until every open transaction has ended or is `max_age` old.
+    pub async fn wait_for_short_transactions(&self, max_age: Duration) {
+        let mut receiver = self.0.subscribe();
+        loop {
+            let newest = receiver
+                .borrow_and_update()
+                .open
+                .values()
+                .last()
+                .map(|open| open.started_at);
+            let Some(started_at) = newest else { return };
+            if tokio::time::timeout_at(started_at + max_age, receiver.changed())
+                .await
+                .is_err()
+            {
+                return;
+            }
+        }
+    }
+
+    /// Cancels the transaction most likely to block a checkpoint, and waits up to `timeout` for
+    /// its end. Returns false if every open transaction is cancelled already.
+    pub async fn cancel_blocker(&self, error: SequencerError, timeout: Duration) -> bool {
+        let number = {
+            let state = self.0.borrow();
+            let candidates = state
+                .open
+                .iter()
+                .filter(|(_, open)| open.cancellation.check().is_ok());
+            let Some((&number, blocker)) = candidates.min_by_key(|(_, open)| !open.has_barrier)
+            else {
+                return false;
+            };
+            blocker.cancellation.cancel(error);
+            number
+        };
+        self.wait_until_ended(&[number], timeout).await;
+        true
+    }
+
+    /// Cancels the restartable transactions, and waits up to `timeout` for their end.
+    pub async fn cancel_restartable(&self, timeout: Duration) {
+        let mut numbers = Vec::new();
+        for (number, open) in self
+            .0
+            .borrow()
+            .open
+            .iter()
+            .filter(|(_, open)| open.is_restartable)
+        {
+            open.cancellation.cancel(create_restart_error());
+            numbers.push(*number);
+        }
+        self.wait_until_ended(&numbers, timeout).await;
+    }
+
+    async fn wait_until_ended(&self, numbers: &[u64], timeout: Duration) {
+        let ended =
+            self.wait_until(|state| !numbers.iter().any(|number| state.open.contains_key(number)));
+        if tokio::time::timeout(timeout, ended).await.is_err() {
+            tracing::warn!(?timeout, "a cancelled transaction is still open");
+        }
+    }
+
+    pub fn cancel_all(&self, error: &SequencerError) {
+        for transaction in self.0.borrow().open.values() {
+            transaction.cancellation.cancel(error.clone());
+        }
+    }
+}
+
+pub struct AdmissionPause(watch::Sender<AdmissionState>);
+
+impl AdmissionPause {
+    fn start(state: &watch::Sender<AdmissionState>) -> Self {
+        state.send_modify(|state| state.pause_count += 1);
+        Self(state.clone())
+    }
+}
+
+impl Drop for AdmissionPause {
+    fn drop(&mut self) {
+        self.0.send_modify(|state| state.pause_count -= 1);
+    }
+}
+
+pub struct LockWait<'a>(&'a AdmissionTicket);
+
+impl Drop for LockWait<'_> {
+    fn drop(&mut self) {
+        (self.0).update(|open| open.awaited_tables = TableSet::default());
+    }
+}
+
+/// Drop it after the engine transaction has ended.
+pub struct AdmissionTicket {
+    state: watch::Sender<AdmissionState>,
+    number: u64,
+    /// Set when the gateway cancels the transaction.
+    pub cancellation: Cancellation,
+}
+
+impl AdmissionTicket {
+    pub fn record_barrier(&self) {
+        self.update(|open| open.has_barrier = true);
+    }
+
+    pub fn record_operation(&self, description: String) {
+        self.update(|open| open.description = description);
+    }
+
+    pub fn record_lock_wait(&self, tables: &TableSet) -> LockWait<'_> {
+        self.update(|open| open.awaited_tables = tables.clone());
+        LockWait(self)
+    }
+
+    /// Returns once no other transaction is open. Admission pauses only while all of them are short.
+    /// Those that wait for `barrier_tables` are cancelled, since they would wait for this one.
+    pub async fn wait_until_alone(&self, barrier_tables: &TableSet) -> Result<AdmissionPause> {
+        const POLL_INTERVAL: Duration = Duration::from_millis(20);
+        self.update(|open| open.awaits_exclusion = true);
+        let deadline = Instant::now() + EXCLUSION_TIMEOUT;
+        let mut receiver = self.state.subscribe();
+        let mut pause = Some(AdmissionPause::start(&self.state));
+        loop {
+            let has_long_transaction = {
+                let state = receiver.borrow_and_update();
+                let others = || (state.open.iter()).filter(|(number, _)| **number != self.number);
+                let oldest = others().next().map(|(_, open)| open);
+                if let (None, Some(pause)) = (oldest, pause.take_if(|_| oldest.is_none())) {
+                    return Ok(pause);
+                }
+                for (number, other) in others() {
+                    if other.awaits_exclusion && *number < self.number {
+                        return Err(create_exclusion_error(other));
+                    }
+                    if other.awaited_tables.intersects(barrier_tables) {
+                        other.cancellation.cancel(SequencerError::Conflict(format!(
+                            "another transaction is changing the definition of {barrier_tables}"
+                        )));
+                    } else if other.is_restartable && other.is_long() {
+                        other.cancellation.cancel(create_restart_error());
+                    }
+                }
+                if let Some(oldest) = oldest.filter(|_| Instant::now() >= deadline) {
+                    return Err(create_exclusion_error(oldest));
+                }
+                oldest.is_some_and(OpenTransaction::is_long)
+            };
+            if has_long_transaction == pause.is_some() {
+                pause = (!has_long_transaction).then(|| AdmissionPause::start(&self.state));
+            }
+            drop(tokio::time::timeout(POLL_INTERVAL, receiver.changed()).await);
+        }
+    }
+
+    pub fn set_restartable(&self, is_restartable: bool) {
+        self.update(|open| open.is_restartable = is_restartable);
+    }
+
+    pub fn must_restart(&self) -> bool {
+        self.cancellation.check() == Err(create_restart_error())
+    }
+
+    fn update(&self, change: impl FnOnce(&mut OpenTransaction)) {
+        self.state.send_if_modified(|state| {
+            state.open.entry(self.number).and_modify(change);
+            false
+        });
+    }
+}
+
+fn create_exclusion_error(blocker: &OpenTransaction) -> SequencerError {
+    SequencerError::Conflict(format!(
+        "this change needs a checkpoint, so it commits only while no other transaction is open, and one has been open for {:.1?}; its latest statement is: {}",
+        blocker.started_at.elapsed(),
+        blocker.description
+    ))
+}
+
+fn create_restart_error() -> SequencerError {
+    SequencerError::Conflict("a seal interrupted the statement".to_owned())
+}
+
+impl Drop for AdmissionTicket {
+    fn drop(&mut self) {
+        self.state.send_modify(|state| {
+            state.open.remove(&self.number);
+        });
+    }
+}

@@ -1,0 +1,272 @@
+//! The two things that a client's transaction does: run a statement, and load spooled rows.
+
+use std::sync::Arc;
+
+use arrow::array::RecordBatch;
+use futures::{StreamExt, stream};
+
+use crate::engine::{
+    CreateMode, EngineConnection, StatementAnalysis, StatementKind, TableDescription, TableName,
+    TableReference,
+};
+use crate::sequencer::activity;
+use crate::sequencer::api::{IngestMode, Outcome};
+use crate::sequencer::catalog::{Catalog, CatalogVersion, Footprint, Grant};
+use crate::sequencer::error::{Result, SequencerError};
+use crate::sequencer::rows::{Spool, SpoolSpace};
+use crate::sequencer::session::ConnectionLease;
+use crate::sequencer::state::State;
+
+const MAX_DESCRIPTION_BYTES: usize = 200;
+const UNUSED_TABLE_NAME: &str = "__pagelayer_unused_name";
+
+#[derive(Clone)]
+pub enum Operation {
+    Statement(Statement),
+    Load(Load),
+}
+
+#[derive(Clone)]
+pub struct Statement {
+    pub sql: String,
+    /// The statement runs once for each row.
+    pub parameters: Vec<RecordBatch>,
+    pub grant: Grant,
+}
+
+#[derive(Clone)]
+pub struct Load {
+    pub table: TableReference,
+    pub mode: IngestMode,
+    pub rows: Arc<Spool>,
+    pub grant: Grant,
+}
+
+/// What an operation will do, as of the catalog that its connection saw.
+#[derive(Clone)]
+pub struct Plan {
+    pub footprint: Footprint,
+    /// `None` for a load.
+    pub analysis: Option<StatementAnalysis>,
+    /// The table of a load.
+    table: Option<TableName>,
+    /// The committed catalog from before it was made, if that is known.
+    pub version: Option<CatalogVersion>,
+}
+
+impl Plan {
+    pub fn get_kind(&self) -> Option<StatementKind> {
+        self.analysis.as_ref().map(|analysis| analysis.kind)
+    }
+}
+
+impl Operation {
+    /// For operators and error messages.
+    pub fn describe(&self) -> String {
+        match self {
+            Self::Statement(Statement { sql, .. }) => sql
+                [..sql.floor_char_boundary(MAX_DESCRIPTION_BYTES)]
+                .trim()
+                .to_owned(),
+            Self::Load(load) => format!("ingest into {}", load.table.to_sql()),
+        }
+    }
+
+    /// Plans outside a transaction.
+    pub async fn plan(&self, lease: &mut ConnectionLease, catalog: &Catalog) -> Result<Plan> {
+        self.plan_with_cache(lease, Some(catalog)).await
+    }
+
+    /// `catalog` must be `None` unless the connection sees exactly the committed catalog.
+    pub async fn plan_with_cache(
+        &self,
+        lease: &mut ConnectionLease,
+        catalog: Option<&Catalog>,
+    ) -> Result<Plan> {
+        let version = catalog.and_then(Catalog::get_version);
+        let plan = match self {
+            Self::Statement(statement) => {
+                statement.grant.check_text(&statement.sql)?;
+                let analysis = lease.analyze(&statement.sql).await?.analysis;
+                statement.grant.check_analysis(&analysis)?;
+                Plan {
+                    footprint: Footprint::from_analysis(&analysis),
+                    analysis: Some(analysis),
+                    table: None,
+                    version,
+                }
+            }
+            Self::Load(load) => {
+                let (table, footprint) = load.plan(lease, catalog).await?;
+                Plan {
+                    footprint,
+                    analysis: None,
+                    table: Some(table),
+                    version,
+                }
+            }
+        };
+        activity::record_tables(&plan.footprint.get_used());
+        Ok(plan)
+    }
+
+    /// Runs in the connection's open transaction.
+    pub async fn run(
+        &self,
+        plan: &Plan,
+        connection: &mut dyn EngineConnection,
+        state: &State,
+    ) -> Result<Outcome> {
+        match self {
+            Self::Statement(statement) => statement.run(plan, connection, &state.spool_space).await,
+            Self::Load(load) => load.run(plan, connection, state).await,
+        }
+    }
+}
+
+impl Statement {
+    async fn run(
+        &self,
+        plan: &Plan,
+        connection: &mut dyn EngineConnection,
+        spool_space: &Arc<SpoolSpace>,
+    ) -> Result<Outcome> {
+        let mut parameter_batches: Vec<_> = self.parameters.iter().cloned().map(Some).collect();
+        if parameter_batches.is_empty() {
+            parameter_batches.push(None);
+        }
+        let mut changed_row_count = 0;
+        let mut result: Option<Spool> = None;
+        for parameters in parameter_batches {
+            let execution = connection.execute(&self.sql, parameters).await?;
+            changed_row_count += execution.changed_row_count;
+            if let Some(schema) = execution.result_schema {
+                let spool = result.get_or_insert_with(|| Spool::new(spool_space, schema));
+                while let Some(batch) = connection.fetch_batch().await? {
+                    spool.push(batch).await?;
+                }
+            }
+        }
+        if let Some(analysis) = &plan.analysis {
+            self.grant.check_defined_views(analysis, connection).await?;
+        }
+        Ok(Outcome {
+            rows: result.map(Spool::into_rows),
+            row_count: (plan.get_kind() != Some(StatementKind::Query)).then_some(changed_row_count),
+            ..Outcome::default()
+        })
+    }
+}
+
+impl Load {
+    async fn plan(
+        &self,
+        lease: &mut ConnectionLease,
+        catalog: Option<&Catalog>,
+    ) -> Result<(TableName, Footprint)> {
+        let (table, mut footprint, equivalent_sql) = match self.find_table(lease, catalog).await? {
+            Some(description) => {
+                let definition = &description.definition;
+                let table = definition.name.clone();
+                let mut footprint = Footprint::from_load(&table, false);
+                footprint.uses_sequences = definition.has_non_constant_defaults;
+                let sql = format!("INSERT INTO {} DEFAULT VALUES", table.to_sql());
+                (table, footprint, definition.has_triggers.then_some(sql))
+            }
+            None => {
+                let table = self.resolve_new_table(lease).await?;
+                let replaces_table = self.mode == IngestMode::Replace
+                    && lease.describe_table(&table.to_reference()).await?.is_some();
+                let sql = replaces_table.then(|| format!("DROP TABLE {}", table.to_sql()));
+                (table.clone(), Footprint::from_load(&table, true), sql)
+            }
+        };
+        self.grant.check_tables([&table])?;
+        if let Some(sql) = equivalent_sql {
+            let analysis = lease.analyze(&sql).await?.analysis;
+            self.grant.check_analysis(&analysis)?;
+            footprint.extend(&Footprint::from_analysis(&analysis));
+        }
+        Ok((table, footprint))
+    }
+
+    /// Returns `None` if the load creates its table.
+    async fn find_table(
+        &self,
+        lease: &mut ConnectionLease,
+        catalog: Option<&Catalog>,
+    ) -> Result<Option<Arc<TableDescription>>> {
+        if !matches!(self.mode, IngestMode::Append | IngestMode::CreateAppend) {
+            return Ok(None);
+        }
+        let catalog = catalog.filter(|_| !lease.has_state());
+        if let Some(table) = catalog.and_then(|catalog| catalog.get_description(&self.table)) {
+            return Ok(Some(table));
+        }
+        match lease.describe_table(&self.table).await? {
+            None if self.mode == IngestMode::Append => Err(SequencerError::Invalid(format!(
+                "table {} does not exist: create it, or ingest in mode create or create_append",
+                self.table.to_sql()
+            ))),
+            table => Ok(table.map(Arc::new)),
+        }
+    }
+
+    async fn resolve_new_table(&self, lease: &mut ConnectionLease) -> Result<TableName> {
+        if let (Some(catalog), Some(schema)) = (&self.table.catalog, &self.table.schema) {
+            return Ok(TableName::new(catalog, schema, &self.table.name));
+        }
+        // The table's own name could resolve to a temporary table that shadows the new one.
+        let unused_name = TableReference {
+            name: UNUSED_TABLE_NAME.to_owned(),
+            ..self.table.clone()
+        };
+        let location = lease.resolve_table(&unused_name).await?;
+        Ok(TableName::new(
+            &location.catalog,
+            &location.schema,
+            &self.table.name,
+        ))
+    }
+
+    async fn run(
+        &self,
+        plan: &Plan,
+        connection: &mut dyn EngineConnection,
+        state: &State,
+    ) -> Result<Outcome> {
+        let table = plan.table.as_ref().expect("the plan of a load has a table");
+        let create_mode = match self.mode {
+            IngestMode::Create => Some(CreateMode::Create),
+            IngestMode::Replace => Some(CreateMode::Replace),
+            IngestMode::CreateAppend
+                if !plan.footprint.redefined.is_empty() || table.is_temporary() =>
+            {
+                Some(CreateMode::CreateIfMissing)
+            }
+            IngestMode::CreateAppend | IngestMode::Append => None,
+        };
+        let schema = self.rows.schema();
+        if let Some(mode) = create_mode {
+            let reference = TableReference {
+                name: self.table.name.clone(),
+                ..table.to_reference()
+            };
+            connection
+                .create_table(&reference, schema.clone(), mode)
+                .await?;
+        }
+        // The columns of an empty load must fit too.
+        let empty_chunk =
+            (self.rows.row_count() == 0).then(|| Ok(vec![RecordBatch::new_empty(schema.clone())]));
+        let chunks = self.rows.read_chunks().chain(stream::iter(empty_chunk));
+        state
+            .row_group_writer
+            .append(connection, table, 0, chunks.boxed())
+            .await?;
+        Ok(Outcome {
+            row_count: Some(self.rows.row_count()),
+            ..Outcome::default()
+        })
+    }
+}
