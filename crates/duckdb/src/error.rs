@@ -41,6 +41,15 @@ fn classify_error(code: DUCKDB_V2_ERROR, message: &str) -> EngineErrorKind {
     ]
     .iter()
     .any(|prefix| reason.starts_with(prefix));
+    let is_memory_error = [
+        "could not allocate",
+        "failed to allocate",
+        "failed to pin",
+        "failed to offload",
+        "Allocation failure",
+    ]
+    .iter()
+    .any(|prefix| reason.starts_with(prefix));
     let is_spill_error = first_line.contains("duckdb_temp_");
     match code {
         DUCKDB_V2_ERROR_RUNTIME_FATAL => EngineErrorKind::Fatal,
@@ -59,6 +68,9 @@ fn classify_error(code: DUCKDB_V2_ERROR, message: &str) -> EngineErrorKind {
             if reason.starts_with("Current transaction is aborted") =>
         {
             EngineErrorKind::Invalid
+        }
+        DUCKDB_V2_ERROR_DATABASE_TRANSACTION if is_memory_error => {
+            EngineErrorKind::ResourceExhausted
         }
         // Also a key that a concurrent transaction committed first: a retry reports or merges it.
         DUCKDB_V2_ERROR_DATABASE_TRANSACTION => EngineErrorKind::Conflict,

@@ -11,12 +11,16 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::UnixStream;
 
 use super::process::ControlSocket;
+use super::quarantine::{CallGuard, CallKind, Suspect};
 use super::*;
 
 pub(super) struct ProcessConnection {
     socket: BufReader<UnixStream>,
     call_count: u64,
     calls: Arc<Calls>,
+    quarantine: Option<Arc<Quarantine>>,
+    /// The writer's statement that a fetch or a commit continues.
+    last_statement: Option<Arc<Suspect>>,
 }
 
 struct Calls {
@@ -51,7 +55,12 @@ impl Drop for ProcessConnection {
 }
 
 impl ProcessConnection {
-    pub(super) fn new(socket: UnixStream, connection_id: u64, control: Arc<ControlSocket>) -> Self {
+    pub(super) fn new(
+        socket: UnixStream,
+        connection_id: u64,
+        control: Arc<ControlSocket>,
+        quarantine: Option<Arc<Quarantine>>,
+    ) -> Self {
         let runtime = tokio::runtime::Handle::current();
         let calls = Arc::new(Calls {
             connection_id,
@@ -63,7 +72,34 @@ impl ProcessConnection {
             socket: BufReader::new(socket),
             call_count: 0,
             calls,
+            quarantine,
+            last_statement: None,
         }
+    }
+
+    /// Fails if `request` is a quarantined statement.
+    fn report_call(
+        &mut self,
+        request: &Request,
+        streams: &[Rows],
+    ) -> EngineResult<Option<CallGuard>> {
+        let Some(quarantine) = &self.quarantine else {
+            return Ok(None);
+        };
+        let parameters = streams.first().and_then(|rows| rows.batches.first());
+        let admit = |kind, sql| quarantine.admit_statement(kind, sql, parameters).map(Some);
+        let suspect = match request {
+            Request::Split(sql) => admit(CallKind::Split, sql)?,
+            Request::Analyze(sql) => admit(CallKind::Analyze, sql)?,
+            Request::Execute(sql) => {
+                self.last_statement = admit(CallKind::Execute, sql)?;
+                self.last_statement.clone()
+            }
+            Request::FetchBatch => self.last_statement.clone(),
+            Request::Commit | Request::Rollback => self.last_statement.take(),
+            _ => None,
+        };
+        Ok(suspect.map(|suspect| quarantine.start_call(suspect)))
     }
 
     pub(super) async fn call(
@@ -78,6 +114,7 @@ impl ProcessConnection {
             ));
         }
         let frame = Frame::encode(&request, streams)?;
+        let guard = self.report_call(&request, streams)?;
         self.call_count += 1;
         self.calls
             .running_call
@@ -86,6 +123,9 @@ impl ProcessConnection {
         self.calls.running_call.store(0, Ordering::Release);
         let (reply, streams) = result
             .map_err(|error| EngineError::fatal(format!("the engine is unreachable: {error}")))?;
+        if let Some(guard) = guard {
+            guard.finish(reply.as_ref().err());
+        }
         Ok((reply?, streams))
     }
 

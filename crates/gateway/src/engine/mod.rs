@@ -11,6 +11,7 @@ mod connection;
 mod file_reader;
 mod local_cast;
 mod process;
+mod quarantine;
 pub mod table_copy;
 
 use std::path::PathBuf;
@@ -23,6 +24,7 @@ pub use file_reader::{FileReaders, FileRows, Upload};
 pub use pagelayer_engine_protocol::files::*;
 pub use pagelayer_engine_protocol::types::*;
 pub use process::ProcessLauncher;
+pub use quarantine::Quarantine;
 
 use crate::sequencer::Grant;
 
@@ -127,6 +129,9 @@ pub trait Engine: Send + Sync + 'static {
         settings: Option<&CastSettings>,
         batch: RecordBatch,
     ) -> EngineResult<RecordBatch>;
+
+    /// Makes later connections report writers' statements to `quarantine`, and obey its refusals.
+    fn set_quarantine(&self, _quarantine: Arc<Quarantine>) {}
 
     /// Returns once the process has answered. Never waits for a statement or a checkpoint.
     async fn ping(&self) -> EngineResult<()>;

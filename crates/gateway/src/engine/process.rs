@@ -219,6 +219,7 @@ pub(super) struct EngineProcess {
     process_id: Option<Pid>,
     control: Arc<ControlSocket>,
     next_connection_id: AtomicU64,
+    quarantine: std::sync::OnceLock<Arc<Quarantine>>,
     /// For casts and pings.
     idle_connections: Mutex<Vec<ProcessConnection>>,
     cast_permits: Semaphore,
@@ -273,6 +274,7 @@ impl EngineProcess {
             process_id,
             control: Arc::new(ControlSocket(UnixDatagram::from_std(control.into())?)),
             next_connection_id: AtomicU64::new(0),
+            quarantine: Default::default(),
             idle_connections: Mutex::default(),
             cast_permits: Semaphore::new(MAX_CONCURRENT_CASTS),
             kill_request,
@@ -318,6 +320,7 @@ impl EngineProcess {
             socket,
             connection_id,
             self.control.clone(),
+            self.quarantine.get().cloned(),
         ))
     }
 
@@ -372,6 +375,10 @@ impl Engine for EngineProcess {
             table.schema.clone(),
             output.columns().to_vec(),
         )?)
+    }
+
+    fn set_quarantine(&self, quarantine: Arc<Quarantine>) {
+        self.quarantine.get_or_init(|| quarantine);
     }
 
     async fn ping(&self) -> EngineResult<()> {

@@ -85,7 +85,7 @@ impl Gateway {
             tracing::info!(%epoch, start_duration = ?started_at.elapsed(), "active");
             metrics::histogram!("pagelayer_gateway_recovery_seconds").record(started_at.elapsed());
             self.serve_term(term).await;
-            self.record_rejection(term).await;
+            tokio::join!(biased; self.record_crash(term), self.record_rejection(term));
         }
 
         let reason = signal.end("the gateway is shutting down");
@@ -160,6 +160,8 @@ impl Gateway {
             .start_engine(store.volume().clone())
             .await
             .context("engine start")?;
+        self.0.quarantine.clear_calls();
+        engine.set_quarantine(self.0.quarantine.clone());
         let engine_duration = started_at.elapsed() - log_duration;
         let stall_timeout = context.term_options.stall_timeout;
         signal.spawn(watchdog::watch_engine(engine.clone(), stall_timeout));

@@ -4,6 +4,7 @@
 //! Raft refuse a replaced epoch (I6). So a gateway that cannot reach Raft keeps serving.
 
 mod active;
+mod crashes;
 mod halt;
 mod host;
 mod query_runner;
@@ -24,7 +25,9 @@ use pagelayer_rpc::protocol::gateway::{
     CheckImport, DiscardAppends, GatewayError, GetHalt, ListTables, ReplaceDatabase, RestoreTable,
     Seal, WatchUploads,
 };
-use pagelayer_rpc::protocol::health::{CancelStatement, GatewayHealth, GetHealth, ListStatements};
+use pagelayer_rpc::protocol::health::{
+    CancelStatement, GatewayHealth, GetHealth, ListStatements, WatchCrashes,
+};
 use pagelayer_rpc::protocol::metadata::{
     AcquireGateway, Acquisition, CreateDatabase, GatewayGrant, GatewayInfo,
 };
@@ -92,6 +95,7 @@ struct Shared {
     active_term: Mutex<Option<Arc<ActiveTerm>>>,
     halted_term: Mutex<Option<Arc<HaltedTerm>>>,
     failures: Mutex<FailureHistory>,
+    quarantine: Arc<crate::engine::Quarantine>,
 }
 
 #[derive(Clone)]
@@ -106,6 +110,7 @@ impl Gateway {
             active_term: Mutex::new(None),
             halted_term: Mutex::new(None),
             failures: Mutex::default(),
+            quarantine: Arc::default(),
         }))
     }
 
@@ -156,6 +161,9 @@ impl Gateway {
             .add_route(self, |gateway, request: CancelStatement| async move {
                 Ok((gateway.get_active_term()?.sequencer).cancel_statement(&request.id)?)
             })
+            .add_route(self, |gateway, request: WatchCrashes| async move {
+                gateway.watch_crashes(request).await
+            })
             .add_route(self, |gateway, _: GetHalt| async move {
                 Ok(gateway.get_halted_term().map(|term| term.halt.clone()))
             })
@@ -172,6 +180,7 @@ impl Gateway {
             return Ok(());
         };
         let database_id = database_id?;
+        let _copier = AbortOnDropHandle::new(tokio::spawn(self.clone().copy_crash_records()));
         let mut failed_start_count = 0;
         while let Some(result) = shutdown
             .run_until_cancelled(self.stand_by(database_id))

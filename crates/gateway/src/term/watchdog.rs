@@ -20,12 +20,18 @@ const CHECK_INTERVAL: Duration = Duration::from_millis(250);
 const ENGINE_WORK_TIMEOUT_FACTOR: u32 = 60;
 
 const ENGINE_EXITED: &str = "the engine exited";
+const PING_FAILED: &str = "the engine failed";
 const SEQUENCER_FAILED: &str = "the sequencer failed";
 
 /// Whether the term was still active when its engine failed. Otherwise the engine's errors follow
 /// from the term's end, which fails every file operation.
 pub(super) fn is_engine_failure(reason: &TermEnded) -> bool {
     reason.0.starts_with(ENGINE_EXITED) || reason.0.starts_with(SEQUENCER_FAILED)
+}
+
+/// A ping can notice an exit first.
+pub(super) fn may_be_engine_crash(reason: &TermEnded) -> bool {
+    is_engine_failure(reason) || reason.0.starts_with(PING_FAILED)
 }
 
 pub(super) async fn renew_lease(
@@ -57,7 +63,7 @@ pub(super) async fn watch_engine(
             sleep(CHECK_INTERVAL).await;
             match timeout(stall_timeout, engine.ping()).await {
                 Ok(Ok(())) => {}
-                Ok(Err(error)) => return format!("the engine failed: {error}"),
+                Ok(Err(error)) => return format!("{PING_FAILED}: {error}"),
                 Err(_) => return format!("the engine did not answer within {stall_timeout:?}"),
             }
         }

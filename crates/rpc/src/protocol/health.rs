@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use pagelayer_core::{Checksum, Epoch};
 use serde::{Deserialize, Serialize};
 
 use super::gateway::{GatewayError, Halt};
@@ -78,3 +79,23 @@ pub struct CancelStatement {
     pub id: String,
 }
 define_request!(CancelStatement => Result<(), GatewayError>, "gateway.cancel_statement", Administrator, Control);
+
+/// A statement that was in progress when an engine crashed.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CrashRecord {
+    pub epoch: Epoch,
+    pub statement_hash: Checksum,
+    pub parameters_hash: Checksum,
+    /// Whether it is the only likely cause.
+    pub is_conclusive: bool,
+    pub cause: String,
+    /// The time until the record expires.
+    pub remaining: Duration,
+}
+
+/// Waits a few seconds for the records of later epochs.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct WatchCrashes {
+    pub after_epoch: Epoch,
+}
+define_request!(WatchCrashes => Vec<CrashRecord>, "gateway.watch_crashes", Administrator, Control);

@@ -1,0 +1,278 @@
+//! Refuses a writer's statement that has killed an engine, so that its retries cause no further
+//! failovers (journal/crashing-statements.md).
+//!
+//! - A statement is identified by the kind of its call, its text and its parameters.
+//! - A refusal precedes the call, so the statement has no effect.
+//! - The records are soft state. Gateways copy them from each other, and merging is idempotent.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use arrow::array::RecordBatch;
+use arrow::ipc::writer::StreamWriter;
+use pagelayer_core::{Checksum, Epoch};
+use pagelayer_rpc::protocol::health::CrashRecord;
+use parking_lot::Mutex;
+use tokio::sync::watch;
+use tokio::time::Instant;
+
+use super::{EngineError, EngineResult};
+
+const QUARANTINE_DURATION: Duration = Duration::from_secs(600);
+/// A statement that is one of several possible causes is refused after this many crashes.
+const MAX_INCONCLUSIVE_CRASH_COUNT: usize = 3;
+/// A call that was abandoned, or has invalidated DuckDB, stays a suspect for this long.
+const SUSPICION_DURATION: Duration = Duration::from_secs(2);
+const MAX_RECORD_COUNT: usize = 4096;
+const MAX_CAUSE_BYTES: usize = 300;
+
+#[derive(Clone, Copy, Debug)]
+pub(super) enum CallKind {
+    Split,
+    Analyze,
+    Execute,
+}
+
+pub(super) struct Suspect {
+    statement_hash: Checksum,
+    parameters: Option<RecordBatch>,
+}
+
+impl Suspect {
+    fn hash_parameters(&self) -> Checksum {
+        let encode = |batch: &RecordBatch| {
+            let mut writer = StreamWriter::try_new(Vec::new(), batch.schema_ref()).ok()?;
+            writer.write(batch).ok()?;
+            writer.into_inner().ok()
+        };
+        Checksum::compute(
+            &self
+                .parameters
+                .as_ref()
+                .and_then(encode)
+                .unwrap_or_default(),
+        )
+    }
+}
+
+struct Call {
+    suspect: Arc<Suspect>,
+    ended_at: Option<Instant>,
+    /// The error with which DuckDB has blamed this call.
+    own_error: Option<String>,
+}
+
+#[derive(Default)]
+struct Calls {
+    last_number: u64,
+    by_number: BTreeMap<u64, Call>,
+}
+
+impl Calls {
+    fn remove_expired(&mut self) {
+        let is_recent = |time: Instant| time.elapsed() < SUSPICION_DURATION;
+        self.by_number
+            .retain(|_, call| call.ended_at.is_none_or(is_recent));
+    }
+}
+
+/// Outlives the engines of one gateway.
+#[derive(Default)]
+pub struct Quarantine {
+    calls: Mutex<Calls>,
+    /// Each with the time at which it expires.
+    records: watch::Sender<Vec<(Instant, CrashRecord)>>,
+}
+
+/// Dropping it without [`Self::finish`] abandons the call.
+pub(super) struct CallGuard(Arc<Quarantine>, u64);
+
+impl CallGuard {
+    pub fn finish(self, error: Option<&EngineError>) {
+        let calls = &mut self.0.calls.lock().by_number;
+        let is_own = |error: &EngineError| {
+            let message = &error.message;
+            message.starts_with("INTERNAL Error")
+                || (message.starts_with("FATAL Error") && !message.contains("has been invalidated"))
+        };
+        match (error, calls.get_mut(&self.1)) {
+            (Some(error), Some(call)) if is_own(error) => {
+                call.own_error = Some(error.message.clone())
+            }
+            (Some(error), _) if error.is_fatal() => {}
+            _ => drop(calls.remove(&self.1)),
+        }
+    }
+}
+
+impl Drop for CallGuard {
+    fn drop(&mut self) {
+        let mut calls = self.0.calls.lock();
+        if let Some(call) = calls.by_number.get_mut(&self.1) {
+            call.ended_at = Some(Instant::now());
+            calls.remove_expired();
+        }
+    }
+}
+
+impl Quarantine {
+    /// Fails with a final error if the statement is quarantined.
+    pub(super) fn admit_statement(
+        &self,
+        kind: CallKind,
+        sql: &str,
+        parameters: Option<&RecordBatch>,
+    ) -> EngineResult<Arc<Suspect>> {
+        let mut statement_hash = Checksum::compute(sql.as_bytes());
+        statement_hash.0[0] = kind as u8;
+        let suspect = Suspect {
+            statement_hash,
+            parameters: parameters.cloned(),
+        };
+        let mut records = self.find_records(|record| record.statement_hash == statement_hash);
+        if !records.is_empty() {
+            let parameters_hash = suspect.hash_parameters();
+            records.retain(|record| record.parameters_hash == parameters_hash);
+        }
+        let is_repeated = records.len() >= MAX_INCONCLUSIVE_CRASH_COUNT;
+        match records
+            .iter()
+            .find(|record| record.is_conclusive || is_repeated)
+        {
+            None => Ok(Arc::new(suspect)),
+            Some(record) => Err(EngineError::invalid(format!(
+                "this statement has crashed the engine, so it is refused for another {} s unless its text changes; the cause was: {}",
+                record.remaining.as_secs(),
+                record.cause
+            ))),
+        }
+    }
+
+    pub(super) fn start_call(self: &Arc<Self>, suspect: Arc<Suspect>) -> CallGuard {
+        let mut calls = self.calls.lock();
+        calls.last_number += 1;
+        let number = calls.last_number;
+        calls.by_number.insert(
+            number,
+            Call {
+                suspect,
+                ended_at: None,
+                own_error: None,
+            },
+        );
+        CallGuard(self.clone(), number)
+    }
+
+    /// Forgets the calls of earlier engines.
+    pub fn clear_calls(&self) {
+        self.calls.lock().by_number.clear();
+    }
+
+    /// Records the calls that were in progress when the engine ended with `exit`.
+    pub fn record_crash(&self, epoch: Epoch, exit: &EngineError) {
+        let mut calls = {
+            let mut calls = self.calls.lock();
+            calls.remove_expired();
+            Vec::from_iter(std::mem::take(&mut calls.by_number).into_values())
+        };
+        if calls.iter().any(|call| call.own_error.is_some()) {
+            calls.retain(|call| call.own_error.is_some());
+        }
+        // A statement is in several calls if its rollback has failed too.
+        calls.dedup_by(|left, right| Arc::ptr_eq(&left.suspect, &right.suspect));
+        // SIGKILL may come from an operator as well as from the kernel's out-of-memory killer.
+        let is_fault = ["SIGSEGV", "SIGABRT", "SIGBUS", "SIGFPE", "SIGILL"]
+            .iter()
+            .any(|signal| exit.message.contains(signal));
+        self.merge_records(Vec::from_iter(calls.iter().map(|call| {
+            let cause = call.own_error.as_ref().unwrap_or(&exit.message);
+            let cause = cause.lines().next().unwrap_or_default();
+            CrashRecord {
+                epoch,
+                statement_hash: call.suspect.statement_hash,
+                parameters_hash: call.suspect.hash_parameters(),
+                is_conclusive: call.own_error.is_some() || (is_fault && calls.len() == 1),
+                cause: cause[..cause.floor_char_boundary(MAX_CAUSE_BYTES)].to_owned(),
+                remaining: QUARANTINE_DURATION,
+            }
+        })));
+    }
+
+    pub fn merge_records(&self, new_records: Vec<CrashRecord>) {
+        let get_key =
+            |record: &CrashRecord| (record.epoch, record.statement_hash, record.parameters_hash);
+        let now = Instant::now();
+        self.records.send_modify(|records| {
+            records.retain(|(expires_at, _)| *expires_at > now);
+            let mut keys = BTreeSet::from_iter(records.iter().map(|(_, record)| get_key(record)));
+            let new_records = new_records
+                .into_iter()
+                .filter(|record| keys.insert(get_key(record)));
+            records.extend(new_records.map(|record| (now + record.remaining, record)));
+            records.drain(..records.len().saturating_sub(MAX_RECORD_COUNT));
+        });
+    }
+
+    /// Returns the records of the epochs after `epoch`, once there is one.
+    pub async fn wait_for_records(&self, epoch: Epoch) -> Vec<CrashRecord> {
+        let mut receiver = self.records.subscribe();
+        loop {
+            let records = self.find_records(|record| record.epoch > epoch);
+            if !records.is_empty() {
+                return records;
+            }
+            receiver.changed().await.expect("self holds the sender");
+        }
+    }
+
+    fn find_records(&self, predicate: impl Fn(&CrashRecord) -> bool) -> Vec<CrashRecord> {
+        let records = self.records.borrow();
+        let matches = records.iter().filter(|(_, record)| predicate(record));
+        Vec::from_iter(matches.filter_map(|(expires_at, record)| {
+            let remaining = expires_at.checked_duration_since(Instant::now())?;
+            Some(CrashRecord {
+                remaining,
+                ..record.clone()
+            })
+        }))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use arrow::array::{ArrayRef, Int64Array};
+
+    use super::*;
+
+    fn admit(quarantine: &Quarantine, value: i64) -> EngineResult<Arc<Suspect>> {
+        let column = Arc::new(Int64Array::from(vec![value])) as ArrayRef;
+        let batch = RecordBatch::try_from_iter([("1", column)]).unwrap();
+        quarantine.admit_statement(CallKind::Execute, "SELECT ?", Some(&batch))
+    }
+
+    fn crash_during_calls(quarantine: &Arc<Quarantine>, epoch: u64, values: &[i64], signal: &str) {
+        let start = |value: &i64| quarantine.start_call(admit(quarantine, *value).unwrap());
+        let _guards = Vec::from_iter(values.iter().map(start));
+        quarantine.record_crash(Epoch(epoch), &EngineError::fatal(signal));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn only_call_at_a_fault_is_refused_with_its_parameters_until_the_record_expires() {
+        let quarantine = Arc::default();
+        crash_during_calls(&quarantine, 1, &[1], "SIGSEGV");
+        assert!(admit(&quarantine, 1).is_err() && admit(&quarantine, 2).is_ok());
+        tokio::time::advance(QUARANTINE_DURATION * 2).await;
+        assert!(admit(&quarantine, 1).is_ok());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn inconclusive_crashes_count_once_however_often_they_are_copied() {
+        let quarantine = Arc::<Quarantine>::default();
+        crash_during_calls(&quarantine, 1, &[1], "SIGKILL");
+        crash_during_calls(&quarantine, 2, &[1, 2], "SIGSEGV");
+        quarantine.merge_records(quarantine.wait_for_records(Epoch(0)).await);
+        crash_during_calls(&quarantine, 3, &[1, 2], "SIGSEGV");
+        assert!(admit(&quarantine, 1).is_err() && admit(&quarantine, 2).is_ok());
+    }
+}
