@@ -1,6 +1,7 @@
 //! Bearer tokens and roles.
 
 use std::fmt;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
@@ -93,6 +94,8 @@ pub struct TokenRecord {
     pub is_revoked: bool,
     /// `None` for all tables. A token with patterns is a *limited token*.
     pub allowed_tables: Option<Vec<TablePattern>>,
+    /// How long each of its SQL requests may run.
+    pub statement_timeout: Option<Duration>,
 }
 
 /// postcard is positional, so the patterns are in a variant of the role instead of a new field.
@@ -113,11 +116,15 @@ enum StoredRole {
     Writer,
     Administrator,
     Limited(Role, Vec<TablePattern>),
+    WithTimeout(Role, Option<Vec<TablePattern>>, Duration),
 }
 
 impl From<TokenRecord> for StoredRecord {
     fn from(record: TokenRecord) -> Self {
         let role = match (record.role, record.allowed_tables) {
+            (role, patterns) if let Some(timeout) = record.statement_timeout => {
+                StoredRole::WithTimeout(role, patterns, timeout)
+            }
             (Role::Reader, None) => StoredRole::Reader,
             (Role::Writer, None) => StoredRole::Writer,
             (Role::Administrator, None) => StoredRole::Administrator,
@@ -134,11 +141,16 @@ impl From<TokenRecord> for StoredRecord {
 
 impl From<StoredRecord> for TokenRecord {
     fn from(record: StoredRecord) -> Self {
+        let statement_timeout = match record.role {
+            StoredRole::WithTimeout(_, _, timeout) => Some(timeout),
+            _ => None,
+        };
         let (role, allowed_tables) = match record.role {
             StoredRole::Reader => (Role::Reader, None),
             StoredRole::Writer => (Role::Writer, None),
             StoredRole::Administrator => (Role::Administrator, None),
             StoredRole::Limited(role, patterns) => (role, Some(patterns)),
+            StoredRole::WithTimeout(role, patterns, _) => (role, patterns),
         };
         Self {
             name: record.name,
@@ -146,6 +158,7 @@ impl From<StoredRecord> for TokenRecord {
             hash: record.hash,
             is_revoked: record.is_revoked,
             allowed_tables,
+            statement_timeout,
         }
     }
 }
@@ -158,6 +171,7 @@ impl TokenRecord {
             hash: token.hash(),
             is_revoked: false,
             allowed_tables: None,
+            statement_timeout: None,
         }
     }
 

@@ -16,6 +16,8 @@ pub struct Principal {
     pub role: Role,
     /// `None` for all tables.
     pub allowed_tables: Option<Arc<[TablePattern]>>,
+    /// The token's, or the request's if that is shorter.
+    pub statement_timeout: Option<std::time::Duration>,
 }
 
 /// What a limited token needs to find its gateway and to seal. None of them returns a page, a
@@ -127,6 +129,7 @@ impl Authenticator {
                     token_name: record.name.clone(),
                     role: record.role,
                     allowed_tables: record.allowed_tables.as_deref().map(Arc::from),
+                    statement_timeout: record.statement_timeout,
                 });
             }
         };

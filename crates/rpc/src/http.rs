@@ -25,6 +25,7 @@ use crate::tls::Tls;
 use crate::{Authenticator, Principal};
 
 pub const IDEMPOTENCY_KEY_HEADER: &str = "idempotency-key";
+pub const STATEMENT_TIMEOUT_HEADER: &str = "statement-timeout";
 pub const COMMIT_SEQUENCE_HEADER: &str = "commit-sequence";
 pub const HTTP_ALPN_PROTOCOLS: &[&str] = &["h2", "http/1.1"];
 /// The flow-control windows bound what one stream and one connection can have buffered.
@@ -157,4 +158,22 @@ pub async fn require_role(
         )
             .into_response(),
     }
+}
+
+/// Shortens the statement timeout of `principal` to the one that the request asks for.
+pub fn apply_timeout_header(
+    principal: &mut Principal,
+    headers: &axum::http::HeaderMap,
+) -> Result<(), String> {
+    let Some(value) = headers.get_all(STATEMENT_TIMEOUT_HEADER).iter().next_back() else {
+        return Ok(());
+    };
+    let timeout = (value.to_str().ok())
+        .and_then(|text| humantime::parse_duration(text).ok())
+        .filter(|timeout| !timeout.is_zero());
+    let timeout = timeout.ok_or_else(|| {
+        format!("the header {STATEMENT_TIMEOUT_HEADER} is {value:?}: expected a positive duration, such as 30s")
+    })?;
+    principal.statement_timeout = Some(timeout.min(principal.statement_timeout.unwrap_or(timeout)));
+    Ok(())
 }

@@ -1,5 +1,7 @@
 //! `pagelayer sql`.
 
+use std::time::Duration;
+
 use anyhow::anyhow;
 use arrow::array::RecordBatch;
 use arrow_flight::FlightDescriptor;
@@ -13,7 +15,7 @@ use comfy_table::LineStyle;
 use comfy_table::presets::ASCII_FULL_CONDENSED;
 use futures::TryStreamExt;
 use pagelayer_gateway::{NO_SESSION, SESSION_HEADER};
-use pagelayer_rpc::http::COMMIT_SEQUENCE_HEADER;
+use pagelayer_rpc::http::{COMMIT_SEQUENCE_HEADER, STATEMENT_TIMEOUT_HEADER};
 use pagelayer_values::{json, text};
 use prost::Message;
 use tonic::{Code, Status};
@@ -30,6 +32,9 @@ pub struct Options {
     /// Apply the statement only once for this key, however often the command runs.
     #[arg(long, value_name = "KEY")]
     idempotency_key: Option<String>,
+    /// Cancel the statement after this time, such as 30s [default: the token's timeout].
+    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+    statement_timeout: Option<Duration>,
 }
 
 pub struct StatementResult {
@@ -44,7 +49,13 @@ pub async fn run(context: &CommandContext, options: Options) -> anyhow::Result<(
     } else {
         options.statement
     };
-    let result = execute_with_retries(context, &sql, options.idempotency_key.as_deref()).await?;
+    let result = execute_with_timeout(
+        context,
+        &sql,
+        options.idempotency_key.as_deref(),
+        options.statement_timeout,
+    )
+    .await?;
     let output = if context.is_json {
         format_json(&result)
     } else {
@@ -80,8 +91,20 @@ pub async fn execute_with_retries(
     sql: &str,
     idempotency_key: Option<&str>,
 ) -> anyhow::Result<StatementResult> {
+    execute_with_timeout(context, sql, idempotency_key, None).await
+}
+
+async fn execute_with_timeout(
+    context: &CommandContext,
+    sql: &str,
+    idempotency_key: Option<&str>,
+    timeout: Option<Duration>,
+) -> anyhow::Result<StatementResult> {
+    let timeout_header = timeout
+        .map(|timeout| HeaderValue::try_from(format!("{}ms", timeout.as_millis())))
+        .transpose()?;
     let attempt = async |connection| {
-        execute_statement(connection, sql)
+        execute_statement(connection, sql, timeout_header.clone())
             .await
             .map_err(classify_error)
     };
@@ -97,10 +120,16 @@ pub async fn execute_with_retries(
 async fn execute_statement(
     connection: GatewayConnection,
     sql: &str,
+    timeout_header: Option<HeaderValue>,
 ) -> Result<StatementResult, Status> {
     let service = tower::service_fn(move |mut request: axum::http::Request<tonic::body::Body>| {
         let no_session = HeaderValue::from_static(NO_SESSION);
         request.headers_mut().insert(SESSION_HEADER, no_session);
+        if let Some(value) = timeout_header.clone() {
+            request
+                .headers_mut()
+                .insert(STATEMENT_TIMEOUT_HEADER, value);
+        }
         connection.clone().send(request.map(Body::new))
     });
     let mut client = FlightServiceClient::new(service).max_decoding_message_size(usize::MAX);

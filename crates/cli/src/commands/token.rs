@@ -1,6 +1,7 @@
 //! `pagelayer token`.
 
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::ensure;
 use pagelayer_core::config::TlsFiles;
@@ -25,6 +26,9 @@ pub enum Command {
         /// mount, export, back up or read over HTTP ranges [default: all tables].
         #[arg(long, value_name = "SCHEMA.TABLE")]
         allow: Vec<TablePattern>,
+        /// Cancel each of the token's SQL requests after this time, such as 5m [default: no limit].
+        #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+        statement_timeout: Option<Duration>,
         /// Write a configuration file with the token instead of printing it.
         #[arg(long, value_name = "FILE")]
         output: Option<PathBuf>,
@@ -44,8 +48,19 @@ pub async fn run(context: &CommandContext, command: Command) -> anyhow::Result<(
             name,
             role,
             allow,
+            statement_timeout,
             output,
-        } => create_token(context, &name, role, allow, output.as_deref()).await,
+        } => {
+            create_token(
+                context,
+                &name,
+                role,
+                allow,
+                statement_timeout,
+                output.as_deref(),
+            )
+            .await
+        }
         Command::List => list_tokens(context).await,
         Command::Revoke { name } => {
             context
@@ -64,12 +79,18 @@ async fn create_token(
     name: &str,
     role: Role,
     patterns: Vec<TablePattern>,
+    statement_timeout: Option<Duration>,
     output: Option<&Path>,
 ) -> anyhow::Result<()> {
+    ensure!(
+        statement_timeout != Some(Duration::ZERO),
+        "--statement-timeout is 0: leave it out for no limit"
+    );
     let token = Token::generate();
     let request = CreateToken {
         record: TokenRecord {
             allowed_tables: (!patterns.is_empty()).then_some(patterns),
+            statement_timeout,
             ..TokenRecord::new(name, role, &token)
         },
     };
@@ -123,6 +144,9 @@ async fn list_tokens(context: &CommandContext) -> anyhow::Result<()> {
                 json!({ "name": token.name, "role": token.role, "is_revoked": token.is_revoked });
             if let Some(patterns) = &token.allowed_tables {
                 entry["allow"] = json!(patterns);
+            }
+            if let Some(timeout) = token.statement_timeout {
+                entry["statement_timeout_seconds"] = json!(timeout.as_secs_f64());
             }
             entry
         })

@@ -171,7 +171,7 @@ async fn handle_request(State(connection): State<Arc<Connection>>, request: Requ
         .headers()
         .get(header::AUTHORIZATION)
         .map(|value| Authorization::parse(value).credentials);
-    let principal = match pagelayer_rpc::http::authorize(
+    let mut principal = match pagelayer_rpc::http::authorize(
         &context.authenticator,
         authorization.as_deref(),
         Role::Writer,
@@ -179,6 +179,11 @@ async fn handle_request(State(connection): State<Arc<Connection>>, request: Requ
         Ok(principal) => principal,
         Err((status, message)) => return protocol.create_error_response(status, message),
     };
+    if let Err(message) =
+        pagelayer_rpc::http::apply_timeout_header(&mut principal, request.headers())
+    {
+        return protocol.convert_error(SequencerError::Invalid(message));
+    }
     let mut request = request.map(hide_cancellation);
     let mut gateway_state = connection.gateway_state.clone();
     let deadline = Instant::now() + ACTIVE_GATEWAY_TIMEOUT;
