@@ -19,6 +19,9 @@ use crate::context::CommandContext;
 
 /// How long to keep retrying after the first failure.
 const RETRY_TIMEOUT: Duration = Duration::from_secs(60);
+/// A request during which this many terms have ended may be their cause.
+const MAX_FAILOVER_COUNT: u32 = 8;
+const FAILOVER_MESSAGE: &str = "outcome unknown: ";
 const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 const GATEWAY_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -107,7 +110,7 @@ pub async fn run_with_retries<T>(
     let idempotency_key = HeaderValue::try_from(&key_text)
         .map_err(|_| anyhow!("the idempotency key must be printable ASCII"))?;
     let database_id = context.find_database().await?;
-    let (started_at, mut deadline) = (Instant::now(), None);
+    let (started_at, mut deadline, mut failover_count) = (Instant::now(), None, 0);
     loop {
         let result = match context
             .cluster
@@ -172,7 +175,13 @@ pub async fn run_with_retries<T>(
             {
                 return Err(error.context(format!("no success after {RETRY_TIMEOUT:?} of retries; repeat the command with --idempotency-key {key_text}")));
             }
-            Err(AttemptError::Retryable(_)) => tokio::time::sleep(RETRY_INTERVAL).await,
+            Err(AttemptError::Retryable(error)) => {
+                failover_count += u32::from(error.to_string().starts_with(FAILOVER_MESSAGE));
+                if failover_count == MAX_FAILOVER_COUNT {
+                    return Err(error.context(format!("the gateway failed during {MAX_FAILOVER_COUNT} attempts; unless this request is the cause, repeat the command with --idempotency-key {key_text}")));
+                }
+                tokio::time::sleep(RETRY_INTERVAL).await;
+            }
         }
     }
 }

@@ -38,6 +38,9 @@ REFUSAL_CODES = {"ResourceExhausted", "Aborted"}
 FAILOVER_MESSAGE = "lost the active gateway"
 # A gateway that answers with an error gets this many attempts of a call before the others.
 MAXIMUM_ANSWERED_ATTEMPT_COUNT = 4
+# A gateway's reply when its term ends during a call. A call that keeps getting it may be the cause.
+TERM_END_MESSAGE = "outcome unknown: "
+MAXIMUM_TERM_END_COUNT = 8
 SESSION_LOST_CODE = "FailedPrecondition"
 # A session with state needs its connection. It counts as lost after this long without a gateway.
 RECONNECT_TIMEOUT_SECONDS = 5
@@ -219,7 +222,7 @@ class Writer:
         if self._session_loss_cause is not None:
             raise SessionLostError(self._session_loss_cause)
         failed_at, is_outcome_unknown, self.attempt_count = None, False, 0
-        self._timeout_count = 0
+        self._timeout_count = term_end_count = 0
         while True:
             self.attempt_count += 1
             try:
@@ -242,6 +245,8 @@ class Writer:
                 if self._has_state and code == "Unavailable":
                     timeout = min(timeout, RECONNECT_TIMEOUT_SECONDS)
                 has_timed_out = time.monotonic() - failed_at >= timeout
+                term_end_count += TERM_END_MESSAGE in str(error)
+                has_timed_out |= term_end_count >= MAXIMUM_TERM_END_COUNT
                 # The driver cannot use a connection after a failed commit.
                 is_unusable = self._is_in_transaction() or (
                     has_timed_out and code in OUTCOME_UNKNOWN_CODES
