@@ -12,6 +12,7 @@ PROGRAMS = {
     "failover": ("bench.failover", "write gaps while processes fail"),
     "freight": ("bench.freight.commands", "the main benchmark: refreshes while loads run"),
     "herd": ("bench.reads.herd", "storage reads for each new page with many mounts"),
+    "isolation": ("bench.isolation.commands", "the freight load beside one careless job"),
     "loading": ("bench.loading", "file loads against embedded DuckDB"),
     "partitions": ("bench.partitions", "a table of 300,000 row groups"),
     "scans": ("bench.reads.scans", "cold and cached scans over a slow link"),

@@ -25,6 +25,13 @@ CASES = [
     ([f"failover kill-storage {SMALL} --count=1 --interval=4 --readers=0"], "max_gap_seconds"),
     ([f"freight run {SMALL} --duration=3 --readers=1 --mounts=1"], "p50_floor_ratio"),
     ([f"herd {SMALL} --mounts 2 --strategies peers --duration=24"], "reads_per_new_page"),
+    (
+        [
+            "isolation open-update crash --jobs=4 --rows-per-second=2000 --readers=1 "
+            "--undisturbed-seconds=1 --job-seconds=2 --recovery-seconds=1"
+        ],
+        '"error": null',
+    ),
     (["loading --rows=2000 --repeats=1 --formats csv"], "is_new_table"),
     (
         ["partitions {directory} prepare --row-groups=1700", "partitions {directory} scan"],

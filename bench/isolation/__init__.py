@@ -1,0 +1,1 @@
+"""The freight load beside one careless job."""
