@@ -58,3 +58,19 @@ The same silent reconnect is why a SQL `BEGIN` must end in its own request.
 
 **Cancellation.** tonic turns a client's `RST_STREAM(CANCEL)` on a request stream into a normal end of stream
 (`codec/decode.rs`), which would commit part of a load. The front end replaces body errors by their text before tonic sees them.
+
+## The update is lost, not late
+
+A timeout of 1 s once told a late header update from a missed reply, and aborted healthy clients whose first request came later.
+With the timeout at zero, 0.5 to 2.4% of 1,200 ingests after a begin, a rollback or a commit were refused, and none of those succeeded in 49 further attempts.
+So the driver loses the update for good, and its age is no evidence.
+
+| Option | Result |
+| --- | --- |
+| Repeat the header in the trailers | The same rate |
+| Refuse each outdated header | It would abort 1 in 100 healthy transactions |
+| Trust the session on the connection that carried the reply | Wrong behind a proxy whose connection outlives the client's |
+| The same, unless that connection has carried another session; there, only after a statement or a header has shown that the reply arrived | Chosen: 0 refusals in 3,600. `GetFlightInfo` repeats a lost update |
+
+A client that ignores an error from a begin or commit can still ingest in the mode that the gateway last saw, if it timed out, or if its proxy's connection has carried no other session.
+A `commit()` whose following begin never arrived is also the same as `set_autocommit(True)`. Only a `transaction_id` in the ingest can close these.

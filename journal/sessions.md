@@ -75,6 +75,4 @@ for that command was rejected: it would accept a lone `USE`, and hold an engine 
 reply, so the session remembers the key of the last script that changed its state, and survives only that duplicate. `RESET` counts too.
 
 **A lost reply behind a proxy.** The ingest of a client that missed the reply to its begin or commit has the same bytes as one that overtook its header
-update, as about 1 in 100 does under load. Refusing both would fail healthy clients at that rate. The session now overrides the header for 1 s only.
-This narrows the gap and does not close it: a client that ignores the error, and ingests on the same connection within that second, still gets the wrong
-mode. Closing it needs the driver to send `transaction_id` with an ingest, as its main branch does.
+update, as about 1 in 100 does under load. Refusing both would fail healthy clients at that rate. flight-transactions.md has the options.

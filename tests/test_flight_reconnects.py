@@ -123,16 +123,21 @@ def encode_command(name, body=b""):
 
 
 class StaleDriver:
-    """The ADBC driver when its requests overtake its header updates, as about 1 in 100 does."""
+    """The ADBC driver when it loses its header updates, as it does about 1 in 100."""
 
-    def __init__(self, uri, token, session_id=7):
-        self.client = flight.connect(uri)
+    def __init__(self, uri, token, session_id=7, client=None):
+        self.client = client or flight.connect(uri)
         header = f"Bearer {token};transaction=none;session={session_id}"
         self.options = flight.FlightCallOptions(headers=[(b"authorization", header.encode())])
 
     def begin_transaction(self):
         [result] = self.client.do_action("BeginTransaction", self.options)
         return result.body.to_pybytes()[-8:]
+
+    def run_query(self, transaction_id=b""):
+        body = encode_field(1, b"SELECT 1") + encode_field(2, transaction_id)
+        command = encode_command("CommandStatementQuery", body)
+        self.client.get_flight_info(flight.FlightDescriptor.for_command(command), self.options)
 
     def append_rows(self, table_name):
         append_mode = bytes([1 << 3, 2, 2 << 3, 2])
@@ -162,7 +167,8 @@ def test_client_that_missed_a_reply_does_not_ingest_in_the_wrong_mode(shared_clu
     """Behind a proxy, the gateway's connection outlives the one that lost the reply."""
     shared_cluster.execute(f"CREATE TABLE {table_name} (id BIGINT)")
     uri, token = shared_cluster.endpoints.flight_uris[0], shared_cluster.endpoints.token
-    missed_begin, missed_commit = StaleDriver(uri, token, 8), StaleDriver(uri, token, 9)
+    missed_begin = StaleDriver(uri, token, 8)
+    missed_commit = StaleDriver(uri, token, 9, missed_begin.client)
     missed_begin.begin_transaction()
     transaction_id = missed_commit.begin_transaction()
     number = int.from_bytes(transaction_id, "little")
@@ -172,12 +178,39 @@ def test_client_that_missed_a_reply_does_not_ingest_in_the_wrong_mode(shared_clu
     action = ("EndTransaction", encode_command("ActionEndTransactionRequest", body))
     list(missed_commit.client.do_action(action, options))
     missed_commit.options = options
-    time.sleep(1.1)  # HEADER_UPDATE_TIMEOUT in the gateway is 1 s.
     for driver in [missed_begin, missed_commit]:
         with pytest.raises(pa.ArrowException, match="transaction"):
             driver.append_rows(table_name)
         list(driver.client.do_action("CloseSession", driver.options))
     assert shared_cluster.execute(f"FROM {table_name}") == []
+
+
+def test_outdated_header_does_not_abort_a_healthy_client(shared_cluster, table_name):
+    shared_cluster.execute(f"CREATE TABLE {table_name} (id BIGINT)")
+    uri, token = shared_cluster.endpoints.flight_uris[0], shared_cluster.endpoints.token
+    direct, neighbor = StaleDriver(uri, token, 10), StaleDriver(uri, token, 11)
+    proxied = StaleDriver(uri, token, 12, neighbor.client)
+    neighbor.run_query()
+    direct.begin_transaction()
+    transaction_id = proxied.begin_transaction()
+    time.sleep(1.5)  # The age of a reply must not matter.
+    proxied.run_query(transaction_id)
+    for driver in [direct, proxied]:
+        driver.append_rows(table_name)
+        list(driver.client.do_action("CloseSession", driver.options))
+    assert shared_cluster.execute(f"FROM {table_name}") == []
+
+
+def test_statement_without_the_open_transaction_shows_a_missed_begin(shared_cluster, table_name):
+    shared_cluster.execute(f"CREATE TABLE {table_name} (id BIGINT)")
+    endpoints = shared_cluster.endpoints
+    driver = StaleDriver(endpoints.flight_uris[0], endpoints.token, 13)
+    driver.begin_transaction()
+    with pytest.raises(pa.ArrowException, match="had no effect"):
+        driver.run_query()
+    with pytest.raises(pa.ArrowException, match="had no effect"):
+        driver.append_rows(table_name)
+    list(driver.client.do_action("CloseSession", driver.options))
 
 
 def test_gateway_that_is_active_again_does_not_assume_autocommit(cluster):

@@ -116,6 +116,8 @@ def test_proxy_neither_shares_nor_drops_sessions(shared_cluster, table_name):
     ):
         connections = [stateful, stateless, transactional]
         stateful.execute(f"USE {table_name}").close()
+        # Behind a proxy, a transaction that starts with an ingest can be aborted.
+        transactional.execute("SELECT 1").close()
         for _ in range(2):
             for connection in connections:
                 wait_until(lambda c=connection: can_reach_gateway(c), "the driver has connected")

@@ -56,7 +56,7 @@ async fn run_session_action(
     match action.r#type.as_str() {
         CREATE_PREPARED_STATEMENT => {
             let request: ActionCreatePreparedStatementRequest = decode_body(action)?;
-            let statement = Statement::new(request.query, request.transaction_id.as_deref())?;
+            let statement = Statement::new(call, request.query, request.transaction_id.as_deref())?;
             let description = statement.describe(call).await?;
             Ok(encode_result(&ActionCreatePreparedStatementResult {
                 prepared_statement_handle: statement.to_handle(),

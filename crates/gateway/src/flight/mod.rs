@@ -205,7 +205,8 @@ impl FlightService for Service {
         request: Request<FlightDescriptor>,
     ) -> Result<Response<FlightInfo>, Status> {
         let (call, descriptor) = Call::split_request(request)?;
-        let response = statement::get_flight_info(&call, &descriptor).await?;
+        let mut response = statement::get_flight_info(&call, &descriptor).await?;
+        call.repeat_announcement(response.metadata_mut());
         // Arrow's C++ client, and so pyarrow, refuses a reply without a descriptor.
         let descriptor = match descriptor.cmd.len() <= MAX_ECHOED_COMMAND_BYTES {
             true => descriptor,

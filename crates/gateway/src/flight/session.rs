@@ -105,7 +105,7 @@ impl Call {
     }
 
     pub(super) async fn close_session(&self) -> Response<Option<Bytes>> {
-        let announcement = *self.client.session.flight.last_announcement.lock();
+        let announcement = self.client.session.flight.last_announcement.lock().clone();
         if let Some(ClientState::Open(transaction_id)) = announcement.map(|last| last.state) {
             let (transaction_id, _) = self.take_transaction(transaction_id);
             // It fails only when the term ends, which rolls back too.

@@ -36,10 +36,12 @@ pub(super) struct Statement {
 }
 
 impl Statement {
-    pub fn new(sql: String, transaction_id: Option<&[u8]>) -> Result<Self, Status> {
+    pub fn new(call: &Call, sql: String, transaction_id: Option<&[u8]>) -> Result<Self, Status> {
+        let transaction_id = decode_transaction_id(transaction_id)?;
+        call.observe_transaction(transaction_id);
         Ok(Self {
             sql,
-            transaction_id: decode_transaction_id(transaction_id)?.map(|id| id.0),
+            transaction_id: transaction_id.map(|id| id.0),
             parameters: None,
         })
     }
@@ -131,7 +133,7 @@ impl Statement {
 fn get_query_statement(call: &Call, command: &Command) -> Result<Option<Statement>, Status> {
     match command {
         Command::CommandStatementQuery(query) => {
-            Statement::new(query.query.clone(), query.transaction_id.as_deref()).map(Some)
+            Statement::new(call, query.query.clone(), query.transaction_id.as_deref()).map(Some)
         }
         Command::CommandPreparedStatementQuery(query) => {
             Statement::from_handle(call, &query.prepared_statement_handle).map(Some)

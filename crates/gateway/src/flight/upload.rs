@@ -54,7 +54,7 @@ pub(super) async fn handle_upload(
     let outcome = match decode_command(&descriptor.cmd)? {
         Command::CommandStatementIngest(command) => ingest(call, command, decoder).await?,
         Command::CommandStatementUpdate(command) => {
-            Statement::new(command.query, command.transaction_id.as_deref())?
+            Statement::new(call, command.query, command.transaction_id.as_deref())?
                 .execute(call, None)
                 .await?
         }

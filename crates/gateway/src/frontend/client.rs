@@ -5,8 +5,8 @@
 //!   Two records tell which. The client's [`SessionHandle`] never expires, but the client may update
 //!   it late. An idempotency key expires, but is committed before the reply that reports the state.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
 
 use axum::http::{HeaderMap, header};
 use pagelayer_rpc::Principal;
@@ -37,8 +37,33 @@ impl ClientSession {
 }
 
 /// Distinguishes the TCP connections of one process. Nothing belongs to one.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub struct ConnectionId(pub u64);
+#[derive(Clone, Default)]
+pub struct ConnectionId(Arc<ConnectionSessions>);
+
+#[derive(Default)]
+struct ConnectionSessions {
+    first_id: OnceLock<SessionId>,
+    has_others: AtomicBool,
+}
+
+impl PartialEq for ConnectionId {
+    fn eq(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.0, &other.0)
+    }
+}
+
+impl ConnectionId {
+    fn record_session(&self, session_id: SessionId) {
+        if *self.0.first_id.get_or_init(|| session_id) != session_id {
+            self.0.has_others.store(true, Ordering::Relaxed);
+        }
+    }
+
+    /// Whether it has carried several sessions, as only the connection of a proxy does.
+    pub fn is_shared(&self) -> bool {
+        self.0.has_others.load(Ordering::Relaxed)
+    }
+}
 
 /// The sender of a request.
 #[derive(Clone)]
@@ -94,6 +119,7 @@ impl Client {
             _ => Arc::default(),
         };
         let session = handle.map_or_else(create_unnamed_session, |handle| {
+            connection_id.record_session(handle.id);
             let token_name = &principal.token_name;
             sessions.get_or_insert(token_name, SessionKey::Id(handle.id), || {
                 let engine = Session::new(SessionScope::Persistent);

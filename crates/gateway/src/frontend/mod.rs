@@ -7,7 +7,6 @@ mod registry;
 mod session_header;
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use axum::body::{Body, HttpBody};
@@ -127,10 +126,10 @@ pub async fn serve(
     let sessions = Arc::new(TermSessions::default());
     let serve_port = |listener: Listener, protocol, service: axum::Router, local: axum::Router| {
         let (context, gateway_state) = (context.clone(), gateway_state.clone());
-        let (sessions, connection_count) = (sessions.clone(), AtomicU64::new(0));
+        let sessions = sessions.clone();
         listener.serve(move |stream| {
             let connection = Connection {
-                id: ConnectionId(connection_count.fetch_add(1, Ordering::Relaxed)),
+                id: ConnectionId::default(),
                 protocol,
                 context: context.clone(),
                 gateway_state: gateway_state.clone(),
@@ -302,7 +301,14 @@ impl Connection {
     ) -> Result<Response, SequencerError> {
         let sessions = self.sessions.get_sessions(sequencer.get_epoch());
         let (protocol, headers) = (self.protocol, request.headers());
-        let client = Client::identify(protocol, headers, principal, self.id, sessions, &sequencer)?;
+        let client = Client::identify(
+            protocol,
+            headers,
+            principal,
+            self.id.clone(),
+            sessions,
+            &sequencer,
+        )?;
         request.extensions_mut().insert(sequencer.clone());
         request.extensions_mut().insert(client.clone());
         let mut response = self.service.clone().oneshot(request).await.into_response();
