@@ -3,6 +3,7 @@
 import errno
 import os
 import signal
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import adbc_driver_flightsql.dbapi as flight_sql
@@ -33,6 +34,17 @@ def list_log_files(cluster):
     return set(cluster.data_directory.glob("storage-*/log-*"))
 
 
+def wait_for_stable_page_count(cluster):
+    """Storage nodes report their page counts every 0.5 s, so `status` can omit the last seal."""
+
+    def get_stable_count():
+        page_count = count_stored_pages(cluster)
+        time.sleep(2)
+        return page_count if count_stored_pages(cluster) == page_count else None
+
+    return wait_until(get_stable_count, "the page count is stable")
+
+
 def test_drop_frees_the_space_and_keeps_the_parent_and_the_child(start_cluster):
     cluster = start_cluster(**CLUSTER_OPTIONS)
     cluster.execute(CREATE_ITEMS.format(0))
@@ -50,7 +62,7 @@ def test_drop_frees_the_space_and_keeps_the_parent_and_the_child(start_cluster):
     cluster.run_cli("--database", "middle", "clone", "latest", "child")
     child_bytes = get_database_path(cluster, "middle").read_bytes()
     child_rows = query_latest(middle, SUM_ITEMS)
-    shared_page_count = count_stored_pages(cluster)
+    shared_page_count = wait_for_stable_page_count(cluster)
     run_in_middle("sql", "CREATE TABLE extra AS SELECT hash(range) AS value FROM range(4000000)")
     run_in_middle("seal")
     wait_until(lambda: count_stored_pages(cluster) > shared_page_count + 300, "pages are counted")
