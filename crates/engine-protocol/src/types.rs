@@ -6,6 +6,10 @@ use serde::{Deserialize, Serialize};
 
 /// The schema of the gateway's own tables. Writers' SQL may read it but not change it.
 pub const PROTECTED_SCHEMA: &str = "__pagelayer";
+/// Its tables. The suffix is the format version.
+pub const PROGRESS_TABLE: &str = "append_progress_v1";
+pub const KEY_TABLE: &str = "idempotency_keys_v1";
+pub const PROTECTED_TABLES: [&str; 2] = [PROGRESS_TABLE, KEY_TABLE];
 
 /// Between a partitioned table's name and a partition's number. Writers may not change, or create,
 /// an object whose name contains [`PROTECTED_SCHEMA`].

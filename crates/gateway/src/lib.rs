@@ -6,6 +6,7 @@ mod frontend;
 pub mod http;
 mod process;
 pub mod sequencer;
+pub mod signal;
 mod snapshot_files;
 mod snapshots;
 pub mod store;

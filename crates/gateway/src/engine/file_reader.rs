@@ -16,9 +16,9 @@ use tokio::task::spawn_blocking;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::connection::{ProcessConnection, create_reply_error};
+use super::get_batch_bytes;
 use super::process::EngineProcess;
 use super::*;
-use crate::sequencer::get_batch_bytes;
 
 /// Further loads wait, after their upload.
 const MAX_PROCESS_COUNT: usize = 8;

@@ -287,3 +287,12 @@ pub struct TableDescription {
     /// One field for each stored column, in an Arrow type that holds every value exactly.
     pub schema: SchemaRef,
 }
+
+/// The size of the values in `batch`, without the unused parts of shared buffers.
+pub fn get_batch_bytes(batch: &RecordBatch) -> usize {
+    let sizes = batch.columns().iter().map(|column| {
+        let size = column.to_data().get_slice_memory_size();
+        size.unwrap_or_else(|_| column.get_array_memory_size())
+    });
+    sizes.sum()
+}

@@ -8,16 +8,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use pagelayer_core::Timestamp;
+use pagelayer_core::{Environment, Epoch, Timestamp};
 use pagelayer_rpc::protocol::health::{StatementInfo, StatementState};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use super::api::{Outcome, RequestContext, TransactionId};
 use super::cancellation::Cancellation;
-use super::catalog::{TableClaim, TableSet};
+use super::catalog::TableSet;
 use super::error::{Result, SequencerError};
-use super::state::State;
 
 const MAX_SQL_BYTES: usize = 2000;
 const MAX_LISTED_STATEMENT_COUNT: usize = 1000;
@@ -39,7 +38,7 @@ pub struct Statement {
 struct Progress {
     sql: String,
     tables: TableSet,
-    /// The tables of the merge queue that it is in.
+    /// The tables of the group commit queue that it is in.
     queued_tables: TableSet,
     request_count: usize,
     /// When its latest request started or ended.
@@ -48,8 +47,14 @@ struct Progress {
     uncommitted_row_count: u64,
 }
 
-#[derive(Default)]
-pub struct Activity(Mutex<Registry>);
+/// The number of a client's statement, and the tables that it holds or waits for.
+pub type TableClaim = (u64, TableSet);
+
+pub struct Activity {
+    environment: Environment,
+    epoch: Epoch,
+    registry: Mutex<Registry>,
+}
 
 #[derive(Default)]
 struct Registry {
@@ -66,7 +71,11 @@ impl Drop for RequestGuard<'_> {
     fn drop(&mut self) {
         let Self(activity, statement) = self;
         if statement.transaction_id.is_none() {
-            activity.0.lock().statements.remove(&statement.number);
+            activity
+                .registry
+                .lock()
+                .statements
+                .remove(&statement.number);
         }
         let mut progress = statement.progress.lock();
         progress.request_count -= 1;
@@ -124,7 +133,15 @@ pub fn record_rows(row_count: u64, is_committed: bool) {
     });
 }
 
-impl State {
+impl Activity {
+    pub fn new(environment: Environment, epoch: Epoch) -> Self {
+        Self {
+            environment,
+            epoch,
+            registry: Mutex::default(),
+        }
+    }
+
     /// Lists `request` while it runs, and afterwards while its transaction holds resources.
     pub async fn track_request(
         &self,
@@ -137,7 +154,7 @@ impl State {
     }
 
     fn start_request(&self, context: &RequestContext, sql: &str) -> RequestGuard<'_> {
-        let mut registry = self.activity.0.lock();
+        let mut registry = self.registry.lock();
         let known = (context.transaction_id).and_then(|id| registry.transactions.get(&id));
         let statement = known.cloned().unwrap_or_else(|| {
             registry.last_number += 1;
@@ -151,7 +168,7 @@ impl State {
         progress.request_count += 1;
         progress.changed_at = Instant::now();
         drop(progress);
-        RequestGuard(&self.activity, statement)
+        RequestGuard(self, statement)
     }
 
     fn create_statement(&self, context: &RequestContext, number: u64) -> Arc<Statement> {
@@ -173,15 +190,15 @@ impl State {
         })
     }
 
-    /// Runs `commit`, unless the transaction was cancelled before.
+    /// Runs `commit` with the error of the cancellation that came before it, if any.
     pub async fn track_commit(
         &self,
         id: TransactionId,
-        commit: impl Future<Output = Result<Outcome>>,
+        commit: impl AsyncFnOnce(Result<()>) -> Result<Outcome>,
     ) -> Result<Outcome> {
-        let known = self.activity.0.lock().transactions.get(&id).cloned();
+        let known = self.registry.lock().transactions.get(&id).cloned();
         let Some(statement) = known else {
-            return commit.await;
+            return commit(Ok(())).await;
         };
         let cancellation = {
             let mut progress = statement.progress.lock();
@@ -190,18 +207,14 @@ impl State {
             progress.changed_at = Instant::now();
             statement.cancellation.check()
         };
-        let _guard = RequestGuard(&self.activity, statement.clone());
-        if let Err(error) = cancellation {
-            self.cancel_transaction(id, error).await;
-        }
-        run_as(Some(statement), commit).await
+        let _guard = RequestGuard(self, statement.clone());
+        run_as(Some(statement), commit(cancellation)).await
     }
 
-    pub fn remove_ended_transactions(&self) {
-        let registry = &mut *self.activity.0.lock();
+    pub fn remove_ended_transactions(&self, holds_resources: impl Fn(TransactionId) -> bool) {
+        let registry = &mut *self.registry.lock();
         registry.transactions.retain(|id, statement| {
-            let is_open = statement.progress.lock().request_count > 0
-                || self.transactions.holds_resources(*id);
+            let is_open = statement.progress.lock().request_count > 0 || holds_resources(*id);
             if !is_open {
                 registry.statements.remove(&statement.number);
             }
@@ -210,19 +223,21 @@ impl State {
     }
 
     fn format_statement_id(&self, number: u64) -> String {
-        format!("{}-{number}", self.store.epoch())
+        format!("{}-{number}", self.epoch)
     }
 
     /// Returns the oldest statements first.
-    pub fn list_statements(&self) -> Vec<StatementInfo> {
-        self.remove_ended_transactions();
-        let registry = self.activity.0.lock();
+    pub fn list_statements(
+        &self,
+        barriers: &[TableClaim],
+        waits: &[TableClaim],
+    ) -> Vec<StatementInfo> {
+        let registry = self.registry.lock();
         let statements = registry.statements.values();
         let statements = Vec::from_iter(statements.take(MAX_LISTED_STATEMENT_COUNT).cloned());
         drop(registry);
-        let (barriers, waits) = self.locks.list_claims();
         let describe =
-            |statement: &Arc<Statement>| self.describe_statement(statement, &barriers, &waits);
+            |statement: &Arc<Statement>| self.describe_statement(statement, barriers, waits);
         statements.iter().map(describe).collect()
     }
 
@@ -270,12 +285,12 @@ impl State {
         }
     }
 
-    pub fn cancel_statement(self: &Arc<Self>, id: &str) -> Result<()> {
-        self.remove_ended_transactions();
+    /// Returns the statement's transaction, which the caller rolls back with the error.
+    pub fn cancel_statement(&self, id: &str) -> Result<(Option<TransactionId>, SequencerError)> {
         let number = id.rsplit('-').next().and_then(|text| text.parse().ok());
         let number = number.filter(|number| self.format_statement_id(*number) == id);
         let statement =
-            number.and_then(|number| self.activity.0.lock().statements.get(&number).cloned());
+            number.and_then(|number| self.registry.lock().statements.get(&number).cloned());
         let statement = statement.ok_or_else(|| {
             SequencerError::Invalid(format!(
                 "no running statement has the id {id:?}: see `pagelayer statement list`"
@@ -294,14 +309,7 @@ impl State {
             token = statement.token_name,
             "cancelling a statement on request"
         );
-        if let Some(transaction_id) = statement.transaction_id {
-            let state = self.clone();
-            drop(self.run_task(async move {
-                state.cancel_transaction(transaction_id, error).await;
-                Ok(())
-            }));
-        }
-        Ok(())
+        Ok((statement.transaction_id, error))
     }
 }
 

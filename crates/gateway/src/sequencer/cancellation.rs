@@ -1,51 +1,18 @@
 //! Cancellation that carries the error for the cancelled request.
 
 use std::pin::pin;
-use std::sync::{Arc, OnceLock};
 use std::time::Duration;
-
-use tokio_util::sync::CancellationToken;
 
 use super::error::{Result, SequencerError};
 use crate::engine::Interrupter;
+use crate::signal::Signal;
 
 /// An interrupt that arrives before its call has started has no effect, so it is repeated.
 const INTERRUPT_INTERVAL: Duration = Duration::from_millis(20);
 
-#[derive(Clone, Default)]
-pub struct Cancellation {
-    token: CancellationToken,
-    error: Arc<OnceLock<SequencerError>>,
-}
+pub type Cancellation = Signal<SequencerError>;
 
 impl Cancellation {
-    /// The first error is kept.
-    pub fn cancel(&self, error: SequencerError) {
-        self.error.get_or_init(|| error);
-        self.token.cancel();
-    }
-
-    pub fn check(&self) -> Result<()> {
-        self.error.get().cloned().map_or(Ok(()), Err)
-    }
-
-    pub async fn wait(&self) -> SequencerError {
-        self.token.cancelled().await;
-        self.error
-            .get()
-            .expect("it is set before the token")
-            .clone()
-    }
-
-    /// Drops `future` on cancellation.
-    pub async fn run<T>(&self, future: impl Future<Output = T>) -> Result<T> {
-        tokio::select! {
-            biased;
-            error = self.wait() => Err(error),
-            value = future => Ok(value),
-        }
-    }
-
     /// Runs `future` to its end, and on cancellation interrupts its engine calls.
     pub async fn run_interruptibly<T>(
         &self,

@@ -10,7 +10,7 @@ use tokio::time::Instant;
 
 use super::connections::Connection;
 use super::error::{Result, SequencerError};
-use super::state::State;
+use super::runtime::Runtime;
 use crate::engine::EngineConnection;
 
 const MAX_STATEFUL_SESSIONS: usize = 1024;
@@ -103,10 +103,17 @@ impl Session {
 }
 
 /// The sessions that have state.
-#[derive(Default)]
-pub struct SessionRegistry(Mutex<Vec<Weak<SessionInner>>>);
+pub struct Sessions {
+    runtime: Arc<Runtime>,
+    sessions: Mutex<Vec<Weak<SessionInner>>>,
+}
 
-impl State {
+impl Sessions {
+    pub fn new(runtime: &Arc<Runtime>) -> Arc<Self> {
+        let (runtime, sessions) = (runtime.clone(), Mutex::default());
+        Arc::new(Self { runtime, sessions })
+    }
+
     /// Returns the session's connection if it has state, and a pooled one otherwise.
     pub async fn lease_connection(&self, session: &Session) -> Result<ConnectionLease> {
         let mut lease = ConnectionLease {
@@ -126,7 +133,7 @@ impl State {
             lease.slot = Some(slot);
             return Ok(lease);
         }
-        lease.connection = Some(self.connections.acquire().await?);
+        lease.connection = Some(self.runtime.connections.acquire().await?);
         Ok(lease)
     }
 
@@ -147,7 +154,7 @@ impl State {
                 "a concurrent request created state in the same session".to_owned(),
             )
         })?;
-        let mut sessions = self.sessions.0.lock();
+        let mut sessions = self.sessions.lock();
         sessions.retain(|session| session.strong_count() > 0);
         if sessions.len() >= MAX_STATEFUL_SESSIONS {
             return Err(SequencerError::ResourceExhausted(format!(
@@ -168,18 +175,18 @@ impl State {
             .expect("a lease has a connection until its end");
         match &mut lease.slot {
             Some(slot) => **slot = Some(connection),
-            None => self.connections.release(connection),
+            None => self.runtime.connections.release(connection),
         }
     }
 
     /// Closes the connections of idle and closed sessions, or of all sessions.
     pub fn close_sessions(&self, closes_all: bool) {
-        self.sessions.0.lock().retain(|session| {
+        self.sessions.lock().retain(|session| {
             let Some(session) = session.upgrade() else {
                 return false;
             };
             let status = session.status.lock();
-            let timeout = self.options.session_idle_timeout;
+            let timeout = self.runtime.options.session_idle_timeout;
             let is_idle = (status.last_used_at).is_some_and(|time| time.elapsed() >= timeout);
             if (closes_all || is_idle || status.is_closed)
                 && let Ok(mut slot) = session.connection.try_lock()

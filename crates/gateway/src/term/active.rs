@@ -74,13 +74,13 @@ impl Gateway {
                 .map_err(|_| format!("recovery did not complete within {start_timeout:?}"))?
                 .ok_or("the gateway is shutting down")?
                 .map_err(|error| {
-                    if signal.check_active().is_ok() {
+                    if signal.check().is_ok() {
                         self.0.failures.lock().record_failed_start(&error);
                     }
                     format!("{error:#}")
                 })
         };
-        let term = signal.run(start).await.ok();
+        let term = signal.run_or_end(start).await.ok();
         if let Some(term) = &term {
             tracing::info!(%epoch, start_duration = ?started_at.elapsed(), "active");
             metrics::histogram!("pagelayer_gateway_recovery_seconds").record(started_at.elapsed());
@@ -206,7 +206,7 @@ impl Gateway {
         });
         active_gauge.set(1);
         let has_ended = shutdown
-            .run_until_cancelled(term.signal.wait_for_end())
+            .run_until_cancelled(term.signal.wait())
             .await
             .is_some();
         active_gauge.set(0);

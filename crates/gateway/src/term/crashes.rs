@@ -17,7 +17,7 @@ const EXIT_TIMEOUT: Duration = Duration::from_millis(500);
 impl Gateway {
     /// Call it after the term's end, and before its lease is released.
     pub(super) async fn record_crash(&self, term: &ActiveTerm) {
-        if (term.signal.check_active()).is_err_and(|reason| watchdog::may_be_engine_crash(&reason))
+        if (term.signal.check()).is_err_and(|reason| watchdog::may_be_engine_crash(&reason))
             && let Ok(exit) = timeout(EXIT_TIMEOUT, term.engine.wait_for_exit()).await
         {
             self.0

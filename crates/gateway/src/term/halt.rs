@@ -145,7 +145,7 @@ impl HaltedTerm {
 impl Gateway {
     /// Call it after the term's end, and before the teardown stops the engine.
     pub(super) async fn record_rejection(&self, term: &ActiveTerm) {
-        let end = term.signal.check_active();
+        let end = term.signal.check();
         let Some(rejection) = (term.sequencer.get_rejection())
             .filter(|_| end.is_err_and(|reason| watchdog::is_engine_failure(&reason)))
         else {
@@ -173,7 +173,7 @@ impl Gateway {
             start.map_err(|_| "the log was not fenced in time".to_owned())?
         };
         let mut is_resuming = false;
-        if let Some(Ok(term)) = shutdown.run_until_cancelled(signal.run(start)).await {
+        if let Some(Ok(term)) = shutdown.run_until_cancelled(signal.run_or_end(start)).await {
             self.serve_halted_term(&term).await;
             is_resuming = term.is_resuming.load(Ordering::Relaxed);
         } else {
@@ -269,7 +269,7 @@ impl Gateway {
         };
         let shutdown = &cluster.context().shutdown;
         shutdown
-            .run_until_cancelled(term.signal.run(watch_cause))
+            .run_until_cancelled(term.signal.run_or_end(watch_cause))
             .await;
         halted_gauge.set(0);
         self.0.state.send_replace(GatewayState::Starting);
@@ -308,7 +308,7 @@ impl Gateway {
         let (signal, log) = (term.signal.clone(), log.clone());
         // The term must end also if the caller disconnects.
         let commit = tokio::spawn(async move {
-            let result = signal.run(log.wait_durable(position)).await;
+            let result = signal.run_or_end(log.wait_durable(position)).await;
             signal.end("an administrator has discarded the rejected appends");
             result
         });

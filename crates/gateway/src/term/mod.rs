@@ -286,7 +286,7 @@ impl Gateway {
 
     fn get_halted_term(&self) -> Option<Arc<HaltedTerm>> {
         let term = self.0.halted_term.lock().clone();
-        term.filter(|term| term.signal.check_active().is_ok())
+        term.filter(|term| term.signal.check().is_ok())
     }
 
     fn get_active_term(&self) -> Result<Arc<ActiveTerm>, GatewayError> {

@@ -59,7 +59,7 @@ impl ActiveTerm {
             self.sequencer.seal().await?;
             let snapshot = self
                 .signal
-                .run(self.store.stop_sealing().map(Ok::<_, TermEnded>));
+                .run_or_end(self.store.stop_sealing().map(Ok::<_, TermEnded>));
             let term = ReplacedTerm {
                 database_id: self.database_id,
                 signal: &self.signal,
@@ -213,7 +213,10 @@ impl Replacement {
         let old_pages = term.snapshot.stream_pages();
         let write_layer =
             write_difference_layer(term.page_writer, old_pages, self.pages, snapshot_id);
-        let (layer, digest) = (term.signal.run(write_layer.map(Ok::<_, TermEnded>)).await)
+        let (layer, digest) = (term
+            .signal
+            .run_or_end(write_layer.map(Ok::<_, TermEnded>))
+            .await)
             .map_err(SequencerError::from)?
             .map_err(convert_error)?;
         let record = SnapshotRecord {

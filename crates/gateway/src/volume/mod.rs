@@ -222,7 +222,7 @@ impl Volume {
         inode: Inode,
         operation: impl FnOnce(&mut File) -> T,
     ) -> Result<T, FileError> {
-        self.0.signal.check_active()?;
+        self.0.signal.check()?;
         self.0.state.lock().files.get_mut(inode).map(operation)
     }
 
@@ -234,7 +234,7 @@ impl Volume {
             return Ok(None);
         }
         let permit = self.0.upload_permits.clone().acquire_owned();
-        self.0.signal.run(permit).await.map(Some)
+        self.0.signal.run_or_end(permit).await.map(Some)
     }
 
     /// Installs a new version, and queues its upload if there is a `permit`. `build_page` runs
@@ -269,7 +269,7 @@ impl Volume {
         }
         // Each attempt starts from the current state: a seal may have retired the previous one's.
         let load = retry_operation("read a page", || self.try_load_page(inode, page_number));
-        self.0.signal.run(load).await?
+        self.0.signal.run_or_end(load).await?
     }
 
     /// One attempt of [`Self::load_page`], whose failure does not end the term.

@@ -82,7 +82,7 @@ impl Volume {
         &self,
         inode: Inode,
     ) -> Result<(SnapshotReader, FileId, u64), FileError> {
-        self.0.signal.check_active()?;
+        self.0.signal.check()?;
         let index = inode.0 - FIRST_INODE;
         let file = FileId::ALL[(index % FILE_COUNT) as usize];
         let views = self.0.snapshot_views.lock();
@@ -113,7 +113,7 @@ impl Volume {
         let load = async {
             Ok::<_, ClientError>(retry_operation("read a snapshot page", read_page).await)
         };
-        self.0.signal.run(load).await?.map_err(|error| {
+        self.0.signal.run_or_end(load).await?.map_err(|error| {
             tracing::warn!(%error, page_number, "a long query cannot read its snapshot");
             FileError::NotFound
         })

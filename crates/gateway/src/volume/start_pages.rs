@@ -12,7 +12,7 @@ use pagelayer_client::duckdb_metadata::{
 };
 use pagelayer_core::{FileId, Geometry, PageKey};
 
-use crate::sequencer::PROTECTED_TABLES;
+use crate::engine::PROTECTED_TABLES;
 
 pub(super) const PREFETCH_CONCURRENCY: usize = 16;
 

@@ -154,9 +154,9 @@ impl VolumeStore {
         let signal = self.signal().clone();
         async move {
             // A stage drops its jobs just before its error ends the term.
-            match signal.run(reply.map(Ok::<_, TermEnded>)).await? {
+            match signal.run_or_end(reply.map(Ok::<_, TermEnded>)).await? {
                 Ok(value) => Ok(value),
-                Err(_) => Err(signal.wait_for_end().await),
+                Err(_) => Err(signal.wait().await),
             }
         }
         .boxed()
@@ -165,7 +165,7 @@ impl VolumeStore {
 
 async fn close_log_at_end(log: LogWriter, signal: TermSignal) {
     let _ = signal
-        .run(
+        .run_or_end(
             log.wait_fenced()
                 .map(|_| Err::<(), _>("a later gateway has fenced the log")),
         )
@@ -235,7 +235,7 @@ impl Store for VolumeStore {
     }
 
     fn append_record(&self, record: SequencerRecord) -> Result<CommitSequence, TermEnded> {
-        self.signal().check_active()?;
+        self.signal().check()?;
         metrics::counter!("pagelayer_gateway_logged_bytes_total", "kind" => "sequencer")
             .increment(record.encoded_bytes() as u64);
         let position = self.log.append(record.0);
@@ -247,13 +247,15 @@ impl Store for VolumeStore {
     async fn wait_until_durable(&self, position: CommitSequence) -> Result<(), TermEnded> {
         let environment = &self.volume.0.cluster.context().environment;
         environment.crash_point("commit.before_durable").await;
-        self.signal().run(self.log.wait_durable(position)).await?;
+        self.signal()
+            .run_or_end(self.log.wait_durable(position))
+            .await?;
         environment.crash_point("commit.after_durable").await;
         Ok(())
     }
 
     async fn confirm_epoch(&self) -> Result<(), TermEnded> {
-        self.signal().run(self.log.confirm_epoch()).await
+        self.signal().run_or_end(self.log.confirm_epoch()).await
     }
 
     fn log_files(&self) -> Pending<()> {
@@ -296,7 +298,7 @@ impl Store for VolumeStore {
             shared.database_id,
             snapshot_id,
         );
-        self.signal().run(publication).await
+        self.signal().run_or_end(publication).await
     }
 
     fn get_load(&self) -> StoreLoad {

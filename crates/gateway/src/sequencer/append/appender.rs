@@ -1,4 +1,4 @@
-//! Ingest: spools the client's stream, then commits it through the append path if it can.
+//! Casts and logs appends.
 //!
 //! An append is cast and logged under its table's insert lock, so no barrier separates the table
 //! that it was checked against from the table that it is applied to (I5). The log holds final
@@ -7,127 +7,67 @@
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
-use arrow::datatypes::SchemaRef;
 use bytes::Bytes;
 use futures::{StreamExt, stream};
 
-use super::backlog::PendingAppend;
+use super::backlog::{Backlog, PendingAppend};
 use crate::engine::{CastSettings, EngineErrorKind, TableDescription, TableReference};
 use crate::sequencer::activity;
-use crate::sequencer::api::{BatchStream, IngestMode, IngestTarget, Outcome, RequestContext};
-use crate::sequencer::catalog::{LockMode, TableLock, TableSet};
-use crate::sequencer::commit::{CommittedKey, KeyClaim, RecordHeader, encode_batches};
-use crate::sequencer::error::{Result, SequencerError};
-use crate::sequencer::request::WriteRequest;
-use crate::sequencer::rows::{
-    Spool, get_decoded_bytes, get_min_cell_bytes, hash_operation, prepare_rows,
-};
-use crate::sequencer::session::Session;
-use crate::sequencer::state::{KeyCheck, State};
-use crate::sequencer::transaction::{Load, Operation};
+use crate::sequencer::api::{IngestMode, Outcome};
+use crate::sequencer::catalog::{Catalog, Grant, TableSet};
+use crate::sequencer::commit::{CommitLog, KeyClaim, LockMode, RecordHeader, TableLock};
+use crate::sequencer::error::Result;
+use crate::sequencer::rows::{Spool, encode_batches, get_decoded_bytes, get_min_cell_bytes};
+use crate::sequencer::runtime::Runtime;
+use crate::sequencer::session::{Session, Sessions};
 use crate::store::{MAX_RECORD_BYTES, SequencerRecord};
 
-/// A larger ingest takes the statement path, where it does not delay the log's other records.
-const MAX_APPEND_BYTES: u64 = 8 << 20;
 /// A larger record is encoded off the async worker threads.
 const MAX_INLINE_ENCODING_BYTES: u64 = 256 << 10;
 
-impl State {
-    pub async fn ingest(
-        self: &Arc<Self>,
-        context: &RequestContext,
-        target: IngestTarget,
-        schema: SchemaRef,
-        batches: BatchStream,
-    ) -> Result<Outcome> {
-        self.check_writable()?;
-        let table = create_table_reference(&target)?;
-        let mut spool = Spool::new(&self.spool_space, schema);
-        // A transaction's key arrives only with its commit.
-        if context.idempotency_key.is_some() || context.transaction_id.is_some() {
-            spool.start_hashing();
-        }
-        let upload = spool.extend(prepare_rows(batches));
-        activity::get_cancellation().run(upload).await??;
-        let load = Load {
-            table,
-            mode: target.mode,
-            rows: Arc::new(spool),
-            grant: self.get_grant(context),
-        };
-        let session = context.session.clone();
-        if let Some(id) = context.transaction_id {
-            let operations = vec![Operation::Load(load)];
-            return self
-                .run_request(async move |state, cancellation| {
-                    state
-                        .run_in_transaction(id, &session, operations, &cancellation)
-                        .await
-                })
-                .await;
-        }
-        let request = format!("ingest {} {}", load.table.to_sql(), load.rows.row_count());
-        let key = context.idempotency_key.as_deref();
-        let operation = key.map(|_| Operation::Load(load.clone()));
-        let values_hash = operation.map(|operation| hash_operation(None, &operation));
-        match self
-            .check_key(key, &request, values_hash.transpose()?)
-            .await?
-        {
-            KeyCheck::Duplicate(outcome) => Ok(outcome),
-            KeyCheck::New(claim) => self.commit_loads(session, vec![load], claim).await,
-        }
-    }
+#[derive(Clone)]
+pub struct Load {
+    pub table: TableReference,
+    pub mode: IngestMode,
+    pub rows: Arc<Spool>,
+    pub grant: Grant,
+}
 
-    /// Commits `loads` atomically. The outcome is not yet confirmed.
-    pub async fn commit_loads(
-        self: &Arc<Self>,
-        session: Session,
-        loads: Vec<Load>,
-        claim: Option<KeyClaim>,
-    ) -> Result<Outcome> {
-        if self.may_append(&loads) {
-            let (table, settings) = self.resolve_in_session(&session, &loads[0].table).await?;
-            let append = self.try_append(&table, settings.as_ref(), &loads, claim.as_ref());
-            if let Some(outcome) = append.await? {
-                return Ok(outcome);
-            }
-        }
-        let operations = loads.into_iter().map(Operation::Load).collect();
-        self.run_request(async move |state, cancellation| {
-            state
-                .run_autocommit(
-                    &session,
-                    WriteRequest {
-                        operations,
-                        claim: Ok(claim),
-                        cancellation,
-                    },
-                )
-                .await
+impl Load {
+    pub fn is_append(&self) -> bool {
+        matches!(self.mode, IngestMode::Append | IngestMode::CreateAppend)
+    }
+}
+
+pub struct Appender {
+    runtime: Arc<Runtime>,
+    catalog: Arc<Catalog>,
+    log: Arc<CommitLog>,
+    backlog: Arc<Backlog>,
+    sessions: Arc<Sessions>,
+}
+
+impl Appender {
+    pub fn new(
+        runtime: &Arc<Runtime>,
+        catalog: &Arc<Catalog>,
+        log: &Arc<CommitLog>,
+        backlog: &Arc<Backlog>,
+        sessions: &Arc<Sessions>,
+    ) -> Arc<Self> {
+        Arc::new(Self {
+            runtime: runtime.clone(),
+            catalog: catalog.clone(),
+            log: log.clone(),
+            backlog: backlog.clone(),
+            sessions: sessions.clone(),
         })
-        .await
-    }
-
-    fn may_append(&self, loads: &[Load]) -> bool {
-        let is_append =
-            |load: &Load| matches!(load.mode, IngestMode::Append | IngestMode::CreateAppend);
-        let max_bytes = MAX_APPEND_BYTES.min(self.options.staging_threshold.as_u64());
-        !self.options.force_statement_path
-            && loads
-                .iter()
-                .all(|load| is_append(load) && load.table == loads[0].table)
-            && loads.iter().map(|load| load.rows.size_bytes()).sum::<u64>() <= max_bytes
     }
 
     /// Returns whether `load` can wait for the commit of its transaction. If so, checks it and
     /// makes it independent of `session`.
-    pub async fn prepare_deferral(
-        self: &Arc<Self>,
-        session: &Session,
-        load: &mut Load,
-    ) -> Result<bool> {
-        if !matches!(load.mode, IngestMode::Append | IngestMode::CreateAppend) {
+    pub async fn prepare_deferral(&self, session: &Session, load: &mut Load) -> Result<bool> {
+        if !load.is_append() {
             return Ok(false);
         }
         let (table, settings) = self.resolve_in_session(session, &load.table).await?;
@@ -138,7 +78,7 @@ impl State {
         match (cast.await?, settings) {
             (None, Some(_)) => return Ok(false),
             (Some(batches), Some(_)) => {
-                let mut spool = Spool::new(&self.spool_space, description.schema.clone());
+                let mut spool = Spool::new(&self.runtime.spool_space, description.schema.clone());
                 spool.extend(stream::iter(batches).map(Ok).boxed()).await?;
                 load.rows = Arc::new(spool);
             }
@@ -151,22 +91,23 @@ impl State {
     /// Returns a reference that means the same on every connection as `table` does in `session`,
     /// and the session's settings.
     async fn resolve_in_session(
-        self: &Arc<Self>,
+        &self,
         session: &Session,
         table: &TableReference,
     ) -> Result<(TableReference, Option<CastSettings>)> {
         if !session.has_state() {
             return Ok((table.clone(), None));
         }
-        let (state, session, table) = (self.clone(), session.clone(), table.clone());
-        self.run_task(async move {
-            let mut lease = state.lease_connection(&session).await?;
-            let name = lease.resolve_table(&table).await;
-            let settings = lease.get_cast_settings().await;
-            state.release_connection(lease);
-            Ok((name?.to_reference(), settings?))
-        })
-        .await
+        let (sessions, session, table) = (self.sessions.clone(), session.clone(), table.clone());
+        self.runtime
+            .run_task(async move {
+                let mut lease = sessions.lease_connection(&session).await?;
+                let name = lease.resolve_table(&table).await;
+                let settings = lease.get_cast_settings().await;
+                sessions.release_connection(lease);
+                Ok((name?.to_reference(), settings?))
+            })
+            .await
     }
 
     /// Returns the table's description, and whether it is from the cache.
@@ -177,9 +118,9 @@ impl State {
         if let Some(description) = self.catalog.get_description(table) {
             return Ok(Some((description, true)));
         }
-        let mut connection = self.connections.acquire().await?;
+        let mut connection = self.runtime.connections.acquire().await?;
         let description = connection.describe_table(table).await;
-        self.connections.release(connection);
+        self.runtime.connections.release(connection);
         Ok(description?.map(|description| (Arc::new(description), false)))
     }
 
@@ -206,9 +147,12 @@ impl State {
                 }
                 return Ok(is_appendable.then_some((description, lock)));
             }
-            let owner = self.locks.create_owner();
+            let owner = self.log.table_locks.create_owner();
             activity::record_tables(&tables);
-            let acquisition = self.locks.acquire(owner, LockMode::Insert, tables.clone());
+            let acquisition = self
+                .log
+                .table_locks
+                .acquire(owner, LockMode::Insert, tables.clone());
             lock = Some((tables, activity::get_cancellation().run(acquisition).await?));
         }
     }
@@ -236,7 +180,12 @@ impl State {
                 batches.push(RecordBatch::new_empty(load.rows.schema().clone()));
             }
             for batch in batches {
-                match self.engine.cast_batch(description, settings, batch).await {
+                match self
+                    .runtime
+                    .engine
+                    .cast_batch(description, settings, batch)
+                    .await
+                {
                     Err(error) if error.kind == EngineErrorKind::ResourceExhausted => {
                         return Ok(None);
                     }
@@ -252,19 +201,20 @@ impl State {
     }
 
     /// Returns `None` if the loads need the statement path.
-    async fn try_append(
+    pub async fn try_append(
         &self,
-        table: &TableReference,
-        settings: Option<&CastSettings>,
+        session: &Session,
         loads: &[Load],
         claim: Option<&KeyClaim>,
     ) -> Result<Option<Outcome>> {
+        let (table, settings) = self.resolve_in_session(session, &loads[0].table).await?;
+        let settings = settings.as_ref();
         let row_count = loads.iter().map(|load| load.rows.row_count()).sum();
         let mut size_bytes = loads.iter().map(|load| load.rows.size_bytes()).sum::<u64>();
         let mut awaited_reservation = None;
         loop {
             // A writer that waits for a barrier holds no space that other tables need.
-            let Some((description, lock)) = self.lock_appendable_table(table).await? else {
+            let Some((description, lock)) = self.lock_appendable_table(&table).await? else {
                 return Ok(None);
             };
             let reservation = awaited_reservation.take();
@@ -289,7 +239,7 @@ impl State {
             }
             .encode();
             let (body_offset, schema) = (header.len(), description.schema.clone());
-            let compress = match self.options.zstd_log {
+            let compress = match self.runtime.options.zstd_log {
                 true => SequencerRecord::encode_with_zstd,
                 false => SequencerRecord::encode,
             };
@@ -300,7 +250,7 @@ impl State {
             let encoded = if size_bytes <= MAX_INLINE_ENCODING_BYTES {
                 encode_record()
             } else {
-                self.environment.run_blocking(encode_record).await
+                self.runtime.environment.run_blocking(encode_record).await
             };
             let Some((record, payload)) = encoded? else {
                 return Ok(None);
@@ -316,14 +266,12 @@ impl State {
                     continue;
                 }
             }
-            self.environment.crash_point("append.before_log").await;
-            let _gate = self.backlog.append_gate.read().await;
+            self.runtime.crash_point("append.before_log").await;
+            let _lock = self.backlog.append_lock.read().await;
             let commit_sequence = self.backlog.push(name, Some(reservation), || {
-                self.lifecycle.refusal.check()?;
-                let position = self.store.append_record(record)?;
-                self.record_commit_sequence(position);
+                self.runtime.refusal.check()?;
                 Ok(PendingAppend {
-                    position,
+                    position: self.log.append_record(record)?,
                     row_count,
                     key,
                     body: payload.slice(body_offset..),
@@ -331,10 +279,9 @@ impl State {
             })?;
             self.catalog.record_append(&TableSet::from_name(name));
             if let Some(record) = key {
-                self.keys.record_append(CommittedKey {
-                    record,
-                    commit_sequence,
-                });
+                self.log
+                    .keys
+                    .record_append(record.to_committed(commit_sequence));
             }
             metrics::counter!("pagelayer_gateway_appended_rows_total").increment(row_count);
             return Ok(Some(Outcome {
@@ -359,25 +306,4 @@ fn estimate_cast_bytes(description: &TableDescription, load: &Load) -> u64 {
     row_bytes
         .saturating_mul(load.rows.row_count())
         .max(load.rows.size_bytes())
-}
-
-fn create_table_reference(target: &IngestTarget) -> Result<TableReference> {
-    let mut table = TableReference {
-        catalog: target.catalog.clone().filter(|name| !name.is_empty()),
-        schema: target.schema.clone().filter(|name| !name.is_empty()),
-        name: target.table.clone(),
-    };
-    if target.is_temporary {
-        if let Some(catalog) = table
-            .catalog
-            .filter(|name| !name.eq_ignore_ascii_case("temp"))
-        {
-            return Err(SequencerError::Invalid(format!(
-                "a temporary table cannot be in catalog {catalog:?}: leave the catalog unset"
-            )));
-        }
-        table.catalog = Some("temp".to_owned());
-        table.schema.get_or_insert_with(|| "main".to_owned());
-    }
-    Ok(table)
 }

@@ -17,14 +17,15 @@ use futures::StreamExt;
 use futures::future::try_join_all;
 use futures::stream::{self, FuturesUnordered};
 use pagelayer_core::CommitSequence;
+use pagelayer_rpc::protocol::gateway::{AppendRange, HaltCause};
 
-use super::backlog::{PendingAppend, QueueSummary};
+use super::backlog::{Backlog, PendingAppend, QueueSummary};
 use crate::engine::{EngineConnection, TableName};
-use crate::sequencer::catalog::{TableLock, TableSet};
-use crate::sequencer::commit::{CommittedKey, decode_batches};
+use crate::sequencer::catalog::TableSet;
+use crate::sequencer::commit::{CommitGuard, CommitLog, LockMode};
 use crate::sequencer::error::{Result, SequencerError};
-use crate::sequencer::rows::ROW_GROUP_ROWS;
-use crate::sequencer::state::State;
+use crate::sequencer::rows::{ROW_GROUP_ROWS, decode_batches};
+use crate::sequencer::runtime::Runtime;
 
 /// The most engine transactions that one call, or the background task, runs at once.
 const PARALLELISM: usize = 8;
@@ -35,62 +36,70 @@ const TABLE_COST_BYTES: usize = 128 << 10;
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 const MAX_ATTEMPTS: u32 = 300;
 
-impl State {
-    /// Applies every append to `tables` that was logged before the call.
-    pub async fn apply_pending(self: &Arc<Self>, tables: &TableSet) -> Result<()> {
-        self.apply_up_to(tables, self.get_last_position()).await
+pub struct Applier {
+    runtime: Arc<Runtime>,
+    log: Arc<CommitLog>,
+    pub backlog: Arc<Backlog>,
+    /// Held by an apply that has run out of memory, so that those run one at a time.
+    low_memory_lock: tokio::sync::Mutex<()>,
+    /// The appends up to here are applied one table at a time, so that a rejection names only its cause.
+    last_suspect_position: Option<CommitSequence>,
+}
+
+impl Applier {
+    pub fn new(runtime: &Arc<Runtime>, log: &Arc<CommitLog>, backlog: &Arc<Backlog>) -> Arc<Self> {
+        Arc::new(Self {
+            runtime: runtime.clone(),
+            log: log.clone(),
+            backlog: backlog.clone(),
+            low_memory_lock: Default::default(),
+            last_suspect_position: (runtime.has_rejected_appends)
+                .then(|| log.get_last_commit_sequence()),
+        })
     }
 
-    async fn apply_up_to(
-        self: &Arc<Self>,
-        tables: &TableSet,
-        last_position: CommitSequence,
-    ) -> Result<()> {
-        let queues = self.backlog.summarize(tables, last_position);
+    /// Applies every append to `tables` that was logged before the call.
+    pub async fn apply_pending(self: &Arc<Self>, tables: &TableSet) -> Result<()> {
+        self.apply_up_to(tables, self.log.get_last_position()).await
+    }
+
+    async fn apply_up_to(self: &Arc<Self>, tables: &TableSet, last: CommitSequence) -> Result<()> {
+        let queues = self.backlog.summarize(tables, last);
         if queues.is_empty() {
             return Ok(());
         }
         let tables = TableSet::new(queues.iter().map(|queue| &queue.table), false);
-        self.apply_and_lock(tables, move |_| last_position)
-            .await
-            .map(drop)
+        let guard = self.log.order.lock_tables(LockMode::Barrier, tables).await;
+        self.apply(&Arc::new(guard), last).await
     }
 
-    /// Takes the order locks of `tables`, and then applies their appends up to a position.
-    pub async fn apply_and_lock(
-        self: &Arc<Self>,
-        tables: TableSet,
-        get_last_position: impl FnOnce(&Self) -> CommitSequence + Send + 'static,
-    ) -> Result<(TableLock, tokio::sync::OwnedRwLockReadGuard<()>)> {
-        let gate = self.commit_gate.clone().read_owned().await;
-        let lock = self.commit_order.lock_exclusively(tables.clone()).await;
-        let state = self.clone();
-        self.run_task(async move {
-            state
-                .apply_under_gate(&tables, get_last_position(&state))
-                .await?;
-            Ok((lock, gate))
-        })
-        .await
+    /// Makes the engine's state of `tables` a prefix of the commit sequence while the guard is held.
+    pub async fn lock_prefix(self: &Arc<Self>, tables: TableSet) -> Result<Arc<CommitGuard>> {
+        let guard = Arc::new(self.log.order.lock_tables(LockMode::Barrier, tables).await);
+        let position = self.log.order.get_newest_position(&guard);
+        self.apply(&guard, position).await?;
+        Ok(guard)
     }
 
-    /// The caller holds the commit gate and the order locks, and is not cancelled.
-    pub async fn apply_under_gate(
+    /// Applies the appends to the tables of `guard`, which stays held if the caller is cancelled.
+    pub async fn apply(
         self: &Arc<Self>,
-        tables: &TableSet,
+        guard: &Arc<CommitGuard>,
         last_position: CommitSequence,
     ) -> Result<()> {
+        let tables = guard.get_exclusive_tables();
         let groups = divide_evenly(self.backlog.summarize(tables, last_position));
         let tasks = groups.into_iter().map(|group| {
-            let state = self.clone();
-            self.run_task(async move { state.apply_group(group, last_position).await })
+            let (applier, guard) = (self.clone(), guard.clone());
+            self.runtime
+                .run_task(async move { applier.apply_group(&guard, group, last_position).await })
         });
-        try_join_all(tasks).await?;
-        Ok(())
+        try_join_all(tasks).await.map(drop)
     }
 
     async fn apply_group(
         &self,
+        guard: &CommitGuard,
         group: Vec<QueueSummary>,
         last_position: CommitSequence,
     ) -> Result<()> {
@@ -107,9 +116,14 @@ impl State {
         let Some(newest_position) = positions.max() else {
             return Ok(());
         };
-        self.create_protected_tables_under_gate().await?;
+        (self.log.protected)
+            .create(guard, &self.runtime.connections)
+            .await?;
         // The backlog's limit then also bounds the bytes that wait for the log.
-        self.store.wait_until_durable(newest_position).await?;
+        self.runtime
+            .store
+            .wait_until_durable(newest_position)
+            .await?;
         let work = Vec::from_iter(work.iter().map(|(table, appends)| (table, &appends[..])));
         let is_suspect = (work.iter())
             .any(|(_, appends)| Some(appends[0].position) <= self.last_suspect_position);
@@ -130,7 +144,7 @@ impl State {
         let (mut step_length, mut attempt) = (appends.len(), 1);
         while !appends.is_empty() {
             let (step, rest) = appends.split_at(step_length.min(appends.len()));
-            let lock = self.row_group_writer.low_memory_lock.lock().await;
+            let lock = self.low_memory_lock.lock().await;
             let error = self.try_commit_appends(&[(table, step)], false).await?;
             drop(lock);
             match error {
@@ -158,7 +172,7 @@ impl State {
             .iter()
             .map(|&(table, appends)| (table.clone(), appends[appends.len() - 1].position))
             .collect();
-        let _step = self.start_engine_step();
+        let _step = self.runtime.start_engine_step();
         match self.commit_appends(work, &progress, rewrites_tails).await {
             Ok(()) => {}
             // DuckDB reports a commit that runs out of memory as a conflict.
@@ -169,7 +183,7 @@ impl State {
         }
         for (table, position) in &progress {
             self.backlog.remove_applied(table, *position);
-            (self.commit_order).record_position(&TableSet::from_name(table), *position);
+            (self.log.order).record_position(&TableSet::from_name(table), *position);
         }
         Ok(None)
     }
@@ -180,7 +194,7 @@ impl State {
         progress: &[(TableName, CommitSequence)],
         rewrites_tails: bool,
     ) -> Result<()> {
-        let mut connection = self.connections.acquire().await?;
+        let mut connection = self.runtime.connections.acquire().await?;
         connection.begin().await?;
         for (table, appends) in work {
             self.send_appends(&mut *connection, table, appends, rewrites_tails)
@@ -189,20 +203,19 @@ impl State {
         let keys: Vec<_> = work
             .iter()
             .flat_map(|(_, appends)| *appends)
-            .filter_map(|append| {
-                Some(CommittedKey {
-                    record: append.key?,
-                    commit_sequence: append.position,
-                })
-            })
+            .filter_map(|append| Some(append.key?.to_committed(append.position)))
             .collect();
-        self.protected
+        self.log
+            .protected
             .insert_progress(&mut *connection, progress)
             .await?;
-        self.protected.insert_keys(&mut *connection, &keys).await?;
-        self.environment.crash_point("apply.before_commit").await;
+        self.log
+            .protected
+            .insert_keys(&mut *connection, &keys)
+            .await?;
+        self.runtime.crash_point("apply.before_commit").await;
         connection.commit().await?;
-        self.connections.release(connection);
+        self.runtime.connections.release(connection);
         Ok(())
     }
 
@@ -227,7 +240,8 @@ impl State {
                 .push(append.body.clone());
         }
         let decode_chunk = |bodies: Vec<bytes::Bytes>| {
-            self.environment
+            self.runtime
+                .environment
                 .run_blocking(move || -> Result<Vec<RecordBatch>> {
                     let batches = bodies.into_iter().map(decode_batches);
                     Ok(batches.collect::<Result<Vec<_>, _>>()?.concat())
@@ -240,7 +254,8 @@ impl State {
             rewritten_count = connection.rewrite_last_rows(table, tail_row_count).await?;
         }
         let chunks = stream::iter(chunks).map(decode_chunk).buffered(4).boxed();
-        self.row_group_writer
+        self.runtime
+            .row_group_writer
             .append(connection, table, rewritten_count, chunks)
             .await?;
         metrics::counter!("pagelayer_gateway_applied_rows_total").increment(row_count);
@@ -248,9 +263,26 @@ impl State {
         Ok(())
     }
 
+    /// Ends the sequencer because the transaction that applies `work` has failed.
+    fn reject_appends(
+        &self,
+        work: &[(&TableName, &[PendingAppend])],
+        error: &SequencerError,
+    ) -> SequencerError {
+        let ranges = work.iter().map(|(table, appends)| AppendRange {
+            schema: table.schema.clone(),
+            table: table.name.clone(),
+            first_position: appends[0].position,
+        });
+        self.runtime
+            .record_rejection(HaltCause::Apply(ranges.collect()), error.to_string());
+        self.runtime
+            .fail(format!("cannot apply acknowledged appends: {error}"))
+    }
+
     /// Applies each queue once it fills a row group. Shorter queues wait for the seal, whose
     /// checkpoint removes their WAL before it is logged, unless the backlog is under pressure.
-    pub async fn run_applier(self: Arc<Self>) -> Result<()> {
+    pub async fn run(self: Arc<Self>) -> Result<()> {
         let mut running = FuturesUnordered::new();
         let mut running_tables = BTreeSet::new();
         loop {
@@ -265,16 +297,16 @@ impl State {
             queues.sort_by_key(|queue| std::cmp::Reverse(queue.size_bytes));
             for QueueSummary { table, .. } in queues.into_iter().take(PARALLELISM - running.len()) {
                 running_tables.insert(table.clone());
-                let state = self.clone();
-                running.push(self.run_task(async move {
+                let applier = self.clone();
+                running.push(self.runtime.run_task(async move {
                     // A seal may empty the queue while this waits for the gate.
-                    drop(state.commit_gate.read().await);
+                    drop(applier.log.order.lock_shared().await);
                     let tables = TableSet::from_name(&table);
-                    let queues = state.backlog.summarize(&tables, CommitSequence(u64::MAX));
+                    let queues = applier.backlog.summarize(&tables, CommitSequence(u64::MAX));
                     match queues.first().and_then(|queue| queue.row_group_end) {
-                        Some(position) => state.apply_up_to(&tables, position).await?,
-                        None if state.backlog.is_under_pressure() => {
-                            state.apply_pending(&tables).await?
+                        Some(position) => applier.apply_up_to(&tables, position).await?,
+                        None if applier.backlog.is_under_pressure() => {
+                            applier.apply_pending(&tables).await?
                         }
                         None => {}
                     }

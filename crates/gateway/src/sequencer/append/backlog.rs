@@ -15,7 +15,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use pagelayer_core::CommitSequence;
 use parking_lot::Mutex;
-use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
+use tokio::sync::{Notify, OwnedSemaphorePermit, RwLockWriteGuard, Semaphore};
 
 use crate::engine::TableName;
 use crate::sequencer::catalog::TableSet;
@@ -82,9 +82,9 @@ pub struct Backlog {
     capacity_bytes: usize,
     limit: Mutex<Limit>,
     /// Shared while an append gets its position. A seal holds it to suspend appends.
-    pub append_gate: tokio::sync::RwLock<()>,
+    pub(super) append_lock: tokio::sync::RwLock<()>,
     /// Notified when a queue and its tail fill a row group, or the backlog is under pressure.
-    pub apply_needed: Notify,
+    pub(super) apply_needed: Notify,
 }
 
 impl Backlog {
@@ -100,7 +100,7 @@ impl Backlog {
                 size_bytes: capacity_bytes,
                 withheld_space: no_space.expect("the semaphore is open"),
             }),
-            append_gate: Default::default(),
+            append_lock: Default::default(),
             apply_needed: Notify::new(),
         }
     }
@@ -154,7 +154,7 @@ impl Backlog {
     }
 
     /// Queues the append that `log_append` logs, and returns its position.
-    pub fn push(
+    pub(super) fn push(
         &self,
         table: &TableName,
         reservation: Option<OwnedSemaphorePermit>,
@@ -164,6 +164,11 @@ impl Backlog {
         let append = log_append()?;
         let position = append.position;
         let queue = queues.entry(table.clone()).or_default();
+        let previous = queue.appends.back().map(|(append, _)| append.position);
+        assert!(
+            previous < Some(position),
+            "append {position} is out of order"
+        );
         queue.row_count += append.row_count;
         queue.size_bytes += append.body.len();
         queue.appends.push_back((append, reservation));
@@ -194,8 +199,11 @@ impl Backlog {
         summaries.collect()
     }
 
-    /// The caller holds the table's order lock.
-    pub fn peek(&self, table: &TableName, last_position: CommitSequence) -> Vec<PendingAppend> {
+    pub(super) fn peek(
+        &self,
+        table: &TableName,
+        last_position: CommitSequence,
+    ) -> Vec<PendingAppend> {
         let queues = self.queues.lock();
         let appends = queues
             .get(table)
@@ -224,8 +232,7 @@ impl Backlog {
         }
     }
 
-    /// The caller holds the table's order lock.
-    pub fn remove_applied(&self, table: &TableName, last_position: CommitSequence) {
+    pub(super) fn remove_applied(&self, table: &TableName, last_position: CommitSequence) {
         let mut queues = self.queues.lock();
         let Some(queue) = queues.get_mut(table) else {
             return;
@@ -246,7 +253,14 @@ impl Backlog {
         self.release_space(reservations.into_iter().flatten());
     }
 
-    pub fn remove_empty_queues(&self) {
+    pub async fn suspend_appends(&self) -> RwLockWriteGuard<'_, ()> {
+        self.append_lock.write().await
+    }
+
+    /// Frees the empty queues. Every append up to `cut` is applied (I4).
+    pub fn record_seal(&self, cut: CommitSequence) {
+        let pending = self.summarize(&TableSet::all(), cut);
+        assert!(pending.is_empty(), "an append below cut {cut} is pending");
         self.queues
             .lock()
             .retain(|_, queue| !queue.appends.is_empty() || queue.tail_row_count > 0);

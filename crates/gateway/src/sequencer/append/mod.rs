@@ -5,5 +5,7 @@ mod apply;
 mod backlog;
 mod recovery;
 
+pub use self::appender::{Appender, Load};
+pub use self::apply::Applier;
 pub use self::backlog::Backlog;
-pub use self::recovery::{Rejection, UNKNOWN_SEQUENCE, encode_discard, parse_append, recover};
+pub use self::recovery::recover;

@@ -4,111 +4,36 @@
 //! contents are in the log has committed, with or without its commit record.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::TryStreamExt;
-use pagelayer_core::encoding::DecodeError;
-use pagelayer_core::{Checksum, CommitSequence, Environment};
-use pagelayer_rpc::protocol::gateway::{AppendRange, HaltCause};
+use pagelayer_core::{Checksum, CommitSequence};
 
 use super::backlog::{Backlog, PendingAppend};
-use crate::engine::{EngineConnection, TableName};
-use crate::sequencer::Sequencer;
-use crate::sequencer::commit::{CommittedKey, ProtectedTables, RecordHeader};
+use crate::engine::TableName;
+use crate::sequencer::commit::{
+    CommitLog, CommittedKey, Keys, ProtectedTables, RecordHeader, Sequences, UNKNOWN_SEQUENCE,
+};
 use crate::sequencer::error::{Result, SequencerError};
-use crate::sequencer::state::State;
+use crate::sequencer::runtime::Runtime;
 use crate::store::{SequencerRecord, Store};
 
-/// The commit sequence in a key's row until the number is known.
-pub const UNKNOWN_SEQUENCE: CommitSequence = CommitSequence(0);
-
-/// A failure of work that the next term must repeat.
-#[derive(Clone, Debug)]
-pub struct Rejection {
-    pub cause: HaltCause,
-    pub error: String,
-}
-
-impl State {
-    /// Ends the sequencer because the transaction that applies `work` has failed.
-    pub fn reject_appends(
-        &self,
-        work: &[(&TableName, &[PendingAppend])],
-        error: &SequencerError,
-    ) -> SequencerError {
-        let ranges = work.iter().map(|(table, appends)| AppendRange {
-            schema: table.schema.clone(),
-            table: table.name.clone(),
-            first_position: appends[0].position,
-        });
-        self.record_rejection(HaltCause::Apply(ranges.collect()), error.to_string());
-        self.fail(format!("cannot apply acknowledged appends: {error}"))
-    }
-
-    /// Ends the sequencer because one of its background services has failed.
-    pub fn reject_files(&self, service_name: &str, error: &SequencerError) -> SequencerError {
-        let reason = format!("{service_name} failed: {error}");
-        self.record_rejection(HaltCause::Replay, reason.clone());
-        self.fail(reason)
-    }
-
-    /// Only the first failure is a cause; later ones follow from it.
-    fn record_rejection(&self, cause: HaltCause, error: String) {
-        if self.lifecycle.failure.check().is_ok() {
-            (self.lifecycle.rejection).get_or_init(|| Rejection { cause, error });
-        }
-    }
-}
-
-impl Sequencer {
-    pub fn get_rejection(&self) -> Option<Rejection> {
-        self.0.lifecycle.rejection.get().cloned()
-    }
-}
-
-/// Returns the table, row count and Arrow IPC stream of an append, or `None` for another record.
-pub fn parse_append(record: &Bytes) -> Result<Option<(TableName, u64, Bytes)>, DecodeError> {
-    Ok(match RecordHeader::decode(record)? {
-        (
-            RecordHeader::Append {
-                table, row_count, ..
-            },
-            body,
-        ) => Some((table, row_count, body)),
-        (RecordHeader::Commit { .. } | RecordHeader::Discard { .. }, _) => None,
-    })
-}
-
-pub fn encode_discard(ranges: Vec<AppendRange>) -> SequencerRecord {
-    SequencerRecord::encode(&RecordHeader::Discard { ranges }.encode())
-}
-
-pub struct Recovered {
-    pub has_protected_tables: bool,
-    pub keys: BTreeMap<Checksum, CommittedKey>,
-    /// The keys whose row lacks the commit sequence.
-    pub unsequenced_keys: Vec<CommittedKey>,
-    pub last_commit_sequence: CommitSequence,
-}
-
-pub async fn recover(
-    environment: &Environment,
-    store: &dyn Store,
-    connection: &mut dyn EngineConnection,
-    protected: &ProtectedTables,
-    backlog: &Backlog,
-) -> Result<Recovered> {
-    let has_protected_tables = protected.check_exist(connection).await?;
+/// Queues the pending appends in `backlog`.
+pub async fn recover(runtime: &Arc<Runtime>, backlog: &Backlog) -> Result<Arc<CommitLog>> {
+    let (store, mut pooled) = (&*runtime.store, runtime.connections.acquire().await?);
+    let connection = &mut *pooled;
+    let protected = ProtectedTables::new(connection, store.lineage()).await?;
     let mut progress = BTreeMap::new();
-    if has_protected_tables {
+    if protected.exist() {
         progress = protected.read_progress(connection).await?;
     }
     let load_keys = async {
-        if !has_protected_tables {
+        if !protected.exist() {
             return Ok(BTreeMap::new());
         }
         let rows = protected.read_keys(connection).await?;
-        Ok(environment.run_blocking(|| index_keys(rows)).await)
+        Ok(runtime.environment.run_blocking(|| index_keys(rows)).await)
     };
     let (mut keys, (logged_keys, mut last_commit_sequence)) =
         futures::try_join!(load_keys, replay_records(store, &progress, backlog))?;
@@ -140,12 +65,16 @@ pub async fn recover(
         last_commit_sequence = last_commit_sequence.max(key.commit_sequence);
         unsequenced_keys.push(*key);
     }
-    Ok(Recovered {
-        has_protected_tables,
+    let sequences = Sequences::new(connection).await?;
+    runtime.connections.release(pooled);
+    let keys = Keys::new(&runtime.options, keys, unsequenced_keys);
+    Ok(CommitLog::new(
+        runtime,
+        protected,
         keys,
-        unsequenced_keys,
+        sequences,
         last_commit_sequence,
-    })
+    ))
 }
 
 /// Of a key's rows, keeps the one with the highest clock value and commit sequence.
@@ -199,10 +128,11 @@ async fn replay_records(
                 continue;
             }
         };
-        keys.extend(record_keys.into_iter().map(|record| CommittedKey {
-            record,
-            commit_sequence: position,
-        }));
+        keys.extend(
+            record_keys
+                .into_iter()
+                .map(|record| record.to_committed(position)),
+        );
     }
     keys.retain(|key| !discarded_positions.contains(&key.commit_sequence));
     for (table, append, _) in appends.into_iter().filter(|(_, _, is_applied)| !is_applied) {

@@ -13,10 +13,7 @@ use pagelayer_rpc::Principal;
 use crate::engine::{
     EngineConnection, ObjectType, PROTECTED_SCHEMA, StatementAnalysis, TableName, quote_string,
 };
-use crate::sequencer::Sequencer;
-use crate::sequencer::api::RequestContext;
 use crate::sequencer::error::{Result, SequencerError};
-use crate::sequencer::state::State;
 
 const SEQUENCE_FUNCTIONS: [&str; 3] = ["currval", "nextval", "setval"];
 
@@ -32,24 +29,16 @@ struct Limit {
     result_catalog: Option<String>,
 }
 
-impl State {
-    pub fn get_grant(&self, context: &RequestContext) -> Grant {
-        let principal = (context.principal.as_ref()).filter(|token| token.allowed_tables.is_some());
-        Grant(principal.map(|principal| Limit {
+impl Grant {
+    pub fn new(principal: Option<&Principal>, database_catalog: &str) -> Self {
+        let principal = principal.filter(|token| token.allowed_tables.is_some());
+        Self(principal.map(|principal| Limit {
             principal: principal.clone(),
-            database_catalog: self.protected.catalog.clone(),
+            database_catalog: database_catalog.to_owned(),
             result_catalog: None,
         }))
     }
-}
 
-impl Sequencer {
-    pub fn get_grant(&self, context: &RequestContext) -> Grant {
-        self.0.get_grant(context)
-    }
-}
-
-impl Grant {
     /// The same grant, which also covers the attached database `catalog`.
     pub fn with_result(&self, catalog: &str) -> Self {
         Self(self.0.clone().map(|limit| Limit {

@@ -21,6 +21,8 @@ use crate::sequencer::options::Options;
 use crate::sequencer::rows::combine_hashes;
 
 const MAX_KEY_BYTES: usize = 1024;
+/// The commit sequence in a key's row until the number is known.
+pub const UNKNOWN_SEQUENCE: CommitSequence = CommitSequence(0);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct KeyRecord {
@@ -38,8 +40,17 @@ pub struct CommittedKey {
     pub commit_sequence: CommitSequence,
 }
 
+impl KeyRecord {
+    pub fn to_committed(self, commit_sequence: CommitSequence) -> CommittedKey {
+        CommittedKey {
+            record: self,
+            commit_sequence,
+        }
+    }
+}
+
 impl CommittedKey {
-    pub fn to_outcome(self) -> Outcome {
+    fn to_outcome(self) -> Outcome {
         Outcome {
             rows: None,
             row_count: Some(self.record.row_count),
@@ -99,9 +110,10 @@ pub struct Keys {
     max_key_count: usize,
 }
 
-pub enum ClaimResult {
-    Claimed(KeyClaim),
-    Duplicate(CommittedKey),
+/// The answer to a request whose idempotency key may be known.
+pub enum KeyCheck {
+    New(Option<KeyClaim>),
+    Duplicate(Outcome),
 }
 
 impl Keys {
@@ -139,10 +151,13 @@ impl Keys {
     /// `values_hash` covers what it writes. Without that, any request of the description matches.
     pub async fn claim(
         self: &Arc<Self>,
-        key: &str,
+        key: Option<&str>,
         request: &str,
         values_hash: Option<u64>,
-    ) -> Result<ClaimResult> {
+    ) -> Result<KeyCheck> {
+        let Some(key) = key else {
+            return Ok(KeyCheck::New(None));
+        };
         if key.is_empty() || key.len() > MAX_KEY_BYTES {
             return Err(SequencerError::Invalid(format!(
                 "the idempotency key has {} bytes: expected 1 to {MAX_KEY_BYTES}",
@@ -162,7 +177,8 @@ impl Keys {
                             committed.commit_sequence
                         )));
                     }
-                    return Ok(ClaimResult::Duplicate(*committed));
+                    metrics::counter!("pagelayer_gateway_duplicate_writes_total").increment(1);
+                    return Ok(KeyCheck::Duplicate(committed.to_outcome()));
                 }
                 if state.committed.len() >= self.max_key_count {
                     return Err(SequencerError::ResourceExhausted(format!(
@@ -172,11 +188,11 @@ impl Keys {
                 }
                 if state.claimed.insert(hash) {
                     let keys = self.clone();
-                    return Ok(ClaimResult::Claimed(KeyClaim {
+                    return Ok(KeyCheck::New(Some(KeyClaim {
                         keys,
                         hash,
                         fingerprint: fingerprint.to_stored(),
-                    }));
+                    })));
                 }
             }
             claim_released.await;
@@ -216,7 +232,7 @@ impl Keys {
     }
 
     /// Records a key of the statement path, whose row was written before its commit sequence existed.
-    pub fn record_statement(&self, key: CommittedKey) {
+    pub(super) fn record_statement(&self, key: CommittedKey) {
         self.record_append(key);
         self.state.lock().unsequenced.push(key);
     }

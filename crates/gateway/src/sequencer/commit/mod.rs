@@ -1,13 +1,17 @@
 //! The commit sequence: its locks, its log records and the idempotency keys.
 
 mod keys;
+mod log;
 mod order;
 mod protected;
 mod record;
 mod sequences;
+mod table_locks;
 
-pub use self::keys::{ClaimResult, CommittedKey, KeyClaim, KeyRecord, Keys};
-pub use self::order::CommitOrder;
-pub use self::protected::{PROTECTED_TABLES, ProtectedTables, count_user_objects, read_integers};
-pub use self::record::{RecordHeader, decode_batches, encode_batches, get_batch_bytes};
+pub use self::keys::{CommittedKey, KeyCheck, KeyClaim, KeyRecord, Keys, UNKNOWN_SEQUENCE};
+pub use self::log::CommitLog;
+pub use self::order::CommitGuard;
+pub use self::protected::{ProtectedTables, count_user_objects, read_integers};
+pub use self::record::{RecordHeader, encode_discard, parse_append};
 pub use self::sequences::Sequences;
+pub use self::table_locks::{LockMode, LockOwner, TableLock};

@@ -7,15 +7,48 @@
 //! - A transaction that begins holds them exclusively, applies the appends below the newest
 //!   position that its tables have, and takes its snapshot.
 //!
-//! Take one lock at most, under the commit gate. The exclusive gate stands for all of them.
+//! Hold one guard at most. The exclusive commit lock stands for all order locks.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use pagelayer_core::CommitSequence;
 use parking_lot::Mutex;
+use tokio::sync::{OwnedRwLockReadGuard, OwnedRwLockWriteGuard, RwLock};
 
+use super::table_locks::{LockMode, TableLock, TableLocks};
 use crate::engine::TableName;
-use crate::sequencer::catalog::{LockMode, TableLock, TableLocks, TableSet};
+use crate::sequencer::catalog::TableSet;
+
+/// Proves that the commit lock is held, with the order locks of some tables.
+pub struct CommitGuard {
+    _order_lock: Option<TableLock>,
+    _shared_lock: Option<OwnedRwLockReadGuard<()>>,
+    exclusive_lock: Option<OwnedRwLockWriteGuard<()>>,
+    /// No other holder commits to them.
+    exclusive_tables: TableSet,
+}
+
+impl CommitGuard {
+    pub fn get_exclusive_tables(&self) -> &TableSet {
+        &self.exclusive_tables
+    }
+
+    pub fn is_exclusive(&self) -> bool {
+        self.exclusive_lock.is_some()
+    }
+}
+
+impl From<OwnedRwLockReadGuard<()>> for CommitGuard {
+    fn from(lock: OwnedRwLockReadGuard<()>) -> Self {
+        Self {
+            _order_lock: None,
+            _shared_lock: Some(lock),
+            exclusive_lock: None,
+            exclusive_tables: TableSet::default(),
+        }
+    }
+}
 
 #[derive(Default)]
 struct NewestPositions {
@@ -25,19 +58,40 @@ struct NewestPositions {
 
 #[derive(Default)]
 pub struct CommitOrder {
-    locks: TableLocks,
+    commit_lock: Arc<RwLock<()>>,
+    order_locks: TableLocks,
     newest: Mutex<NewestPositions>,
 }
 
 impl CommitOrder {
-    pub async fn lock_shared(&self, tables: TableSet) -> TableLock {
-        let owner = self.locks.create_owner();
-        self.locks.acquire(owner, LockMode::Insert, tables).await
+    /// For engine work that changes no user's rows.
+    pub async fn lock_shared(&self) -> CommitGuard {
+        self.commit_lock.clone().read_owned().await.into()
     }
 
-    pub async fn lock_exclusively(&self, tables: TableSet) -> TableLock {
-        let owner = self.locks.create_owner();
-        self.locks.acquire(owner, LockMode::Barrier, tables).await
+    /// Fails once a seal holds the lock or waits for it.
+    pub fn try_lock_shared(&self) -> Option<CommitGuard> {
+        Some(self.commit_lock.clone().try_read_owned().ok()?.into())
+    }
+
+    /// Also takes the order locks of `tables`.
+    pub async fn lock_tables(&self, mode: LockMode, tables: TableSet) -> CommitGuard {
+        let mut guard = self.lock_shared().await;
+        if mode == LockMode::Barrier {
+            guard.exclusive_tables = tables.clone();
+        }
+        let owner = self.order_locks.create_owner();
+        guard._order_lock = Some(self.order_locks.acquire(owner, mode, tables).await);
+        guard
+    }
+
+    pub async fn lock_exclusively(&self) -> CommitGuard {
+        CommitGuard {
+            _order_lock: None,
+            _shared_lock: None,
+            exclusive_lock: Some(self.commit_lock.clone().write_owned().await),
+            exclusive_tables: TableSet::all(),
+        }
     }
 
     /// Records that the engine holds the write at `position` to `tables`.
@@ -52,15 +106,15 @@ impl CommitOrder {
         }
     }
 
-    /// The newest write to `tables` that the engine holds.
-    pub fn get_newest_position(&self, tables: &TableSet) -> CommitSequence {
-        let newest = self.newest.lock();
+    /// The newest write to the tables of `guard` that the engine holds.
+    pub fn get_newest_position(&self, guard: &CommitGuard) -> CommitSequence {
+        let (newest, tables) = (self.newest.lock(), &guard.exclusive_tables);
         let selected = (newest.by_table.iter()).filter(|(table, _)| tables.contains(table));
         selected.fold(newest.all_tables, |max, (_, position)| max.max(*position))
     }
 
     /// Frees the positions. The engine must hold every append below them.
-    pub fn clear_positions(&self) {
+    pub(super) fn clear_positions(&self) {
         *self.newest.lock() = NewestPositions::default();
     }
 }

@@ -12,17 +12,17 @@ use arrow::array::{ArrayRef, AsArray, RecordBatch, StringArray, UInt64Array};
 use arrow::compute::cast;
 use arrow::datatypes::{DataType, UInt64Type};
 use pagelayer_core::{Checksum, CommitSequence};
+use tokio::sync::OnceCell;
 
 use super::keys::{CommittedKey, KeyRecord};
+use super::order::CommitGuard;
 use crate::engine::{
-    EngineConnection, PROTECTED_SCHEMA, TableName, TableReference, quote_identifier,
+    EngineConnection, KEY_TABLE, PROGRESS_TABLE, PROTECTED_SCHEMA, PROTECTED_TABLES, TableName,
+    TableReference, quote_identifier,
 };
+use crate::sequencer::connections::ConnectionPool;
 use crate::sequencer::error::{Result, SequencerError};
 
-/// The suffix is the format version.
-pub const PROGRESS_TABLE: &str = "append_progress_v1";
-pub const KEY_TABLE: &str = "idempotency_keys_v1";
-pub const PROTECTED_TABLES: [&str; 2] = [PROGRESS_TABLE, KEY_TABLE];
 const KEY_COLUMNS: [&str; 6] = [
     "hash_high",
     "hash_low",
@@ -35,13 +35,20 @@ const KEY_COLUMNS: [&str; 6] = [
 pub struct ProtectedTables {
     pub catalog: String,
     lineage: u64,
+    /// They are created at the first write, so that an imported database stays unchanged until then.
+    creation: OnceCell<()>,
 }
 
 impl ProtectedTables {
     pub async fn new(connection: &mut dyn EngineConnection, lineage: u64) -> Result<Self> {
         let reference = TableReference::unqualified(PROGRESS_TABLE);
         let catalog = connection.resolve_table(&reference).await?.catalog;
-        Ok(Self { catalog, lineage })
+        let creation = OnceCell::new_with(Self::check_exist(connection).await?.then_some(()));
+        Ok(Self {
+            catalog,
+            lineage,
+            creation,
+        })
     }
 
     fn get_name(&self, table: &str) -> TableName {
@@ -49,7 +56,7 @@ impl ProtectedTables {
     }
 
     /// Returns whether the tables exist. Refuses the tables of another format version.
-    pub async fn check_exist(&self, connection: &mut dyn EngineConnection) -> Result<bool> {
+    async fn check_exist(connection: &mut dyn EngineConnection) -> Result<bool> {
         let sql = format!(
             "SELECT table_name FROM system.main.duckdb_tables() WHERE schema_name = '{PROTECTED_SCHEMA}'"
         );
@@ -71,7 +78,17 @@ impl ProtectedTables {
         Ok(exist)
     }
 
-    pub async fn create(&self, connection: &mut dyn EngineConnection) -> Result<()> {
+    pub fn exist(&self) -> bool {
+        self.creation.initialized()
+    }
+
+    /// Has no effect if they exist.
+    pub async fn create(&self, _guard: &CommitGuard, pool: &ConnectionPool) -> Result<()> {
+        let create = || self.run_creation(pool);
+        self.creation.get_or_try_init(create).await.copied()
+    }
+
+    async fn run_creation(&self, pool: &ConnectionPool) -> Result<()> {
         let catalog = quote_identifier(&self.catalog);
         let progress_table = self.get_name(PROGRESS_TABLE).to_sql();
         let key_table = self.get_name(KEY_TABLE).to_sql();
@@ -81,9 +98,12 @@ impl ProtectedTables {
              CREATE TABLE IF NOT EXISTS {progress_table} (lineage UBIGINT, schema_name VARCHAR, table_name VARCHAR, log_position UBIGINT);
              CREATE TABLE IF NOT EXISTS {key_table} ({key_columns})"
         );
+        let mut connection = pool.acquire().await?;
         connection.begin().await?;
         connection.execute_trusted(&sql, None).await?;
-        Ok(connection.commit().await?)
+        connection.commit().await?;
+        pool.release(connection);
+        Ok(())
     }
 
     pub async fn read_progress(

@@ -1,12 +1,6 @@
 //! The sequencer's log records: a little-endian `u32` header length, the header, zeros up to a
 //! multiple of 64 bytes, and for an append an Arrow IPC stream.
 
-use arrow::array::RecordBatch;
-use arrow::buffer::Buffer;
-use arrow::datatypes::Schema;
-use arrow::error::ArrowError;
-use arrow::ipc::reader::StreamDecoder;
-use arrow::ipc::writer::StreamWriter;
 use bytes::Bytes;
 use pagelayer_core::encoding::{DecodeError, StoredFormat};
 use pagelayer_rpc::protocol::gateway::AppendRange;
@@ -15,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use super::keys::KeyRecord;
 use crate::engine::TableName;
 use crate::sequencer::error::Result;
+use crate::store::SequencerRecord;
 
 const FORMAT: StoredFormat = StoredFormat {
     name: "sequencer record",
@@ -60,39 +55,19 @@ impl RecordHeader {
     }
 }
 
-/// Appends `batches` to `prefix` as one Arrow IPC stream.
-pub fn encode_batches(
-    mut prefix: Vec<u8>,
-    schema: &Schema,
-    batches: &[RecordBatch],
-) -> Result<Vec<u8>, ArrowError> {
-    let data_bytes: usize = batches.iter().map(get_batch_bytes).sum();
-    let metadata_bytes = (batches.len() + 1) * (schema.fields().len() + 1) * 192;
-    prefix.reserve(data_bytes + data_bytes / 32 + metadata_bytes);
-    let mut writer = StreamWriter::try_new(prefix, schema)?;
-    for batch in batches {
-        writer.write(batch)?;
-    }
-    writer.into_inner()
+/// Returns the table, row count and Arrow IPC stream of an append, or `None` for another record.
+pub fn parse_append(record: &Bytes) -> Result<Option<(TableName, u64, Bytes)>, DecodeError> {
+    Ok(match RecordHeader::decode(record)? {
+        (
+            RecordHeader::Append {
+                table, row_count, ..
+            },
+            body,
+        ) => Some((table, row_count, body)),
+        (RecordHeader::Commit { .. } | RecordHeader::Discard { .. }, _) => None,
+    })
 }
 
-/// The batches share the memory of `stream`.
-pub fn decode_batches(stream: Bytes) -> Result<Vec<RecordBatch>, ArrowError> {
-    let mut buffer = Buffer::from(stream);
-    let mut decoder = StreamDecoder::new();
-    let mut batches = Vec::new();
-    while !buffer.is_empty() {
-        batches.extend(decoder.decode(&mut buffer)?);
-    }
-    decoder.finish()?;
-    Ok(batches)
-}
-
-/// The size of the values in `batch`, without the unused parts of shared buffers.
-pub fn get_batch_bytes(batch: &RecordBatch) -> usize {
-    let sizes = batch.columns().iter().map(|column| {
-        let size = column.to_data().get_slice_memory_size();
-        size.unwrap_or_else(|_| column.get_array_memory_size())
-    });
-    sizes.sum()
+pub fn encode_discard(ranges: Vec<AppendRange>) -> SequencerRecord {
+    SequencerRecord::encode(&RecordHeader::Discard { ranges }.encode())
 }

@@ -11,20 +11,24 @@
 
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 
 use pagelayer_core::CommitSequence;
 
 use crate::engine::{QueryResult, RESULT_TABLE, SourceQuery, StatementKind, quote_string};
 use crate::sequencer::cancellation::Cancellation;
-use crate::sequencer::catalog::{ChangeTimeRetention, Grant, TableLock, TableSet, WriteTime};
+use crate::sequencer::catalog::{Catalog, ChangeTimeRetention, Grant, TableSet, WriteTime};
+use crate::sequencer::commit::TableLock;
 use crate::sequencer::error::{Result, SequencerError};
+use crate::sequencer::runtime::Runtime;
+use crate::sequencer::seal::Seals;
 use crate::sequencer::session::ConnectionLease;
-use crate::sequencer::state::State;
 use crate::sequencer::transaction::{Operation, Plan, Statement, Transaction};
 
 /// A statement whose query can run in a second engine.
 pub struct LongQuery {
+    runtime: Arc<Runtime>,
+    catalog: Arc<Catalog>,
+    seals: Arc<Seals>,
     statement: String,
     grant: Grant,
     pub query: SourceQuery,
@@ -40,7 +44,10 @@ pub struct LongQuery {
 impl LongQuery {
     /// Call it once `transaction` has begun. Lets a seal cancel it, unless it returns `None`.
     pub fn prepare(
-        state: &State,
+        runtime: &Arc<Runtime>,
+        catalog: &Arc<Catalog>,
+        seals: &Arc<Seals>,
+        last_commit_sequence: CommitSequence,
         transaction: &Transaction,
         operations: &[Operation],
         plan: &Plan,
@@ -49,7 +56,7 @@ impl LongQuery {
         else {
             return None;
         };
-        let is_eligible = state.query_runner.is_some()
+        let is_eligible = runtime.query_runner.is_some()
             && statement.parameters.is_empty()
             && analysis.writes_database
             && !(analysis.uses_temporary_objects
@@ -62,15 +69,18 @@ impl LongQuery {
             .extend(plan.footprint.read.names.iter().cloned());
         transaction.ticket.set_restartable(true);
         Some(Self {
+            runtime: runtime.clone(),
+            catalog: catalog.clone(),
+            seals: seals.clone(),
             statement: statement.sql.clone(),
             grant: statement.grant.clone(),
             query,
             used_tables,
             began_at: transaction.snapshot_time,
-            last_commit_sequence: CommitSequence(state.last_commit_sequence.load(Ordering::SeqCst)),
+            last_commit_sequence,
             barriers: Vec::new(),
             result: None,
-            _retention: state.catalog.retain_change_times(),
+            _retention: catalog.retain_change_times(),
         })
     }
 
@@ -78,7 +88,7 @@ impl LongQuery {
     /// `None` if the query cannot run alone. Call `finish` afterwards, also after an error.
     pub async fn run(
         &mut self,
-        state: &Arc<State>,
+
         mut transaction: Transaction,
         lease: &mut ConnectionLease,
         cancellation: &Cancellation,
@@ -90,7 +100,7 @@ impl LongQuery {
             .analyze(&self.query.sql)
             .await
             .map(|query| query.analysis);
-        let (Ok(analysis), Some(runner)) = (analysis, &state.query_runner) else {
+        let (Ok(analysis), Some(runner)) = (analysis, &self.runtime.query_runner) else {
             return Ok(None);
         };
         if analysis.kind != StatementKind::Query || analysis.writes_database {
@@ -104,9 +114,11 @@ impl LongQuery {
         );
 
         metrics::counter!("pagelayer_gateway_long_queries_total").increment(1);
-        let name = format!("long_query_{:016x}", state.environment.random_u64());
+        let name = format!("long_query_{:016x}", self.runtime.environment.random_u64());
         let run_query = async {
-            state.wait_for_snapshot(self.last_commit_sequence).await?;
+            self.seals
+                .wait_for_snapshot(self.last_commit_sequence)
+                .await?;
             Ok::<_, SequencerError>(
                 runner
                     .run_query(&name, &self.query.sql, &self.grant)
@@ -114,7 +126,7 @@ impl LongQuery {
             )
         };
         let result = cancellation
-            .run(state.lifecycle.refusal.run(run_query))
+            .run(self.runtime.refusal.run(run_query))
             .await???;
         let path = quote_string(&result.path.to_string_lossy());
         lease
@@ -152,9 +164,9 @@ impl LongQuery {
     }
 
     /// Call it once the transaction that writes the result has begun.
-    pub fn check_definitions(&self, state: &State) -> Result<()> {
+    pub fn check_definitions(&self) -> Result<()> {
         if self.has_result()
-            && state
+            && self
                 .catalog
                 .is_redefined_since(&self.used_tables, self.began_at)
         {

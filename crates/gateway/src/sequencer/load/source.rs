@@ -5,13 +5,14 @@ use std::sync::Arc;
 use super::long_query::LongQuery;
 use crate::engine::{QueryTarget, StatementKind, TableName};
 use crate::sequencer::api::IngestMode;
-use crate::sequencer::catalog::TableSet;
+use crate::sequencer::append::Load;
+use crate::sequencer::catalog::{Catalog, TableSet};
 use crate::sequencer::commit::read_integers;
 use crate::sequencer::error::Result;
 use crate::sequencer::rows::Spool;
+use crate::sequencer::runtime::Runtime;
 use crate::sequencer::session::ConnectionLease;
-use crate::sequencer::state::State;
-use crate::sequencer::transaction::{Load, Operation};
+use crate::sequencer::transaction::Operation;
 
 /// The least size of one value of a query's result, whose file is compressed.
 const VALUE_BYTES: u64 = 8;
@@ -36,23 +37,8 @@ pub(super) struct StagingTarget {
 }
 
 impl<'a> StagingSource<'a> {
-    pub fn from_loads(state: &State, operations: &'a [Operation]) -> Option<Self> {
-        let get_load = |operation: &'a Operation| match operation {
-            Operation::Load(load) => Some(load),
-            Operation::Statement(_) => None,
-        };
-        let loads: Vec<_> = operations.iter().map(get_load).collect::<Option<_>>()?;
-        let is_uniform = loads[1..].iter().all(|load| {
-            load.table == loads[0].table
-                && matches!(load.mode, IngestMode::Append | IngestMode::CreateAppend)
-        });
-        let size_bytes: u64 = loads.iter().map(|load| load.rows.size_bytes()).sum();
-        (is_uniform && size_bytes > state.options.staging_threshold.as_u64())
-            .then_some(Self::Loads(loads))
-    }
-
     pub async fn from_query(
-        state: &State,
+        runtime: &Runtime,
         lease: &mut ConnectionLease,
         query: &'a LongQuery,
     ) -> Result<Option<Self>> {
@@ -71,7 +57,7 @@ impl<'a> StagingSource<'a> {
             && !columns
                 .iter()
                 .any(|column| column.name().eq_ignore_ascii_case("rowid"));
-        let is_large = size_bytes > state.options.staging_threshold.as_u64();
+        let is_large = size_bytes > runtime.options.staging_threshold.as_u64();
         Ok((has_row_ids && is_large).then_some(Self::Query {
             query,
             target,
@@ -96,12 +82,13 @@ impl<'a> StagingSource<'a> {
     /// Returns `None` if the write does more than add rows to one stored table.
     pub(super) async fn find_target(
         &self,
-        state: &State,
+        runtime: &Runtime,
+        catalog: &Catalog,
         lease: &mut ConnectionLease,
     ) -> Result<Option<StagingTarget>> {
         let (operation, replaces_table) = match self {
             Self::Loads(loads) => {
-                let rows = Spool::new(&state.spool_space, loads[0].rows.schema().clone());
+                let rows = Spool::new(&runtime.spool_space, loads[0].rows.schema().clone());
                 let load = Load {
                     rows: Arc::new(rows),
                     ..loads[0].clone()
@@ -109,11 +96,11 @@ impl<'a> StagingSource<'a> {
                 (Operation::Load(load), loads[0].mode == IngestMode::Replace)
             }
             Self::Query { query, target, .. } => {
-                query.check_definitions(state)?;
+                query.check_definitions()?;
                 (query.create_operation("LIMIT 0"), target.replaces_table)
             }
         };
-        let plan = operation.plan(lease, &state.catalog).await?;
+        let plan = operation.plan(lease, catalog).await?;
         let written = plan.footprint.get_written();
         let is_plain_write = matches!(
             plan.get_kind(),

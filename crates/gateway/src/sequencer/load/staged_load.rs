@@ -14,15 +14,20 @@ use tokio::time::Instant;
 
 use super::long_query::LongQuery;
 use super::source::{StagingSource, StagingTarget};
+use super::staging_tables::StagingTables;
 use crate::engine::{EngineResult, StagingCommand, TableName};
 use crate::sequencer::api::Outcome;
-use crate::sequencer::catalog::{Footprint, LockMode, LockOwner, TableSet, WriteTime};
+use crate::sequencer::append::Backlog;
+use crate::sequencer::catalog::{Catalog, Footprint, TableSet, WriteTime};
+use crate::sequencer::commit::{CommitLog, LockMode};
 use crate::sequencer::error::{Result, SequencerError};
-use crate::sequencer::request::{WriteRequest, commit_request};
 use crate::sequencer::rows::{ROW_GROUP_ROWS, compute_step_rows};
+use crate::sequencer::runtime::Runtime;
+use crate::sequencer::seal::Seals;
 use crate::sequencer::session::ConnectionLease;
-use crate::sequencer::state::State;
-use crate::sequencer::transaction::Transaction;
+use crate::sequencer::transaction::{
+    Operation, Owner, Plan, Transaction, Transactions, WriteRequest, get_loads_of_one_table,
+};
 use crate::store::Pending;
 
 /// The most rows that are copied from a plain table for each row of the load.
@@ -33,42 +38,93 @@ const MAX_ATTEMPTS: usize = 3;
 /// The most rounds in which the rows that a plain table gained are copied outside its barrier.
 const MAX_CATCH_UP_ROUNDS: usize = 4;
 
-impl State {
+pub struct Loader {
+    runtime: Arc<Runtime>,
+    catalog: Arc<Catalog>,
+    log: Arc<CommitLog>,
+    backlog: Arc<Backlog>,
+    transactions: Arc<Transactions>,
+    seals: Arc<Seals>,
+    staging_tables: Arc<StagingTables>,
+}
+
+impl Loader {
+    pub fn new(
+        runtime: &Arc<Runtime>,
+        catalog: &Arc<Catalog>,
+        log: &Arc<CommitLog>,
+        backlog: &Arc<Backlog>,
+        transactions: &Arc<Transactions>,
+        seals: &Arc<Seals>,
+        staging_tables: &Arc<StagingTables>,
+    ) -> Arc<Self> {
+        Arc::new(Self {
+            runtime: runtime.clone(),
+            catalog: catalog.clone(),
+            log: log.clone(),
+            backlog: backlog.clone(),
+            transactions: transactions.clone(),
+            seals: seals.clone(),
+            staging_tables: staging_tables.clone(),
+        })
+    }
+
+    pub fn prepare_long_query(
+        &self,
+        transaction: &Transaction,
+        operations: &[Operation],
+        plan: &Plan,
+    ) -> Option<LongQuery> {
+        let (runtime, catalog, seals) = (&self.runtime, &self.catalog, &self.seals);
+        let last = self.log.get_last_commit_sequence();
+        LongQuery::prepare(runtime, catalog, seals, last, transaction, operations, plan)
+    }
+
     /// Writes the result of `long_query`, or else the loads of `request`. Returns `None` if that had
     /// no effect, because the write is small or its table does not allow staging.
     pub async fn try_staged_load(
-        self: &Arc<Self>,
+        &self,
         lease: &mut ConnectionLease,
         request: &WriteRequest,
-        owner: LockOwner,
+        owner: &Owner,
         long_query: Option<&LongQuery>,
         copy_ratio: u64,
     ) -> Result<Option<Outcome>> {
+        let threshold = self.runtime.options.staging_threshold.as_u64();
         let source = match long_query {
-            Some(query) => StagingSource::from_query(self, lease, query).await?,
-            None => StagingSource::from_loads(self, &request.operations),
+            Some(query) => StagingSource::from_query(&self.runtime, lease, query).await?,
+            None => get_loads_of_one_table(&request.operations)
+                .filter(|loads| {
+                    loads.iter().map(|load| load.rows.size_bytes()).sum::<u64>() > threshold
+                })
+                .map(StagingSource::Loads),
         };
         let Some(source) = source else {
             return Ok(None);
         };
         let _retention = self.catalog.retain_change_times();
         for _ in 0..MAX_ATTEMPTS {
-            let Some(StagingTarget { table, .. }) = source.find_target(self, lease).await? else {
+            let Some(StagingTarget { table, .. }) = source
+                .find_target(&self.runtime, &self.catalog, lease)
+                .await?
+            else {
                 return Ok(None);
             };
             // Concurrent loads into a plain table would make each other start again. The holder
             // of a barrier must not wait for a load that needs it.
             let is_exclusive = !long_query.is_some_and(LongQuery::holds_barrier);
-            let staging = self.reserve_staging_table(&table, is_exclusive);
+            let staging = self.staging_tables.reserve(&table, is_exclusive);
             let staging = request.cancellation.run(staging).await?;
             // The previous load may have created the table.
             let planned_at = self.catalog.get_time();
-            let target = source.find_target(self, lease).await?;
+            let target = source
+                .find_target(&self.runtime, &self.catalog, lease)
+                .await?;
             let Some(target) = target.filter(|target| target.table == table) else {
                 return Ok(None);
             };
             let mut load = StagedLoad {
-                state: self,
+                loader: self,
                 request,
                 owner,
                 source: &source,
@@ -96,9 +152,9 @@ impl State {
 }
 
 struct StagedLoad<'a> {
-    state: &'a Arc<State>,
+    loader: &'a Loader,
     request: &'a WriteRequest,
-    owner: LockOwner,
+    owner: &'a Owner,
     source: &'a StagingSource<'a>,
     target: StagingTarget,
     tables: TableSet,
@@ -130,8 +186,10 @@ impl StagedLoad<'_> {
             }
         }
         self.wait_for_upload().await?;
-        let environment = &self.state.environment;
-        environment.crash_point("staging.before_attach").await;
+        self.loader
+            .runtime
+            .crash_point("staging.before_attach")
+            .await;
         // A conflict, or a cancellation at the WAL limit, leaves the staging table as it was.
         for _ in 1..MAX_ATTEMPTS {
             match self.commit(lease).await {
@@ -145,12 +203,12 @@ impl StagedLoad<'_> {
     /// Also true after DDL without an effect, or whose tables are unknown.
     fn may_be_redefined(&self) -> bool {
         !self.target.replaces_table
-            && (self.state.catalog).is_redefined_since(&self.tables, self.planned_at)
+            && (self.loader.catalog).is_redefined_since(&self.tables, self.planned_at)
     }
 
     /// Fails if the copied rows may no longer be the first rows of the target.
     fn check_copied_rows(&self) -> Result<()> {
-        let is_modified = |time| self.state.catalog.is_modified_since(&self.tables, time);
+        let is_modified = |time| self.loader.catalog.is_modified_since(&self.tables, time);
         match self.prefix_counted_at {
             Some(time) if is_modified(time) || self.may_be_redefined() => {
                 Err(self.create_conflict())
@@ -195,19 +253,21 @@ impl StagedLoad<'_> {
 
     /// Runs one engine call that commits by itself, while the previous step's blocks upload.
     async fn run_step<T>(&mut self, call: impl Future<Output = EngineResult<T>>) -> Result<T> {
-        let (state, cancellation) = (self.state, &self.request.cancellation);
-        let lock = state.lock_staging_tables(self.owner, LockMode::Insert);
+        let (loader, cancellation) = (self.loader, &self.request.cancellation);
+        let lock = loader
+            .staging_tables
+            .lock_all(self.owner.lock_owner, LockMode::Insert);
         let lock = cancellation.run(lock).await?;
-        let gate = cancellation.run(state.commit_gate.read()).await?;
-        state.check_writable()?;
+        let guard = cancellation.run(loader.log.order.lock_shared()).await?;
+        loader.runtime.check_writable()?;
         self.check_copied_rows()?;
-        let step = state.start_engine_step();
+        let step = loader.runtime.start_engine_step();
         let value = call.await?;
-        drop((step, gate, lock));
-        let upload = state.log_files().await?;
+        drop((step, guard, lock));
+        let upload = loader.log.log_files().await?;
         self.wait_for_upload().await?;
         self.upload = Some(upload);
-        state.environment.crash_point("staging.after_step").await;
+        loader.runtime.crash_point("staging.after_step").await;
         Ok(value)
     }
 
@@ -272,7 +332,7 @@ impl StagedLoad<'_> {
     ) -> Result<Option<u64>> {
         let transaction = self.begin_transaction(lease).await?;
         // A rewrite of the counted rows could move them behind a concurrent insert.
-        self.state.backlog.forget_tails(&self.tables);
+        self.loader.backlog.forget_tails(&self.tables);
         let command = StagingCommand::CountRows {
             table: self.target.table.clone(),
         };
@@ -312,12 +372,12 @@ impl StagedLoad<'_> {
     }
 
     async fn write_source_rows(&mut self, lease: &mut ConnectionLease) -> Result<()> {
-        let (state, staging) = (self.state, self.staging.clone());
+        let (loader, staging) = (self.loader, self.staging.clone());
         match self.source {
             StagingSource::Loads(loads) => {
                 for load in loads {
-                    let max_bytes = state.options.staging_threshold.as_u64() as usize;
-                    let mut calls = (state.row_group_writer)
+                    let max_bytes = loader.runtime.options.staging_threshold.as_u64() as usize;
+                    let mut calls = (loader.runtime.row_group_writer)
                         .split_into_calls(load.rows.read_chunks(), max_bytes);
                     while let Some(batches) = calls.take_rows(0).await? {
                         self.run_step(lease.append(&staging, batches)).await?;
@@ -365,13 +425,10 @@ impl StagedLoad<'_> {
             ..Footprint::default()
         };
         let cancellation = &self.request.cancellation;
-        let transaction = Transaction::begin(
-            self.state,
-            &mut **lease,
-            self.owner,
-            &footprint,
-            cancellation,
-        );
+        let transaction =
+            self.loader
+                .transactions
+                .begin(&mut **lease, self.owner, &footprint, cancellation);
         let mut transaction = transaction.await?;
         transaction.footprint = footprint;
         Ok(transaction)
@@ -390,10 +447,12 @@ impl StagedLoad<'_> {
             row_count: Some(row_count),
             ..Outcome::default()
         };
-        let outcome = commit_request(transaction, lease, self.request, outcome).await?;
+        let outcome = self.request.commit(transaction, lease, outcome).await?;
         metrics::counter!("pagelayer_gateway_staged_loads_total").increment(1);
-        let environment = &self.state.environment;
-        environment.crash_point("staging.after_attach").await;
+        self.loader
+            .runtime
+            .crash_point("staging.after_attach")
+            .await;
         Ok(Some(outcome))
     }
 
@@ -408,7 +467,7 @@ impl StagedLoad<'_> {
             self.check_redefined_target(lease).await?;
         }
         if let Some(query) = self.source.get_query() {
-            query.check_definitions(self.state)?;
+            query.check_definitions()?;
         }
         if let Some(operation) = &self.target.creation {
             // The empty table has the name's spelling, and its errors are those of the whole write.

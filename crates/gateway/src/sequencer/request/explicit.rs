@@ -9,14 +9,16 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
+use super::writer::Writer;
 use crate::sequencer::api::{Outcome, TransactionId};
+use crate::sequencer::append::Load;
 use crate::sequencer::cancellation::Cancellation;
-use crate::sequencer::catalog::Footprint;
+use crate::sequencer::catalog::{Catalog, Footprint};
+use crate::sequencer::commit::{CommitLog, KeyCheck};
 use crate::sequencer::error::{Result, SequencerError};
-use crate::sequencer::rows::hash_operation;
-use crate::sequencer::session::{ConnectionLease, Session, WeakSession};
-use crate::sequencer::state::{KeyCheck, State};
-use crate::sequencer::transaction::{Load, Operation, Transaction};
+use crate::sequencer::runtime::Runtime;
+use crate::sequencer::session::{ConnectionLease, Session, Sessions, WeakSession};
+use crate::sequencer::transaction::{Operation, Owner, Transaction, Transactions, hash_operation};
 
 /// Beyond this, the oldest transaction that holds nothing is forgotten.
 const MAX_TRANSACTIONS: usize = 16_384;
@@ -51,34 +53,58 @@ impl Entry {
 
 type SharedEntry = Arc<tokio::sync::Mutex<Entry>>;
 
-#[derive(Default)]
-pub struct ExplicitTransactions(Mutex<BTreeMap<TransactionId, (SharedEntry, Cancellation)>>);
+pub struct ExplicitTransactions {
+    runtime: Arc<Runtime>,
+    catalog: Arc<Catalog>,
+    log: Arc<CommitLog>,
+    sessions: Arc<Sessions>,
+    transactions: Arc<Transactions>,
+    writer: Arc<Writer>,
+    entries: Mutex<BTreeMap<TransactionId, (SharedEntry, Cancellation)>>,
+}
 
 impl ExplicitTransactions {
+    pub fn new(
+        runtime: &Arc<Runtime>,
+        catalog: &Arc<Catalog>,
+        log: &Arc<CommitLog>,
+        sessions: &Arc<Sessions>,
+        transactions: &Arc<Transactions>,
+        writer: &Arc<Writer>,
+    ) -> Arc<Self> {
+        Arc::new(Self {
+            runtime: runtime.clone(),
+            catalog: catalog.clone(),
+            log: log.clone(),
+            sessions: sessions.clone(),
+            transactions: transactions.clone(),
+            writer: writer.clone(),
+            entries: Default::default(),
+        })
+    }
+
     pub fn clear(&self) {
-        let entries = std::mem::take(&mut *self.0.lock());
+        let entries = std::mem::take(&mut *self.entries.lock());
         drop(entries);
     }
 
     /// True also while a request of the transaction runs.
     pub fn holds_resources(&self, id: TransactionId) -> bool {
-        (self.0.lock().get(&id)).is_some_and(|(entry, _)| {
+        (self.entries.lock().get(&id)).is_some_and(|(entry, _)| {
             (entry.try_lock().ok()).is_none_or(|entry| entry.holds_resources())
         })
     }
 
-    fn get(&self, id: TransactionId) -> Result<(SharedEntry, Cancellation)> {
-        self.0.lock().get(&id).cloned().ok_or_else(|| {
+    fn get_entry(&self, id: TransactionId) -> Result<(SharedEntry, Cancellation)> {
+        self.entries.lock().get(&id).cloned().ok_or_else(|| {
             SequencerError::Conflict(
                 "the transaction is not open: it has ended, or the gateway failed over; roll back and start again".to_owned(),
             )
         })
     }
-}
 
-impl State {
     pub fn begin_transaction(&self) -> Result<TransactionId> {
-        let mut registry = self.transactions.0.lock();
+        let mut registry = self.entries.lock();
         if registry.len() >= MAX_TRANSACTIONS {
             let unused = registry.iter().filter_map(|(id, (entry, _))| {
                 let entry = entry
@@ -94,7 +120,7 @@ impl State {
             };
             registry.remove(&id);
         }
-        let id = TransactionId(self.environment.random_u64());
+        let id = TransactionId(self.runtime.environment.random_u64());
         let entry = Entry {
             phase: Phase::Deferred(Vec::new()),
             row_count: 0,
@@ -113,26 +139,26 @@ impl State {
         session: &Session,
         work: impl AsyncFnOnce(&mut ConnectionLease) -> Result<T>,
     ) -> Result<T> {
-        if let Some((entry, _)) = id.and_then(|id| self.transactions.get(id).ok())
+        if let Some((entry, _)) = id.and_then(|id| self.get_entry(id).ok())
             && let Phase::Open(open) = &mut entry.lock().await.phase
         {
             return work(&mut open.1).await;
         }
-        let mut lease = self.lease_connection(session).await?;
+        let mut lease = self.sessions.lease_connection(session).await?;
         let result = work(&mut lease).await;
-        self.release_connection(lease);
+        self.sessions.release_connection(lease);
         result
     }
 
     /// As in DuckDB, any error fails the transaction.
     pub async fn run_in_transaction(
-        self: &Arc<Self>,
+        &self,
         id: TransactionId,
         session: &Session,
         operations: Vec<Operation>,
         cancellation: &Cancellation,
     ) -> Result<Outcome> {
-        let (entry, rollback) = self.transactions.get(id)?;
+        let (entry, rollback) = self.get_entry(id)?;
         let mut entry = cancellation.run(entry.lock()).await?;
         entry.session = Some(session.downgrade());
         let mut total = Outcome::default();
@@ -159,7 +185,7 @@ impl State {
     }
 
     async fn run_operation(
-        self: &Arc<Self>,
+        &self,
         entry: &mut Entry,
         session: &Session,
         mut operation: Operation,
@@ -169,7 +195,7 @@ impl State {
             if let Operation::Load(load) = &mut operation
                 && loads.len() < MAX_DEFERRED_LOADS
                 && cancellation
-                    .run(self.prepare_deferral(session, load))
+                    .run(self.writer.appender.prepare_deferral(session, load))
                     .await??
             {
                 loads.push(load.clone());
@@ -191,25 +217,22 @@ impl State {
     }
 
     async fn open_transaction(
-        self: &Arc<Self>,
+        &self,
         session: &Session,
         first: &Operation,
         cancellation: &Cancellation,
     ) -> Result<Phase> {
-        let mut lease = cancellation.run(self.lease_connection(session)).await??;
+        let mut lease = cancellation
+            .run(self.sessions.lease_connection(session))
+            .await??;
         let begin = async {
             let mut expected: Footprint = first.plan(&mut lease, &self.catalog).await?.footprint;
             // Its later statements may read any table, and its commit may record a key.
             expected.read.is_all = true;
-            self.create_protected_tables().await?;
-            Transaction::begin(
-                self,
-                &mut *lease,
-                self.locks.create_owner(),
-                &expected,
-                cancellation,
-            )
-            .await
+            self.log.create_protected_tables().await?;
+            self.transactions
+                .begin(&mut *lease, &Owner::new(&self.log), &expected, cancellation)
+                .await
         };
         match begin.await {
             Ok(mut transaction) => {
@@ -218,7 +241,7 @@ impl State {
                 Ok(Phase::Open(Box::new((transaction, lease))))
             }
             Err(error) => {
-                self.release_connection(lease);
+                self.sessions.release_connection(lease);
                 Err(error)
             }
         }
@@ -237,14 +260,14 @@ impl State {
         };
         let plan = transaction.plan(lease, operation, None).await?;
         if plan.footprint.changes_session {
-            self.bind_connection(lease)?;
+            self.sessions.bind_connection(lease)?;
             lease.mark_in_transaction();
         }
         let result = transaction
             .run(&mut **lease, operation, &plan, cancellation)
             .await;
         if plan.footprint.uses_sequences {
-            self.log_sequences().await?;
+            self.log.log_sequences().await?;
         }
         result
     }
@@ -265,7 +288,7 @@ impl State {
         if let Phase::Open(open) = std::mem::replace(&mut entry.phase, Phase::Failed(later_error)) {
             let (transaction, mut lease) = *open;
             if transaction.rollback(&mut *lease).await.is_ok() {
-                self.release_connection(lease);
+                self.sessions.release_connection(lease);
             }
         }
         error
@@ -273,7 +296,7 @@ impl State {
 
     /// Ends the transaction, also on an error. The outcome is not yet confirmed.
     pub async fn commit_transaction(
-        self: &Arc<Self>,
+        &self,
         id: TransactionId,
         key: Option<&str>,
         cancellation: &Cancellation,
@@ -281,12 +304,12 @@ impl State {
         // The retry of a commit may name a transaction that has ended, or that has failed on the
         // rows of the first attempt.
         let mut values_hash = None;
-        if let (Some(_), Ok((entry, _))) = (key, self.transactions.get(id)) {
+        if let (Some(_), Ok((entry, _))) = (key, self.get_entry(id)) {
             let entry = cancellation.run(entry.lock()).await?;
             values_hash = entry.values_hash.filter(|_| entry.holds_resources());
         }
         let claim = match cancellation
-            .run(self.check_key(key, "commit", values_hash))
+            .run(self.log.keys.claim(key, "commit", values_hash))
             .await??
         {
             KeyCheck::New(claim) => claim,
@@ -295,7 +318,7 @@ impl State {
                 return Ok(outcome);
             }
         };
-        let Some((entry, _)) = self.transactions.0.lock().remove(&id) else {
+        let Some((entry, _)) = self.entries.lock().remove(&id) else {
             return Err(SequencerError::OutcomeUnknown(
                 "the transaction is not open: an earlier commit may have ended it, or the gateway failed over".to_owned(),
             ));
@@ -308,9 +331,9 @@ impl State {
             Phase::Failed(error) => Err(error),
             Phase::Deferred(loads) if loads.is_empty() => Ok(Outcome::default()),
             Phase::Deferred(loads) => {
-                self.check_writable()?;
+                self.runtime.check_writable()?;
                 cancellation
-                    .run(self.commit_loads(Session::default(), loads, claim))
+                    .run(self.writer.commit_loads(Session::default(), loads, claim))
                     .await?
             }
             Phase::Open(open) => {
@@ -321,7 +344,7 @@ impl State {
                         .map(|claim| claim.create_record(entry.row_count)),
                 );
                 let result = transaction.commit(&mut *lease, keys, cancellation).await;
-                self.release_connection(lease);
+                self.sessions.release_connection(lease);
                 Ok(Outcome {
                     commit_sequence: result?,
                     ..Outcome::default()
@@ -331,13 +354,9 @@ impl State {
     }
 
     /// Commits a transaction that holds only `key`. The outcome is not yet confirmed.
-    pub async fn record_key(
-        self: &Arc<Self>,
-        key: &str,
-        cancellation: &Cancellation,
-    ) -> Result<Outcome> {
+    pub async fn record_key(&self, key: &str, cancellation: &Cancellation) -> Result<Outcome> {
         let claim = match cancellation
-            .run(self.check_key(Some(key), "key", None))
+            .run(self.log.keys.claim(Some(key), "key", None))
             .await??
         {
             KeyCheck::New(claim) => claim,
@@ -348,15 +367,19 @@ impl State {
             writes_database: true,
             ..Footprint::default()
         };
-        let mut connection = cancellation.run(self.connections.acquire()).await??;
-        let owner = self.locks.create_owner();
-        let mut transaction =
-            Transaction::begin(self, &mut *connection, owner, &footprint, cancellation).await?;
+        let mut connection = cancellation
+            .run(self.runtime.connections.acquire())
+            .await??;
+        let owner = &Owner::new(&self.log);
+        let mut transaction = self
+            .transactions
+            .begin(&mut *connection, owner, &footprint, cancellation)
+            .await?;
         transaction.footprint = footprint;
         let commit_sequence = transaction
             .commit(&mut *connection, keys, cancellation)
             .await?;
-        self.connections.release(connection);
+        self.runtime.connections.release(connection);
         Ok(Outcome {
             commit_sequence,
             ..Outcome::default()
@@ -365,7 +388,7 @@ impl State {
 
     /// Interrupts the transaction's running statement. An unknown transaction is rolled back already.
     pub async fn rollback_transaction(&self, id: TransactionId) {
-        let Some((entry, rollback)) = self.transactions.0.lock().remove(&id) else {
+        let Some((entry, rollback)) = self.entries.lock().remove(&id) else {
             return;
         };
         let error = SequencerError::Cancelled("the transaction was rolled back".to_owned());
@@ -375,7 +398,7 @@ impl State {
 
     /// Interrupts the transaction's running statement, rolls back, and fails its later requests.
     pub async fn cancel_transaction(&self, id: TransactionId, error: SequencerError) {
-        if let Ok((entry, rollback)) = self.transactions.get(id) {
+        if let Ok((entry, rollback)) = self.get_entry(id) {
             rollback.cancel(error.clone());
             self.fail_transaction(&mut *entry.lock().await, error).await;
         }
@@ -384,8 +407,7 @@ impl State {
     /// Rolls back the transactions that are idle for too long, cancelled, or without a client.
     pub async fn expire_transactions(&self) {
         let entries: Vec<_> = self
-            .transactions
-            .0
+            .entries
             .lock()
             .values()
             .map(|(entry, _)| entry.clone())
@@ -406,11 +428,14 @@ impl State {
             Phase::Open(open) => match open.0.get_cancellation().check() {
                 Ok(()) => (
                     "--transaction-idle-timeout",
-                    self.options.transaction_idle_timeout,
+                    self.runtime.options.transaction_idle_timeout,
                 ),
                 Err(error) => return Some(error),
             },
-            _ => ("--session-idle-timeout", self.options.session_idle_timeout),
+            _ => (
+                "--session-idle-timeout",
+                self.runtime.options.session_idle_timeout,
+            ),
         };
         let reason = if entry.session.as_ref().is_some_and(WeakSession::is_closed) {
             "its session was closed".to_owned()

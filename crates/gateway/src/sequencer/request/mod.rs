@@ -2,11 +2,19 @@
 
 mod autocommit;
 mod explicit;
+mod group_commit;
+mod requests;
 mod script;
 mod session_scope;
 mod settings;
 mod table_restore;
+mod write_path;
+mod writer;
 
-pub use self::autocommit::{MergeQueues, WriteRequest, commit_request};
+pub use self::autocommit::Autocommit;
 pub use self::explicit::ExplicitTransactions;
+pub use self::group_commit::GroupCommit;
+pub use self::requests::Requests;
 pub use self::session_scope::create_missing_session_error;
+pub use self::table_restore::restore_table;
+pub use self::writer::Writer;

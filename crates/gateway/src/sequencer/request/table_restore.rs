@@ -4,103 +4,72 @@
 //! transaction then drops the table, creates it and inserts the rows, so the restore is ordered,
 //! atomic and idempotent as any other write is.
 
-use std::sync::Arc;
+use pagelayer_rpc::protocol::gateway::RestoreTable;
 
-use pagelayer_rpc::protocol::gateway::{RestoreTable, RestoredTable};
-
-use super::autocommit::WriteRequest;
+use super::writer::Writer;
 use crate::engine::table_copy::{TableCopy, find_replacement_obstacle};
 use crate::engine::{RESULT_TABLE, TableName, TableReference, quote_string};
-use crate::sequencer::Sequencer;
-use crate::sequencer::api::{Outcome, RequestContext};
+use crate::sequencer::api::Outcome;
 use crate::sequencer::cancellation::Cancellation;
 use crate::sequencer::catalog::Grant;
+use crate::sequencer::commit::{CommitLog, KeyCheck};
 use crate::sequencer::error::{Result, SequencerError};
+use crate::sequencer::runtime::Runtime;
 use crate::sequencer::session::Session;
-use crate::sequencer::state::{KeyCheck, State};
-use crate::sequencer::transaction::{Operation, Statement};
+use crate::sequencer::transaction::{Operation, Statement, WriteRequest};
 
-impl Sequencer {
-    pub async fn restore_table(&self, request: RestoreTable) -> Result<RestoredTable> {
-        let description = format!(
-            "table restore {}.{} --from {}",
-            request.schema, request.table, request.snapshot_id
-        );
-        let restore = self.0.run_request(async move |state, cancellation| {
-            let result = state.restore_table(&request, &cancellation).await;
-            result.map_err(|error| match error {
-                SequencerError::Invalid(reason) => SequencerError::Invalid(format!(
-                    "cannot restore table {}.{} from snapshot {}: {reason}",
-                    request.schema, request.table, request.snapshot_id
-                )),
-                error => error,
-            })
-        });
-        let context = RequestContext::default();
-        let restore = self.run_confirmed("restore_table", restore);
-        let outcome = (self.0.track_request(&context, &description, restore)).await?;
-        Ok(RestoredTable {
-            row_count: outcome.row_count.unwrap_or_default(),
-            commit_sequence: outcome.commit_sequence.unwrap_or_default(),
+pub async fn restore_table(
+    runtime: &Runtime,
+    log: &CommitLog,
+    writer: &Writer,
+    request: &RestoreTable,
+    cancellation: &Cancellation,
+) -> Result<Outcome> {
+    runtime.check_writable()?;
+    let description = format!("{request:?}");
+    let key_check = log
+        .keys
+        .claim(Some(&request.idempotency_key), &description, None);
+    let claim = match cancellation.run(key_check).await?? {
+        KeyCheck::Duplicate(outcome) => return Ok(outcome),
+        KeyCheck::New(claim) => claim,
+    };
+    let runner = (runtime.query_runner.as_ref())
+        .ok_or_else(|| SequencerError::Invalid("the gateway has no second engine".to_owned()))?;
+    let table = TableName::new(&log.protected.catalog, &request.schema, &request.table);
+    let name = format!("table_restore_{:016x}", runtime.environment.random_u64());
+    let export = runner.export_table(&name, request.snapshot_id, &table);
+    let (copy, rows) = cancellation.run(runtime.refusal.run(export)).await???;
+    runtime.crash_point("table_restore.after_export").await;
+
+    let mut connection = runtime.connections.acquire().await?;
+    let current_obstacle = find_replacement_obstacle(&mut *connection, &table).await?;
+    let source_sql = format!("{name}.main.{RESULT_TABLE}");
+    let statements = format_statements(request, &table, &copy, current_obstacle, &source_sql)?;
+    let create_operation = |sql| {
+        Operation::Statement(Statement {
+            sql,
+            parameters: Vec::new(),
+            grant: Grant::default(),
         })
+    };
+    let write = WriteRequest {
+        operations: statements.into_iter().map(create_operation).collect(),
+        claim: Ok(claim),
+        cancellation: cancellation.clone(),
+    };
+    let path = quote_string(&rows.path.to_string_lossy());
+    let sql = format!("ATTACH {path} AS {name} (READ_ONLY)");
+    connection.execute_trusted(&sql, None).await?;
+    let result = writer.commit_in_engine(&Session::default(), write).await;
+    match connection
+        .execute_trusted(&format!("DETACH {name}"), None)
+        .await
+    {
+        Ok(_) => runtime.connections.release(connection),
+        Err(error) => tracing::warn!(%error, name, "cannot detach the rows of a table restore"),
     }
-}
-
-impl State {
-    async fn restore_table(
-        self: &Arc<Self>,
-        request: &RestoreTable,
-        cancellation: &Cancellation,
-    ) -> Result<Outcome> {
-        self.check_writable()?;
-        let description = format!("{request:?}");
-        let key_check = self.check_key(Some(&request.idempotency_key), &description, None);
-        let claim = match cancellation.run(key_check).await?? {
-            KeyCheck::Duplicate(outcome) => return Ok(outcome),
-            KeyCheck::New(claim) => claim,
-        };
-        let runner = (self.query_runner.as_ref()).ok_or_else(|| {
-            SequencerError::Invalid("the gateway has no second engine".to_owned())
-        })?;
-        let table = TableName::new(&self.protected.catalog, &request.schema, &request.table);
-        let name = format!("table_restore_{:016x}", self.environment.random_u64());
-        let export = runner.export_table(&name, request.snapshot_id, &table);
-        let (copy, rows) = cancellation
-            .run(self.lifecycle.refusal.run(export))
-            .await???;
-        self.environment
-            .crash_point("table_restore.after_export")
-            .await;
-
-        let mut connection = self.connections.acquire().await?;
-        let current_obstacle = find_replacement_obstacle(&mut *connection, &table).await?;
-        let source_sql = format!("{name}.main.{RESULT_TABLE}");
-        let statements = format_statements(request, &table, &copy, current_obstacle, &source_sql)?;
-        let create_operation = |sql| {
-            Operation::Statement(Statement {
-                sql,
-                parameters: Vec::new(),
-                grant: Grant::default(),
-            })
-        };
-        let write = WriteRequest {
-            operations: statements.into_iter().map(create_operation).collect(),
-            claim: Ok(claim),
-            cancellation: cancellation.clone(),
-        };
-        let path = quote_string(&rows.path.to_string_lossy());
-        let sql = format!("ATTACH {path} AS {name} (READ_ONLY)");
-        connection.execute_trusted(&sql, None).await?;
-        let result = self.run_autocommit(&Session::default(), write).await;
-        match connection
-            .execute_trusted(&format!("DETACH {name}"), None)
-            .await
-        {
-            Ok(_) => self.connections.release(connection),
-            Err(error) => tracing::warn!(%error, name, "cannot detach the rows of a table restore"),
-        }
-        result
-    }
+    result
 }
 
 fn format_statements(

@@ -6,7 +6,7 @@ use std::ops::Range;
 use arrow::array::*;
 use arrow::datatypes::*;
 
-use crate::sequencer::commit::get_batch_bytes;
+use crate::engine::get_batch_bytes;
 
 /// A batch that is larger than this is reported as about this large, which bounds the work.
 pub const MAX_MEASURED_BYTES: usize = 4 << 30;

@@ -14,9 +14,7 @@ use arrow::ffi::FFI_ArrowSchema;
 use twox_hash::XxHash3_64;
 
 use super::decoded_size::get_span;
-use crate::sequencer::api::IngestMode;
 use crate::sequencer::error::Result;
-use crate::sequencer::transaction::Operation;
 
 #[derive(Default)]
 pub struct RowHasher(Vec<(String, ColumnHasher)>);
@@ -48,25 +46,6 @@ pub fn hash_parameters(batches: &[RecordBatch]) -> Result<u64> {
     batches.iter().try_for_each(|batch| hasher.update(batch))?;
     let hashes = hasher.0.iter().map(|(_, column)| column.finish());
     Ok(combine_hashes("", hashes))
-}
-
-/// The hash of a transaction that runs `operation` after the operations that `previous` covers.
-pub fn hash_operation(previous: Option<u64>, operation: &Operation) -> Result<u64> {
-    let (text, values) = match operation {
-        Operation::Statement(statement) => (
-            statement.sql.clone(),
-            hash_parameters(&statement.parameters)?,
-        ),
-        Operation::Load(load) => (
-            format!(
-                "{} {}",
-                load.mode == IngestMode::Replace,
-                load.table.to_sql()
-            ),
-            load.rows.get_hash(),
-        ),
-    };
-    Ok(combine_hashes(&text, previous.into_iter().chain([values])))
 }
 
 pub fn combine_hashes(text: &str, hashes: impl IntoIterator<Item = u64>) -> u64 {

@@ -7,9 +7,8 @@ use arrow::ipc::{Message, root_as_message};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::decoded_size::{MAX_MEASURED_BYTES, get_decoded_bytes};
-use crate::engine::quote_identifier;
+use crate::engine::{get_batch_bytes, quote_identifier};
 use crate::sequencer::api::BatchStream;
-use crate::sequencer::commit::get_batch_bytes;
 use crate::sequencer::error::{Result, SequencerError};
 
 /// The most that a message may decompress to, and that a row or a statement's parameters may decode to.

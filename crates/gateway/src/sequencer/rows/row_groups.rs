@@ -22,15 +22,12 @@ const MAX_LARGE_WRITERS: usize = 4;
 
 pub struct RowGroupWriter {
     large_writer_permits: Semaphore,
-    /// Held by an apply that has run out of memory, so that those run one at a time.
-    pub low_memory_lock: tokio::sync::Mutex<()>,
 }
 
 impl Default for RowGroupWriter {
     fn default() -> Self {
         Self {
             large_writer_permits: Semaphore::new(MAX_LARGE_WRITERS),
-            low_memory_lock: Default::default(),
         }
     }
 }

@@ -2,7 +2,6 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use pagelayer_core::CommitSequence;
@@ -10,8 +9,9 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
+use super::progress::Seals;
 use crate::sequencer::error::Result;
-use crate::sequencer::state::State;
+use crate::sequencer::runtime::Runtime;
 
 /// Writes that are acknowledged within this time share one group.
 const GROUP_DURATION: Duration = Duration::from_millis(100);
@@ -64,28 +64,24 @@ impl UnpublishedWrites {
     fn record_publication(&self, commit_sequence: CommitSequence) {
         (self.groups.lock()).retain(|group| group.highest_sequence > commit_sequence);
     }
-}
 
-impl State {
     /// The log has no times, so the writes of earlier terms count from the newest snapshot's cut.
-    pub fn record_recovered_writes(&self) {
-        let recovered = CommitSequence(self.last_commit_sequence.load(Ordering::SeqCst));
-        let snapshot = self.store.get_newest_snapshot();
+    pub fn record_recovered_writes(&self, runtime: &Runtime, recovered: CommitSequence) {
+        let snapshot = runtime.store.get_newest_snapshot();
         if let Some(snapshot) = snapshot.filter(|snapshot| snapshot.commit_sequence < recovered) {
-            let age = (self.environment.wall_time()).duration_since(snapshot.sealed_at);
-            self.unpublished_writes.record_write(recovered, age);
+            let age = (runtime.environment.wall_time()).duration_since(snapshot.sealed_at);
+            self.record_write(recovered, age);
         }
     }
 
-    pub async fn follow_publication(self: Arc<Self>) -> Result<()> {
-        let writes = &self.unpublished_writes;
+    pub async fn follow_publication(self: Arc<Self>, seals: Arc<Seals>) -> Result<()> {
         loop {
-            let Some(commit_sequence) = writes.get_oldest_sequence() else {
-                writes.added.notified().await;
+            let Some(commit_sequence) = self.get_oldest_sequence() else {
+                self.added.notified().await;
                 continue;
             };
-            let snapshot = self.wait_for_snapshot(commit_sequence).await?;
-            writes.record_publication(snapshot.commit_sequence);
+            let snapshot = seals.wait_for_snapshot(commit_sequence).await?;
+            self.record_publication(snapshot.commit_sequence);
         }
     }
 }

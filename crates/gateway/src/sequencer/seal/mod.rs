@@ -3,9 +3,10 @@
 mod data_age;
 mod deadline;
 mod partitions;
+mod progress;
 mod sealer;
 
 pub use self::data_age::UnpublishedWrites;
-pub use self::deadline::SealDeadline;
 pub use self::partitions::Partitions;
-pub use self::sealer::{SealSignals, Sealer};
+pub use self::progress::Seals;
+pub use self::sealer::{SealContext, Sealer};

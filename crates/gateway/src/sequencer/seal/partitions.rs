@@ -17,11 +17,11 @@ use tokio::sync::Notify;
 use tokio::time::Instant;
 
 use crate::engine::{EngineConnection, TableName, TableReference, quote_identifier};
-use crate::sequencer::Sequencer;
-use crate::sequencer::catalog::{Footprint, LockMode, TableSet};
+use crate::sequencer::catalog::{Catalog, Footprint, TableSet};
+use crate::sequencer::commit::{CommitGuard, CommitLog, LockMode};
 use crate::sequencer::error::{Result, SequencerError};
 use crate::sequencer::rows::{ROW_GROUP_ROWS, TARGET_STEP_DURATION, compute_step_rows};
-use crate::sequencer::state::State;
+use crate::sequencer::runtime::Runtime;
 
 /// Merge steps start only in this share of the seal interval, right after a checkpoint.
 const MERGE_TIME_SHARE: f64 = 0.2;
@@ -30,36 +30,39 @@ const MIN_PRELOADED_DATABASE_ROWS: u64 = 1000 * ROW_GROUP_ROWS;
 const MIN_PRELOADED_TABLE_ROWS: u64 = 100 * ROW_GROUP_ROWS;
 const CONCURRENT_PRELOAD_COUNT: usize = 4;
 
-#[derive(Default)]
 pub struct Partitions {
+    runtime: Arc<Runtime>,
+    catalog: Arc<Catalog>,
+    log: Arc<CommitLog>,
     merge_allowed: Notify,
     /// For requests that arrive during a seal.
     last_summaries: Mutex<Option<Vec<TableSummary>>>,
 }
 
-impl Sequencer {
+impl Partitions {
+    pub fn new(runtime: &Arc<Runtime>, catalog: &Arc<Catalog>, log: &Arc<CommitLog>) -> Arc<Self> {
+        Arc::new(Self {
+            runtime: runtime.clone(),
+            catalog: catalog.clone(),
+            log: log.clone(),
+            merge_allowed: Default::default(),
+            last_summaries: Default::default(),
+        })
+    }
+
     /// The sizes may lag by one seal.
     pub async fn list_tables(&self) -> Result<Vec<TableSummary>> {
-        let list_tables = self
-            .0
-            .run_request(async |state, _| state.list_tables().await);
-        self.run_call(list_tables).await
-    }
-}
-
-impl State {
-    async fn list_tables(&self) -> Result<Vec<TableSummary>> {
-        let last_summaries = self.partitions.last_summaries.lock().clone();
+        let last_summaries = self.last_summaries.lock().clone();
         // The query's transaction could make DuckDB refuse a checkpoint.
-        let _gate = match (self.commit_gate.try_read(), last_summaries) {
-            (Ok(gate), _) => gate,
-            (Err(_), Some(summaries)) => return Ok(summaries),
-            (Err(_), None) => self.commit_gate.read().await,
+        let _guard = match (self.log.order.try_lock_shared(), last_summaries) {
+            (Some(guard), _) => guard,
+            (None, Some(summaries)) => return Ok(summaries),
+            (None, None) => self.log.order.lock_shared().await,
         };
-        let mut connection = self.connections.acquire().await?;
+        let mut connection = self.runtime.connections.acquire().await?;
         let summaries = connection.list_tables().await?;
-        self.connections.release(connection);
-        *self.partitions.last_summaries.lock() = Some(summaries.clone());
+        self.runtime.connections.release(connection);
+        *self.last_summaries.lock() = Some(summaries.clone());
         Ok(summaries)
     }
 
@@ -96,20 +99,23 @@ impl State {
     }
 
     async fn run_trusted_query(&self, sql: String) -> Result<Vec<RecordBatch>> {
-        let mut connection = self.connections.acquire().await?;
+        let mut connection = self.runtime.connections.acquire().await?;
         let batches = connection.execute_trusted(&sql, None).await?;
-        self.connections.release(connection);
+        self.runtime.connections.release(connection);
         Ok(batches)
     }
 
-    /// The caller is a seal: it holds the commit gate exclusively and has paused admission.
-    pub async fn roll_partitions(&self, connection: &mut dyn EngineConnection) -> Result<()> {
-        self.partitions.merge_allowed.notify_one();
-        if !self.admission.is_idle() {
+    /// `is_idle` means that no client has an engine transaction open, or can begin one.
+    pub async fn roll(&self, guard: &CommitGuard, is_idle: bool) -> Result<()> {
+        assert!(guard.is_exclusive());
+        self.merge_allowed.notify_one();
+        if !is_idle {
             return Ok(());
         }
-        let _step = self.start_engine_step();
+        let _step = self.runtime.start_engine_step();
+        let mut connection = self.runtime.connections.acquire().await?;
         let result = connection.roll_partitions().await;
+        self.runtime.connections.release(connection);
         if result != Ok(0) {
             self.record_layout_change(TableSet::default());
         }
@@ -129,16 +135,18 @@ impl State {
     }
 
     /// Merges after each seal that holds new writes.
-    pub async fn run_merger(self: Arc<Self>, seal_interval: Duration) -> Result<()> {
-        let time_budget = seal_interval
+    pub async fn run_merger(self: Arc<Self>) -> Result<()> {
+        let time_budget = self
+            .runtime
+            .seal_interval
             .mul_f64(MERGE_TIME_SHARE)
             .min(MAX_MERGE_DURATION);
         loop {
-            self.partitions.merge_allowed.notified().await;
-            drop(self.commit_gate.read().await);
+            self.merge_allowed.notified().await;
+            drop(self.log.order.lock_shared().await);
             let deadline = Instant::now() + time_budget;
             let mut tables = ignore_recoverable_error(self.list_tables().await, "list tables")?;
-            tables.retain(|table| table.partition_count > self.options.max_partitions);
+            tables.retain(|table| table.partition_count > self.runtime.options.max_partitions);
             tables.sort_by_key(|table| std::cmp::Reverse(table.partition_count));
             for table in tables {
                 ignore_recoverable_error(
@@ -154,7 +162,7 @@ impl State {
 
     /// Runs at least one step.
     async fn merge_table(&self, table: TableSummary, deadline: Instant) -> Result<()> {
-        let mut connection = self.connections.acquire().await?;
+        let mut connection = self.runtime.connections.acquire().await?;
         let name = connection.resolve_table(&create_reference(table)).await?;
         let mut row_count = ROW_GROUP_ROWS;
         // A table whose barrier is held for long is skipped until the next seal.
@@ -165,7 +173,7 @@ impl State {
         {
             row_count = compute_step_rows(row_count, duration);
         }
-        self.connections.release(connection);
+        self.runtime.connections.release(connection);
         Ok(())
     }
 
@@ -177,21 +185,23 @@ impl State {
         row_count: u64,
     ) -> Result<Option<Duration>> {
         let tables = TableSet::from_name(table);
-        let lock = self
-            .locks
-            .acquire(self.locks.create_owner(), LockMode::Insert, tables.clone());
+        let lock = self.log.table_locks.acquire(
+            self.log.table_locks.create_owner(),
+            LockMode::Insert,
+            tables.clone(),
+        );
         let Ok(_lock) = tokio::time::timeout(TARGET_STEP_DURATION, lock).await else {
             return Ok(None);
         };
         // It fails once a seal waits for the gate.
-        let Ok(_gate) = self.commit_gate.try_read() else {
+        let Some(_guard) = self.log.order.try_lock_shared() else {
             return Ok(None);
         };
-        if self.check_writable().is_err() {
+        if self.runtime.check_writable().is_err() {
             return Ok(None);
         }
-        let (_step, started_at) = (self.start_engine_step(), Instant::now());
-        let max_partition_count = self.options.max_partitions;
+        let (_step, started_at) = (self.runtime.start_engine_step(), Instant::now());
+        let max_partition_count = self.runtime.options.max_partitions;
         let Some(moved_count) = connection
             .merge_partitions(table, max_partition_count, row_count)
             .await?
@@ -199,9 +209,7 @@ impl State {
             return Ok(None);
         };
         self.record_layout_change(tables);
-        self.environment
-            .crash_point("partition.after_merge_step")
-            .await;
+        self.runtime.crash_point("partition.after_merge_step").await;
         metrics::counter!("pagelayer_gateway_merged_partition_rows_total").increment(moved_count);
         Ok(Some(started_at.elapsed()))
     }

@@ -9,20 +9,22 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use pagelayer_core::{CommitSequence, SnapshotRecord, Timestamp};
-use tokio::sync::watch;
+use pagelayer_core::{CommitSequence, Timestamp};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::deadline::SealDeadline;
+use super::partitions::Partitions;
+use super::progress::Seals;
 use crate::engine::CheckpointOutcome;
-use crate::sequencer::catalog::TableSet;
+use crate::sequencer::append::Applier;
+use crate::sequencer::catalog::Catalog;
+use crate::sequencer::commit::{CommitGuard, CommitLog};
 use crate::sequencer::connections::Connection;
 use crate::sequencer::error::{Result, SequencerError};
-use crate::sequencer::state::State;
-use crate::sequencer::transaction::SHORT_TRANSACTION_AGE;
+use crate::sequencer::runtime::Runtime;
+use crate::sequencer::transaction::{Admission, SHORT_TRANSACTION_AGE};
 use crate::store::{SealRequest, SnapshotFiles};
 
 /// A catalog lookup can block a checkpoint for an instant.
@@ -41,92 +43,6 @@ const WAL_POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// The time between deletions of obsolete progress rows and keys.
 const CLEANUP_INTERVAL: Duration = Duration::from_secs(60);
 
-#[derive(Clone, Copy, Default)]
-struct SealProgress {
-    /// The highest request number that a finished seal has served.
-    served_request_number: u64,
-    snapshot: Option<SnapshotRecord>,
-    is_suspended: bool,
-}
-
-#[derive(Default)]
-pub struct SealSignals {
-    request_number: watch::Sender<u64>,
-    progress: watch::Sender<SealProgress>,
-}
-
-impl SealSignals {
-    pub fn is_suspended(&self) -> bool {
-        self.progress.borrow().is_suspended
-    }
-}
-
-impl State {
-    /// Returns a published snapshot that holds every write acknowledged before the call.
-    pub async fn request_seal(&self) -> Result<SnapshotRecord> {
-        let mut request_number = 0;
-        self.seals.request_number.send_modify(|number| {
-            *number += 1;
-            request_number = *number;
-        });
-        let progress = self
-            .wait_for_seal(|progress| progress.served_request_number >= request_number)
-            .await;
-        match progress.snapshot {
-            Some(snapshot) if !progress.is_suspended => {
-                // An idle seal commits nothing, so a replaced gateway would not notice.
-                self.store.confirm_epoch().await?;
-                self.store.wait_until_published(snapshot.id).await?;
-                Ok(snapshot)
-            }
-            _ => Err(SequencerError::ResourceExhausted(format!(
-                "seals are suspended: an open transaction blocks the checkpoint, and the WAL exceeds --wal-limit ({})",
-                self.options.wal_limit
-            ))),
-        }
-    }
-
-    pub async fn wait_for_snapshot(
-        &self,
-        commit_sequence: CommitSequence,
-    ) -> Result<SnapshotRecord> {
-        let is_sufficient = |snapshot: &SnapshotRecord| snapshot.commit_sequence >= commit_sequence;
-        let snapshot = match self.store.get_newest_snapshot().filter(is_sufficient) {
-            Some(snapshot) => snapshot,
-            None if commit_sequence > self.get_last_position() => {
-                self.store.confirm_epoch().await?;
-                return Err(SequencerError::Invalid(format!(
-                    "commit sequence {commit_sequence} is above the end of the log, {}",
-                    self.get_last_position()
-                )));
-            }
-            None => {
-                let progress = self.wait_for_seal(|progress| {
-                    progress.snapshot.as_ref().is_some_and(is_sufficient)
-                });
-                progress.await.snapshot.expect("the predicate checked it")
-            }
-        };
-        self.store.wait_until_published(snapshot.id).await?;
-        Ok(snapshot)
-    }
-
-    pub fn create_wal_limit_error(&self) -> SequencerError {
-        SequencerError::ResourceExhausted(format!(
-            "the transaction was rolled back: it blocked checkpoints until the WAL exceeded the WAL limit (--wal-limit {}). A load of any size avoids that if it is alone in its transaction and its table is new or partitioned (`pagelayer table partition`)",
-            self.options.wal_limit
-        ))
-    }
-
-    async fn wait_for_seal(&self, predicate: impl FnMut(&SealProgress) -> bool) -> SealProgress {
-        let mut receiver = self.seals.progress.subscribe();
-        *receiver
-            .wait_for(predicate)
-            .await
-            .expect("self holds the sender")
-    }
-}
-
 struct Cut {
     position: CommitSequence,
     wall_time: Timestamp,
@@ -136,8 +52,17 @@ struct Cut {
     backlog_bytes: usize,
 }
 
-pub struct Sealer {
-    state: Arc<State>,
+pub struct SealContext {
+    pub runtime: Arc<Runtime>,
+    pub catalog: Arc<Catalog>,
+    pub log: Arc<CommitLog>,
+    pub applier: Arc<Applier>,
+    pub admission: Arc<Admission>,
+    pub partitions: Arc<Partitions>,
+}
+
+pub struct Sealer<'a> {
+    context: &'a SealContext,
     deadline: SealDeadline,
     connection: Connection,
     /// The cut of this term's newest committed seal.
@@ -147,19 +72,16 @@ pub struct Sealer {
     next_cleanup_at: Instant,
 }
 
-impl Sealer {
-    pub async fn run(
-        state: Arc<State>,
-        seal_interval: Duration,
-        deadline: SealDeadline,
-    ) -> Result<()> {
-        state.preload_large_tables().await?;
-        let mut requests = state.seals.request_number.subscribe();
-        let mut next_seal_at = Instant::now() + get_first_seal_delay(&state, seal_interval);
-        let mut sealer = Self {
-            connection: state.connections.acquire().await?,
-            state: state.clone(),
-            deadline,
+impl Sealer<'_> {
+    pub async fn run(context: SealContext, seals: Arc<Seals>) -> Result<()> {
+        let runtime = &context.runtime;
+        context.partitions.preload_large_tables().await?;
+        let mut requests = seals.subscribe_to_requests();
+        let mut next_seal_at = Instant::now() + get_first_seal_delay(runtime);
+        let mut sealer = Sealer {
+            context: &context,
+            connection: runtime.connections.acquire().await?,
+            deadline: SealDeadline::new(runtime.publication_delay),
             committed_cut: None,
             has_wal: false,
             next_cleanup_at: Instant::now(),
@@ -170,64 +92,60 @@ impl Sealer {
                 biased;
                 _ = requests.wait_for(|number| *number > served_request_number) => {}
                 () = sleep_until(next_seal_at) => {}
-                () = wait_for_large_wal(&state), if !sealer.has_wal => {}
+                () = wait_for_large_wal(runtime), if !sealer.has_wal => {}
             }
             served_request_number = *requests.borrow();
-            next_seal_at = Instant::now() + seal_interval;
+            next_seal_at = Instant::now() + runtime.seal_interval;
             let is_suspended = sealer.is_seal_needed() && !sealer.seal().await?;
-            metrics::gauge!("pagelayer_gateway_seals_suspended").set(f64::from(is_suspended));
-            let snapshot = state.store.get_newest_snapshot();
-            state.seals.progress.send_replace(SealProgress {
-                served_request_number,
-                snapshot,
-                is_suspended,
-            });
+            seals.record_seal(served_request_number, is_suspended);
         }
     }
 
     fn is_seal_needed(&self) -> bool {
         // The first seal of a term finds out whether recovery changed the files. A checkpoint's own
         // records lie above its cut: one more seal, which adds no snapshot, trims them from the log.
-        let last_position = self.state.get_last_position();
+        let last_position = self.context.log.get_last_position();
         self.has_wal || self.committed_cut.is_none_or(|cut| last_position > cut)
     }
 
     /// Returns false if seals are suspended.
     async fn seal(&mut self) -> Result<bool> {
-        let state = self.state.clone();
+        let context @ SealContext { runtime, log, .. } = self.context;
         let mut timer = StepTimer::start();
-        let pause = state.admission.pause();
-        state
+        let pause = context.admission.pause();
+        context
             .admission
             .wait_for_short_transactions(SHORT_TRANSACTION_AGE)
             .await;
-        state
+        context
             .admission
             .cancel_restartable(CANCELLATION_TIMEOUT)
             .await;
-        let gate = state.commit_gate.write().await;
+        let guard = Arc::new(log.order.lock_exclusively().await);
         timer.record("drain");
         let mut append_pause = None;
         let mut cut_count = 0;
         let (cut, sealed_at) = loop {
             cut_count += 1;
             if cut_count > MAX_UNPAUSED_CUTS {
-                append_pause = Some(state.backlog.append_gate.write().await);
+                append_pause = Some(context.applier.backlog.suspend_appends().await);
             }
-            let cut = self.cut_and_checkpoint(&mut timer).await?;
-            if self.has_wal && state.options.suspend_seals_at_wal_limit && self.is_above_wal_limit()
+            let cut = self.cut_and_checkpoint(&guard, &mut timer).await?;
+            if self.has_wal
+                && runtime.options.suspend_seals_at_wal_limit
+                && self.is_above_wal_limit()
             {
-                tracing::warn!(wal_limit = %state.options.wal_limit, "seals are suspended until the transaction that blocks the checkpoint ends");
+                tracing::warn!(wal_limit = %runtime.options.wal_limit, "seals are suspended until the transaction that blocks the checkpoint ends");
                 return Ok(false);
             }
-            let load = state.store.get_load();
+            let load = runtime.store.get_load();
             if load.dirty_bytes + load.wal_bytes > MAX_CAPTURED_UPLOAD_BYTES {
-                state.store.log_files().await?;
+                runtime.store.log_files().await?;
                 timer.record("upload");
             }
             self.adjust_backlog_limit(&cut);
             if append_pause.is_some() {
-                break (cut.position, state.environment.wall_time());
+                break (cut.position, runtime.environment.wall_time());
             }
             let age = cut.taken_at.elapsed();
             if age <= self.deadline.max_cut_age {
@@ -236,7 +154,8 @@ impl Sealer {
             tracing::warn!(?age, max_age = ?self.deadline.max_cut_age, "the cut is too old for a snapshot: cutting again");
             metrics::counter!("pagelayer_gateway_repeated_cuts_total").increment(1);
         };
-        let commit = state.store.capture_files(SealRequest {
+        assert!(self.committed_cut <= Some(cut), "cut {cut} moved backwards");
+        let request = SealRequest {
             files: if self.has_wal {
                 SnapshotFiles::DatabaseAndWal
             } else {
@@ -245,13 +164,13 @@ impl Sealer {
             sealed_at,
             commit_sequence: cut,
             append_position: cut.next(),
-        });
-        if state.admission.is_idle() {
-            state.catalog.clear_change_times();
+        };
+        let commit = log.capture_files(&guard, request);
+        if context.admission.is_idle() {
+            context.catalog.clear_change_times();
         }
-        state.backlog.remove_empty_queues();
-        state.commit_order.clear_positions();
-        drop((append_pause, gate, pause));
+        context.applier.backlog.record_seal(cut);
+        drop((append_pause, guard, pause));
 
         let snapshot = commit.await?;
         timer.record("commit");
@@ -271,41 +190,42 @@ impl Sealer {
         Ok(true)
     }
 
-    /// The caller holds the commit gate.
-    async fn cut_and_checkpoint(&mut self, timer: &mut StepTimer) -> Result<Cut> {
-        let state = self.state.clone();
-        let (started_at, backlog_bytes) = (Instant::now(), state.backlog.get_size_bytes());
+    async fn cut_and_checkpoint(
+        &mut self,
+        guard: &Arc<CommitGuard>,
+        timer: &mut StepTimer,
+    ) -> Result<Cut> {
+        let context @ SealContext { runtime, log, .. } = self.context;
+        let (started_at, backlog_bytes) =
+            (Instant::now(), context.applier.backlog.get_size_bytes());
         if backlog_bytes > MAX_BACKLOG_BYTES_AT_CUT {
-            state.create_protected_tables_under_gate().await?;
-            state
-                .apply_under_gate(&TableSet::all(), state.get_last_position())
+            context
+                .applier
+                .apply(guard, log.get_last_position())
                 .await?;
             timer.record("early_apply");
         }
         let cut = Cut {
             taken_at: Instant::now(),
-            wall_time: state.environment.wall_time(),
-            position: state.get_last_position(),
+            wall_time: runtime.environment.wall_time(),
+            position: log.get_last_position(),
             started_at,
             backlog_bytes,
         };
-        state.environment.crash_point("seal.after_cut").await;
+        runtime.crash_point("seal.after_cut").await;
 
-        self.apply_up_to(cut.position).await?;
+        self.apply_up_to(guard, cut.position).await?;
         timer.record("apply");
-        state
-            .environment
-            .crash_point("seal.before_checkpoint")
-            .await;
+        runtime.crash_point("seal.before_checkpoint").await;
 
         self.has_wal = !self.checkpoint().await?;
         timer.record("checkpoint");
-        state.environment.crash_point("seal.after_checkpoint").await;
+        runtime.crash_point("seal.after_checkpoint").await;
         Ok(cut)
     }
 
     fn adjust_backlog_limit(&self, cut: &Cut) {
-        let backlog = &self.state.backlog;
+        let backlog = &self.context.applier.backlog;
         backlog.set_limit(self.deadline.compute_backlog_limit(
             backlog.get_limit_bytes(),
             cut.backlog_bytes,
@@ -315,38 +235,34 @@ impl Sealer {
             .set(backlog.get_limit_bytes() as f64);
     }
 
-    async fn apply_up_to(&mut self, cut: CommitSequence) -> Result<()> {
-        let state = self.state.clone();
-        // After this, `last_commit_sequence` covers every append up to the cut.
-        state.backlog.wait_for_pushes();
-        let sealed_sequence = state
-            .store
-            .get_newest_snapshot()
-            .map_or(0, |snapshot| snapshot.commit_sequence.0);
-        if state.last_commit_sequence.load(Ordering::SeqCst) <= sealed_sequence {
+    async fn apply_up_to(&mut self, guard: &Arc<CommitGuard>, cut: CommitSequence) -> Result<()> {
+        let context @ SealContext { runtime, log, .. } = self.context;
+        // After this, the last commit sequence covers every append up to the cut.
+        context.applier.backlog.wait_for_pushes();
+        let snapshot = runtime.store.get_newest_snapshot();
+        let sealed = snapshot.map_or(CommitSequence(0), |snapshot| snapshot.commit_sequence);
+        if log.get_last_commit_sequence() <= sealed {
             return Ok(());
         }
-        state.create_protected_tables_under_gate().await?;
-        let all_tables = TableSet::all();
-        let apply = state.apply_under_gate(&all_tables, cut);
+        log.protected.create(guard, &runtime.connections).await?;
+        let apply = context.applier.apply(guard, cut);
         futures::try_join!(apply, self.maintain_protected_tables())?;
-        state.roll_partitions(&mut *self.connection).await
+        let is_idle = context.admission.is_idle();
+        context.partitions.roll(guard, is_idle).await
     }
 
     async fn maintain_protected_tables(&mut self) -> Result<()> {
-        let (state, connection) = (&self.state, &mut *self.connection);
-        let _step = state.start_engine_step();
-        state
-            .protected
-            .insert_keys(connection, &state.keys.take_unsequenced())
+        let (SealContext { runtime, log, .. }, connection) = (self.context, &mut *self.connection);
+        let _step = runtime.start_engine_step();
+        log.protected
+            .insert_keys(connection, &log.keys.take_unsequenced())
             .await?;
         if let Some(committed_cut) = self.committed_cut
             && Instant::now() >= self.next_cleanup_at
         {
             self.next_cleanup_at = Instant::now() + CLEANUP_INTERVAL;
-            let expiry_clock_seconds = state.keys.get_expiry_clock_seconds();
-            state
-                .protected
+            let expiry_clock_seconds = log.keys.get_expiry_clock_seconds();
+            log.protected
                 .delete_obsolete_rows(connection, committed_cut.next(), expiry_clock_seconds)
                 .await?;
         }
@@ -355,8 +271,7 @@ impl Sealer {
 
     /// Returns whether DuckDB checkpointed.
     async fn checkpoint(&mut self) -> Result<bool> {
-        let state = self.state.clone();
-        let _step = state.start_engine_step();
+        let _step = self.context.runtime.start_engine_step();
         let mut attempt_count = 0;
         while let CheckpointOutcome::Refused { reason } = self.connection.checkpoint().await? {
             attempt_count += 1;
@@ -372,45 +287,43 @@ impl Sealer {
     }
 
     fn is_above_wal_limit(&self) -> bool {
-        self.state.store.get_load().wal_bytes > self.state.options.wal_limit.as_u64()
+        self.context.runtime.store.get_load().wal_bytes
+            > self.context.runtime.options.wal_limit.as_u64()
     }
 
     /// Returns whether it cancelled a transaction.
     async fn cancel_blocker(&mut self) -> bool {
-        let state = &self.state;
-        if state.options.suspend_seals_at_wal_limit || !self.is_above_wal_limit() {
+        let context @ SealContext { runtime, .. } = self.context;
+        if runtime.options.suspend_seals_at_wal_limit || !self.is_above_wal_limit() {
             return false;
         }
-        let error = state.create_wal_limit_error();
-        state
+        let error = SequencerError::ResourceExhausted(format!(
+            "the transaction was rolled back: it blocked checkpoints until the WAL exceeded the WAL limit (--wal-limit {}). A load of any size avoids that if it is alone in its transaction and its table is new or partitioned (`pagelayer table partition`)",
+            runtime.options.wal_limit
+        ));
+        context
             .admission
             .cancel_blocker(error, CANCELLATION_TIMEOUT)
             .await
     }
 }
 
-async fn wait_for_large_wal(state: &State) {
+async fn wait_for_large_wal(runtime: &Runtime) {
     loop {
         sleep(WAL_POLL_INTERVAL).await;
-        if state.store.get_load().wal_bytes > EARLY_SEAL_WAL_BYTES {
+        if runtime.store.get_load().wal_bytes > EARLY_SEAL_WAL_BYTES {
             return;
         }
     }
 }
 
 /// Keeps the seal interval across a failover, and seals a new database at once.
-fn get_first_seal_delay(state: &State, seal_interval: Duration) -> Duration {
-    state
-        .store
-        .get_newest_snapshot()
-        .map_or(Duration::ZERO, |snapshot| {
-            seal_interval.saturating_sub(
-                state
-                    .environment
-                    .wall_time()
-                    .duration_since(snapshot.sealed_at),
-            )
-        })
+fn get_first_seal_delay(runtime: &Runtime) -> Duration {
+    let Some(snapshot) = runtime.store.get_newest_snapshot() else {
+        return Duration::ZERO;
+    };
+    let age = (runtime.environment.wall_time()).duration_since(snapshot.sealed_at);
+    runtime.seal_interval.saturating_sub(age)
 }
 
 struct StepTimer {

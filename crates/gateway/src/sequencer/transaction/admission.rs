@@ -10,6 +10,7 @@ use tokio::time::Instant;
 
 use crate::sequencer::cancellation::Cancellation;
 use crate::sequencer::catalog::TableSet;
+use crate::sequencer::commit::{CommitLog, LockOwner};
 use crate::sequencer::error::{Result, SequencerError};
 
 /// Each open transaction has a thread in the engine. Further ones wait.
@@ -19,6 +20,39 @@ const MAX_OPEN_TRANSACTIONS: usize = 256;
 pub const SHORT_TRANSACTION_AGE: Duration = Duration::from_millis(750);
 /// How long a commit that needs a checkpoint waits for the other transactions to end.
 pub const EXCLUSION_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// Why a seal has cancelled a transaction whose write can still succeed on another path.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum AbortReason {
+    /// Its query is to start again outside the engine.
+    Restart,
+    /// It blocked checkpoints until the WAL exceeded its limit.
+    WalLimit,
+}
+
+/// Shared by the transactions that one write runs in turn.
+#[derive(Clone)]
+pub struct Owner {
+    pub lock_owner: LockOwner,
+    abort_reason: Arc<parking_lot::Mutex<Option<AbortReason>>>,
+}
+
+impl Owner {
+    pub fn new(log: &CommitLog) -> Self {
+        Self {
+            lock_owner: log.table_locks.create_owner(),
+            abort_reason: Arc::default(),
+        }
+    }
+
+    pub fn has_abort_reason(&self, reason: AbortReason) -> bool {
+        *self.abort_reason.lock() == Some(reason)
+    }
+
+    pub fn take_abort_reason(&self) -> Option<AbortReason> {
+        self.abort_reason.lock().take()
+    }
+}
 
 struct OpenTransaction {
     /// Its latest operation.
@@ -32,9 +66,22 @@ struct OpenTransaction {
     /// Its statement can start again outside the engine.
     is_restartable: bool,
     cancellation: Cancellation,
+    owner: Owner,
 }
 
 impl OpenTransaction {
+    fn abort(&self, reason: AbortReason, error: SequencerError) {
+        if self.cancellation.check().is_ok() {
+            *self.owner.abort_reason.lock() = Some(reason);
+            self.cancellation.cancel(error);
+        }
+    }
+
+    fn restart(&self) {
+        let error = SequencerError::Conflict("a seal interrupted the statement".to_owned());
+        self.abort(AbortReason::Restart, error);
+    }
+
     fn is_long(&self) -> bool {
         self.started_at.elapsed() >= SHORT_TRANSACTION_AGE
     }
@@ -68,7 +115,7 @@ impl Admission {
         self.wait_until(AdmissionState::can_admit).await;
     }
 
-    pub fn try_admit(&self) -> Option<AdmissionTicket> {
+    pub fn try_admit(&self, owner: &Owner) -> Option<AdmissionTicket> {
         let mut ticket = None;
         self.0.send_if_modified(|state| {
             if state.can_admit() {
@@ -82,6 +129,7 @@ impl Admission {
                     has_barrier: false,
                     is_restartable: false,
                     cancellation: cancellation.clone(),
+                    owner: owner.clone(),
                 };
                 state.open.insert(state.next_number, transaction);
                 let (state, number) = (self.0.clone(), state.next_number);
@@ -144,7 +192,7 @@ impl Admission {
             else {
                 return false;
             };
-            blocker.cancellation.cancel(error);
+            blocker.abort(AbortReason::WalLimit, error);
             number
         };
         self.wait_until_ended(&[number], timeout).await;
@@ -161,7 +209,7 @@ impl Admission {
             .iter()
             .filter(|(_, open)| open.is_restartable)
         {
-            open.cancellation.cancel(create_restart_error());
+            open.restart();
             numbers.push(*number);
         }
         self.wait_until_ended(&numbers, timeout).await;
@@ -252,7 +300,7 @@ impl AdmissionTicket {
                             "another transaction is changing the definition of {barrier_tables}"
                         )));
                     } else if other.is_restartable && other.is_long() {
-                        other.cancellation.cancel(create_restart_error());
+                        other.restart();
                     }
                 }
                 if let Some(oldest) = oldest.filter(|_| Instant::now() >= deadline) {
@@ -271,10 +319,6 @@ impl AdmissionTicket {
         self.update(|open| open.is_restartable = is_restartable);
     }
 
-    pub fn must_restart(&self) -> bool {
-        self.cancellation.check() == Err(create_restart_error())
-    }
-
     fn update(&self, change: impl FnOnce(&mut OpenTransaction)) {
         self.state.send_if_modified(|state| {
             state.open.entry(self.number).and_modify(change);
@@ -289,10 +333,6 @@ fn create_exclusion_error(blocker: &OpenTransaction) -> SequencerError {
         blocker.started_at.elapsed(),
         blocker.description
     ))
-}
-
-fn create_restart_error() -> SequencerError {
-    SequencerError::Conflict("a seal interrupted the statement".to_owned())
 }
 
 impl Drop for AdmissionTicket {

@@ -3,7 +3,11 @@
 mod admission;
 mod engine_transaction;
 mod operation;
+mod write_request;
 
-pub use self::admission::{Admission, EXCLUSION_TIMEOUT, SHORT_TRANSACTION_AGE};
-pub use self::engine_transaction::Transaction;
-pub use self::operation::{Load, Operation, Plan, Statement};
+pub use self::admission::{
+    AbortReason, Admission, EXCLUSION_TIMEOUT, Owner, SHORT_TRANSACTION_AGE,
+};
+pub use self::engine_transaction::{Transaction, Transactions};
+pub use self::operation::{Operation, Plan, Statement, get_loads_of_one_table, hash_operation};
+pub use self::write_request::WriteRequest;

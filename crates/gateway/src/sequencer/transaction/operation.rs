@@ -11,11 +11,12 @@ use crate::engine::{
 };
 use crate::sequencer::activity;
 use crate::sequencer::api::{IngestMode, Outcome};
+use crate::sequencer::append::Load;
 use crate::sequencer::catalog::{Catalog, CatalogVersion, Footprint, Grant};
 use crate::sequencer::error::{Result, SequencerError};
-use crate::sequencer::rows::{Spool, SpoolSpace};
+use crate::sequencer::rows::{Spool, SpoolSpace, combine_hashes, hash_parameters};
+use crate::sequencer::runtime::Runtime;
 use crate::sequencer::session::ConnectionLease;
-use crate::sequencer::state::State;
 
 const MAX_DESCRIPTION_BYTES: usize = 200;
 const UNUSED_TABLE_NAME: &str = "__pagelayer_unused_name";
@@ -31,14 +32,6 @@ pub struct Statement {
     pub sql: String,
     /// The statement runs once for each row.
     pub parameters: Vec<RecordBatch>,
-    pub grant: Grant,
-}
-
-#[derive(Clone)]
-pub struct Load {
-    pub table: TableReference,
-    pub mode: IngestMode,
-    pub rows: Arc<Spool>,
     pub grant: Grant,
 }
 
@@ -115,11 +108,13 @@ impl Operation {
         &self,
         plan: &Plan,
         connection: &mut dyn EngineConnection,
-        state: &State,
+        runtime: &Runtime,
     ) -> Result<Outcome> {
         match self {
-            Self::Statement(statement) => statement.run(plan, connection, &state.spool_space).await,
-            Self::Load(load) => load.run(plan, connection, state).await,
+            Self::Statement(statement) => {
+                statement.run(plan, connection, &runtime.spool_space).await
+            }
+            Self::Load(load) => load.run(plan, connection, runtime).await,
         }
     }
 }
@@ -196,7 +191,7 @@ impl Load {
         lease: &mut ConnectionLease,
         catalog: Option<&Catalog>,
     ) -> Result<Option<Arc<TableDescription>>> {
-        if !matches!(self.mode, IngestMode::Append | IngestMode::CreateAppend) {
+        if !self.is_append() {
             return Ok(None);
         }
         let catalog = catalog.filter(|_| !lease.has_state());
@@ -233,7 +228,7 @@ impl Load {
         &self,
         plan: &Plan,
         connection: &mut dyn EngineConnection,
-        state: &State,
+        runtime: &Runtime,
     ) -> Result<Outcome> {
         let table = plan.table.as_ref().expect("the plan of a load has a table");
         let create_mode = match self.mode {
@@ -260,7 +255,7 @@ impl Load {
         let empty_chunk =
             (self.rows.row_count() == 0).then(|| Ok(vec![RecordBatch::new_empty(schema.clone())]));
         let chunks = self.rows.read_chunks().chain(stream::iter(empty_chunk));
-        state
+        runtime
             .row_group_writer
             .append(connection, table, 0, chunks.boxed())
             .await?;
@@ -269,4 +264,34 @@ impl Load {
             ..Outcome::default()
         })
     }
+}
+
+/// The hash of a transaction that runs `operation` after the operations that `previous` covers.
+pub fn hash_operation(previous: Option<u64>, operation: &Operation) -> Result<u64> {
+    let (text, values) = match operation {
+        Operation::Statement(statement) => (
+            statement.sql.clone(),
+            hash_parameters(&statement.parameters)?,
+        ),
+        Operation::Load(load) => (
+            format!(
+                "{} {}",
+                load.mode == IngestMode::Replace,
+                load.table.to_sql()
+            ),
+            load.rows.get_hash(),
+        ),
+    };
+    Ok(combine_hashes(&text, previous.into_iter().chain([values])))
+}
+
+/// Returns the loads if `operations` are one load, and any number of appends to its table.
+pub fn get_loads_of_one_table(operations: &[Operation]) -> Option<Vec<&Load>> {
+    let loads = operations.iter().map(|operation| match operation {
+        Operation::Load(load) => Some(load),
+        Operation::Statement(_) => None,
+    });
+    let loads: Vec<_> = loads.collect::<Option<_>>()?;
+    let continues_first = |load: &&Load| load.is_append() && load.table == loads[0].table;
+    loads[1..].iter().all(continues_first).then_some(loads)
 }

@@ -12,8 +12,8 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
-use super::footprint::TableSet;
-use crate::sequencer::activity;
+use crate::sequencer::activity::{self, TableClaim};
+use crate::sequencer::catalog::TableSet;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum LockMode {
@@ -24,9 +24,6 @@ pub enum LockMode {
 /// Locks of one owner never exclude each other.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct LockOwner(u64);
-
-/// The number of a client's statement, and the tables that it holds or waits for.
-pub type TableClaim = (u64, TableSet);
 
 struct LockRequest {
     statement_number: Option<u64>,

@@ -1,0 +1,274 @@
+//! Checks a client's request, and runs it in its explicit transaction or as writes of its own.
+
+use std::sync::Arc;
+
+use arrow::array::RecordBatch;
+use arrow::datatypes::{Schema, SchemaRef};
+
+use super::explicit::ExplicitTransactions;
+use super::script::{Block, create_blocks};
+use super::session_scope::{create_missing_session_error, find_unkept_state};
+use super::writer::Writer;
+use crate::engine::{ScriptStatement, StatementKind, TableReference};
+use crate::sequencer::activity;
+use crate::sequencer::api::{BatchStream, Description, IngestTarget, Outcome, RequestContext};
+use crate::sequencer::append::Load;
+use crate::sequencer::cancellation::Cancellation;
+use crate::sequencer::catalog::Grant;
+use crate::sequencer::commit::{CommitLog, KeyCheck};
+use crate::sequencer::error::{Result, SequencerError};
+use crate::sequencer::rows::{Spool, hash_parameters, prepare_parameters, prepare_rows};
+use crate::sequencer::runtime::Runtime;
+use crate::sequencer::session::{ConnectionLease, SessionScope};
+use crate::sequencer::transaction::{Operation, WriteRequest, hash_operation};
+
+pub struct Requests {
+    runtime: Arc<Runtime>,
+    log: Arc<CommitLog>,
+    writer: Arc<Writer>,
+    explicit: Arc<ExplicitTransactions>,
+}
+
+impl Requests {
+    pub fn new(
+        runtime: &Arc<Runtime>,
+        log: &Arc<CommitLog>,
+        writer: &Arc<Writer>,
+        explicit: &Arc<ExplicitTransactions>,
+    ) -> Arc<Self> {
+        Arc::new(Self {
+            runtime: runtime.clone(),
+            log: log.clone(),
+            writer: writer.clone(),
+            explicit: explicit.clone(),
+        })
+    }
+
+    pub fn get_grant(&self, context: &RequestContext) -> Grant {
+        Grant::new(context.principal.as_ref(), &self.log.protected.catalog)
+    }
+
+    pub async fn ingest(
+        &self,
+        context: &RequestContext,
+        target: IngestTarget,
+        schema: SchemaRef,
+        batches: BatchStream,
+    ) -> Result<Outcome> {
+        self.runtime.check_writable()?;
+        let table = create_table_reference(&target)?;
+        let mut spool = Spool::new(&self.runtime.spool_space, schema);
+        // A transaction's key arrives only with its commit.
+        if context.idempotency_key.is_some() || context.transaction_id.is_some() {
+            spool.start_hashing();
+        }
+        let upload = spool.extend(prepare_rows(batches));
+        activity::get_cancellation().run(upload).await??;
+        let load = Load {
+            table,
+            mode: target.mode,
+            rows: Arc::new(spool),
+            grant: self.get_grant(context),
+        };
+        let session = context.session.clone();
+        if let Some(id) = context.transaction_id {
+            let (explicit, operations) = (self.explicit.clone(), vec![Operation::Load(load)]);
+            return self
+                .runtime
+                .run_request(async move |cancellation| {
+                    explicit
+                        .run_in_transaction(id, &session, operations, &cancellation)
+                        .await
+                })
+                .await;
+        }
+        let request = format!("ingest {} {}", load.table.to_sql(), load.rows.row_count());
+        let key = context.idempotency_key.as_deref();
+        let operation = key.map(|_| Operation::Load(load.clone()));
+        let values_hash = operation.map(|operation| hash_operation(None, &operation));
+        match self
+            .log
+            .keys
+            .claim(key, &request, values_hash.transpose()?)
+            .await?
+        {
+            KeyCheck::Duplicate(outcome) => Ok(outcome),
+            KeyCheck::New(claim) => self.writer.commit_loads(session, vec![load], claim).await,
+        }
+    }
+
+    pub async fn execute_in_session(
+        &self,
+        context: &RequestContext,
+        sql: &str,
+        parameters: Vec<RecordBatch>,
+        cancellation: &Cancellation,
+    ) -> Result<Outcome> {
+        let (session, script) = (&context.session, sql.to_owned());
+        let split = async move |lease: &mut ConnectionLease| Ok(lease.split(&script).await?);
+        let statements = self
+            .explicit
+            .use_connection(context.transaction_id, session, split)
+            .await?;
+        if let Some(statement) = find_unkept_state(session.get_scope(), &statements) {
+            // A session would not help a statement that writers may not run.
+            return Err(match self.describe(context, statement.sql.clone()).await {
+                Err(error @ SequencerError::Denied(_)) => error,
+                _ => create_missing_session_error(),
+            });
+        }
+        let changes_state = (statements.iter()).any(|statement| statement.creates_session_state);
+        let execution = self.execute(context, sql, statements, parameters, cancellation);
+        if !changes_state || session.get_scope() != SessionScope::Persistent {
+            return execution.await;
+        }
+        let key = (context.idempotency_key.clone()).filter(|_| context.transaction_id.is_none());
+        let previous_key = session.replace_state_key(key.clone());
+        let result = execution.await;
+        match &result {
+            // A duplicate does not run, so the session has its state only from an earlier attempt.
+            Ok(outcome) if outcome.is_duplicate && previous_key != key => session.close(),
+            Ok(_) => {}
+            Err(_) => drop(session.replace_state_key(None)),
+        }
+        result
+    }
+
+    pub async fn describe(&self, context: &RequestContext, sql: String) -> Result<Description> {
+        let grant = self.get_grant(context);
+        grant.check_text(&sql)?;
+        let analyze = async move |lease: &mut ConnectionLease| {
+            let [statement] = &lease.split(&sql).await?[..] else {
+                return Ok(None);
+            };
+            let statement = lease.analyze(&statement.sql).await?;
+            grant.check_analysis(&statement.analysis)?;
+            Ok(Some(statement))
+        };
+        let result = self
+            .explicit
+            .use_connection(context.transaction_id, &context.session, analyze)
+            .await;
+        let key = context.idempotency_key.as_deref();
+        let statement = match result {
+            // The first attempt may have dropped or created what the statement names.
+            Err(SequencerError::Invalid(_))
+                if key.is_some_and(|key| self.log.keys.is_committed(key)) =>
+            {
+                None
+            }
+            result => result?,
+        };
+        let empty_schema = Arc::new(Schema::empty());
+        Ok(match statement {
+            Some(statement) => Description {
+                parameter_schema: statement.parameter_schema,
+                result_schema: statement.result_schema,
+                may_write: statement.analysis.writes_unknown_tables
+                    || !statement.analysis.written_tables.is_empty()
+                    || statement.analysis.kind == StatementKind::Definition,
+                returns_rows: statement.analysis.returns_rows,
+                is_query: statement.analysis.kind == StatementKind::Query
+                    && !statement.analysis.writes_database,
+            },
+            None => Description {
+                parameter_schema: empty_schema.clone(),
+                result_schema: empty_schema,
+                is_query: false,
+                may_write: true,
+                returns_rows: false,
+            },
+        })
+    }
+
+    /// Runs `statements`, which are those of `sql`. The outcome is not yet confirmed.
+    async fn execute(
+        &self,
+        context: &RequestContext,
+        sql: &str,
+        statements: Vec<ScriptStatement>,
+        parameters: Vec<RecordBatch>,
+        cancellation: &Cancellation,
+    ) -> Result<Outcome> {
+        let parameters = prepare_parameters(parameters)?;
+        let is_keyed = context.idempotency_key.is_some() && context.transaction_id.is_none();
+        let values_hash = is_keyed.then(|| hash_parameters(&parameters)).transpose()?;
+        let parameter_row_count: usize = parameters.iter().map(RecordBatch::num_rows).sum();
+        let key_request = format!("execute {parameter_row_count} {sql}");
+        let mut blocks = create_blocks(&self.get_grant(context), statements, parameters)?;
+        let session = &context.session;
+        if let Some(id) = context.transaction_id {
+            if blocks.iter().any(|block| block.is_explicit) {
+                return Err(SequencerError::Invalid(
+                    "BEGIN needs autocommit on: with autocommit off, use the driver's commit and rollback".to_owned(),
+                ));
+            }
+            return self
+                .explicit
+                .run_in_transaction(id, session, blocks.remove(0).operations, cancellation)
+                .await;
+        }
+        blocks.retain(|block| !block.operations.is_empty());
+        let key = context.idempotency_key.as_deref();
+        if key.is_some() && blocks.len() > 1 {
+            return Err(SequencerError::Invalid(format!(
+                "the script has {} transactions, but an idempotency key covers only one",
+                blocks.len()
+            )));
+        }
+        let mut total = Outcome::default();
+        for Block {
+            operations,
+            ends_with_rollback,
+            ..
+        } in blocks
+        {
+            if ends_with_rollback {
+                let id = self.explicit.begin_transaction()?;
+                let result = self
+                    .explicit
+                    .run_in_transaction(id, session, operations, cancellation)
+                    .await;
+                self.explicit.rollback_transaction(id).await;
+                total.rows = result?.rows;
+                continue;
+            }
+            let claim = match cancellation
+                .run(self.log.keys.claim(key, &key_request, values_hash))
+                .await?
+            {
+                Ok(KeyCheck::Duplicate(outcome)) => return Ok(outcome),
+                Ok(KeyCheck::New(claim)) => Ok(claim),
+                Err(error) => Err(error),
+            };
+            let request = WriteRequest {
+                operations,
+                claim,
+                cancellation: cancellation.clone(),
+            };
+            total.append(self.writer.commit_in_engine(session, request).await?);
+        }
+        Ok(total)
+    }
+}
+
+fn create_table_reference(target: &IngestTarget) -> Result<TableReference> {
+    let mut table = TableReference {
+        catalog: target.catalog.clone().filter(|name| !name.is_empty()),
+        schema: target.schema.clone().filter(|name| !name.is_empty()),
+        name: target.table.clone(),
+    };
+    if target.is_temporary {
+        if let Some(catalog) = table
+            .catalog
+            .filter(|name| !name.eq_ignore_ascii_case("temp"))
+        {
+            return Err(SequencerError::Invalid(format!(
+                "a temporary table cannot be in catalog {catalog:?}: leave the catalog unset"
+            )));
+        }
+        table.catalog = Some("temp".to_owned());
+        table.schema.get_or_insert_with(|| "main".to_owned());
+    }
+    Ok(table)
+}

@@ -1,0 +1,202 @@
+//! What every part of one sequencer runs on: the term's dependencies, its tasks and its failure.
+
+use std::collections::BTreeMap;
+use std::ops::Deref;
+use std::sync::Arc;
+use std::time::Duration;
+
+use pagelayer_core::Environment;
+use pagelayer_core::disk::Disk;
+use pagelayer_rpc::protocol::gateway::HaltCause;
+use parking_lot::Mutex;
+use tokio::time::Instant;
+use tokio_util::task::TaskTracker;
+
+use super::activity;
+use super::cancellation::Cancellation;
+use super::connections::ConnectionPool;
+use super::error::{Result, SequencerError};
+use super::options::Options;
+use super::rows::{RowGroupWriter, SpoolSpace};
+use crate::engine::{Engine, QueryRunner};
+use crate::store::Store;
+
+const DISK_FULL_MESSAGE: &str =
+    "the storage nodes' disks are full: free space or add a node, then retry";
+const DISK_FULL_CHECK_INTERVAL: Duration = Duration::from_secs(3);
+
+pub struct SequencerContext {
+    pub environment: Environment,
+    pub store: Arc<dyn Store>,
+    /// Open on the store's database file.
+    pub engine: Arc<dyn Engine>,
+    pub query_runner: Option<Arc<dyn QueryRunner>>,
+    /// A local directory for loads and results that do not fit in memory.
+    pub spool_disk: Arc<dyn Disk>,
+    pub seal_interval: Duration,
+    pub publication_delay: Duration,
+    pub options: Options,
+    /// An earlier term has failed to apply the recovered appends.
+    pub has_rejected_appends: bool,
+}
+
+/// A failure of work that the next term must repeat.
+#[derive(Clone, Debug)]
+pub struct Rejection {
+    pub cause: HaltCause,
+    pub error: String,
+}
+
+pub struct Runtime {
+    context: SequencerContext,
+    pub connections: ConnectionPool,
+    pub spool_space: Arc<SpoolSpace>,
+    pub row_group_writer: RowGroupWriter,
+    /// Set when the sequencer fails or stops. It ends every task.
+    pub failure: Cancellation,
+    /// Set, also by a failure, when nothing more may commit.
+    pub refusal: Cancellation,
+    tasks: TaskTracker,
+    rejection: std::sync::OnceLock<Rejection>,
+    /// The start times of the engine calls that every writer or seal depends on, oldest first.
+    engine_steps: Mutex<BTreeMap<u64, Instant>>,
+}
+
+impl Deref for Runtime {
+    type Target = SequencerContext;
+
+    fn deref(&self) -> &SequencerContext {
+        &self.context
+    }
+}
+
+impl Runtime {
+    pub fn new(context: SequencerContext) -> Arc<Self> {
+        Arc::new(Self {
+            connections: ConnectionPool::new(context.engine.clone()),
+            spool_space: SpoolSpace::new(context.environment.clone(), context.spool_disk.clone()),
+            context,
+            row_group_writer: Default::default(),
+            failure: Default::default(),
+            refusal: Default::default(),
+            tasks: Default::default(),
+            rejection: Default::default(),
+            engine_steps: Default::default(),
+        })
+    }
+
+    pub async fn crash_point(&self, name: &'static str) {
+        self.environment.crash_point(name).await;
+    }
+
+    /// Returns once no task is left.
+    pub async fn stop(&self) {
+        self.fail("the gateway is no longer active".to_owned());
+        self.tasks.close();
+        self.tasks.wait().await;
+    }
+
+    /// Only the first failure is a cause; later ones follow from it.
+    pub fn record_rejection(&self, cause: HaltCause, error: String) {
+        if self.failure.check().is_ok() {
+            self.rejection.get_or_init(|| Rejection { cause, error });
+        }
+    }
+
+    pub fn get_rejection(&self) -> Option<Rejection> {
+        self.rejection.get().cloned()
+    }
+
+    /// Ends the sequencer, and returns the error for the calls in progress.
+    pub fn fail(&self, reason: String) -> SequencerError {
+        let error = SequencerError::OutcomeUnknown(reason);
+        self.refusal.cancel(error.clone());
+        self.failure.cancel(error)
+    }
+
+    /// Fails unless a new write may start.
+    pub fn check_writable(&self) -> Result<()> {
+        self.refusal.check()?;
+        if self.store.get_load().is_disk_full {
+            return Err(SequencerError::ResourceExhausted(
+                DISK_FULL_MESSAGE.to_owned(),
+            ));
+        }
+        Ok(())
+    }
+
+    /// Returns the error for a call that was admitted before the disks were known to be full. Its
+    /// write stays queued, and commits when space returns.
+    pub async fn wait_for_full_disks(&self) -> SequencerError {
+        loop {
+            tokio::time::sleep(DISK_FULL_CHECK_INTERVAL).await;
+            if self.store.get_load().is_disk_full {
+                return SequencerError::OutcomeUnknown(DISK_FULL_MESSAGE.to_owned());
+            }
+        }
+    }
+
+    /// Starts `future` in a task that only a failure cancels, and returns a future of its result.
+    pub fn run_task<T, F>(&self, future: F) -> impl Future<Output = Result<T>> + use<T, F>
+    where
+        T: Send + 'static,
+        F: Future<Output = Result<T>> + Send + 'static,
+    {
+        let failure = self.failure.clone();
+        let task = self.tasks.spawn(async move { failure.run(future).await? });
+        async move {
+            let create_error =
+                |error| SequencerError::OutcomeUnknown(format!("a task ended: {error}"));
+            task.await.map_err(create_error)?
+        }
+    }
+
+    /// Runs a client's request in a task, so that dropping the call cancels it only at safe points.
+    pub async fn run_request<T, F>(
+        &self,
+        create_future: impl FnOnce(Cancellation) -> F,
+    ) -> Result<T>
+    where
+        T: Send + 'static,
+        F: Future<Output = Result<T>> + Send + 'static,
+    {
+        let cancellation = Cancellation::default();
+        let _guard = cancellation.cancel_on_drop();
+        let request = Box::pin(create_future(cancellation.clone()));
+        let request = async move {
+            let source = activity::get_cancellation();
+            cancellation.run_linked(&source, request).await
+        };
+        let statement = activity::get_current_statement();
+        self.run_task(activity::run_as(statement, request)).await
+    }
+
+    pub fn start_engine_step(&self) -> EngineStep<'_> {
+        let mut steps = self.engine_steps.lock();
+        let number = steps.last_key_value().map_or(0, |(number, _)| number + 1);
+        steps.insert(number, Instant::now());
+        EngineStep {
+            runtime: self,
+            number,
+        }
+    }
+
+    pub fn get_stall_duration(&self) -> Duration {
+        let steps = self.engine_steps.lock();
+        steps
+            .values()
+            .next()
+            .map_or(Duration::ZERO, Instant::elapsed)
+    }
+}
+
+pub struct EngineStep<'a> {
+    runtime: &'a Runtime,
+    number: u64,
+}
+
+impl Drop for EngineStep<'_> {
+    fn drop(&mut self) {
+        self.runtime.engine_steps.lock().remove(&self.number);
+    }
+}

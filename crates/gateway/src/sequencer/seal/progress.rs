@@ -1,0 +1,115 @@
+//! Lets requests start a seal and wait for a snapshot.
+
+use std::sync::Arc;
+
+use pagelayer_core::{CommitSequence, SnapshotRecord};
+use tokio::sync::watch;
+
+use crate::sequencer::commit::CommitLog;
+use crate::sequencer::error::{Result, SequencerError};
+use crate::sequencer::runtime::Runtime;
+
+#[derive(Clone, Copy, Default)]
+struct SealProgress {
+    /// The highest request number that a finished seal has served.
+    served_request_number: u64,
+    snapshot: Option<SnapshotRecord>,
+    is_suspended: bool,
+}
+
+pub struct Seals {
+    runtime: Arc<Runtime>,
+    log: Arc<CommitLog>,
+    request_number: watch::Sender<u64>,
+    progress: watch::Sender<SealProgress>,
+}
+
+impl Seals {
+    pub fn new(runtime: &Arc<Runtime>, log: &Arc<CommitLog>) -> Arc<Self> {
+        Arc::new(Self {
+            runtime: runtime.clone(),
+            log: log.clone(),
+            request_number: Default::default(),
+            progress: Default::default(),
+        })
+    }
+
+    pub fn is_suspended(&self) -> bool {
+        self.progress.borrow().is_suspended
+    }
+
+    pub(super) fn subscribe_to_requests(&self) -> watch::Receiver<u64> {
+        self.request_number.subscribe()
+    }
+
+    pub(super) fn record_seal(&self, served_request_number: u64, is_suspended: bool) {
+        metrics::gauge!("pagelayer_gateway_seals_suspended").set(f64::from(is_suspended));
+        self.progress.send_replace(SealProgress {
+            served_request_number,
+            snapshot: self.runtime.store.get_newest_snapshot(),
+            is_suspended,
+        });
+    }
+
+    /// Returns a published snapshot that holds every write acknowledged before the call.
+    pub async fn request_seal(&self) -> Result<SnapshotRecord> {
+        let mut request_number = 0;
+        self.request_number.send_modify(|number| {
+            *number += 1;
+            request_number = *number;
+        });
+        let progress = self
+            .wait_for_seal(|progress| progress.served_request_number >= request_number)
+            .await;
+        match progress.snapshot {
+            Some(snapshot) if !progress.is_suspended => {
+                // An idle seal commits nothing, so a replaced gateway would not notice.
+                self.runtime.store.confirm_epoch().await?;
+                self.runtime.store.wait_until_published(snapshot.id).await?;
+                Ok(snapshot)
+            }
+            _ => Err(SequencerError::ResourceExhausted(format!(
+                "seals are suspended: an open transaction blocks the checkpoint, and the WAL exceeds --wal-limit ({})",
+                self.runtime.options.wal_limit
+            ))),
+        }
+    }
+
+    pub async fn wait_for_snapshot(
+        &self,
+        commit_sequence: CommitSequence,
+    ) -> Result<SnapshotRecord> {
+        let is_sufficient = |snapshot: &SnapshotRecord| snapshot.commit_sequence >= commit_sequence;
+        let snapshot = match self
+            .runtime
+            .store
+            .get_newest_snapshot()
+            .filter(is_sufficient)
+        {
+            Some(snapshot) => snapshot,
+            None if commit_sequence > self.log.get_last_position() => {
+                self.runtime.store.confirm_epoch().await?;
+                return Err(SequencerError::Invalid(format!(
+                    "commit sequence {commit_sequence} is above the end of the log, {}",
+                    self.log.get_last_position()
+                )));
+            }
+            None => {
+                let progress = self.wait_for_seal(|progress| {
+                    progress.snapshot.as_ref().is_some_and(is_sufficient)
+                });
+                progress.await.snapshot.expect("the predicate checked it")
+            }
+        };
+        self.runtime.store.wait_until_published(snapshot.id).await?;
+        Ok(snapshot)
+    }
+
+    async fn wait_for_seal(&self, predicate: impl FnMut(&SealProgress) -> bool) -> SealProgress {
+        let mut receiver = self.progress.subscribe();
+        *receiver
+            .wait_for(predicate)
+            .await
+            .expect("self holds the sender")
+    }
+}

@@ -1,0 +1,38 @@
+//! The operations of one atomic write, with its idempotency key.
+
+use super::engine_transaction::Transaction;
+use super::operation::Operation;
+use crate::sequencer::api::Outcome;
+use crate::sequencer::cancellation::Cancellation;
+use crate::sequencer::commit::{KeyClaim, KeyRecord};
+use crate::sequencer::error::Result;
+use crate::sequencer::session::ConnectionLease;
+
+/// Operations that commit together or not at all.
+pub struct WriteRequest {
+    pub operations: Vec<Operation>,
+    /// The claim on the request's key, or why it must not write.
+    pub claim: Result<Option<KeyClaim>>,
+    pub cancellation: Cancellation,
+}
+
+impl WriteRequest {
+    pub fn create_key_record(&self, outcome: &Outcome) -> Option<KeyRecord> {
+        let claim = self.claim.as_ref().ok()?.as_ref()?;
+        Some(claim.create_record(outcome.row_count.unwrap_or(0)))
+    }
+
+    pub async fn commit(
+        &self,
+        transaction: Transaction,
+        lease: &mut ConnectionLease,
+
+        mut outcome: Outcome,
+    ) -> Result<Outcome> {
+        let keys = Vec::from_iter(self.create_key_record(&outcome));
+        outcome.commit_sequence = transaction
+            .commit(&mut **lease, keys, &self.cancellation)
+            .await?;
+        Ok(outcome)
+    }
+}
