@@ -199,3 +199,43 @@ def test_import_and_status_name_the_command(cluster, tmp_path):
     assert cluster.get_status()["partitioning_hints"] == []
     snapshot_id = cluster.seal()
     assert cluster.query("""SELECT count(*) FROM s."it's large" """, snapshot_id) == [(5 * 10**8,)]
+
+
+@pytest.mark.parametrize("qualifier", ["", "ops."])
+def test_alter_finds_the_same_types_as_on_a_plain_table(cluster, qualifier):
+    cluster.execute(
+        "CREATE SCHEMA ops; CREATE TYPE code AS BIGINT; CREATE TYPE ops.code AS VARCHAR",
+        "CREATE TABLE ops.plain AS SELECT 1 AS id; CREATE TABLE ops.split AS FROM ops.plain",
+        "ALTER TABLE ops.split SET (partition_max_rows = 1)",
+    )
+    expected, actual = (
+        cluster.execute(
+            "USE ops",
+            f"ALTER TABLE {qualifier}{name} ALTER id TYPE code",
+            f"ALTER TABLE {qualifier}{name} ADD COLUMN added code",
+            f"SELECT typeof(id), typeof(added) FROM {name}",
+        )
+        for name in ("plain", "split")
+    )
+    assert actual == expected
+
+
+@pytest.mark.parametrize("column_type", ["level", "STRUCT(a INT, b level[])"])
+def test_type_of_a_partitioned_table_cannot_be_dropped(cluster, column_type):
+    cluster.execute(
+        "CREATE TYPE level AS ENUM ('low'); CREATE SEQUENCE ids",
+        f"CREATE TABLE alarms (id INT DEFAULT nextval('ids'), value {column_type})",
+        "INSERT INTO alarms (value) VALUES (NULL)",
+    )
+    for sql in [
+        "ALTER TABLE alarms SET (partition_max_rows = 9)",
+        "ALTER TABLE alarms RESET (partition_max_rows)",
+        "ALTER TABLE alarms SET (partition_max_rows = 1)",
+        "INSERT INTO alarms (value) VALUES (NULL)",
+        "DELETE FROM alarms WHERE id = 1",
+    ]:
+        cluster.execute(sql)
+        cluster.seal()
+        with pytest.raises(flight_sql.Error, match="depend"):
+            cluster.execute("DROP TYPE level")
+    assert cluster.query("SELECT id FROM alarms") == [(2,)]

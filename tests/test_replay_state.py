@@ -1,5 +1,7 @@
 """I13 for commits whose replay could depend on state that only the old engine had."""
 
+import pytest
+
 
 def fail_over(cluster):
     name = cluster.get_active_gateway()
@@ -50,3 +52,56 @@ def test_replaced_sequence_repeats_no_value_of_a_rolled_back_transaction(cluster
             connection.rollback()
     fail_over(cluster)
     assert cluster.execute("SELECT nextval('numbers') > 1") == [(True,)]
+
+
+def test_sequence_repeats_no_value_after_a_setval_backwards(cluster):
+    cluster.execute("CREATE SEQUENCE numbers")
+    for _ in range(2):
+        cluster.execute("SELECT setval('numbers', 1, false)")
+        with cluster.connect_writer(autocommit=False) as connection, connection.cursor() as cursor:
+            cursor.execute("SELECT nextval('numbers')")
+            assert cursor.fetchall() == [(1,)]
+            connection.rollback()
+    fail_over(cluster)
+    assert cluster.execute("SELECT nextval('numbers')") == [(2,)]
+
+
+@pytest.mark.parametrize("is_snapshot", [False, True])
+def test_dropped_column_of_a_view_stays_dropped(cluster, is_snapshot):
+    cluster.execute(
+        "CREATE TABLE events (id INT, kind INT); CREATE VIEW all_events AS FROM events",
+        "CREATE TABLE absent (id INT); CREATE VIEW invalid AS FROM absent; DROP TABLE absent",
+        "COMMENT ON COLUMN all_events.kind IS 'old'",
+    )
+    cluster.seal()
+    query = "SELECT column_name, comment FROM duckdb_columns() WHERE table_name = 'all_events'"
+    expected = cluster.execute("ALTER TABLE events DROP COLUMN kind", "FROM all_events", query)
+    assert expected == [("id", None)]
+    fail_over(cluster)
+    if is_snapshot:
+        cluster.seal()
+    assert (cluster.query if is_snapshot else cluster.execute)(query) == expected
+
+
+@pytest.mark.parametrize("storage_version", ["v2.0.0", "v1.5.0", "v1.2.0"])
+def test_updates_keep_the_sign_of_a_zero(start_cluster, storage_version):
+    cluster = start_cluster(f"--gateway-arg=--storage-version={storage_version}")
+    cluster.execute(
+        "CREATE TYPE mass AS DOUBLE",
+        "CREATE MACRO choose_value(id, seed) AS"
+        " ['0.0', '-0.0', '1', NULL][(hash(id * 1000 + seed) % 4 + 1)::INT]::FLOAT",
+        "CREATE TABLE numbers (id INT PRIMARY KEY, a DOUBLE, b STRUCT(x FLOAT), c mass)",
+        "INSERT INTO numbers SELECT range, choose_value(range, 0) AS x, {'x': x}, x"
+        " FROM range(5000)",
+    )
+    cluster.seal()
+    query = "SELECT numbers::VARCHAR FROM numbers ORDER BY id"
+    for seed in (1, 2):
+        value = f"choose_value(id, {seed})"
+        expected = cluster.execute(
+            "UPDATE numbers SET a = 5, b = {'x': 5}, c = 5 WHERE id % 3 > 0;"
+            f"UPDATE numbers SET a = {value}, b = {{'x': {value}}}, c = {value} WHERE id % 7 > 0",
+            query,
+        )
+        fail_over(cluster)
+        assert len(set(cluster.execute(query)) ^ set(expected)) == 0

@@ -225,6 +225,8 @@ pub struct StatementAnalysis {
     pub needs_checkpoint: bool,
     pub uses_temporary_objects: bool,
     pub uses_sequences: bool,
+    /// It may call `setval`, which can move a counter back.
+    pub sets_sequences: bool,
     /// Its result depends on the connection's variables, search path or time zone, or changes them.
     pub uses_connection_state: bool,
     /// It returns rows, and not only a count: a query, or RETURNING.
@@ -386,6 +388,7 @@ impl StatementAnalysis {
             needs_checkpoint: false,
             uses_temporary_objects: false,
             uses_sequences: false,
+            sets_sequences: false,
             uses_connection_state: kind == StatementKind::Session,
             returns_rows: false,
             source_query: None,

@@ -10,7 +10,8 @@ use parking_lot::Mutex;
 
 use pagelayer_engine_protocol::messages::InstanceSettings;
 use pagelayer_engine_protocol::types::{
-    CATALOG_NAME_SEPARATOR, EngineResult, PROTECTED_SCHEMA, quote_identifier, quote_string,
+    CATALOG_NAME_SEPARATOR, EngineError, EngineResult, PROTECTED_SCHEMA, quote_identifier,
+    quote_string,
 };
 
 use crate::checkpoint_threads::{CheckpointThreads, THREADS_SETTING};
@@ -105,6 +106,7 @@ impl Database {
     }
 
     pub fn run_checkpoint(&self, connection: &Connection) -> EngineResult<()> {
+        self.guard.bind_views_once(&self.instance)?;
         let checkpoint = || self.vacuum.run_checkpoint(&self.instance, connection);
         self.checkpoint_threads
             .run_checkpoint(connection, checkpoint)
@@ -125,6 +127,10 @@ fn open_file(
     let mut attach_options = Vec::new();
     if is_read_only {
         attach_options.push(("read_only", "true"));
+    } else if let Err(error) = crate::zero_updates::prepare_replay(database_file) {
+        return Err(EngineError::fatal(format!(
+            "IO Error: cannot prepare the WAL: {error}"
+        )));
     }
     // On an existing file this option would upgrade the format.
     if let Some(version) = storage_version.filter(|_| !database_file.exists()) {

@@ -23,6 +23,7 @@ mod statement_cache;
 mod tables;
 mod vacuum;
 mod wal_buffer;
+mod zero_updates;
 
 use pagelayer_duckdb::{self as duckdb, cast};
 use pagelayer_engine_protocol::messages::{HOST_FAILURE_EXIT_STATUS, PROTOCOL_VERSION};

@@ -134,9 +134,21 @@ pub fn updates_replay_exactly(connection: &Connection, node: &Value) -> EngineRe
     Ok(!(updates_nullable_string && extends_row_groups(connection, &get_path(table), has_keys)?))
 }
 
+/// For a statement without a plan, which may update any column of the table at `path`.
+pub fn all_updates_replay_exactly(connection: &Connection, path: &[&str]) -> EngineResult<bool> {
+    let sql = "SELECT 1 FROM system.main.duckdb_columns() WHERE database_name = $1
+        AND system.main.lower(schema_name) = system.main.lower($2)
+        AND system.main.lower(table_name) = system.main.lower($3)
+        AND system.main.contains(data_type, 'INTERVAL')";
+    Ok(
+        connection.query_text(sql, path)?.is_empty()
+            && !extends_row_groups(connection, path, true)?,
+    )
+}
+
 /// Whether a replay adds rows to a checkpointed row group of the table at `path`. It then loses an
 /// update from NULL to a string in the vector that has both kinds of rows (journal/wal-replay.md).
-pub fn extends_row_groups(
+fn extends_row_groups(
     connection: &Connection,
     path: &[&str],
     has_keys: bool,

@@ -322,6 +322,10 @@ impl Session {
             Some(approved) => approved,
             None => (self.database.guard).approve(&self.connection, sql, self.is_in_transaction)?,
         };
+        let analysis = &approved.analysis;
+        if analysis.reads_unknown_tables || analysis.kind == StatementKind::Definition {
+            (self.database.guard).bind_views_once(&self.database.instance)?;
+        }
         approved.analysis.uses_connection_state |= self.has_changed_settings;
         approved.analysis.uses_temporary_objects |= self.has_temporary_definitions;
         let statement = Rc::new(CachedStatement {

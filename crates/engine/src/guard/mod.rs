@@ -18,6 +18,7 @@ mod plan;
 mod references;
 mod syntax;
 mod unplanned;
+mod views;
 
 use std::sync::RwLock;
 
@@ -38,6 +39,7 @@ pub struct Guard {
     scanner: Scanner,
     /// Loaded by the first statement, so that a failover does not wait for it.
     definitions: RwLock<Option<Definitions>>,
+    has_bound_views: parking_lot::Mutex<bool>,
 }
 
 pub struct ApprovedStatement {
@@ -94,6 +96,7 @@ impl Guard {
         Ok(Self {
             scanner: Scanner::new(connection)?,
             definitions: RwLock::default(),
+            has_bound_views: false.into(),
         })
     }
 
@@ -237,6 +240,7 @@ impl Guard {
                     || analysis.writes_unknown_tables,
                 uses_temporary_objects: analysis.uses_temporary_objects,
                 uses_sequences: explained.names_sequence_function,
+                sets_sequences: analysis.sets_sequences,
                 writes_database: explained.names_sequence_function,
                 returns_rows: true,
                 ..StatementAnalysis::new(StatementKind::Query)
@@ -282,6 +286,7 @@ impl Guard {
         )?;
         let analysis = &mut inspector.analysis;
         analysis.uses_sequences |= reached.calls_any(SEQUENCE_FUNCTIONS);
+        analysis.sets_sequences = reached.calls_any(&["setval"]);
         analysis.reads_unknown_tables |= reached.has(&Reference::ComputedTable);
         // The seed stays on the connection. On a pooled one, other clients' uuid() values would repeat.
         if reached.calls_any(&["setseed"]) {

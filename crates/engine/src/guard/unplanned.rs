@@ -75,10 +75,9 @@ impl Inspector<'_> {
                 name,
             } in &self.analysis.written_tables
             {
-                self.analysis.needs_checkpoint |= crate::replay::extends_row_groups(
+                self.analysis.needs_checkpoint |= !crate::replay::all_updates_replay_exactly(
                     self.connection,
                     &[catalog, schema, name],
-                    true,
                 )?;
             }
         }

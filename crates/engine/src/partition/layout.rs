@@ -36,14 +36,18 @@ pub fn convert_table(
         (definition.has_indexes, "has an index"),
         (definition.has_triggers, "has a trigger"),
     ];
-    let obstacle = match obstacles.iter().find(|(applies, _)| *applies) {
-        Some((_, reason)) => Some(*reason),
-        None => owns_sequence(connection, path, &definition)?.then_some("owns a sequence"),
-    };
-    if let Some(reason) = obstacle {
-        return Err(EngineError::invalid(format!(
+    let refuse = |reason: &str| {
+        Err(EngineError::invalid(format!(
             "table {name} cannot be partitioned: it {reason}"
-        )));
+        )))
+    };
+    if let Some((_, reason)) = obstacles.iter().find(|(applies, _)| *applies) {
+        return refuse(reason);
+    }
+    let type_names = list_type_names(connection, path)?;
+    let columns = read_copy_columns(connection, path)?;
+    if owns_sequence(connection, path, &definition)? {
+        return refuse("owns a sequence");
     }
     let mut table = PartitionedTable {
         catalog,
@@ -67,6 +71,14 @@ pub fn convert_table(
         table.get_view_sql(),
         quote_identifier(&table.get_partition_name(1))
     ))?;
+    // An empty partition keeps the dependencies on types that `owns_sequence` has removed.
+    if list_type_names(connection, &table.get_newest_path())? != type_names {
+        connection.run(&format!(
+            "CREATE TABLE {} {columns}",
+            table.get_partition_sql(2)
+        ))?;
+        add_next_partition(connection, &mut table)?;
+    }
     Ok(table)
 }
 
@@ -104,11 +116,23 @@ fn owns_sequence(
 
 /// Copies the rows of the other partitions into the oldest, which becomes the plain table.
 pub fn revert_table(connection: &Connection, table: &PartitionedTable) -> EngineResult<()> {
-    let oldest = table.get_partition_sql(table.numbers[0]);
+    let mut oldest = table.get_partition_sql(table.numbers[0]);
+    let mut copied_numbers = &table.numbers[1..];
+    let newest_path = table.get_newest_path();
+    let mut oldest_path = newest_path.clone();
+    oldest_path[2] = table.get_partition_name(table.numbers[0]);
+    // The plain table must keep the dependencies on types, so it then copies the oldest too.
+    if !list_type_names(connection, &newest_path)?
+        .is_subset(&list_type_names(connection, &oldest_path)?)
+    {
+        (oldest, copied_numbers) = (table.get_partition_sql("replacement"), &table.numbers);
+        create_empty_copy(connection, table, &oldest)?;
+        copy_comments(connection, &newest_path, "TABLE", &oldest)?;
+    }
     let columns = get_column_list(connection, table)?;
     table.delete_row(connection)?;
     connection.run(&format!("DROP VIEW {}", table.get_view_sql()))?;
-    for number in &table.numbers[1..] {
+    for number in copied_numbers {
         let partition = table.get_partition_sql(number);
         connection.run(&format!("INSERT INTO {oldest} ({columns}) SELECT {columns} FROM {partition}; DROP TABLE {partition}"))?;
     }
@@ -141,13 +165,31 @@ pub fn create_empty_copy(
     table: &PartitionedTable,
     name_sql: &str,
 ) -> EngineResult<()> {
-    let path = table.get_newest_path();
-    let columns = read_column_definitions(connection, &path)?;
-    let columns = restore_type_names(connection, &path, columns)?;
-    let columns = qualify_json_type(connection, &columns)?;
+    let columns = read_copy_columns(connection, &table.get_newest_path())?;
     connection
         .run(&format!("CREATE TABLE {name_sql} {columns}"))
         .map(drop)
+}
+
+fn read_copy_columns(connection: &Connection, path: &[String]) -> EngineResult<String> {
+    let columns = read_column_definitions(connection, path)?;
+    qualify_json_type(connection, &restore_type_names(connection, path, columns)?)
+}
+
+/// The quoted names of the user's types on which the table at `path` depends.
+fn list_type_names(connection: &Connection, path: &[String]) -> EngineResult<BTreeSet<String>> {
+    let sql = format!(
+        "SELECT database_name, type_schema, type_name FROM system.main.duckdb_tables()
+         JOIN system.main.duckdb_dependencies() ON refobjid = table_oid
+         JOIN (SELECT type_oid, schema_name AS type_schema, type_name FROM system.main.duckdb_types()) ON objid = type_oid
+         {CATALOG_FILTER}"
+    );
+    let rows = query_catalog(connection, &sql, path)?.into_iter();
+    Ok(rows
+        .map(|row| {
+            Vec::from_iter(row.iter().flatten().map(|part| quote_identifier(part))).join(".")
+        })
+        .collect())
 }
 
 /// JSON is the only built-in type that a user's type can shadow. DuckDB quotes a column of that name.
@@ -163,27 +205,29 @@ fn qualify_json_type(connection: &Connection, columns: &str) -> EngineResult<Str
 }
 
 /// DuckDB prints a user's type as its definition. Names each one again in a column that has this
-/// definition, or a list of it, so that the copy also depends on the type and DROP TYPE fails.
+/// definition, also nested, so that the copy also depends on the type and DROP TYPE fails.
 fn restore_type_names(
     connection: &Connection,
     path: &[String],
     mut columns: String,
 ) -> EngineResult<String> {
-    let sql = format!(
-        "SELECT type_schema, type_name FROM system.main.duckdb_tables()
-         JOIN system.main.duckdb_dependencies() ON refobjid = table_oid
-         JOIN (SELECT type_oid, schema_name AS type_schema, type_name FROM system.main.duckdb_types()) ON objid = type_oid
-         {CATALOG_FILTER}"
-    );
-    for row in query_catalog(connection, &sql, path)? {
-        let parts = std::iter::once(&path[0]).chain(row.iter().flatten());
-        let name = Vec::from_iter(parts.map(|part| quote_identifier(part))).join(".");
+    for name in list_type_names(connection, path)? {
         let sql = format!("SELECT system.main.typeof(NULL::{name})");
         let definition = connection.query_strings::<1>(&sql, &[])?.concat().concat();
         let cursor = TokenCursor::new(connection, &columns)?;
         let mut type_starts = (cursor.iterate_level(1))
             .filter(|&index| cursor.is_any_at(index - 1, &["(", ","]))
-            .filter_map(|name_index| Some(cursor.get(name_index + 1)?.range.start));
+            .flat_map(|name_index| {
+                // A nested type has its members' types in parentheses.
+                let is_nested = cursor.is_at(name_index + 2, &["("])
+                    && cursor.is_any_at(name_index + 1, &["struct", "map", "union"]);
+                name_index + 1..if is_nested {
+                    cursor.skip_group(name_index + 2)
+                } else {
+                    name_index + 2
+                }
+            })
+            .filter_map(|index| Some(cursor.get(index)?.range.start));
         let start = type_starts.find(|&start| {
             let rest = columns[start..].strip_prefix(&definition);
             [",", ")", "[", " NOT NULL", " DEFAULT"]

@@ -4,7 +4,7 @@ use pagelayer_engine_protocol::types::*;
 
 use super::clauses::{Modification, number_parameters, parse_option, split_at_qualifiers};
 use super::registry::{PartitionedTable, find_partitioned_table, find_table, has_registry};
-use crate::catalog::resolve_new_table;
+use crate::catalog::{create_table_name, resolve_new_table};
 use crate::duckdb::Connection;
 use crate::sql::{Target, TokenCursor, is_string, unquote};
 
@@ -21,6 +21,8 @@ pub enum PartitionStatement {
 pub struct Rewrite {
     pub table: PartitionedTable,
     pub action: Action,
+    /// Its qualifiers name each partition.
+    reference: TableReference,
     /// The text before the table's name.
     prefix: String,
     /// The text after the table's name, split where that name qualifies a column.
@@ -63,7 +65,11 @@ impl Rewrite {
         format!(
             "{} {} {suffix}",
             self.prefix,
-            self.table.get_reference(name).to_sql()
+            TableReference {
+                name,
+                ..self.reference.clone()
+            }
+            .to_sql()
         )
     }
 
@@ -176,6 +182,31 @@ pub fn find_statement(
     Ok(Some(PartitionStatement::Rewrite(Box::new(rewrite))))
 }
 
+/// An ALTER keeps the qualifiers of `reference`, because DuckDB searches for its types in the schema
+/// that the statement names. They must then find the partitions of `table`.
+fn check_qualifiers(
+    connection: &Connection,
+    table: &PartitionedTable,
+    reference: &TableReference,
+) -> EngineResult<()> {
+    for number in &table.numbers {
+        let partition = TableReference {
+            name: table.get_partition_name(number),
+            ..reference.clone()
+        };
+        let name = connection
+            .find_table(&partition)?
+            .and_then(|path| create_table_name(&path));
+        if name.is_some_and(|name| !table.has_partition(&name)) {
+            return Err(create_refusal(
+                table,
+                "ALTER must name its schema while the search path has another table's partitions of that name",
+            ));
+        }
+    }
+    Ok(())
+}
+
 fn create_rewrite(
     connection: &Connection,
     cursor: &TokenCursor,
@@ -254,8 +285,16 @@ fn create_rewrite(
             let offset = cursor[name_end].range.start;
             cursor[range.start].range.start - offset..cursor[range.end - 1].range.end - offset
         });
+    let reference = match action {
+        Action::ApplyToEach if cursor[0].is("alter") => {
+            check_qualifiers(connection, &table, &target.reference)?;
+            target.reference
+        }
+        _ => table.get_newest_reference(),
+    };
     Ok(Rewrite {
         table,
+        reference,
         action,
         prefix,
         suffix_parts,

@@ -69,6 +69,7 @@ impl<'a> Statement<'a> {
         };
         StatementAnalysis {
             needs_checkpoint: false,
+            sets_sequences: false,
             kind,
             written_tables: written_tables.into_iter().map(create_name).collect(),
             writes_unknown_tables: false,

@@ -81,6 +81,7 @@ pub struct Footprint {
     /// Its commit is acknowledged only once a checkpoint holds it (I13).
     pub needs_checkpoint: bool,
     pub uses_sequences: bool,
+    pub sets_sequences: bool,
     /// Leaves temporary objects or settings on its connection.
     pub changes_session: bool,
 }
@@ -98,6 +99,7 @@ impl Footprint {
             writes_database: analysis.writes_database,
             needs_checkpoint: analysis.needs_checkpoint && analysis.writes_database,
             uses_sequences: analysis.uses_sequences,
+            sets_sequences: analysis.sets_sequences,
             changes_session: analysis.kind == StatementKind::Session
                 || analysis.defines_temporary_object()
                 || analysis.written_tables.iter().any(TableName::is_temporary),
@@ -156,6 +158,7 @@ impl Footprint {
         self.writes_database |= other.writes_database;
         self.needs_checkpoint |= other.needs_checkpoint;
         self.uses_sequences |= other.uses_sequences;
+        self.sets_sequences |= other.sets_sequences;
         self.changes_session |= other.changes_session;
     }
 }

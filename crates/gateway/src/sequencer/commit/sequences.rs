@@ -4,6 +4,7 @@
 //! and a failover, the sequence would return the same values again.
 
 use std::collections::BTreeSet;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use arrow::array::AsArray;
@@ -22,19 +23,45 @@ type Counter = (String, String);
 pub struct Sequences {
     /// Shared by each statement that may advance a sequence.
     use_lock: RwLock<()>,
-    logged: Mutex<BTreeSet<Counter>>,
+    /// The logged counters, and `finished_setval_count` before they were read. A later `setval` may
+    /// have committed a lower counter, so it invalidates them.
+    logged: Mutex<(BTreeSet<Counter>, u64)>,
+    started_setval_count: AtomicU64,
+    finished_setval_count: AtomicU64,
+}
+
+/// Exists while a statement that may change a counter runs.
+pub struct SequenceUse<'a> {
+    _lock: RwLockReadGuard<'a, ()>,
+    finished_setval_count: Option<&'a AtomicU64>,
+}
+
+impl Drop for SequenceUse<'_> {
+    fn drop(&mut self) {
+        if let Some(count) = self.finished_setval_count {
+            count.fetch_add(1, Ordering::SeqCst);
+        }
+    }
 }
 
 impl Sequences {
     pub async fn new(connection: &mut dyn EngineConnection) -> Result<Self> {
         Ok(Self {
             use_lock: RwLock::default(),
-            logged: Mutex::new(read_counters(connection).await?),
+            logged: Mutex::new((read_counters(connection).await?, 0)),
+            started_setval_count: AtomicU64::new(0),
+            finished_setval_count: AtomicU64::new(0),
         })
     }
 
-    pub async fn start_use(&self) -> RwLockReadGuard<'_, ()> {
-        self.use_lock.read().await
+    pub async fn start_use(&self, sets_sequences: bool) -> SequenceUse<'_> {
+        let _lock = self.use_lock.read().await;
+        self.started_setval_count
+            .fetch_add(sets_sequences.into(), Ordering::SeqCst);
+        SequenceUse {
+            _lock,
+            finished_setval_count: sets_sequences.then_some(&self.finished_setval_count),
+        }
     }
 
     /// Writes each counter that has changed to the WAL. `connection` has no open transaction.
@@ -42,8 +69,12 @@ impl Sequences {
         let mut logged = self.logged.lock().await;
         // `setval` would move a counter back behind a concurrent `nextval`.
         let exclusion = tokio::time::timeout(EXCLUSION_TIMEOUT, self.use_lock.write()).await;
+        let finished_setval_count = self.finished_setval_count.load(Ordering::SeqCst);
         let counters = read_counters(connection).await?;
-        for (name, sql) in counters.difference(&logged) {
+        if self.started_setval_count.load(Ordering::SeqCst) != logged.1 {
+            logged.0.clear();
+        }
+        for (name, sql) in counters.difference(&logged.0) {
             let name = quote_string(name);
             let call = match (&exclusion, parse_counter(sql)) {
                 (Ok(_), Some(counter)) => format!("setval({name}, {counter}, false)"),
@@ -56,7 +87,7 @@ impl Sequences {
                 result => result?,
             }
         }
-        *logged = counters;
+        *logged = (counters, finished_setval_count);
         Ok(())
     }
 }

@@ -1,0 +1,163 @@
+//! Makes a replay keep the sign of a floating-point zero that an update wrote (I13).
+//!
+//! DuckDB skips a value that equals the stored one, as -0.0 equals 0.0, unless its vector already
+//! has an update. That history differs in a replay. So before DuckDB opens the WAL, each update
+//! entry with a zero gets a copy before it, in the same transaction, that has no zeros.
+
+use std::fs::{self, File};
+use std::io::{self, BufReader, BufWriter, Read, Seek, Write};
+use std::ops::Range;
+use std::path::Path;
+
+/// An entry starts with the length and the checksum of its payload.
+const FRAME_BYTES: usize = 16;
+/// Field 100 with the entry type `UPDATE_TUPLE`.
+const UPDATE_PREFIX: [u8; 3] = [100, 0, 28];
+/// Field 100 with the entry type `WAL_VERSION`, and field 101 with the unencrypted version.
+const HEADER_PREFIX: [u8; 6] = [100, 0, 98, 101, 0, 2];
+const MAX_HEADER_BYTES: u64 = 128;
+const OBJECT_END: [u8; 2] = [255, 255];
+const FLOAT_TYPE_ID: usize = 22;
+const DOUBLE_TYPE_ID: usize = 23;
+/// The checksum is the XOR of each 8-byte word times this factor, and of a hash of the remainder.
+const CHECKSUM_FACTOR: u64 = 0xbf58_476d_1ce4_e5b9;
+const BUFFER_BYTES: usize = 1 << 20;
+
+/// Call it before DuckDB opens `database_file` for writing. A second call changes nothing.
+pub fn prepare_replay(database_file: &Path) -> io::Result<()> {
+    let [wal, checkpoint_wal, temporary_path] = ["wal", "wal.checkpoint", "wal.recovery"]
+        .map(|extension| database_file.with_added_extension(extension));
+    for path in [wal, checkpoint_wal] {
+        let mut reader = match File::open(&path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => continue,
+            file => BufReader::with_capacity(BUFFER_BYTES, file?),
+        };
+        let insertions = list_insertions(&mut reader)?;
+        if insertions.is_empty() {
+            continue;
+        }
+        reader.rewind()?;
+        let mut writer = BufWriter::with_capacity(BUFFER_BYTES, File::create(&temporary_path)?);
+        let mut copied_bytes = 0;
+        for (offset, entry) in insertions {
+            io::copy(&mut (&mut reader).take(offset - copied_bytes), &mut writer)?;
+            writer.write_all(&entry)?;
+            copied_bytes = offset;
+        }
+        io::copy(&mut reader, &mut writer)?;
+        writer.into_inner()?.sync_data()?;
+        fs::rename(&temporary_path, &path)?;
+    }
+    Ok(())
+}
+
+/// Each missing copy, with the offset of the entry that it must precede.
+fn list_insertions(reader: &mut BufReader<File>) -> io::Result<Vec<(u64, Vec<u8>)>> {
+    let file_bytes = reader.get_ref().metadata()?.len();
+    let (mut header, mut insertions) = (Vec::new(), Vec::new());
+    reader.take(MAX_HEADER_BYTES).read_to_end(&mut header)?;
+    let Some(header_bytes) = parse_header_length(&header) else {
+        return Ok(insertions);
+    };
+    reader.seek_relative(header_bytes as i64 - header.len() as i64)?;
+    let (mut offset, mut previous_update) = (header_bytes as u64, Vec::new());
+    let mut start = [0; FRAME_BYTES + UPDATE_PREFIX.len()];
+    while file_bytes - offset >= start.len() as u64 {
+        reader.read_exact(&mut start)?;
+        let entry_bytes = read_word(&start, 0).saturating_add(FRAME_BYTES as u64);
+        // DuckDB ignores a torn tail, and reports corruption.
+        if !(start.len() as u64..=file_bytes - offset).contains(&entry_bytes) {
+            break;
+        }
+        if start.ends_with(&UPDATE_PREFIX) {
+            let mut entry = start.to_vec();
+            entry.resize(entry_bytes as usize, 0);
+            reader.read_exact(&mut entry[start.len()..])?;
+            let copy = replace_zeros(&entry).filter(|copy| *copy != previous_update);
+            insertions.extend(copy.map(|copy| (offset, copy)));
+            previous_update = entry;
+        } else {
+            reader.seek_relative(entry_bytes as i64 - start.len() as i64)?;
+            previous_update.clear();
+        }
+        offset += entry_bytes;
+    }
+    Ok(insertions)
+}
+
+/// The update `entry` with the smallest subnormal number for each zero. `None` if it has no zero.
+fn replace_zeros(entry: &[u8]) -> Option<Vec<u8>> {
+    let (range, value_bytes) = find_float_values(entry)?;
+    let mut copy = entry.to_vec();
+    for value in copy.get_mut(range)?.chunks_exact_mut(value_bytes) {
+        let (sign_byte, other_bytes) = value.split_last()?;
+        if sign_byte & 0x7f == 0 && other_bytes.iter().all(|byte| *byte == 0) {
+            value[0] = 1;
+        }
+    }
+    // The row ids follow the values, so the remainder is unchanged. A wrong checksum stays wrong.
+    let mut checksum = read_word(entry, 1);
+    for index in FRAME_BYTES / 8..entry.len() / 8 {
+        checksum ^= read_word(entry, index).wrapping_mul(CHECKSUM_FACTOR)
+            ^ read_word(&copy, index).wrapping_mul(CHECKSUM_FACTOR);
+    }
+    copy[8..FRAME_BYTES].copy_from_slice(&checksum.to_le_bytes());
+    (copy != entry).then_some(copy)
+}
+
+fn read_word(bytes: &[u8], index: usize) -> u64 {
+    u64::from_le_bytes(bytes.as_chunks().0[index])
+}
+
+/// The bytes of the new values of a FLOAT or DOUBLE update, and the size of one value.
+fn find_float_values(entry: &[u8]) -> Option<(Range<usize>, usize)> {
+    let mut fields = Fields(&entry[FRAME_BYTES + UPDATE_PREFIX.len()..]);
+    // The column's path, the chunk's row count, and the first of its two types.
+    fields.skip(&[101, 0])?.skip_numbers()?;
+    fields.skip(&[102, 0, 100, 0])?.read_number()?;
+    let value_bytes = match fields.skip(&[101, 0, 2, 100, 0])?.read_number()? {
+        FLOAT_TYPE_ID => 4,
+        DOUBLE_TYPE_ID => 8,
+        _ => return None,
+    };
+    // The type can have a name. The row ids' type and the values' vector, without NULLs, follow it.
+    let values_prefix = [255, 255, 100, 0, 14, 255, 255, 102, 0, 2, 100, 0, 0, 102, 0];
+    while fields.skip(&values_prefix).is_none() {
+        fields.0 = fields.0.get(1..)?;
+    }
+    let length = fields.read_number()?;
+    let start = entry.len() - fields.0.len();
+    Some((start..start.checked_add(length)?, value_bytes))
+}
+
+fn parse_header_length(bytes: &[u8]) -> Option<usize> {
+    let mut fields = Fields(bytes);
+    fields.skip(&HEADER_PREFIX)?;
+    // The database's identifier and checkpoint iteration, from storage version 1.3 on.
+    if fields.skip(&[102, 0]).is_some() {
+        fields.skip_numbers()?;
+        fields.skip(&[103, 0])?.read_number()?;
+    }
+    Some(bytes.len() - fields.skip(&OBJECT_END)?.0.len())
+}
+
+/// The unread part of an object in DuckDB's binary serialization.
+struct Fields<'a>(&'a [u8]);
+
+impl Fields<'_> {
+    fn skip(&mut self, prefix: &[u8]) -> Option<&mut Self> {
+        self.0 = self.0.strip_prefix(prefix)?;
+        Some(self)
+    }
+
+    /// Decodes LEB128.
+    fn read_number(&mut self) -> Option<usize> {
+        let length = self.0.iter().position(|byte| *byte < 0x80)? + 1;
+        let bytes = self.0.split_off(..length)?.iter();
+        Some(bytes.rfold(0, |number, byte| number << 7 | usize::from(byte & 0x7f)))
+    }
+
+    fn skip_numbers(&mut self) -> Option<()> {
+        (0..self.read_number()?).try_for_each(|_| self.read_number().map(drop))
+    }
+}
