@@ -24,7 +24,7 @@ shared machine. They and about 450 more programs found these:
 | Fault | Cause |
 | --- | --- |
 | An `UPDATE` from NULL to a text is lost by a WAL replay | DuckDB: `ValidityColumnData::UpdateWithBase` misses the NULLs of a DICT_FSST segment when appended rows follow it in the same vector. It needs an explicit index, or a key in a file of storage version 1.5 |
-| An `UPDATE` to -0.0 gives 0.0 after a replay, and one to '30 days' gives '1 month' | DuckDB: `TemplatedGetEffectiveUpdates` skips a value that compares equal to the stored one. Updates of intervals are now checkpointed. The sign of a zero is left open (wal-replay.md), so the generator writes -0.0 only to tables without updates |
+| An `UPDATE` to -0.0 gives 0.0 after a replay, and one to '30 days' gives '1 month' | DuckDB: `TemplatedGetEffectiveUpdates` skips a value that compares equal to the stored one. Updates of intervals are now checkpointed. A recovery keeps the sign of a zero (wal-replay.md). Its updates are compared with what the gateway showed, since DuckDB's own result is undefined |
 | A checkpoint that no process can open | DuckDB: `COMMENT` on a table whose generated column calls a macro, under another search path or with foreign keys |
 | No checkpoint succeeds after a failover | DuckDB: an index calls a macro that only the creating session's search path finds |
 | A sequence disappears, or its table cannot be changed | `OWNED BY` a partitioned table makes the view the owner |
@@ -32,18 +32,18 @@ shared machine. They and about 450 more programs found these:
 | A new partition's `JSON` column has another type | A user type named `json` shadowed the built-in one. 3 of about 1,700 programs |
 | A partitioned table that owns a sequence cannot be dropped | `duckdb_dependencies()` hides the ownership if a default also uses the sequence. 2 of about 1,700 programs |
 | A healthy ADBC connection gets `Aborted`, in about 6% of the programs | The gateway believed the driver's transaction header 1 s after a begin or commit, but the driver can keep an outdated one. The reply now stays valid once a request has relied on it. A connection that is idle for that second can still be refused |
-| Open: after `USE ops`, `ALTER TABLE t ALTER c TYPE level` gives a partitioned table `ops.level`, and a plain one `main.level` | DuckDB finds `ops.level` only if the statement names the table's schema, as the statement for each partition does. Seed 300099 |
+| After `USE ops`, `ALTER TABLE t ALTER c TYPE level` gives a partitioned table `ops.level`, and a plain one `main.level` | DuckDB finds `ops.level` only if the statement names the table's schema, as the statement for each partition did. It now keeps the writer's qualifiers |
 
 So two assumptions were wrong: that row changes always replay exactly, and that a checkpoint is always a safe state.
 
 ## Mistakes of the test
 
-- `ALTER ... TYPE` also converts deleted rows that are not vacuumed yet, so whether it fails depends on the checkpoints. The generator uses only casts that cannot fail.
+- `ALTER ... TYPE` also converts deleted rows that are not vacuumed yet, so whether it fails depends on the checkpoints. Embedded DuckDB alone shows this. The generator uses casts that cannot fail, and one that must.
 - A script that does not parse leaves its transaction usable, in DuckDB too. The test expected a commit after it to have no effect.
 - ADBC cannot use a connection after a failed commit, and cannot encode a slice of a union.
 - DuckDB forgets `OWNED BY` when it reopens a file: before, `DROP TABLE` also drops the sequence, and `DROP SEQUENCE ... CASCADE` the table. That is DuckDB's own behavior, and a failover has the same effect. The test reopened the reference before each crash point, even one that was not reached.
 - With two keys, which of two conflicting new rows `INSERT OR IGNORE` keeps differs between one thread and two, in embedded DuckDB too. Such a table gets upserts of one row.
-- `SET id = id + 187` on a unique index failed only in the reference. The likely cause, which was not confirmed, is that DuckDB checks each chunk by itself, so that the row groups decide whether a new key meets an old one that also changes. The generator now uses offsets that cannot collide, and constants that must.
+- `SET id = id + 187` on a unique index failed only in the reference. The row groups decide whether a new key meets an old one that also changes: in embedded DuckDB, the ids 1 and 188 fail in two row groups and pass in one. The generator now uses offsets that cannot collide, and constants that must.
 
 ## The last run
 

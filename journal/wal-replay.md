@@ -43,8 +43,7 @@ the table has an explicit index, which is unbound then, or a key in a file older
 
 A replay also skips an update whose value *equals* the stored one, and may see another stored value than the
 statement did. `'30 days'` then comes back as `'1 month'`, so an in-place update of an `INTERVAL` column is
-checkpointed too. The same holds for the sign of a floating-point zero. That is left open: DuckDB itself ignores an
-update from 0.0 to -0.0, and a checkpoint for each update of a `DOUBLE` would end fast upserts.
+checkpointed too. The same holds for the sign of a floating-point zero, which has its own section below.
 
 **"A checkpoint that succeeds can be opened."** A `COMMENT` on a table whose generated column calls a macro can
 record a dependency in an order that DuckDB cannot load. So each checkpointed commit is opened in a second
@@ -84,3 +83,35 @@ commented on a column that a view gained later.
 - A comment on a view's column. The replay knows only the columns that the view had when it was last stored.
 - An `ALTER` of a table with a generated column, a check or a default that calls a function. The replay binds these without the session's variables and temporary
   macros. Unlisting only generated columns was a wrong guess: `DROP COLUMN` also failed on a table with a check and a default.
+
+## The sign of a zero
+
+DuckDB skips an equal value only while its vector has no other update. So `SET x = 5; SET x = -0.0` in one transaction stores -0.0 over 0.0, and its replay does not.
+
+| Option | Result |
+| --- | --- |
+| Checkpoint each update of a `DOUBLE` | Rejected on paper: it ends fast upserts |
+| Checkpoint if the column has a -0.0 before or after | Rejected on paper: two scans of the column for each update |
+| Change the WAL while DuckDB writes it | Rejected on paper: DuckDB rolls back to sizes that it has computed |
+| **Before a recovery, insert a copy without zeros before each such entry** | Chosen. The copy creates the vector's update, so the entry is not skipped. A commit pays nothing; a recovery reads the WAL once more, and rewrites it if an update wrote a zero |
+
+A read-only engine cannot rewrite its WAL, so a long query that moves to a second engine can still read the other sign.
+
+## State that no commit logs
+
+- DuckDB refreshes a view's columns whenever a query binds it. After a failover, a dropped column and its comment were listed again. A new engine now binds
+  every view once, before its catalog is first read or checkpointed.
+- The gateway skipped a counter that it had logged before, although a committed `setval` had since moved it back. Each `setval` now invalidates the logged counters.
+
+## What it costs
+
+0.1.0 against the commit with I13 to I15, on 32 quiet cores: three alternated freight runs of 60 s and 1,200 refreshes, without violations. Times in ms.
+
+| | 0.1.0 | With I13 to I15 |
+| --- | --- | --- |
+| Refresh p50 | 76, 185, 93 | 72, 95, 93 |
+| Refresh p99 | 150, 474, 141 | 117, 146, 138 |
+| Refresh p99 over the floor's | 1.00, 1.08, 1.07 | 1.11, 1.08, 1.08 |
+| Acknowledgment p99 | 20.8, 79.6, 22.6 | 17.2, 25.5, 24.8 |
+
+The host was busy during the second pair, whose 25.5 ms misses the limit of 25 ms.

@@ -74,6 +74,16 @@ def change_column_type(chooser):
     return f"ALTER TABLE {table.path} ALTER {name} TYPE {change}"
 
 
+def fail_column_change(chooser):
+    """Fails at a new row, so after it has converted the older partitions."""
+    table, row_id = chooser.choose_table(), chooser.reserve_ids(1)
+    name, _ = chooser.choose(*table.writable_columns)
+    return (
+        f"INSERT INTO {table.path} (id) VALUES ({row_id}); ALTER TABLE {table.path} "
+        f"ALTER {name} TYPE BIGINT USING if(id = {row_id}, 'text', '1')::BIGINT"
+    )
+
+
 def change_volatile_column(chooser):
     table = chooser.choose_table()
     name = chooser.choose(*(name for name, _ in table.columns if name.startswith("volatile_")))
@@ -232,6 +242,7 @@ WEIGHTS = {
     drop_table: 2,
     add_column: 7,
     change_column_type: 7,
+    fail_column_change: 1,
     change_volatile_column: 2,
     alter_column: 7,
     alter_field: 3,

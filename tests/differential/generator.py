@@ -50,6 +50,7 @@ class Generator:
             self.generate_typed_ingests: 1.5,
             self.generate_triggered_ingest: 0.7,
             self.generate_uncommitted_nextval: 0.5,
+            self.generate_zero_updates: 0.4,
             self.generate_partitioning: self.random.choice([0, 1, 5]),
         }
         for weights in (self.weights, self.scenario_weights):
@@ -172,6 +173,16 @@ class Generator:
         if self.random.random() < 0.5:
             yield Step("rollback")
         yield from [Step("kill_engine"), step]
+
+    def generate_zero_updates(self):
+        """DuckDB's own result is undefined, so the column is compared as a volatile one."""
+        path = f"main.{self.chooser.create_name('table_')}"
+        value = "['0.0', '-0.0', '1', NULL][1 + floor(random() * 4)::INT]::DOUBLE"
+        query = f"SELECT range AS id, {value} AS volatile_0 FROM range(40)"
+        yield Step("sql", f"CREATE TABLE {path} AS {query}")
+        yield Step("sql", "; ".join([f"UPDATE {path} SET volatile_0 = {value}"] * 2))
+        yield from [Step("kill_engine", observe=True), Step("seal")]
+        yield Step("sql", f"DROP TABLE {path}")
 
     def generate_typed_ingests(self):
         """One column, so that its type alone selects the path."""
