@@ -1,7 +1,7 @@
 //! Flight SQL and HTTP, sequencer, writable volume, seal and failover.
 
+mod backend;
 pub mod engine;
-mod flight;
 mod frontend;
 pub mod http;
 mod process;
@@ -14,5 +14,5 @@ pub mod term;
 pub mod term_signal;
 pub mod volume;
 
-pub use frontend::{NO_SESSION, SESSION_HEADER};
+pub use pagelayer_frontend::{NO_SESSION, SESSION_HEADER};
 pub use process::{Options, run};

@@ -1,73 +1,30 @@
 //! The client-facing ports. Each request is authenticated, and then handled here if this gateway is
 //! active or forwarded to the one that is.
 
-mod client;
 mod forward;
-mod registry;
-mod session_header;
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::body::{Body, HttpBody};
 use axum::extract::{Request, State};
 use axum::handler::Handler;
-use axum::http::{StatusCode, header};
-use axum::response::{IntoResponse, Response};
-use futures::{StreamExt, stream};
-use http_body_util::{BodyStream, StreamBody};
+use axum::http::StatusCode;
+use axum::response::Response;
 use pagelayer_core::{Epoch, Role};
+use pagelayer_frontend::{Protocol, Sessions, hide_cancellation};
 use pagelayer_rpc::http::serve_http_connection;
 use pagelayer_rpc::listener::Listener;
-use pagelayer_rpc::{Authenticator, Principal, ProcessContext};
+use pagelayer_rpc::{Authenticator, ProcessContext};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::Instant;
-use tower::ServiceExt;
 
-use self::client::Sessions;
-pub use self::client::{Client, ClientSession, ConnectionId};
 use self::forward::{FORWARDED_HEADER, ForwardError, Upstream};
-pub use self::registry::{SessionId, SessionKey};
-use self::session_header::Authorization;
-pub use self::session_header::{NO_SESSION, SESSION_HEADER, SessionHandle};
-use crate::sequencer::{Sequencer, SequencerError};
 use crate::term::GatewayState;
 
 /// How long a request waits for an active gateway, so that a failover only delays it.
 const ACTIVE_GATEWAY_TIMEOUT: Duration = Duration::from_secs(15);
 const RETRY_INTERVAL: Duration = Duration::from_millis(50);
-const SESSION_CLEANUP_INTERVAL: Duration = Duration::from_secs(1);
-
-#[derive(Clone, Copy)]
-enum Protocol {
-    Flight,
-    Http,
-}
-
-impl Protocol {
-    fn convert_error(self, error: SequencerError) -> Response {
-        match self {
-            Self::Flight => tonic::Status::from(error).into_http(),
-            Self::Http => crate::http::HttpError::from(error).into_response(),
-        }
-    }
-
-    fn create_error_response(self, status: StatusCode, message: String) -> Response {
-        let code = match status {
-            StatusCode::UNAUTHORIZED => tonic::Code::Unauthenticated,
-            StatusCode::FORBIDDEN => tonic::Code::PermissionDenied,
-            StatusCode::INTERNAL_SERVER_ERROR => tonic::Code::Internal,
-            _ => tonic::Code::Unavailable,
-        };
-        match self {
-            Self::Flight => tonic::Status::new(code, message).into_http(),
-            Self::Http => {
-                (status, axum::Json(serde_json::json!({ "error": message }))).into_response()
-            }
-        }
-    }
-}
 
 /// The sessions of the latest term.
 #[derive(Default)]
@@ -83,32 +40,22 @@ impl TermSessions {
         }
     }
 
-    /// Drops expired results, and closes the sessions of revoked tokens.
     async fn run_cleanup(&self, authenticator: &Authenticator) {
         loop {
-            tokio::time::sleep(SESSION_CLEANUP_INTERVAL).await;
-            let Some((_, sessions)) = self.0.lock().clone() else {
-                continue;
-            };
-            sessions.retain(|token_name, session| {
-                session.flight.remove_expired_results();
-                let is_revoked = authenticator.is_revoked(token_name);
-                if is_revoked {
-                    session.engine.close();
-                }
-                !is_revoked
-            });
+            tokio::time::sleep(Sessions::CLEANUP_INTERVAL).await;
+            let sessions = self.0.lock().clone();
+            if let Some((_, sessions)) = sessions {
+                sessions.remove_expired(authenticator);
+            }
         }
     }
 }
 
 /// The state of one client connection.
 struct Connection {
-    id: ConnectionId,
-    protocol: Protocol,
+    local: pagelayer_frontend::Connection,
     context: ProcessContext,
     gateway_state: watch::Receiver<GatewayState>,
-    service: axum::Router,
     sessions: Arc<TermSessions>,
     upstream: Upstream,
 }
@@ -129,11 +76,13 @@ pub async fn serve(
         let sessions = sessions.clone();
         listener.serve(move |stream| {
             let connection = Connection {
-                id: ConnectionId::default(),
-                protocol,
+                local: pagelayer_frontend::Connection::new(
+                    protocol,
+                    context.authenticator.clone(),
+                    service.clone(),
+                ),
                 context: context.clone(),
                 gateway_state: gateway_state.clone(),
-                service: service.clone(),
                 sessions: sessions.clone(),
                 upstream: Upstream::default(),
             };
@@ -150,7 +99,7 @@ pub async fn serve(
         serve_port(
             flight_listener,
             Protocol::Flight,
-            crate::flight::create_router(),
+            pagelayer_frontend::flight::create_router(),
             axum::Router::new()
         ),
         serve_port(
@@ -163,26 +112,14 @@ pub async fn serve(
 }
 
 async fn handle_request(State(connection): State<Arc<Connection>>, request: Request) -> Response {
-    let Connection {
-        protocol, context, ..
-    } = &*connection;
-    let authorization = request
-        .headers()
-        .get(header::AUTHORIZATION)
-        .map(|value| Authorization::parse(value).credentials);
-    let mut principal = match pagelayer_rpc::http::authorize(
-        &context.authenticator,
-        authorization.as_deref(),
-        Role::Writer,
-    ) {
-        Ok(principal) => principal,
-        Err((status, message)) => return protocol.create_error_response(status, message),
-    };
-    if let Err(message) =
-        pagelayer_rpc::http::apply_timeout_header(&mut principal, request.headers())
+    let (protocol, context) = (connection.local.protocol, &connection.context);
+    let principal = match connection
+        .local
+        .authorize_request(request.headers(), Role::Writer)
     {
-        return protocol.convert_error(SequencerError::Invalid(message));
-    }
+        Ok(principal) => principal,
+        Err(response) => return *response,
+    };
     let mut request = request.map(hide_cancellation);
     let mut gateway_state = connection.gateway_state.clone();
     let deadline = Instant::now() + ACTIVE_GATEWAY_TIMEOUT;
@@ -190,8 +127,10 @@ async fn handle_request(State(connection): State<Arc<Connection>>, request: Requ
         let state = gateway_state.borrow_and_update().clone();
         let reason = match state {
             GatewayState::Active { sequencer } => {
-                return connection
-                    .serve_until_revoked(sequencer, principal, request)
+                let sessions = connection.sessions.get_sessions(sequencer.get_epoch());
+                request.extensions_mut().insert(sequencer.clone());
+                return (connection.local)
+                    .serve_request(Arc::new(sequencer), sessions, principal, request)
                     .await;
             }
             GatewayState::Standby { holder }
@@ -248,82 +187,4 @@ async fn handle_request(State(connection): State<Arc<Connection>>, request: Requ
             );
         }
     }
-}
-
-impl Connection {
-    /// Dropping a handler's future cancels its statement or load, unless its commit has started.
-    async fn serve_until_revoked(
-        &self,
-        sequencer: Sequencer,
-        principal: Principal,
-        request: Request,
-    ) -> Response {
-        let authenticator = self.context.authenticator.clone();
-        let token_name = principal.token_name.clone();
-        let mut revocation = Box::pin(async move {
-            authenticator.wait_for_revocation(&token_name).await;
-            format!(
-                "token {token_name:?} was revoked, so the request was cancelled; a commit that had started is complete"
-            )
-        });
-        let response = tokio::select! {
-            biased;
-            result = self.serve_in_session(sequencer, principal, request) => {
-                result.unwrap_or_else(|error| self.protocol.convert_error(error))
-            }
-            message = &mut revocation => return match self.protocol {
-                Protocol::Flight => tonic::Status::cancelled(message).into_http(),
-                Protocol::Http => self.protocol.create_error_response(StatusCode::UNAUTHORIZED, message),
-            },
-        };
-        if response.body().is_end_stream() || response.body().size_hint().exact().is_some() {
-            return response;
-        }
-        response.map(|body| {
-            let state = (BodyStream::new(body), revocation);
-            let frames = stream::try_unfold(state, async |(mut frames, mut revocation)| {
-                let frame = tokio::select! {
-                    biased;
-                    message = &mut revocation => return Err(axum::Error::new(message)),
-                    frame = frames.next() => frame.transpose()?,
-                };
-                Ok(frame.map(|frame| (frame, (frames, revocation))))
-            });
-            Body::new(StreamBody::new(frames))
-        })
-    }
-
-    async fn serve_in_session(
-        &self,
-        sequencer: Sequencer,
-        principal: Principal,
-        mut request: Request,
-    ) -> Result<Response, SequencerError> {
-        let sessions = self.sessions.get_sessions(sequencer.get_epoch());
-        let (protocol, headers) = (self.protocol, request.headers());
-        let client = Client::identify(
-            protocol,
-            headers,
-            principal,
-            self.id.clone(),
-            sessions,
-            &sequencer,
-        )?;
-        request.extensions_mut().insert(sequencer.clone());
-        request.extensions_mut().insert(client.clone());
-        let mut response = self.service.clone().oneshot(request).await.into_response();
-        client
-            .announce_session(protocol, &sequencer, response.headers_mut())
-            .await?;
-        Ok(response)
-    }
-}
-
-/// tonic reports a stream that the client cancelled as a complete one, which would commit part of a
-/// load. Replacing the error by its text keeps it an error.
-fn hide_cancellation(body: Body) -> Body {
-    use http_body_util::BodyExt;
-    Body::new(body.map_err(|error| {
-        std::io::Error::other(format!("the client did not finish its request: {error}"))
-    }))
 }

@@ -11,12 +11,14 @@ use axum::{Extension, Json};
 use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt};
 use pagelayer_core::CommitSequence;
+use pagelayer_frontend::RequestContext;
+use pagelayer_frontend::http::HttpError;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
-use super::HttpError;
+use crate::backend::convert_context;
 use crate::engine::*;
-use crate::sequencer::{IngestMode, IngestTarget, RequestContext, Sequencer, SequencerError};
+use crate::sequencer::{IngestMode, IngestTarget, Sequencer, SequencerError};
 
 /// An upload that sends nothing for this long is abandoned, which frees its disk space.
 const UPLOAD_IDLE_TIMEOUT: Duration = Duration::from_secs(600);
@@ -80,6 +82,7 @@ pub(super) async fn load_file(
     (context, headers): (RequestContext, HeaderMap),
     body: Body,
 ) -> Result<Json<LoadReply>, HttpError> {
+    let context = convert_context(&context)?;
     if let Some((name, _)) = pairs?
         .iter()
         .find(|(name, _)| !PARAMETER_NAMES.contains(&name.as_str()))

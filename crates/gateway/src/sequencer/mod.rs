@@ -49,7 +49,6 @@ use self::components::Components;
 pub use self::error::{Result, SequencerError};
 pub use self::options::Options;
 use self::request::{create_missing_session_error, restore_table};
-pub(crate) use self::rows::check_decompressed_size;
 pub use self::runtime::{Rejection, SequencerContext};
 pub use self::session::{Session, SessionScope};
 use crate::engine::{TableDescription, TableReference};

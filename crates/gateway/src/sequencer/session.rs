@@ -4,6 +4,7 @@
 use std::ops::{Deref, DerefMut};
 use std::sync::{Arc, Weak};
 
+pub use pagelayer_frontend::SessionScope;
 use parking_lot::Mutex;
 use tokio::sync::OwnedMutexGuard;
 use tokio::time::Instant;
@@ -14,18 +15,6 @@ use super::runtime::Runtime;
 use crate::engine::EngineConnection;
 
 const MAX_STATEFUL_SESSIONS: usize = 1024;
-
-/// How long the client expects its settings and temporary objects to last.
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
-pub enum SessionScope {
-    /// Until the end of the request, or of its explicit transaction.
-    #[default]
-    Request,
-    /// Later requests name the session.
-    Persistent,
-    /// No later request can name the session, but the client may expect its connection to be one.
-    Unknown,
-}
 
 /// Valid in one term. Dropping the last clone frees its state and rolls back its transactions.
 #[derive(Clone, Default)]

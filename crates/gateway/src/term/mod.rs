@@ -35,7 +35,7 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::sequencer::{self, Sequencer, SequencerError};
+use crate::sequencer::{self, Sequencer};
 use crate::term_signal::retry_operation;
 use crate::volume::Standby;
 
@@ -303,14 +303,5 @@ impl Gateway {
 
     async fn seal_now(&self) -> Result<SnapshotRecord, GatewayError> {
         Ok(self.get_active_term()?.sequencer.seal().await?)
-    }
-}
-
-impl From<SequencerError> for GatewayError {
-    fn from(error: SequencerError) -> Self {
-        match error {
-            SequencerError::OutcomeUnknown(reason) => Self::NotActive(reason),
-            error => Self::Rejected(error.to_string()),
-        }
     }
 }

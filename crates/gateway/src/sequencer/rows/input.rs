@@ -3,7 +3,6 @@
 use arrow::array::{Array, ArrayData, AsArray, RecordBatch, make_array};
 use arrow::compute::cast;
 use arrow::datatypes::{DataType, Int64Type, TimeUnit};
-use arrow::ipc::{Message, root_as_message};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::decoded_size::{MAX_MEASURED_BYTES, get_decoded_bytes};
@@ -11,7 +10,7 @@ use crate::engine::{get_batch_bytes, quote_identifier};
 use crate::sequencer::api::BatchStream;
 use crate::sequencer::error::{Result, SequencerError};
 
-/// The most that a message may decompress to, and that a row or a statement's parameters may decode to.
+/// The most that a row or a statement's parameters may decode to.
 const MAX_DECODED_BYTES: usize = 256 << 20;
 /// A batch that decodes to more than this, and to more than twice its buffers, is split.
 const SLICE_BYTES: usize = 16 << 20;
@@ -50,30 +49,6 @@ pub fn prepare_parameters(batches: Vec<RecordBatch>) -> Result<Vec<RecordBatch>>
         );
     }
     Ok(slices)
-}
-
-/// Refuses an Arrow IPC message whose compressed buffers declare too many bytes. The decoder
-/// reports a malformed message, and never exceeds a declared length.
-pub fn check_decompressed_size(header: &[u8], body: &[u8]) -> Result<()> {
-    let get_batch = |message: Message<'_>| {
-        let batch = (message.header_as_record_batch())
-            .or_else(|| message.header_as_dictionary_batch()?.data())?;
-        batch.compression()?;
-        let lengths = batch.buffers()?.iter().filter_map(|buffer| {
-            let bytes = body.get(usize::try_from(buffer.offset()).ok()?..)?;
-            let prefix = bytes.first_chunk().filter(|_| buffer.length() > 0)?;
-            usize::try_from(i64::from_le_bytes(*prefix)).ok()
-        });
-        Some(lengths.fold(0, usize::saturating_add))
-    };
-    match root_as_message(header).ok().and_then(get_batch) {
-        Some(size_bytes) if size_bytes > MAX_DECODED_BYTES => {
-            Err(SequencerError::Invalid(format!(
-                "a compressed record batch holds {size_bytes} bytes, above the limit of {MAX_DECODED_BYTES}; send smaller batches"
-            )))
-        }
-        _ => Ok(()),
-    }
 }
 
 fn split_batch(batch: RecordBatch, max_bytes: usize, slices: &mut Vec<RecordBatch>) -> Result<()> {

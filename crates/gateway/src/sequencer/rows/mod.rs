@@ -10,7 +10,7 @@ mod step_size;
 
 pub use self::decoded_size::{get_decoded_bytes, get_min_cell_bytes};
 pub use self::fingerprint::{combine_hashes, hash_parameters};
-pub use self::input::{check_decompressed_size, prepare_parameters, prepare_rows};
+pub use self::input::{prepare_parameters, prepare_rows};
 pub use self::ipc::{decode_batches, encode_batches};
 pub use self::row_groups::{ROW_GROUP_ROWS, RowGroupWriter};
 pub use self::spool::{Spool, SpoolSpace};

@@ -7,31 +7,49 @@
 
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use axum::http::{HeaderMap, header};
-use pagelayer_rpc::Principal;
+use pagelayer_rpc::{Authenticator, Principal};
 
-use super::Protocol;
+use super::header::{Authorization, NO_SESSION, SESSION_HEADER, SessionHandle};
 use super::registry::{SessionId, SessionKey, SessionRegistry};
-use super::session_header::{Authorization, NO_SESSION, SESSION_HEADER, SessionHandle};
 use crate::flight::FlightSession;
-use crate::sequencer::{RequestContext, Result, Sequencer, SequencerError, Session, SessionScope};
+use crate::{
+    Backend, Protocol, RequestContext, RequestError, Result, SNAPSHOT_HEADER, Session, SessionScope,
+};
 
 pub type Sessions = SessionRegistry<ClientSession>;
 
-/// The default value lasts for one request or one transaction.
-#[derive(Default)]
+impl Sessions {
+    /// The time between calls of `remove_expired`.
+    pub const CLEANUP_INTERVAL: Duration = Duration::from_secs(1);
+
+    /// Drops expired results, and closes the sessions of revoked tokens.
+    pub fn remove_expired(&self, authenticator: &Authenticator) {
+        self.retain(|token_name, session| {
+            session.flight.remove_expired_results();
+            let is_revoked = authenticator.is_revoked(token_name);
+            if is_revoked {
+                session.engine.close();
+            }
+            !is_revoked
+        });
+    }
+}
+
 pub struct ClientSession {
-    pub engine: Session,
+    pub engine: Arc<dyn Session>,
     pub flight: FlightSession,
     is_state_recorded: AtomicBool,
 }
 
 impl ClientSession {
-    fn new(engine: Session) -> Arc<Self> {
+    pub fn new(engine: Arc<dyn Session>) -> Arc<Self> {
         Arc::new(Self {
             engine,
-            ..Self::default()
+            flight: FlightSession::default(),
+            is_state_recorded: AtomicBool::new(false),
         })
     }
 }
@@ -75,16 +93,17 @@ pub struct Client {
     pub handle: Option<SessionHandle>,
     pub session: Arc<ClientSession>,
     pub sessions: Arc<Sessions>,
+    snapshot: Option<String>,
 }
 
 impl Client {
-    pub(super) fn identify(
+    pub fn identify(
         protocol: Protocol,
         headers: &HeaderMap,
         principal: Principal,
         connection_id: ConnectionId,
         sessions: Arc<Sessions>,
-        sequencer: &Sequencer,
+        backend: &dyn Backend,
     ) -> Result<Self> {
         let authorization = Authorization::from_last_header(headers);
         let session_header = headers.get(SESSION_HEADER);
@@ -95,42 +114,48 @@ impl Client {
                 (authorization.session).or_else(|| SessionHandle::from_cookies(headers))
             }
             (Protocol::Flight, Some(_)) => {
-                return Err(SequencerError::Invalid(format!(
+                return Err(RequestError::Invalid(format!(
                     "over Flight SQL the header {SESSION_HEADER} can only be {NO_SESSION:?}: a session uses cookies"
                 )));
             }
             (Protocol::Http, None) => None,
             // The client need not read the header of any later reply.
             (Protocol::Http, Some(_)) if is_new => Some(SessionHandle {
-                id: SessionId(sequencer.generate_id()),
+                id: SessionId(backend.generate_id()),
                 has_state: true,
             }),
             (Protocol::Http, Some(value)) => {
                 let handle = value.to_str().ok().and_then(SessionHandle::parse);
                 Some(handle.filter(|handle| handle.has_state).ok_or_else(|| {
-                    SequencerError::Invalid(format!(
+                    RequestError::Invalid(format!(
                         "the header {SESSION_HEADER} is {value:?}: expected \"new\", or its value in an earlier reply"
                     ))
                 })?)
             }
         };
         let create_unnamed_session = || match (protocol, session_header) {
-            (Protocol::Flight, None) => ClientSession::new(Session::new(SessionScope::Unknown)),
-            _ => Arc::default(),
+            (Protocol::Flight, None) => {
+                ClientSession::new(backend.create_session(SessionScope::Unknown))
+            }
+            _ => ClientSession::new(backend.create_session(SessionScope::Request)),
         };
         let session = handle.map_or_else(create_unnamed_session, |handle| {
             connection_id.record_session(handle.id);
             let token_name = &principal.token_name;
             sessions.get_or_insert(token_name, SessionKey::Id(handle.id), || {
-                let engine = Session::new(SessionScope::Persistent);
-                let is_recorded = sequencer.has_key(&format_state_key(token_name, handle.id));
+                let engine = backend.create_session(SessionScope::Persistent);
+                let is_recorded = backend.has_key(&format_state_key(token_name, handle.id));
                 if is_recorded || (handle.has_state && !is_new) {
                     engine.close();
                 }
                 ClientSession::new(engine)
             })
         });
+        // ADBC appends to a header's earlier values each time that the option is set.
+        let snapshot = (headers.get_all(SNAPSHOT_HEADER).iter().next_back())
+            .map(|value| String::from_utf8_lossy(value.as_bytes()).into_owned());
         Ok(Self {
+            snapshot,
             principal,
             connection_id,
             authorization,
@@ -146,6 +171,7 @@ impl Client {
             session: self.session.engine.clone(),
             transaction_id: None,
             idempotency_key,
+            snapshot: self.snapshot.clone(),
         }
     }
 
@@ -159,10 +185,10 @@ impl Client {
     }
 
     /// Adds the session's handle to the headers of a reply, if the client's copy is outdated.
-    pub(super) async fn announce_session(
+    pub async fn announce_session(
         &self,
         protocol: Protocol,
-        sequencer: &Sequencer,
+        backend: &dyn Backend,
         headers: &mut HeaderMap,
     ) -> Result<()> {
         let Some(handle) = self.handle else {
@@ -178,9 +204,9 @@ impl Client {
         }
         if !self.session.is_state_recorded.load(Ordering::SeqCst) {
             let key = format_state_key(&self.principal.token_name, handle.id);
-            sequencer.record_key(key).await.map_err(|error| {
+            backend.record_key(key).await.map_err(|error| {
                 self.session.engine.close();
-                SequencerError::OutcomeUnknown(format!(
+                RequestError::OutcomeUnknown(format!(
                     "the request has run, but its session could not be recorded: {error}"
                 ))
             })?;

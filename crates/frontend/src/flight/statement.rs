@@ -18,7 +18,7 @@ use super::{
     Call, catalog, create_invalid_status, create_response, decode_command, encode_schema, jdbc,
     negotiation,
 };
-use crate::sequencer::{Description, Outcome, TransactionId};
+use crate::{Description, Reply, SNAPSHOT_HEADER, TransactionId};
 
 const HANDLE_FORMAT: StoredFormat = StoredFormat {
     name: "the prepared statement handle",
@@ -92,7 +92,7 @@ impl Statement {
 
     async fn analyze(&self, call: &Call) -> Result<Description, Status> {
         Ok(call
-            .sequencer
+            .backend
             .describe(
                 &call.create_context(self.transaction_id.map(TransactionId))?,
                 &self.sql,
@@ -105,7 +105,7 @@ impl Statement {
         &self,
         call: &Call,
         parameters: Option<Vec<RecordBatch>>,
-    ) -> Result<Outcome, Status> {
+    ) -> Result<Reply, Status> {
         let parameters = match (parameters, &self.parameters) {
             (Some(parameters), _) => parameters,
             (None, Some(stream)) => StreamReader::try_new(&stream[..], None)
@@ -118,14 +118,14 @@ impl Statement {
             Some(_) => jdbc::narrow_integers(parameters).map_err(create_invalid_status)?,
             None => parameters,
         };
-        let mut outcome = call
-            .sequencer
+        let mut reply = call
+            .backend
             .execute(&context, &self.sql, parameters)
             .await?;
         if call.java_client.is_some() {
-            outcome.rows = outcome.rows.map(jdbc::adapt_rows);
+            reply.outcome.rows = reply.outcome.rows.map(jdbc::adapt_rows);
         }
-        Ok(outcome)
+        Ok(reply)
     }
 }
 
@@ -150,11 +150,16 @@ pub(super) async fn get_flight_info(
     if negotiation::is_negotiation(call, &command) {
         return Ok(Response::new(negotiation::create_flight_info(call).await?));
     }
-    let result_id = ResultId(call.sequencer.generate_id());
+    let result_id = ResultId(call.backend.generate_id());
+    let mut snapshot_id = None;
     let (rows, ticket, row_count, commit_sequence) = match get_query_statement(call, &command)? {
         Some(statement) => {
-            let outcome = statement.execute(call, None).await?;
-            let epoch = call.sequencer.get_epoch();
+            let outcome;
+            Reply {
+                outcome,
+                snapshot_id,
+            } = statement.execute(call, None).await?;
+            let epoch = call.backend.get_epoch();
             let ticket = Ticket::Statement { result_id, epoch };
             (
                 outcome.rows,
@@ -186,7 +191,14 @@ pub(super) async fn get_flight_info(
         call.store_result(result_id, rows);
         info.endpoint.push(ticket.to_endpoint());
     }
-    Ok(create_response(info, commit_sequence))
+    let mut response = create_response(info, commit_sequence);
+    if let Some(snapshot_id) = snapshot_id {
+        response.get_mut().app_metadata = serde_json::json!({ "snapshot_id": snapshot_id.0 })
+            .to_string()
+            .into();
+        (response.metadata_mut()).insert(SNAPSHOT_HEADER, snapshot_id.0.into());
+    }
+    Ok(response)
 }
 
 pub(super) async fn get_result_schema(call: &Call, command: Command) -> Result<SchemaRef, Status> {

@@ -13,6 +13,8 @@ mod ticket;
 mod transaction;
 mod upload;
 
+use std::sync::Arc;
+
 use arrow::datatypes::SchemaRef;
 use arrow_flight::encode::{DictionaryHandling, FlightDataEncoderBuilder};
 use arrow_flight::error::FlightError;
@@ -29,9 +31,9 @@ use pagelayer_rpc::http::{COMMIT_SEQUENCE_HEADER, IDEMPOTENCY_KEY_HEADER};
 use prost::Message;
 use tonic::{Request, Response, Status, Streaming};
 
-pub use self::session::FlightSession;
-use crate::frontend::Client;
-use crate::sequencer::{RequestContext, Rows, Sequencer, SequencerError, TransactionId};
+pub(crate) use self::session::FlightSession;
+use crate::session::Client;
+use crate::{Backend, RequestContext, Rows, TransactionId};
 
 /// The largest gRPC message, and so the largest record batch.
 pub const MAX_MESSAGE_BYTES: usize = 256 * 1024 * 1024;
@@ -40,7 +42,7 @@ const MAX_ECHOED_COMMAND_BYTES: usize = 64 * 1024;
 
 type ResponseStream<T> = BoxStream<'static, Result<T, Status>>;
 
-/// The service. Each request needs a [`Sequencer`] and a [`Client`] in its extensions.
+/// The service. Each request needs a [`Backend`] and a [`Client`] in its extensions.
 pub fn create_router() -> axum::Router {
     axum::Router::new().fallback_service(
         FlightServiceServer::new(Service).max_decoding_message_size(MAX_MESSAGE_BYTES),
@@ -50,7 +52,7 @@ pub fn create_router() -> axum::Router {
 /// What every handler needs from a request besides its message.
 struct Call {
     java_client: Option<jdbc::JavaClient>,
-    sequencer: Sequencer,
+    backend: Arc<dyn Backend>,
     client: Client,
     idempotency_key: Option<String>,
     is_adbc: bool,
@@ -76,14 +78,14 @@ impl Call {
         let idempotency_key = idempotency_key.map_err(|_| {
             Status::invalid_argument("the idempotency-key header must be printable ASCII")
         })?;
-        let (sequencer, client) = extensions
+        let (backend, client) = extensions
             .remove()
             .zip(extensions.remove())
-            .ok_or_else(|| Status::internal("the request has no sequencer"))?;
+            .ok_or_else(|| Status::internal("the request has no backend"))?;
         Ok((
             Self {
                 java_client: jdbc::JavaClient::from_metadata(&metadata),
-                sequencer,
+                backend,
                 client,
                 idempotency_key,
                 is_adbc: metadata.get("user-agent").is_some_and(|user_agent| {
@@ -113,23 +115,6 @@ impl Call {
             }
         }
         Ok(context)
-    }
-}
-
-impl From<SequencerError> for Status {
-    fn from(error: SequencerError) -> Self {
-        let code = match error {
-            SequencerError::OutcomeUnknown(_) => tonic::Code::Unavailable,
-            SequencerError::Conflict(_) => tonic::Code::Aborted,
-            SequencerError::Invalid(_) => tonic::Code::InvalidArgument,
-            SequencerError::SessionLost => tonic::Code::FailedPrecondition,
-            SequencerError::Denied(_) => tonic::Code::PermissionDenied,
-            SequencerError::ResourceExhausted(_) => tonic::Code::ResourceExhausted,
-            SequencerError::Cancelled(_) => tonic::Code::Cancelled,
-        };
-        // The message travels in a header, and clients limit headers to 8 KiB or more.
-        let message = error.to_string();
-        Self::new(code, &message[..message.floor_char_boundary(2000)])
     }
 }
 

@@ -22,8 +22,8 @@ use tonic::metadata::MetadataMap;
 use tonic::{Response, Status};
 
 use super::Call;
-use crate::frontend::{ClientSession, ConnectionId, SessionHandle, SessionId, SessionKey};
-use crate::sequencer::TransactionId;
+use crate::session::{ClientSession, ConnectionId, SessionHandle, SessionId, SessionKey};
+use crate::{RequestContext, TransactionId};
 
 /// The reply to a `BeginTransaction` or an `EndTransaction`.
 #[derive(Clone)]
@@ -166,7 +166,7 @@ impl Call {
                 match state {
                     ClientState::Ended => None,
                     ClientState::Connected
-                        if self.sequencer.has_key(&format_begin_key(handle.id)) =>
+                        if self.backend.has_key(&format_begin_key(handle.id)) =>
                     {
                         None
                     }
@@ -185,18 +185,17 @@ impl Call {
 
     pub(super) async fn begin_transaction(&self) -> Result<TransactionId, Status> {
         if let Some((ClientState::Connected, handle)) = self.get_client_state() {
-            self.sequencer
-                .record_key(format_begin_key(handle.id))
-                .await?;
+            self.backend.record_key(format_begin_key(handle.id)).await?;
         }
-        let transaction_id = self.sequencer.begin_transaction().await?;
+        let context = self.client.create_context(None);
+        let transaction_id = self.backend.begin_transaction(&context).await?;
         let (client, key) = (&self.client, SessionKey::Transaction(transaction_id.0));
         (client.sessions)
             .get_or_insert(&client.principal.token_name, key, || client.session.clone());
         Ok(transaction_id)
     }
 
-    /// Returns the id for the sequencer, and the session that began the transaction. Another token's
+    /// Returns the id for the backend, and the session that began the transaction. Another token's
     /// id is replaced by an unused one, so that it behaves like a transaction that has ended.
     pub(super) fn find_transaction(
         &self,
@@ -205,19 +204,23 @@ impl Call {
         let key = SessionKey::Transaction(transaction_id.0);
         match (self.client.sessions).get(&self.client.principal.token_name, key) {
             Some(owner) => (transaction_id, Some(owner)),
-            None => (TransactionId(self.sequencer.generate_id()), None),
+            None => (TransactionId(self.backend.generate_id()), None),
         }
     }
 
-    /// Like `find_transaction`, and unregisters it. Keep the session until the transaction has ended.
+    /// Like `find_transaction`, and unregisters it. Keep the context until the transaction has ended.
     pub(super) fn take_transaction(
         &self,
         transaction_id: TransactionId,
-    ) -> (TransactionId, Option<Arc<ClientSession>>) {
-        let transaction = self.find_transaction(transaction_id);
+    ) -> (TransactionId, RequestContext) {
         let key = SessionKey::Transaction(transaction_id.0);
+        let (transaction_id, owner) = self.find_transaction(transaction_id);
         (self.client.sessions).remove(&self.client.principal.token_name, key);
-        transaction
+        let mut context = self.client.create_context(self.idempotency_key.clone());
+        if let Some(owner) = owner {
+            context.session = owner.engine.clone();
+        }
+        (transaction_id, context)
     }
 }
 

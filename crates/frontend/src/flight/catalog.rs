@@ -12,10 +12,10 @@ use futures::{StreamExt, TryStreamExt, stream};
 use tonic::Status;
 
 use super::{Call, create_invalid_status};
-use crate::engine::{
+use crate::{RequestContext, RequestError, Rows};
+use pagelayer_engine_protocol::types::{
     PARTITION_INFIX, PROTECTED_SCHEMA, STAGING_PREFIX, TableName, quote_identifier,
 };
-use crate::sequencer::{RequestContext, Rows, SequencerError};
 
 const TABLE_TYPES: [&str; 3] = ["LOCAL TEMPORARY", "TABLE", "VIEW"];
 
@@ -113,14 +113,20 @@ fn create_sql_info(call: &Call) -> Result<SqlInfoData, Status> {
     builder.append(SqlInfo::FlightSqlServerName, "pagelayer");
     builder.append(SqlInfo::FlightSqlServerVersion, env!("CARGO_PKG_VERSION"));
     builder.append(SqlInfo::FlightSqlServerArrowVersion, arrow::ARROW_VERSION);
-    builder.append(SqlInfo::FlightSqlServerReadOnly, false);
+    builder.append(
+        SqlInfo::FlightSqlServerReadOnly,
+        call.backend.is_read_only(),
+    );
     builder.append(SqlInfo::FlightSqlServerSql, true);
     builder.append(SqlInfo::FlightSqlServerSubstrait, false);
     builder.append(
         SqlInfo::FlightSqlServerTransaction,
         SqlSupportedTransaction::Transaction as i32,
     );
-    builder.append(SqlInfo::FlightSqlServerBulkIngestion, true);
+    builder.append(
+        SqlInfo::FlightSqlServerBulkIngestion,
+        !call.backend.is_read_only(),
+    );
     builder.append(SqlInfo::FlightSqlServerIngestTransactionsSupported, true);
     // The answer of the JDBC driver's `supportsTransactions`.
     builder.append(
@@ -149,10 +155,10 @@ async fn list_tables(call: &Call, command: CommandGetTables) -> Result<RecordBat
         Some(PARTITION_INFIX.to_owned()),
         Some(STAGING_PREFIX.to_owned()),
     ];
-    let grant = call.sequencer.get_grant(&create_context(call));
     let mut builder = command.into_builder();
     for [catalog, schema, table, table_type] in query_text(call, sql, &parameters).await? {
-        if (grant.check_tables([&TableName::new(&catalog, &schema, &table)])).is_err() {
+        let table_name = TableName::new(&catalog, &schema, &table);
+        if !(call.backend).is_table_visible(&call.client.principal, &table_name) {
             continue;
         }
         let mut table_schema = Arc::new(Schema::empty());
@@ -164,9 +170,9 @@ async fn list_tables(call: &Call, command: CommandGetTables) -> Result<RecordBat
                     .join(".")
             );
             // A view over a dropped table has no schema, and must not hide the other tables.
-            match call.sequencer.describe(&create_context(call), &sql).await {
+            match call.backend.describe(&create_context(call), &sql).await {
                 Ok(description) => table_schema = description.result_schema,
-                Err(SequencerError::Invalid(_) | SequencerError::Denied(_)) => {}
+                Err(RequestError::Invalid(_) | RequestError::Denied(_)) => {}
                 Err(error) => return Err(error.into()),
             }
         }
@@ -266,9 +272,10 @@ async fn query_batch(
         ..create_context(call)
     };
     let rows = call
-        .sequencer
+        .backend
         .execute(&context, sql, parameters)
         .await?
+        .outcome
         .rows
         .ok_or_else(|| Status::internal("a catalog query returned no result"))?;
     let batches: Vec<_> = rows.batches.try_collect().await?;

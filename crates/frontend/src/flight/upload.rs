@@ -2,6 +2,7 @@
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
+use arrow::ipc;
 use arrow_flight::FlightData;
 use arrow_flight::decode::{DecodedPayload, FlightDataDecoder, FlightRecordBatchStream};
 use arrow_flight::error::FlightError;
@@ -17,7 +18,7 @@ use tonic::{Response, Status, Streaming};
 use super::statement::Statement;
 use super::transaction::decode_transaction_id;
 use super::{Call, MAX_MESSAGE_BYTES, create_response, decode_command};
-use crate::sequencer::{BatchStream, IngestMode, IngestTarget, Outcome, SequencerError};
+use crate::{BatchStream, IngestMode, IngestTarget, Outcome, RequestError};
 
 /// Parameters are held in memory, unlike ingested rows.
 const MAX_PARAMETER_BYTES: usize = MAX_MESSAGE_BYTES;
@@ -39,8 +40,7 @@ pub(super) async fn handle_upload(
         .ok_or_else(|| Status::invalid_argument("the first DoPut message has no descriptor"))?;
     let messages = stream::iter([Ok(first_message)]).chain(messages.map_err(FlightError::from));
     let messages = messages.and_then(|message| {
-        let checked =
-            crate::sequencer::check_decompressed_size(&message.data_header, &message.data_body);
+        let checked = check_decompressed_size(&message.data_header, &message.data_body);
         future::ready(
             checked
                 .map(|()| message)
@@ -57,6 +57,7 @@ pub(super) async fn handle_upload(
             Statement::new(call, command.query, command.transaction_id.as_deref())?
                 .execute(call, None)
                 .await?
+                .outcome
         }
         Command::CommandPreparedStatementUpdate(command) => {
             let statement = Statement::from_handle(call, &command.prepared_statement_handle)?;
@@ -71,6 +72,7 @@ pub(super) async fn handle_upload(
                     statement
                         .execute(call, parameters.map(|(_, batches)| batches))
                         .await?
+                        .outcome
                 }
             }
         }
@@ -138,7 +140,7 @@ async fn ingest(
         .await?
         .ok_or_else(|| Status::invalid_argument("the ingest stream has no schema"))?;
     Ok(call
-        .sequencer
+        .backend
         .ingest(&context, target, schema, batches)
         .await?)
 }
@@ -146,7 +148,7 @@ async fn ingest(
 /// Reads the schema; `None` if the stream has none.
 async fn open_batch_stream(
     mut decoder: FlightDataDecoder,
-) -> Result<Option<(SchemaRef, BatchStream)>, SequencerError> {
+) -> Result<Option<(SchemaRef, BatchStream)>, RequestError> {
     while let Some(message) = decoder.try_next().await.map_err(convert_stream_error)? {
         if let DecodedPayload::Schema(schema) = message.payload {
             return Ok(Some((
@@ -163,7 +165,7 @@ async fn open_batch_stream(
 /// Returns `None` if the client sent no parameter columns.
 async fn collect_parameters(
     decoder: FlightDataDecoder,
-) -> Result<Option<(SchemaRef, Vec<RecordBatch>)>, SequencerError> {
+) -> Result<Option<(SchemaRef, Vec<RecordBatch>)>, RequestError> {
     let Some((schema, mut stream)) = open_batch_stream(decoder).await? else {
         return Ok(None);
     };
@@ -178,7 +180,7 @@ async fn collect_parameters(
             })
             .sum::<usize>();
         if total_bytes > MAX_PARAMETER_BYTES {
-            return Err(SequencerError::Invalid(format!(
+            return Err(RequestError::Invalid(format!(
                 "the parameters exceed the limit of {MAX_PARAMETER_BYTES} bytes; use bulk ingest"
             )));
         }
@@ -187,14 +189,36 @@ async fn collect_parameters(
     Ok((!schema.fields().is_empty()).then_some((schema, batches)))
 }
 
-fn convert_stream_error(error: FlightError) -> SequencerError {
+/// Refuses an Arrow IPC message whose compressed buffers declare too many bytes. The decoder
+/// reports a malformed message, and never exceeds a declared length.
+fn check_decompressed_size(header: &[u8], body: &[u8]) -> Result<(), RequestError> {
+    let get_batch = |message: ipc::Message<'_>| {
+        let batch = (message.header_as_record_batch())
+            .or_else(|| message.header_as_dictionary_batch()?.data())?;
+        batch.compression()?;
+        let lengths = batch.buffers()?.iter().filter_map(|buffer| {
+            let bytes = body.get(usize::try_from(buffer.offset()).ok()?..)?;
+            let prefix = bytes.first_chunk().filter(|_| buffer.length() > 0)?;
+            usize::try_from(i64::from_le_bytes(*prefix)).ok()
+        });
+        Some(lengths.fold(0, usize::saturating_add))
+    };
+    match ipc::root_as_message(header).ok().and_then(get_batch) {
+        Some(size_bytes) if size_bytes > MAX_MESSAGE_BYTES => Err(RequestError::Invalid(format!(
+            "a compressed record batch holds {size_bytes} bytes, above the limit of {MAX_MESSAGE_BYTES}; send smaller batches"
+        ))),
+        _ => Ok(()),
+    }
+}
+
+fn convert_stream_error(error: FlightError) -> RequestError {
     match error {
         FlightError::Tonic(status) if status.code() == tonic::Code::OutOfRange => {
-            SequencerError::Invalid(format!(
+            RequestError::Invalid(format!(
                 "a record batch exceeds the limit of {MAX_MESSAGE_BYTES} bytes; send smaller batches"
             ))
         }
-        FlightError::Tonic(status) => SequencerError::Cancelled(status.message().to_owned()),
-        error => SequencerError::Invalid(format!("invalid Arrow stream: {error}")),
+        FlightError::Tonic(status) => RequestError::Cancelled(status.message().to_owned()),
+        error => RequestError::Invalid(format!("invalid Arrow stream: {error}")),
     }
 }

@@ -11,17 +11,19 @@ use arrow::error::ArrowError;
 use arrow::ipc::writer::StreamWriter;
 use axum::Extension;
 use axum::body::Body;
-use axum::extract::rejection::StringRejection;
+use axum::extract::Query;
+use axum::extract::rejection::{QueryRejection, StringRejection};
 use axum::http::{HeaderMap, HeaderName, HeaderValue, header};
 use axum::response::Response;
 use futures::{StreamExt, TryStreamExt, stream};
+use pagelayer_core::SnapshotId;
 use pagelayer_rpc::http::COMMIT_SEQUENCE_HEADER;
 use pagelayer_values::json::{check_schema, format_rows};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
 use super::HttpError;
-use crate::sequencer::{Outcome, RequestContext, Rows, Sequencer, SequencerError};
+use crate::{Backend, Outcome, Reply, RequestContext, RequestError, Rows, SNAPSHOT_HEADER};
 
 const ARROW_STREAM_TYPE: &str = "application/vnd.apache.arrow.stream";
 const JSON_TYPE: &str = "application/json";
@@ -37,12 +39,19 @@ struct JsonRequest {
     parameters: Vec<Box<serde_json::value::RawValue>>,
 }
 
+#[derive(Deserialize)]
+pub(super) struct SqlParameters {
+    snapshot: Option<String>,
+}
+
 pub(super) async fn execute_sql(
-    Extension(sequencer): Extension<Sequencer>,
-    context: RequestContext,
+    Extension(backend): Extension<Arc<dyn Backend>>,
+    mut context: RequestContext,
+    query: Result<Query<SqlParameters>, QueryRejection>,
     headers: HeaderMap,
     body: Result<String, StringRejection>,
 ) -> Result<Response, HttpError> {
+    context.snapshot = query?.0.snapshot.or(context.snapshot);
     let body = body.map_err(|rejection| HttpError(rejection.status(), rejection.body_text()))?;
     let names_type = |name: HeaderName, media_type| {
         headers
@@ -51,11 +60,14 @@ pub(super) async fn execute_sql(
             .is_some_and(|value| value.contains(media_type))
     };
     let (sql, parameters) = if names_type(header::CONTENT_TYPE, JSON_TYPE) {
-        parse_json_request(&sequencer, &context, &body).await?
+        parse_json_request(&*backend, &context, &body).await?
     } else {
         (body, Vec::new())
     };
-    let mut outcome = sequencer.execute(&context, &sql, parameters).await?;
+    let Reply {
+        mut outcome,
+        snapshot_id,
+    } = backend.execute(&context, &sql, parameters).await?;
     let commit_sequence = outcome.commit_sequence;
     let (content_type, body) = match outcome
         .rows
@@ -65,7 +77,7 @@ pub(super) async fn execute_sql(
             ARROW_STREAM_TYPE,
             encode_arrow(rows).map_err(HttpError::invalid)?,
         ),
-        None => (JSON_TYPE, encode_json(outcome).await?),
+        None => (JSON_TYPE, encode_json(outcome, snapshot_id).await?),
     };
     let mut response = Response::new(body);
     response
@@ -76,11 +88,14 @@ pub(super) async fn execute_sql(
             .headers_mut()
             .insert(COMMIT_SEQUENCE_HEADER, commit_sequence.0.into());
     }
+    if let Some(snapshot_id) = snapshot_id {
+        (response.headers_mut()).insert(SNAPSHOT_HEADER, snapshot_id.0.into());
+    }
     Ok(response)
 }
 
 async fn parse_json_request(
-    sequencer: &Sequencer,
+    backend: &dyn Backend,
     context: &RequestContext,
     body: &str,
 ) -> Result<(String, Vec<RecordBatch>), HttpError> {
@@ -100,7 +115,7 @@ async fn parse_json_request(
     };
     let mut parameter_fields = Fields::empty();
     if (request.parameters.iter()).any(|raw_value| is_long_number(raw_value.get())) {
-        let description = sequencer.describe(context, &request.sql).await?;
+        let description = backend.describe(context, &request.sql).await?;
         parameter_fields = description.parameter_schema.fields().clone();
     }
     let (fields, columns): (Vec<_>, Vec<_>) = (request.parameters.iter().enumerate())
@@ -180,7 +195,7 @@ fn encode_arrow(rows: Rows) -> Result<Body, ArrowError> {
         Some((writer, rows.batches)),
         async |state| {
             let Some((mut writer, mut batches)) = state else {
-                return Ok::<_, SequencerError>(None);
+                return Ok::<_, RequestError>(None);
             };
             let Some(batch) = batches.try_next().await? else {
                 return Ok(Some((writer.into_inner()?, None)));
@@ -194,14 +209,19 @@ fn encode_arrow(rows: Rows) -> Result<Body, ArrowError> {
     )))
 }
 
-async fn encode_json(outcome: Outcome) -> Result<Body, HttpError> {
+async fn encode_json(outcome: Outcome, snapshot_id: Option<SnapshotId>) -> Result<Body, HttpError> {
     let Outcome {
         rows,
         row_count,
         commit_sequence,
         is_duplicate,
     } = outcome;
-    let mut head = json!({ "row_count": row_count, "commit_sequence": commit_sequence, "is_duplicate": is_duplicate, "rows": [] }).to_string().into_bytes();
+    let mut head = json!({ "row_count": row_count, "commit_sequence": commit_sequence, "is_duplicate": is_duplicate });
+    if let Some(snapshot_id) = snapshot_id {
+        head["snapshot_id"] = snapshot_id.0.into();
+    }
+    head["rows"] = json!([]);
+    let mut head = head.to_string().into_bytes();
     let Some(rows) = rows else {
         return Ok(head.into());
     };
@@ -209,14 +229,14 @@ async fn encode_json(outcome: Outcome) -> Result<Body, HttpError> {
     let mut chunks = rows
         .batches
         .try_filter(|batch| std::future::ready(batch.num_rows() > 0))
-        .map(|batch| Ok::<_, SequencerError>(format_rows(&batch?)?.into_bytes()));
+        .map(|batch| Ok::<_, RequestError>(format_rows(&batch?)?.into_bytes()));
     // A type that has no JSON form fails here, while the status can still say so.
     let first_chunk = async {
         check_schema(&rows.schema)?;
         chunks.try_next().await
     };
     let first_chunk = first_chunk.await.map_err(|error| match commit_sequence {
-        Some(sequence) => SequencerError::Invalid(format!(
+        Some(sequence) => RequestError::Invalid(format!(
             "the write committed at sequence {sequence}, but its rows cannot be sent: {error}"
         )),
         None => error,

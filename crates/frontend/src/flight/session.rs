@@ -1,7 +1,6 @@
 //! A session's pending results, and the actions on a session.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::sync::Arc;
 use std::time::Duration;
 
 use axum::http::header;
@@ -14,8 +13,8 @@ use tonic::Response;
 
 use super::Call;
 use super::transaction::{Announcement, ClientState};
-use crate::frontend::{SessionHandle, SessionId, SessionKey};
-use crate::sequencer::Rows;
+use crate::session::{ClientSession, SessionHandle, SessionId, SessionKey};
+use crate::{Rows, SessionScope};
 
 /// Beyond this many results that were not fetched, the oldest is dropped.
 pub(super) const MAX_PENDING_RESULT_COUNT: usize = 64;
@@ -73,7 +72,9 @@ impl Call {
         let (session, max_count) = match client.handle {
             Some(_) => (client.session.clone(), MAX_PENDING_RESULT_COUNT),
             None => (
-                (client.sessions).get_or_insert(token_name, SessionKey::Anonymous, Arc::default),
+                (client.sessions).get_or_insert(token_name, SessionKey::Anonymous, || {
+                    ClientSession::new(self.backend.create_session(SessionScope::Request))
+                }),
                 MAX_ANONYMOUS_RESULT_COUNT,
             ),
         };
@@ -97,7 +98,7 @@ impl Call {
     pub(super) fn offer_cookie<T>(&self, response: &mut Response<T>) {
         if self.client.handle.is_none() && !self.is_adbc {
             let handle = SessionHandle {
-                id: SessionId(self.sequencer.generate_id()),
+                id: SessionId(self.backend.generate_id()),
                 has_state: false,
             };
             set_cookie(response, Some(handle));
@@ -107,9 +108,13 @@ impl Call {
     pub(super) async fn close_session(&self) -> Response<Option<Bytes>> {
         let announcement = self.client.session.flight.last_announcement.lock().clone();
         if let Some(ClientState::Open(transaction_id)) = announcement.map(|last| last.state) {
-            let (transaction_id, _) = self.take_transaction(transaction_id);
+            let (transaction_id, context) = self.take_transaction(transaction_id);
             // It fails only when the term ends, which rolls back too.
-            drop(self.sequencer.rollback_transaction(transaction_id).await);
+            drop(
+                self.backend
+                    .rollback_transaction(&context, transaction_id)
+                    .await,
+            );
         }
         self.client.close_session();
         let result = CloseSessionResult {

@@ -13,7 +13,7 @@ use pagelayer_values::{map_child_arrays, map_child_fields};
 use tonic::Status;
 use tonic::metadata::MetadataMap;
 
-use crate::sequencer::{Description, Rows};
+use crate::{Description, Rows};
 
 /// The driver sends each URL property that it does not know as a header.
 const AUTOCOMMIT_HEADER: &str = "autocommit";

@@ -14,7 +14,7 @@ use tonic::{Code, Status};
 use super::ticket::Ticket;
 use super::transaction::ClientState;
 use super::{Call, ResponseStream, catalog, encode_rows, encode_schema};
-use crate::frontend::{SessionHandle, SessionId};
+use crate::session::{SessionHandle, SessionId};
 
 pub(super) const DRIVER_NAME: &str = "ADBC Flight SQL Driver";
 /// The driver fetches every endpoint in turn, and about 1 header update in 100 is overtaken by its
@@ -33,7 +33,7 @@ pub(super) fn is_negotiation(call: &Call, command: &Command) -> bool {
 
 /// Its tickets hold no state, so any gateway can answer them.
 pub(super) async fn create_flight_info(call: &Call) -> Result<FlightInfo, Status> {
-    let session_id = SessionId(call.sequencer.generate_id());
+    let session_id = SessionId(call.backend.generate_id());
     let tickets =
         (0..ENDPOINT_DELAYS_MILLISECONDS.len()).map(|endpoint_index| Ticket::Negotiation {
             session_id,

@@ -12,7 +12,7 @@ use super::session::{MAX_PENDING_RESULT_COUNT, RESULT_TIMEOUT, ResultId};
 use super::{
     Call, ResponseStream, catalog, create_invalid_status, decode_command, encode_rows, negotiation,
 };
-use crate::frontend::SessionId;
+use crate::session::SessionId;
 
 const TICKET_FORMAT: StoredFormat = StoredFormat {
     name: "the ticket",
@@ -62,7 +62,7 @@ impl Ticket {
             },
             Self::Statement { result_id, epoch } => call
                 .take_result(result_id)
-                .ok_or_else(|| create_lost_result_status(epoch, call.sequencer.get_epoch()))?,
+                .ok_or_else(|| create_lost_result_status(epoch, call.backend.get_epoch()))?,
         };
         Ok(encode_rows(rows))
     }

@@ -99,13 +99,17 @@ async fn end_transaction(
             ));
         }
     };
-    let (transaction_id, _owner) = call.take_transaction(transaction_id);
+    let (transaction_id, context) = call.take_transaction(transaction_id);
     let commit_sequence = if is_commit {
-        let key = call.idempotency_key.clone();
-        let result = call.sequencer.commit_transaction(transaction_id, key).await;
+        let result = call
+            .backend
+            .commit_transaction(&context, transaction_id)
+            .await;
         result.map_err(|error| describe_failed_commit(call, error.into()))?
     } else {
-        call.sequencer.rollback_transaction(transaction_id).await?;
+        call.backend
+            .rollback_transaction(&context, transaction_id)
+            .await?;
         None
     };
     Ok(call.announce_state(create_response(None, commit_sequence), ClientState::Ended))

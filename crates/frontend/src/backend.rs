@@ -1,0 +1,140 @@
+//! What the front ends need from a gateway or a query service.
+//!
+//! Dropping the future of a call, or the stream of its rows, cancels it.
+
+use std::any::Any;
+use std::sync::Arc;
+
+use arrow::array::RecordBatch;
+use arrow::datatypes::SchemaRef;
+use async_trait::async_trait;
+use pagelayer_core::{CommitSequence, Epoch, SnapshotId};
+use pagelayer_engine_protocol::types::TableName;
+use pagelayer_rpc::Principal;
+
+use crate::api::{BatchStream, Description, IngestTarget, Outcome, TransactionId};
+use crate::error::{RequestError, Result};
+
+/// How long the client expects its settings and temporary objects to last.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum SessionScope {
+    /// Until the end of the request, or of its explicit transaction.
+    #[default]
+    Request,
+    /// Later requests name the session.
+    Persistent,
+    /// No later request can name the session, but the client may expect its connection to be one.
+    Unknown,
+}
+
+/// Dropping the last reference frees its state and rolls back its transactions.
+pub trait Session: Any + Send + Sync {
+    /// Whether a request may have another effect in this session than in a new one.
+    fn has_state(&self) -> bool;
+
+    /// Fails with `SessionLost` once the session is closed or has lost its state.
+    fn check_usable(&self) -> Result<()>;
+
+    /// Frees its state, rolls back its transactions, and makes every later request fail.
+    fn close(&self);
+}
+
+#[derive(Clone)]
+pub struct RequestContext {
+    /// `None` for a catalog query that a front end makes itself, and whose rows it filters.
+    pub principal: Option<Principal>,
+    pub session: Arc<dyn Session>,
+    pub transaction_id: Option<TransactionId>,
+    /// Makes a retry of an autocommit write or of a commit safe. Other requests ignore it.
+    pub idempotency_key: Option<String>,
+    /// A snapshot id, tag or time, as the client wrote it.
+    pub snapshot: Option<String>,
+}
+
+impl RequestContext {
+    /// `S` is the type that the caller's [`Backend::create_session`] returns.
+    pub fn get_session<S: Session>(&self) -> &S {
+        let session: &dyn Any = &*self.session;
+        (session.downcast_ref()).expect("a backend receives only its own sessions")
+    }
+}
+
+#[derive(Debug, Default)]
+pub struct Reply {
+    pub outcome: Outcome,
+    /// The snapshot that was read. `None` on a gateway.
+    pub snapshot_id: Option<SnapshotId>,
+}
+
+/// The default methods are those of a read-only backend.
+#[async_trait]
+pub trait Backend: Send + Sync + 'static {
+    /// Called for each request that names no session, so it must be cheap.
+    fn create_session(&self, scope: SessionScope) -> Arc<dyn Session>;
+
+    /// Returns a number that no client can guess.
+    fn generate_id(&self) -> u64;
+
+    /// Whether a catalog listing for `principal` includes `table`.
+    fn is_table_visible(&self, principal: &Principal, table: &TableName) -> bool;
+
+    /// Binds `sql` without running it. A script of several statements has empty schemas.
+    async fn describe(&self, context: &RequestContext, sql: &str) -> Result<Description>;
+
+    /// Runs a statement, once for each row of `parameters`, or a script.
+    async fn execute(
+        &self,
+        context: &RequestContext,
+        sql: &str,
+        parameters: Vec<RecordBatch>,
+    ) -> Result<Reply>;
+
+    async fn begin_transaction(&self, context: &RequestContext) -> Result<TransactionId>;
+
+    /// Ends the transaction, also on an error. Returns `None` if it wrote nothing. `context` has the
+    /// session that began the transaction, unless `transaction_id` is unknown.
+    async fn commit_transaction(
+        &self,
+        context: &RequestContext,
+        transaction_id: TransactionId,
+    ) -> Result<Option<CommitSequence>>;
+
+    /// Succeeds if `transaction_id` is unknown.
+    async fn rollback_transaction(
+        &self,
+        context: &RequestContext,
+        transaction_id: TransactionId,
+    ) -> Result<()>;
+
+    fn is_read_only(&self) -> bool {
+        true
+    }
+
+    /// Writes all of the batches or none. Columns are matched by name.
+    async fn ingest(
+        &self,
+        _context: &RequestContext,
+        _target: IngestTarget,
+        _schema: SchemaRef,
+        _batches: BatchStream,
+    ) -> Result<Outcome> {
+        Err(RequestError::Denied(
+            "the query service is read-only: send the rows to a gateway".to_owned(),
+        ))
+    }
+
+    /// The gateway term. Sessions and pending results do not outlast it.
+    fn get_epoch(&self) -> Epoch {
+        Epoch(0)
+    }
+
+    /// Commits an idempotency key without a write, unless it is committed already.
+    async fn record_key(&self, _key: String) -> Result<()> {
+        Ok(())
+    }
+
+    /// Whether an idempotency key is committed and has not expired.
+    fn has_key(&self, _key: &str) -> bool {
+        false
+    }
+}

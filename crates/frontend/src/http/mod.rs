@@ -1,0 +1,75 @@
+//! SQL over HTTP. Each request needs a [`crate::Backend`] and a [`Client`] in its extensions.
+
+mod sql;
+
+use axum::Extension;
+use axum::extract::rejection::QueryRejection;
+use axum::extract::{DefaultBodyLimit, FromRequestParts};
+use axum::http::StatusCode;
+use axum::http::request::Parts;
+use axum::routing::{delete, post};
+use pagelayer_engine_protocol::types::EngineError;
+use pagelayer_rpc::http::IDEMPOTENCY_KEY_HEADER;
+
+pub use crate::protocol::{ErrorReply, HttpError};
+use crate::session::{Client, SESSION_HEADER};
+use crate::{RequestContext, RequestError};
+
+const MAX_SQL_BYTES: usize = 64 << 20;
+
+pub fn create_router<S: Clone + Send + Sync + 'static>() -> axum::Router<S> {
+    axum::Router::new()
+        .route(
+            "/v1/sql",
+            post(sql::execute_sql).layer(DefaultBodyLimit::max(MAX_SQL_BYTES)),
+        )
+        .route("/v1/session", delete(close_session))
+        .fallback(async || {
+            let message = "the endpoints are POST /v1/sql and DELETE /v1/session";
+            HttpError(StatusCode::NOT_FOUND, message.to_owned())
+        })
+}
+
+impl From<EngineError> for HttpError {
+    fn from(error: EngineError) -> Self {
+        RequestError::from(error).into()
+    }
+}
+
+impl From<QueryRejection> for HttpError {
+    fn from(rejection: QueryRejection) -> Self {
+        Self::invalid(rejection.body_text())
+    }
+}
+
+impl<S: Sync> FromRequestParts<S> for RequestContext {
+    type Rejection = HttpError;
+
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, HttpError> {
+        let key = (parts.headers.get(IDEMPOTENCY_KEY_HEADER))
+            .map(|value| value.to_str().map(str::to_owned))
+            .transpose();
+        let idempotency_key = key.map_err(|_| {
+            HttpError::invalid(format!("{IDEMPOTENCY_KEY_HEADER} must be printable ASCII"))
+        })?;
+        let client: &Client = parts.extensions.get().expect("the front end adds it");
+        // A load looks up its table's column types outside any session.
+        if client.handle.is_some() && parts.uri.path() != "/v1/sql" {
+            return Err(HttpError::invalid(format!(
+                "only /v1/sql accepts the header {SESSION_HEADER}: qualify the table with its schema"
+            )));
+        }
+        client.session.engine.check_usable()?;
+        Ok(client.create_context(idempotency_key))
+    }
+}
+
+async fn close_session(Extension(client): Extension<Client>) -> Result<StatusCode, HttpError> {
+    if client.handle.is_none() {
+        return Err(HttpError::invalid(format!(
+            "the header {SESSION_HEADER} is missing"
+        )));
+    }
+    client.close_session();
+    Ok(StatusCode::NO_CONTENT)
+}

@@ -1,0 +1,17 @@
+//! The SQL protocols of gateways and query services. Each of those implements [`Backend`].
+
+mod api;
+mod backend;
+mod error;
+pub mod flight;
+pub mod http;
+mod protocol;
+mod server;
+mod session;
+
+pub use api::*;
+pub use backend::{Backend, Reply, RequestContext, Session, SessionScope};
+pub use error::{RequestError, Result};
+pub use protocol::{Protocol, SNAPSHOT_HEADER};
+pub use server::{Connection, hide_cancellation, serve};
+pub use session::{NO_SESSION, SESSION_HEADER, Sessions};

@@ -1,0 +1,178 @@
+//! Authenticates the requests of a connection, and runs each in its session.
+
+use std::sync::Arc;
+
+use axum::body::{Body, HttpBody};
+use axum::extract::Request;
+use axum::http::{HeaderMap, StatusCode, header};
+use axum::response::{IntoResponse, Response};
+use futures::{StreamExt, stream};
+use http_body_util::{BodyStream, StreamBody};
+use pagelayer_core::Role;
+use pagelayer_rpc::http::{apply_timeout_header, authorize, serve_http_connection};
+use pagelayer_rpc::listener::Listener;
+use pagelayer_rpc::{Authenticator, Principal};
+use tower::ServiceExt;
+
+use crate::session::{Authorization, Client, ConnectionId, Sessions};
+use crate::{Backend, Protocol, RequestError};
+
+/// Serves a query service's Flight SQL and HTTP ports to every token, until the future is dropped.
+pub async fn serve(
+    authenticator: Authenticator,
+    backend: Arc<dyn Backend>,
+    flight_listener: Listener,
+    http_listener: Listener,
+) {
+    let sessions = Arc::new(Sessions::default());
+    let serve_port = |listener: Listener, protocol, router: axum::Router| {
+        let (authenticator, backend, sessions) =
+            (authenticator.clone(), backend.clone(), sessions.clone());
+        listener.serve(move |stream| {
+            let connection = Arc::new(Connection::new(
+                protocol,
+                authenticator.clone(),
+                router.clone(),
+            ));
+            let (backend, sessions) = (backend.clone(), sessions.clone());
+            let handle_request = move |request: Request| async move {
+                match connection.authorize_request(request.headers(), Role::Reader) {
+                    Ok(principal) => {
+                        connection
+                            .serve_request(backend, sessions, principal, request)
+                            .await
+                    }
+                    Err(response) => *response,
+                }
+            };
+            serve_http_connection(stream, axum::Router::new().fallback(handle_request))
+        })
+    };
+    let cleanup = async {
+        loop {
+            tokio::time::sleep(Sessions::CLEANUP_INTERVAL).await;
+            sessions.remove_expired(&authenticator);
+        }
+    };
+    tokio::join!(
+        cleanup,
+        serve_port(
+            flight_listener,
+            Protocol::Flight,
+            crate::flight::create_router()
+        ),
+        serve_port(http_listener, Protocol::Http, crate::http::create_router()),
+    );
+}
+
+/// One connection to a Flight SQL or HTTP port.
+pub struct Connection {
+    id: ConnectionId,
+    pub protocol: Protocol,
+    authenticator: Authenticator,
+    router: axum::Router,
+}
+
+impl Connection {
+    pub fn new(protocol: Protocol, authenticator: Authenticator, router: axum::Router) -> Self {
+        Self {
+            id: ConnectionId::default(),
+            protocol,
+            authenticator,
+            router,
+        }
+    }
+
+    pub fn authorize_request(
+        &self,
+        headers: &HeaderMap,
+        required_role: Role,
+    ) -> Result<Principal, Box<Response>> {
+        let credentials = (headers.get(header::AUTHORIZATION))
+            .map(|value| Authorization::parse(value).credentials);
+        let mut principal = authorize(&self.authenticator, credentials.as_deref(), required_role)
+            .map_err(|(status, message)| {
+            self.protocol.create_error_response(status, message)
+        })?;
+        apply_timeout_header(&mut principal, headers)
+            .map_err(|message| self.protocol.convert_error(RequestError::Invalid(message)))?;
+        Ok(principal)
+    }
+
+    /// Dropping a handler's future cancels its statement or load, unless its commit has started.
+    pub async fn serve_request(
+        &self,
+        backend: Arc<dyn Backend>,
+        sessions: Arc<Sessions>,
+        principal: Principal,
+        request: Request,
+    ) -> Response {
+        let authenticator = self.authenticator.clone();
+        let token_name = principal.token_name.clone();
+        let mut revocation = Box::pin(async move {
+            authenticator.wait_for_revocation(&token_name).await;
+            format!(
+                "token {token_name:?} was revoked, so the request was cancelled; a commit that had started is complete"
+            )
+        });
+        let response = tokio::select! {
+            biased;
+            result = self.serve_in_session(backend, sessions, principal, request.map(hide_cancellation)) => {
+                result.unwrap_or_else(|error| self.protocol.convert_error(error))
+            }
+            message = &mut revocation => return match self.protocol {
+                Protocol::Flight => tonic::Status::cancelled(message).into_http(),
+                Protocol::Http => self.protocol.create_error_response(StatusCode::UNAUTHORIZED, message),
+            },
+        };
+        if response.body().is_end_stream() || response.body().size_hint().exact().is_some() {
+            return response;
+        }
+        response.map(|body| {
+            let state = (BodyStream::new(body), revocation);
+            let frames = stream::try_unfold(state, async |(mut frames, mut revocation)| {
+                let frame = tokio::select! {
+                    biased;
+                    message = &mut revocation => return Err(axum::Error::new(message)),
+                    frame = frames.next() => frame.transpose()?,
+                };
+                Ok(frame.map(|frame| (frame, (frames, revocation))))
+            });
+            Body::new(StreamBody::new(frames))
+        })
+    }
+
+    async fn serve_in_session(
+        &self,
+        backend: Arc<dyn Backend>,
+        sessions: Arc<Sessions>,
+        principal: Principal,
+        mut request: Request,
+    ) -> Result<Response, RequestError> {
+        let (protocol, headers) = (self.protocol, request.headers());
+        let client = Client::identify(
+            protocol,
+            headers,
+            principal,
+            self.id.clone(),
+            sessions,
+            &*backend,
+        )?;
+        request.extensions_mut().insert(backend.clone());
+        request.extensions_mut().insert(client.clone());
+        let mut response = self.router.clone().oneshot(request).await.into_response();
+        client
+            .announce_session(protocol, &*backend, response.headers_mut())
+            .await?;
+        Ok(response)
+    }
+}
+
+/// tonic reports a stream that the client cancelled as a complete one, which would commit part of a
+/// load. Replacing the error by its text keeps it an error.
+pub fn hide_cancellation(body: Body) -> Body {
+    use http_body_util::BodyExt;
+    Body::new(body.map_err(|error| {
+        std::io::Error::other(format!("the client did not finish its request: {error}"))
+    }))
+}

@@ -1,0 +1,128 @@
+//! The sequencer as the backend of the front ends.
+
+use std::sync::Arc;
+
+use arrow::array::RecordBatch;
+use arrow::datatypes::SchemaRef;
+use async_trait::async_trait;
+use pagelayer_core::{CommitSequence, Epoch};
+use pagelayer_frontend::{
+    Backend, BatchStream, Description, IngestTarget, Outcome, Reply, RequestContext, RequestError,
+    Result, Session, SessionScope, TransactionId,
+};
+use pagelayer_rpc::Principal;
+
+use crate::engine::TableName;
+use crate::sequencer::{self, Sequencer};
+
+pub fn convert_context(context: &RequestContext) -> Result<sequencer::RequestContext> {
+    if let Some(snapshot) = &context.snapshot {
+        return Err(RequestError::Invalid(format!(
+            "a gateway cannot read the snapshot {snapshot:?}: send the request to a query service"
+        )));
+    }
+    Ok(sequencer::RequestContext {
+        principal: context.principal.clone(),
+        session: context.get_session::<sequencer::Session>().clone(),
+        transaction_id: context.transaction_id,
+        idempotency_key: context.idempotency_key.clone(),
+    })
+}
+
+impl Session for sequencer::Session {
+    fn has_state(&self) -> bool {
+        self.has_state()
+    }
+
+    fn check_usable(&self) -> Result<()> {
+        self.check_usable()
+    }
+
+    fn close(&self) {
+        self.close();
+    }
+}
+
+#[async_trait]
+impl Backend for Sequencer {
+    fn create_session(&self, scope: SessionScope) -> Arc<dyn Session> {
+        Arc::new(sequencer::Session::new(scope))
+    }
+
+    fn generate_id(&self) -> u64 {
+        self.generate_id()
+    }
+
+    fn is_table_visible(&self, principal: &Principal, table: &TableName) -> bool {
+        let context = sequencer::RequestContext {
+            principal: Some(principal.clone()),
+            ..Default::default()
+        };
+        self.get_grant(&context).check_tables([table]).is_ok()
+    }
+
+    async fn describe(&self, context: &RequestContext, sql: &str) -> Result<Description> {
+        self.describe(&convert_context(context)?, sql).await
+    }
+
+    async fn execute(
+        &self,
+        context: &RequestContext,
+        sql: &str,
+        parameters: Vec<RecordBatch>,
+    ) -> Result<Reply> {
+        let context = convert_context(context)?;
+        Ok(Reply {
+            outcome: self.execute(&context, sql, parameters).await?,
+            snapshot_id: None,
+        })
+    }
+
+    async fn begin_transaction(&self, _: &RequestContext) -> Result<TransactionId> {
+        self.begin_transaction().await
+    }
+
+    async fn commit_transaction(
+        &self,
+        context: &RequestContext,
+        transaction_id: TransactionId,
+    ) -> Result<Option<CommitSequence>> {
+        self.commit_transaction(transaction_id, context.idempotency_key.clone())
+            .await
+    }
+
+    async fn rollback_transaction(
+        &self,
+        _: &RequestContext,
+        transaction_id: TransactionId,
+    ) -> Result<()> {
+        self.rollback_transaction(transaction_id).await
+    }
+
+    fn is_read_only(&self) -> bool {
+        false
+    }
+
+    async fn ingest(
+        &self,
+        context: &RequestContext,
+        target: IngestTarget,
+        schema: SchemaRef,
+        batches: BatchStream,
+    ) -> Result<Outcome> {
+        self.ingest(&convert_context(context)?, target, schema, batches)
+            .await
+    }
+
+    fn get_epoch(&self) -> Epoch {
+        self.get_epoch()
+    }
+
+    async fn record_key(&self, key: String) -> Result<()> {
+        self.record_key(key).await
+    }
+
+    fn has_key(&self, key: &str) -> bool {
+        self.has_key(key)
+    }
+}
