@@ -46,7 +46,8 @@ They drop an offset or a zone name for `TIMESTAMP`, drop the time for `DATE`, ro
 | Stray quotes | With tabs or bars, a quoted field that has a line break and the delimiters of whole rows asks for `quote` | No quoting for TSV: spreadsheets do quote it |
 | `replace` with several files | One multipart request, whose files the reader concatenates, so it is an ordinary ingest | A scratch table and a rename, which a crash leaves behind; an open transaction during uploads |
 
-Parquet and Arrow values have types, and keep the casts of DuckDB's `INSERT`. The aim of a smaller loader was missed: the checks, Hive
+Between commas, prose such as a two-line address has the same shape as merged rows, so there each line must also have the types of its neighbours.
+Parquet and Arrow values keep the rounding of DuckDB's `INSERT`, but may not lose a time of day, a date or an integer's fraction. The aim of a smaller loader was missed: the checks, Hive
 partitions and multi-file loads added more code than the removed guesses had.
 
 The variants were run again for CSV (75), TSV (73), JSON (52) and JSON Lines (51). No value was misread in an existing or a new table.

@@ -25,6 +25,52 @@ def test_globs_and_standard_input(shared_cluster, table_name, tmp_path):
     assert shared_cluster.execute(f"FROM {table_name}") == [(1, 2.5), (2, 3.5)]
 
 
+def test_text_without_a_header_is_refused_or_reported(shared_cluster, table_name):
+    def load_text(text):
+        arguments = ["load", table_name, "-", "--mode", "replace"]
+        return shared_cluster.run_cli(*arguments, standard_input=text, check=False)
+
+    for text in ["Ann,ann@example.com\nBo,bo@example.com\n", "AB-1,bolt\nXY-22,nut\n"]:
+        assert "line 1 looks like data" in load_text(text).stderr
+    assert "taken as the header: Name, City" in load_text("Name,City\nAnn,Oslo\n").stdout
+    assert shared_cluster.execute(f"FROM {table_name}") == [("Ann", "Oslo")]
+    assert "warning" not in load_text("line1,id\nMain St,1\n").stdout
+
+
+@pytest.mark.parametrize("delimiter", ",;")
+def test_stray_quotes_do_not_merge_rows(shared_cluster, table_name, delimiter):
+    stray = 'id,note\n1,"tall\n2,plain\n3,pipe 5"\n'.replace(",", delimiter)
+    error = shared_cluster.run_cli("load", table_name, "-", standard_input=stray, check=False)
+    assert "its lines look like rows" in error.stderr
+    address = f"12 Main St\nSpringfield{delimiter} IL"
+    text = f'id{delimiter}note\n0{delimiter}"{address}"\n'
+    shared_cluster.run_cli("load", table_name, "-", standard_input=text)
+    shared_cluster.run_cli("load", table_name, "-", "--quote", "none", standard_input=stray)
+    expected = [(0, address), (1, '"tall'), (2, "plain"), (3, 'pipe 5"')]
+    assert shared_cluster.execute(f"FROM {table_name}") == expected
+
+
+@pytest.mark.parametrize(
+    ("column_type", "exact", "lossy"),
+    [
+        ("DATE", "TIMESTAMP '1960-01-08'", "TIMESTAMP '1960-01-08 10:00:00'"),
+        ("DATE[]", "[TIMESTAMP 'infinity']", "[TIMESTAMP '2027-01-08 00:00:01']"),
+        ("DATE", "'2027-01-08'", "'2027-01-08 10:00:00'"),
+        ("TIME", "TIMESTAMP '1970-01-01 10:00:00'", "TIMESTAMP '2027-01-08 10:00:00'"),
+        ("INTEGER", "2.0::DOUBLE", "1.5::DOUBLE"),
+    ],
+)
+def test_typed_values_lose_no_part(shared_cluster, table_name, tmp_path, column_type, exact, lossy):
+    shared_cluster.execute(f"CREATE TABLE {table_name} (v {column_type})")
+    with duckdb.connect(config={"threads": 1}) as connection:
+        for name, rows in [("exact", f"({exact}), (NULL)"), ("lossy", f"({exact}), ({lossy})")]:
+            connection.execute(f"COPY (FROM (VALUES {rows}) t(v)) TO '{tmp_path}/{name}.parquet'")
+    shared_cluster.run_cli("load", table_name, tmp_path / "exact.parquet")
+    result = shared_cluster.run_cli("load", table_name, tmp_path / "lossy.parquet", check=False)
+    assert 'column "v", row 2: the value' in result.stderr
+    assert shared_cluster.execute(f"SELECT count(*) FROM {table_name}") == [(2,)]
+
+
 def test_a_failed_command_continues_without_duplicates(shared_cluster, table_name, tmp_path):
     (tmp_path / "1.csv").write_text("day\n2027-01-08\n")
     (tmp_path / "2.csv").write_text("day\n01/02/2027\n")

@@ -255,8 +255,33 @@ fn find_header_by_names(rows: &[Row], count_known_names: impl Fn(&Row) -> usize)
     (2 * best_count > filled_count && !follows_data).then_some(index)
 }
 
+/// `text` with one `a` for each run of letters, and one `9` for each run of digits.
+fn get_pattern(text: &str) -> Vec<char> {
+    let mut pattern = Vec::from_iter(text.trim().chars().map(|character| match character {
+        _ if character.is_alphabetic() => 'a',
+        '0'..='9' => '9',
+        _ => character,
+    }));
+    pattern.dedup();
+    pattern
+}
+
+/// Whether `cell` is an address, or a code with the pattern of each value below it.
+fn is_code<'a>(cell: &str, values: impl Iterator<Item = &'a String>) -> bool {
+    let pattern = get_pattern(cell);
+    let mut values = values.filter(|value| !value.is_empty()).peekable();
+    let is_address = cell.contains("://")
+        || cell.split_once('@').is_some_and(|(user, host)| {
+            !user.is_empty() && host.contains('.') && !host.contains(' ')
+        });
+    is_address
+        || (pattern.contains(&'9')
+            && values.peek().is_some()
+            && values.all(|value| get_pattern(value) == pattern))
+}
+
 /// The first row that is about as full as the rows of data. It must not have a cell that is a
-/// number, date, time or boolean, or that its column repeats.
+/// number, date, time, boolean or code, or that its column repeats.
 fn find_header_by_shape(rows: &[Row], usual_width: usize) -> EngineResult<usize> {
     let max_filled_count = rows
         .iter()
@@ -270,6 +295,12 @@ fn find_header_by_shape(rows: &[Row], usual_width: usize) -> EngineResult<usize>
     let is_data = |(column_index, cell): (usize, &String)| {
         let is_repeated = |row: &Row| row.cells.get(column_index) == Some(cell);
         is_typed_value(cell)
+            || is_code(
+                cell,
+                rows[index + 1..]
+                    .iter()
+                    .filter_map(|row| row.cells.get(column_index)),
+            )
             || (!cell.trim().is_empty() && rows[index + 1..].iter().any(is_repeated))
     };
     if row.cells.iter().enumerate().any(is_data) {

@@ -11,6 +11,7 @@ mod precision;
 mod profile;
 mod text;
 mod text_sources;
+mod typed_precision;
 
 use std::fs::File;
 use std::io::{BufReader, Read};
@@ -181,10 +182,21 @@ fn read_contents(
                 .iter()
                 .any(|name| extension.eq_ignore_ascii_case(name))
         });
-    let convert_rows = |(schema, batches)| FileRows {
-        schema,
-        header_line: None,
-        batches,
+    let convert_rows = |(schema, batches): (SchemaRef, Batches)| {
+        let (table, mut row_count) = (request.table.clone(), 0);
+        let batches = Box::new(batches.map(move |batch| {
+            let batch = batch?;
+            if let Some(table) = &table {
+                typed_precision::check_batch(table, &batch, row_count)?;
+            }
+            row_count += batch.num_rows();
+            Ok(batch)
+        }));
+        FileRows {
+            schema,
+            header_line: None,
+            batches,
+        }
     };
     match request.format.or(binary_format) {
         Some(FileFormat::Arrow) => {

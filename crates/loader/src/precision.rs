@@ -8,6 +8,12 @@ use regex::{Captures, Regex};
 
 use super::numbers::{Number, is_non_finite, parse_number};
 
+pub const FRACTION_PROBLEM: &str = "is not an exact integer";
+pub const DATE_PROBLEM: &str =
+    "has a date, which the column's type would drop: use a TIMESTAMP column";
+pub const TIME_OF_DAY_PROBLEM: &str =
+    "has a time of day, which the column's type would drop: use a TIMESTAMP column";
+
 /// Binary floating point leaves such digits beyond a decimal's scale, as in 0.30000000000000004.
 const ROUNDING_ERROR_PREFIXES: [&str; 2] = ["000000", "999999"];
 /// A FLOAT holds every integer of this length.
@@ -95,7 +101,7 @@ impl Category {
         let number = || parse_number(text, DecimalSeparator::Point);
         match self {
             Self::Integer if number().is_some_and(|number| !number.is_exact_integer()) => {
-                Err("is not an exact integer")
+                Err(FRACTION_PROBLEM)
             }
             Self::Decimal { scale }
                 if number().is_some_and(|number| !fits_scale(&number, scale)) =>
@@ -119,7 +125,7 @@ impl Category {
                     .next()
                     .is_some_and(|hour| hour.len() > 2 && hour.contains(['-', '/'])) =>
             {
-                Err("has a date, which the column's type would drop: use a TIMESTAMP column")
+                Err(DATE_PROBLEM)
             }
             Self::Time { .. } => self.check_time(text),
             _ => Ok(()),
@@ -134,9 +140,7 @@ impl Category {
                 (scale, has_zone)
             }
             _ if time.contains(|character| matches!(character, '1'..='9')) => {
-                return Err(
-                    "has a time of day, which the column's type would drop: use a TIMESTAMP column",
-                );
+                return Err(TIME_OF_DAY_PROBLEM);
             }
             _ => (0, false),
         };

@@ -14,7 +14,7 @@ use super::csv_layout::find_column;
 use super::dates::{is_iso_date, parse_date, parse_time};
 use super::numbers::{is_non_finite, is_plain_integer, parse_number};
 use super::precision::{Category, find_imprecise_leaf, fits_float, replace_leaf_types};
-use super::profile::{Example, Profile, is_null_marker};
+use super::profile::{Example, Profile, is_null_marker, is_typed_value};
 use super::text_sources::{SourceColumn, TextSource};
 use super::{
     Batches, FileRows, NumberedBatch, create_column, create_input_table, group_batches,
@@ -267,30 +267,77 @@ pub fn read_text(
     })
 }
 
-fn get_values(group: &[NumberedBatch], column_index: usize) -> impl Iterator<Item = (&str, usize)> {
-    get_untrimmed_values(group, column_index).map(|(text, row_number)| (text.trim(), row_number))
-}
-
 /// The values of a text column, with their row numbers.
-fn get_untrimmed_values(
-    group: &[NumberedBatch],
-    column_index: usize,
-) -> impl Iterator<Item = (&str, usize)> {
+fn get_values(group: &[NumberedBatch], column_index: usize) -> impl Iterator<Item = (&str, usize)> {
     group.iter().flat_map(move |(batch, preceding_row_count)| {
         let values = batch.column(column_index).as_string::<i32>().iter();
         values
             .zip(preceding_row_count + 1..)
-            .filter_map(|(text, row_number)| Some((text?, row_number)))
+            .filter_map(|(text, row_number)| Some((text?.trim(), row_number)))
     })
 }
 
-/// Whether `text` has the delimiters of one whole row for each line break, as the text between two
-/// stray quotes in one column has.
-fn is_merged_rows(text: &str, delimiter: u8, column_count: usize) -> bool {
-    let delimiter_count = text.bytes().filter(|byte| *byte == delimiter).count();
-    delimiter_count > 0
-        && delimiter_count.is_multiple_of(column_count - 1)
-        && text.contains(['\r', '\n'])
+/// The first value that is the text between two stray quotes in one column, and its row number.
+fn find_merged_rows(
+    (batch, preceding_row_count): &NumberedBatch,
+    column_index: usize,
+    delimiter: u8,
+) -> Option<(&str, usize)> {
+    let (column_count, values) = (
+        batch.num_columns(),
+        batch.column(column_index).as_string::<i32>(),
+    );
+    if column_count == 1
+        || !b"\r\n"
+            .iter()
+            .any(|byte| values.value_data().contains(byte))
+    {
+        return None;
+    }
+    let is_merged =
+        |text: &str, row_index: usize| {
+            let delimiter_count = text.bytes().filter(|byte| *byte == delimiter).count();
+            if delimiter_count == 0
+                || !delimiter_count.is_multiple_of(column_count - 1)
+                || !text.contains(['\r', '\n'])
+            {
+                return false;
+            }
+            if !b",;".contains(&delimiter) {
+                return true;
+            }
+            // Prose has these delimiters too, so each line must be a whole row with the same types.
+            let delimiter = char::from(delimiter);
+            let fields =
+                (batch.columns().iter()).map(|column| column.as_string::<i32>().value(row_index));
+            let row = Vec::from_iter(fields.enumerate().map(|(index, field)| {
+                match index == column_index {
+                    true => field.to_owned(),
+                    false => field.replace(delimiter, ""),
+                }
+            }))
+            .join(&delimiter.to_string());
+            let lines = row.split(['\r', '\n']).filter(|line| !line.is_empty());
+            let lines = Vec::from_iter(
+                lines.map(|line| Vec::from_iter(line.split(delimiter).map(str::trim))),
+            );
+            lines.iter().all(|line| line.len() == column_count)
+                && (0..column_count)
+                    .filter(|index| *index != column_index)
+                    .all(|index| {
+                        let cells = || {
+                            (lines.iter().map(|line| line[index]))
+                                .filter(|cell| !cell.is_empty() && !is_null_marker(cell))
+                        };
+                        cells().all(is_typed_value) || !cells().any(is_typed_value)
+                    })
+        };
+    (values.iter().enumerate()).find_map(|(index, text)| {
+        Some((
+            text.filter(|text| is_merged(text, index))?,
+            preceding_row_count + index + 1,
+        ))
+    })
 }
 
 fn profile_columns(
@@ -321,8 +368,9 @@ fn profile_columns(
         for column in columns.iter_mut() {
             let index = column.source_index;
             if let Some((text, row_number)) = source.merged_row_delimiter.and_then(|delimiter| {
-                get_untrimmed_values(&group, index)
-                    .find(|(text, _)| is_merged_rows(text, delimiter, source.columns.len()))
+                group
+                    .iter()
+                    .find_map(|batch| find_merged_rows(batch, index, delimiter))
             }) {
                 return Err(column.create_error(text, row_number, "is in quotes, but its lines look like rows: set the option `quote` to none if they are, or to double"));
             }

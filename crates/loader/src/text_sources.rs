@@ -29,7 +29,7 @@ pub struct TextSource {
     pub delimiter: Option<u8>,
     pub header_line: Option<u64>,
     pub is_padded: bool,
-    /// The delimiter, if files that use it often have no quoting, and no option decides.
+    /// The delimiter, unless an option says whether the file has quoting.
     pub merged_row_delimiter: Option<u8>,
 }
 
@@ -113,8 +113,7 @@ pub fn describe_csv(
         delimiter: Some(layout.delimiter),
         header_line: layout.header_line,
         is_padded: layout.is_padded,
-        merged_row_delimiter: Some(layout.delimiter)
-            .filter(|delimiter| options.quote.is_none() && !b",;".contains(delimiter)),
+        merged_row_delimiter: options.quote.is_none().then_some(layout.delimiter),
     })
 }
 

@@ -273,6 +273,9 @@ fn format_file_report(FileReport { path, reply }: &FileReport) -> String {
     let row_count = reply.row_count.unwrap_or(0);
     match reply.header_line {
         _ if reply.is_duplicate => format!("{path}: already loaded, {row_count} rows"),
+        _ if let Some(warning) = &reply.warning => {
+            format!("{path}: {row_count} rows\nwarning: {warning}")
+        }
         Some(line) if line > 1 => {
             format!("{path}: {row_count} rows, after the header on line {line}")
         }

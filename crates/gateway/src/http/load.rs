@@ -71,6 +71,8 @@ pub struct LoadReply {
     pub commit_sequence: Option<CommitSequence>,
     pub is_duplicate: bool,
     pub header_line: Option<u64>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub warning: Option<String>,
 }
 
 pub(super) async fn load_file(
@@ -141,9 +143,17 @@ pub(super) async fn load_file(
     };
     let definition = description.map(|description| description.definition.clone());
     (sequencer.get_grant(&context)).check_tables(definition.iter().map(|table| &table.name))?;
+    let is_header_detected = definition.is_none() && options.header_line.is_none();
     let rows = file_readers
         .read_uploads(uploads, format, options, definition)
         .await?;
+    let fields = rows.schema.fields();
+    let is_all_text =
+        (fields.iter()).all(|field| *field.data_type() == arrow::datatypes::DataType::Utf8);
+    let warning = (rows.header_line.filter(|_| is_header_detected && is_all_text)).map(|line| {
+        let names = Vec::from_iter(fields.iter().map(|field| field.name().as_str())).join(", ");
+        format!("all columns are text, so line {line} was taken as the header: {names:.200}; if it is data, replace the table with the option `header_line` set to 0")
+    });
     let opened_after = started_at.elapsed();
     let mode = match mode {
         LoadMode::CreateAppend => IngestMode::CreateAppend,
@@ -172,6 +182,7 @@ pub(super) async fn load_file(
         commit_sequence: outcome.commit_sequence,
         is_duplicate: outcome.is_duplicate,
         header_line: rows.header_line,
+        warning,
     }))
 }
 
