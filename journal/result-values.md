@@ -18,7 +18,8 @@
 | **Export without loss, and convert to standard types in the engine** | Chosen. A test checks that all other types equal the default export |
 
 `crates/values` holds the conversion and the only text and JSON rendering. HUGEINT stays `decimal128(38, 0)`, because it is the type of every sum.
-An overflowed INTERVAL is recognized by nanoseconds that are no multiple of 1,000. That misses a wrap by a multiple of 125 x 2^64, so docs/reference/values.md states the limit.
+An overflowed INTERVAL is recognized by nanoseconds that are no multiple of 1,000. That misses a wrap by a multiple of 125 x 2^64. So a client's statement whose signature has an INTERVAL, or is unknown, fetches native chunks and checks them.
+The exporter's context comes from a replacement scan's callback on a second connection.
 
 JSON parameters had two faults of the same kind. `1.5` was sent as text, which DuckDB rounds when it compares it with an integer, and arrays went
 through the cast from VARCHAR, which does not decode JSON's escapes. Numbers above 15 digits stay text: as DECIMAL they may be rounded twice on the way

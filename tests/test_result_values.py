@@ -237,6 +237,27 @@ def test_zoned_timestamps_keep_their_instant(shared_cluster, reference, scalar_c
     assert parse_values(reference, "TIMESTAMPTZ", texts) == format_values(reference, source)
 
 
+def test_interval_that_wraps_to_whole_microseconds_fails(shared_cluster, table_name):
+    shared_cluster.execute(f"CREATE TABLE {table_name} (v INTERVAL)")
+    value = f"to_microseconds({2**61 + 5})"
+    for sql in [
+        f"SELECT {value}",
+        f"SELECT [{{a: MAP {{1: {value}}}}}]",
+        f"SELECT if(range = 20000, {value}, NULL) FROM range(20001)",
+        f"INSERT INTO {table_name} VALUES ({value}) RETURNING v",
+        f"PIVOT (SELECT 'a' AS k, {value} AS v) ON k USING max(v)",
+    ]:
+        with pytest.raises((flight_sql.Error, pa.ArrowException, OSError), match="Arrow's limit"):
+            shared_cluster.execute(sql)
+    with shared_cluster.connect_writer() as connection, connection.cursor() as cursor:
+        with pytest.raises(flight_sql.Error, match="Arrow's limit"):
+            cursor.execute("SELECT ? * ?", [pa.MonthDayNano([0, 0, 1000 << 31]), 2**30])
+        cursor.execute("SET TimeZone = 'Asia/Tokyo'")
+        cursor.execute("SELECT now(), to_days(range::INT) FROM range(20000)")
+        rows = cursor.fetch_arrow_table()
+        assert (len(rows), rows.schema[0].type.tz) == (20000, "Asia/Tokyo")
+
+
 def test_values_without_an_exact_form_fail_with_the_column_name(shared_cluster, table_name):
     long_interval = "SELECT [INTERVAL 3000000 HOURS] AS culprit"
     with pytest.raises(flight_sql.Error, match="culprit"):

@@ -9,13 +9,15 @@ use arrow::array::{AsArray, RecordBatch};
 use arrow::datatypes::DataType;
 use libduckdb_sys::v2::*;
 use pagelayer_engine_protocol::frame::Rows;
-use pagelayer_engine_protocol::types::{EngineError, EngineResult};
+use pagelayer_engine_protocol::types::{EngineError, EngineResult, quote_string};
 
 use super::error::report_result;
-use super::{Input, Owned, QueryResult, Statement, catalog};
+use super::interval_export::IntervalExport;
+use super::result::Source;
+use super::{Input, Instance, Owned, QueryResult, Signature, Statement, catalog};
 
 /// The rows in each Arrow batch of a result.
-const BATCH_ROW_COUNT: u64 = 8192;
+pub(super) const BATCH_ROW_COUNT: u64 = 8192;
 
 struct SharedHandle(Owned<_duckdb_v2_connection>);
 
@@ -87,6 +89,34 @@ impl Connection {
         statement: &Statement,
         parameters: &Parameters,
     ) -> EngineResult<QueryResult> {
+        self.execute(statement, parameters, None)
+    }
+
+    /// Like `start`, for a client's statement: an INTERVAL that Arrow cannot hold is always an error.
+    pub fn start_checked(
+        &self,
+        instance: &Instance,
+        statement: &Statement,
+        signature: Option<&Signature>,
+        parameters: &Parameters,
+    ) -> EngineResult<QueryResult> {
+        if signature.is_some_and(|signature| !signature.may_return_interval()) {
+            return self.start(statement, parameters);
+        }
+        // The exported types name the time zone.
+        let sql = "SELECT system.main.current_setting('TimeZone')";
+        let time_zone = quote_string(&self.query_strings::<1>(sql, &[])?.concat().concat());
+        let context_connection = instance.connect()?;
+        context_connection.run(&format!("SET SESSION TimeZone = {time_zone}"))?;
+        self.execute(statement, parameters, Some(context_connection))
+    }
+
+    fn execute(
+        &self,
+        statement: &Statement,
+        parameters: &Parameters,
+        context_connection: Option<Connection>,
+    ) -> EngineResult<QueryResult> {
         let parameter_names = statement.get_parameter_names()?;
         let mut values = Vec::new();
         for (index, name) in parameter_names.iter().enumerate() {
@@ -109,18 +139,31 @@ impl Connection {
             (names.as_ptr(), handles.as_ptr())
         };
         // SAFETY: both arrays have `values.len()` live elements, and the new handle is owned.
-        let handle = unsafe {
-            let handle = get!(duckdb_v2_statement_execute_arrow(
-                self.as_raw(),
-                statement.as_raw(),
-                names,
-                handles,
-                values.len() as u64,
-                BATCH_ROW_COUNT
-            ))?;
-            Owned::new(handle, duckdb_v2_arrow_result_destroy)
+        let source = unsafe {
+            let (connection, statement, count) =
+                (self.as_raw(), statement.as_raw(), values.len() as u64);
+            match context_connection {
+                Some(context_connection) => {
+                    let handle = get!(duckdb_v2_statement_execute(
+                        connection, statement, names, handles, count
+                    ))?;
+                    let result = Owned::new(handle, duckdb_v2_result_destroy);
+                    Source::Chunks(Box::new(IntervalExport::new(result, context_connection)))
+                }
+                None => {
+                    let handle = get!(duckdb_v2_statement_execute_arrow(
+                        connection,
+                        statement,
+                        names,
+                        handles,
+                        count,
+                        BATCH_ROW_COUNT
+                    ))?;
+                    Source::Arrow(Owned::new(handle, duckdb_v2_arrow_result_destroy))
+                }
+            }
         };
-        Ok(QueryResult::new(handle, self.converts_results))
+        Ok(QueryResult::new(source, self.converts_results))
     }
 
     /// Runs the statements of `sql`, and returns the changed row count of the last.
@@ -271,6 +314,13 @@ impl Connection {
                 report_result(error, result);
             }
         }
+        self.register_replacement_scan(Some(deny_path))
+    }
+
+    pub(super) fn register_replacement_scan(
+        &self,
+        callback: duckdb_v2_replacement_scan_callback_fn,
+    ) -> EngineResult<()> {
         // SAFETY: the connection is alive, and registration copies the scan.
         unsafe {
             let scan = Owned::new(
@@ -279,7 +329,7 @@ impl Connection {
             );
             call!(duckdb_v2_replacement_scan_set_callback(
                 scan.handle,
-                Some(deny_path)
+                callback
             ))?;
             call!(duckdb_v2_connection_register_replacement_scan(
                 self.as_raw(),

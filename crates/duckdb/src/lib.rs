@@ -24,6 +24,7 @@ mod connection;
 mod error;
 mod input;
 mod instance;
+mod interval_export;
 pub mod map_extensions;
 mod normalize;
 mod resolved_type;

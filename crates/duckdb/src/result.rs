@@ -11,9 +11,15 @@ use pagelayer_engine_protocol::types::EngineResult;
 use pagelayer_values::export;
 
 use super::Owned;
+use super::interval_export::IntervalExport;
+
+pub(super) enum Source {
+    Arrow(Owned<_duckdb_v2_arrow_result>),
+    Chunks(Box<IntervalExport>),
+}
 
 pub struct QueryResult {
-    handle: Owned<_duckdb_v2_arrow_result>,
+    source: Source,
     converts_types: bool,
     /// The schema that DuckDB exports, and the schema of the returned batches.
     schemas: Option<[SchemaRef; 2]>,
@@ -22,9 +28,9 @@ pub struct QueryResult {
 }
 
 impl QueryResult {
-    pub(super) fn new(handle: Owned<_duckdb_v2_arrow_result>, converts_types: bool) -> Self {
+    pub(super) fn new(source: Source, converts_types: bool) -> Self {
         Self {
-            handle,
+            source,
             converts_types,
             schemas: None,
             first_array: None,
@@ -33,8 +39,11 @@ impl QueryResult {
 
     /// Runs the statement to its end, and returns the changed row count.
     pub fn drain(self) -> EngineResult<u64> {
-        // SAFETY: the result is alive.
-        unsafe { get!(duckdb_v2_arrow_result_drain(self.handle.handle)) }
+        match &self.source {
+            // SAFETY: the result is alive.
+            Source::Arrow(result) => unsafe { get!(duckdb_v2_arrow_result_drain(result.handle)) },
+            Source::Chunks(export) => export.drain(),
+        }
     }
 
     /// Runs the statement up to its first batch.
@@ -47,15 +56,7 @@ impl QueryResult {
             return Ok(schemas.clone());
         }
         self.first_array = Some(self.fetch_array()?);
-        let mut schema = FFI_ArrowSchema::empty();
-        // SAFETY: both types are the C data interface's `ArrowSchema`.
-        unsafe {
-            call!(duckdb_v2_arrow_result_get_schema(
-                self.handle.handle,
-                (&raw mut schema).cast()
-            ))?
-        };
-        let schema = Arc::new(Schema::try_from(&schema)?);
+        let schema = Arc::new(self.fetch_schema()?);
         let target = match self.converts_types {
             true => export::convert_schema(&schema),
             false => schema.clone(),
@@ -63,12 +64,32 @@ impl QueryResult {
         Ok(self.schemas.insert([schema, target]).clone())
     }
 
-    fn fetch_array(&self) -> EngineResult<FFI_ArrowArray> {
+    fn fetch_schema(&mut self) -> EngineResult<Schema> {
+        let result = match &mut self.source {
+            Source::Arrow(result) => result,
+            Source::Chunks(export) => return export.get_schema(),
+        };
+        let mut schema = FFI_ArrowSchema::empty();
+        // SAFETY: both types are the C data interface's `ArrowSchema`.
+        unsafe {
+            call!(duckdb_v2_arrow_result_get_schema(
+                result.handle,
+                (&raw mut schema).cast()
+            ))?
+        };
+        Ok(Schema::try_from(&schema)?)
+    }
+
+    fn fetch_array(&mut self) -> EngineResult<FFI_ArrowArray> {
+        let result = match &mut self.source {
+            Source::Arrow(result) => result,
+            Source::Chunks(export) => return export.fetch_array(),
+        };
         let mut array = FFI_ArrowArray::empty();
         // SAFETY: both types are the C data interface's `ArrowArray`.
         unsafe {
             call!(duckdb_v2_arrow_result_fetch_array(
-                self.handle.handle,
+                result.handle,
                 (&raw mut array).cast()
             ))?
         };

@@ -38,6 +38,20 @@ impl Token<'_> {
     }
 }
 
+impl Signature {
+    pub(super) fn may_return_interval(&self) -> bool {
+        // A parameter's value can give a column another type than the binder has assumed.
+        let depends_on_parameter = |name: &str| {
+            !self.parameters.is_empty()
+                && ["UNKNOWN", "NULL", "ANY"]
+                    .iter()
+                    .any(|word| name.contains(word))
+        };
+        (self.columns.iter().map(|column| &column.duckdb_type))
+            .any(|name| name.contains("INTERVAL") || depends_on_parameter(name))
+    }
+}
+
 impl Statement {
     pub(super) fn as_raw(&self) -> duckdb_v2_sql_statement_handle {
         self.0.handle

@@ -3,16 +3,19 @@
 use pagelayer_engine_protocol::frame::Rows;
 use pagelayer_engine_protocol::types::{EngineError, EngineResult};
 
-use crate::duckdb::{Connection, Parameters, Statement};
+use crate::duckdb::{Connection, Instance, Parameters, Statement};
+use crate::guard::ApprovedStatement;
 use crate::interrupt::CallState;
 
 /// The most that a write with RETURNING, or a query with several parameter rows, may return.
 const MAX_BUFFERED_RESULT_BYTES: usize = 1 << 30;
 
 pub struct Output<'a> {
+    instance: &'a Instance,
     connection: &'a Connection,
     calls: &'a CallState,
-    returns_rows: bool,
+    /// `None` for the gateway's own queries.
+    approved: Option<&'a ApprovedStatement>,
     size_bytes: usize,
     /// The rows returned if the statements return rows, and otherwise the rows changed.
     pub row_count: u64,
@@ -20,11 +23,17 @@ pub struct Output<'a> {
 }
 
 impl<'a> Output<'a> {
-    pub fn new(connection: &'a Connection, calls: &'a CallState, returns_rows: bool) -> Self {
+    pub fn new(
+        instance: &'a Instance,
+        connection: &'a Connection,
+        calls: &'a CallState,
+        approved: Option<&'a ApprovedStatement>,
+    ) -> Self {
         Self {
+            instance,
             connection,
             calls,
-            returns_rows,
+            approved,
             size_bytes: 0,
             row_count: 0,
             rows: None,
@@ -34,9 +43,14 @@ impl<'a> Output<'a> {
     /// Returns this statement's part of `row_count`.
     pub fn run(&mut self, statement: &Statement, parameters: &Parameters) -> EngineResult<u64> {
         self.calls.check_interrupt()?;
-        let mut result = self.connection.start(statement, parameters)?;
         let previous_row_count = self.row_count;
-        if self.returns_rows {
+        if (self.approved).is_none_or(|approved| approved.analysis.returns_rows) {
+            let mut result = match self.approved.map(|approved| approved.signature.as_ref()) {
+                Some(signature) => {
+                    (self.connection).start_checked(self.instance, statement, signature, parameters)
+                }
+                None => self.connection.start(statement, parameters),
+            }?;
             let schema = result.get_schema()?;
             let rows = self.rows.get_or_insert_with(|| Rows::empty(schema));
             while let Some(batch) = result.fetch_batch()? {
@@ -50,7 +64,7 @@ impl<'a> Output<'a> {
                 rows.batches.push(batch);
             }
         } else {
-            self.row_count += result.drain()?;
+            self.row_count += self.connection.start(statement, parameters)?.drain()?;
         }
         Ok(self.row_count - previous_row_count)
     }

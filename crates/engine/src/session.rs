@@ -192,7 +192,8 @@ impl Session {
                     );
                     let _change =
                         (!keeps_catalog).then(|| self.cache.start_change(self.is_in_transaction));
-                    let mut output = Output::new(connection, &self.calls, true);
+                    let mut output =
+                        Output::new(&self.database.instance, connection, &self.calls, None);
                     for parameters in
                         connection.convert_parameters(&statement, parameters.clone())?
                     {
@@ -434,12 +435,22 @@ impl Session {
             .connection
             .convert_parameters(&approved.statement, parameters)?;
         if let ([parameters], false) = (&parameter_rows[..], analysis.writes_or_changes_state()) {
-            let mut result = self.connection.start(&approved.statement, parameters)?;
+            let mut result = self.connection.start_checked(
+                &self.database.instance,
+                &approved.statement,
+                approved.signature.as_ref(),
+                parameters,
+            )?;
             let schema = result.get_schema()?;
             self.result = Some(OpenResult::Streaming(result));
             return Ok((0, Some(schema)));
         }
-        let mut output = Output::new(&self.connection, &self.calls, analysis.returns_rows);
+        let mut output = Output::new(
+            &self.database.instance,
+            &self.connection,
+            &self.calls,
+            Some(approved),
+        );
         self.run_atomically(|| {
             if approved.names_sequence_function {
                 mark_transaction_as_writing(&self.connection)?;
