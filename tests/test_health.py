@@ -3,6 +3,7 @@
 import json
 import os
 import re
+import tomllib
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -120,6 +121,16 @@ def test_statements_are_listed_and_cancelled(cluster):
         assert MARKUP_UPDATE in cluster.run_cli("statement", "list").stdout
 
         writer_config = cluster.data_directory / "config/writer.toml"
+        assert MARKUP_UPDATE in run_cli(writer_config, "statement", "list").stdout
+        reader_config = cluster.data_directory / "config/reader.toml"
+        reader_token = tomllib.loads(reader_config.read_text())["token"]
+        for text in [
+            run_cli(reader_config, "statement", "list").stdout,
+            run_cli(reader_config, "status", "--json").stdout,
+            request_monitoring(cluster, SERVER_NAME, "/status.json", reader_token)[1],
+        ]:
+            assert blocker["id"] in text
+            assert "DELETE FROM" not in text
         refusal = run_cli(writer_config, "statement", "cancel", blocker["id"], check=False)
         assert "denied" in refusal.stderr
         for waiter, write in zip(waiters[:2], writes, strict=False):

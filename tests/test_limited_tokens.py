@@ -38,6 +38,7 @@ SETUP = """
     CREATE TABLE job_parent (id INT PRIMARY KEY);
     CREATE TABLE child (id INT REFERENCES job_parent (id));
     CREATE TABLE parent (id INT PRIMARY KEY);
+    CREATE MACRO advance(name) AS nextval(name); CREATE MACRO next_id() AS nextval('other.ids');
     CREATE SEQUENCE job_ids; CREATE TABLE other.dependent (id INT DEFAULT nextval('main.job_ids'));
 """
 DESCRIBE_STATE = """
@@ -144,6 +145,8 @@ REFUSED_STATEMENTS = [
     "SELECT nextval('other.ids')",
     "FROM range(setval('other.ids', 5))",
     "SELECT ('other.ids').nextval()",
+    "SELECT advance('other.ids')",
+    "INSERT INTO own.events VALUES (next_id())",
     "SELECT nextval('own.ids' [:0] || 'other.ids')",
     "FROM query('SELECT nextval(''other.ids'')')",
     # Objects that run in other tokens' statements.

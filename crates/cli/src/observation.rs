@@ -8,7 +8,7 @@ use futures::future::join_all;
 use futures::{StreamExt, stream};
 use pagelayer_client::{ClientError, Cluster, SegmentHealth, inspect_log};
 use pagelayer_core::config::MetadataNode;
-use pagelayer_rpc::protocol::health::{GatewayHealth, GetHealth, TermHealth};
+use pagelayer_rpc::protocol::health::{GatewayHealth, GetHealth, TermHealth, redact_statements};
 use pagelayer_rpc::protocol::metadata::*;
 use pagelayer_rpc::{Request, RpcError};
 
@@ -40,6 +40,15 @@ pub struct GatewayObservation {
 }
 
 impl DatabaseObservation {
+    /// For a server that has observed with its own token on behalf of `viewer`.
+    pub fn redact_statements(&mut self, viewer: &pagelayer_rpc::Principal) {
+        for gateway in self.gateways.values_mut() {
+            if let Some(GatewayHealth::Serving(term)) = &mut gateway.health {
+                redact_statements(&mut term.statements, viewer);
+            }
+        }
+    }
+
     /// Returns the holder of the lease.
     pub fn get_active_gateway(&self) -> Option<(&String, &GatewayObservation)> {
         (self.gateways).get_key_value(self.status.active_gateway.as_ref()?)

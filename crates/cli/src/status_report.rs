@@ -116,8 +116,12 @@ pub async fn collect_status(
     cluster: &Cluster,
     database_name: &str,
     leader_timeout: Duration,
+    viewer: Option<&pagelayer_rpc::Principal>,
 ) -> anyhow::Result<StatusReport> {
-    let observation = observe_cluster(cluster, database_name, leader_timeout).await?;
+    let mut observation = observe_cluster(cluster, database_name, leader_timeout).await?;
+    if let Some(viewer) = viewer {
+        (observation.databases.iter_mut()).for_each(|database| database.redact_statements(viewer));
+    }
     let (status, config) = (&observation.status, &cluster.context().config);
     let mut databases = observation.databases.iter();
     let observed = databases.find(|database| database.status.name == database_name);

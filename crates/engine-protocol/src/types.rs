@@ -227,6 +227,9 @@ pub struct StatementAnalysis {
     pub uses_sequences: bool,
     /// It may call `setval`, which can move a counter back.
     pub sets_sequences: bool,
+    /// The first argument of each sequence function that it reaches, except through a column's
+    /// default. A computed argument is empty.
+    pub sequence_arguments: Vec<String>,
     /// Its result depends on the connection's variables, search path or time zone, or changes them.
     pub uses_connection_state: bool,
     /// It returns rows, and not only a count: a query, or RETURNING.
@@ -389,6 +392,7 @@ impl StatementAnalysis {
             uses_temporary_objects: false,
             uses_sequences: false,
             sets_sequences: false,
+            sequence_arguments: Vec::new(),
             uses_connection_state: kind == StatementKind::Session,
             returns_rows: false,
             source_query: None,

@@ -8,9 +8,10 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use pagelayer_core::{Role, encoding};
 
-use crate::{Authenticator, Request, RpcError};
+use crate::{Authenticator, Principal, Request, RpcError};
 
-type Handler = dyn Fn(Bytes) -> BoxFuture<'static, Result<Bytes, RpcError>> + Send + Sync;
+type Handler =
+    dyn Fn(Principal, Bytes) -> BoxFuture<'static, Result<Bytes, RpcError>> + Send + Sync;
 
 #[derive(Clone)]
 pub struct Router {
@@ -37,9 +38,24 @@ impl Router {
         S: Clone + Send + Sync + 'static,
         F: Future<Output = R::Response> + Send + 'static,
     {
+        self.add_route_with_principal(state, move |state, _, request| handler(state, request))
+    }
+
+    /// Like `add_route`, for a response that depends on the caller's token.
+    pub fn add_route_with_principal<R, S, F>(
+        &mut self,
+        state: &S,
+        handler: impl Fn(S, Principal, R) -> F + Send + Sync + 'static,
+    ) -> &mut Self
+    where
+        R: Request,
+        S: Clone + Send + Sync + 'static,
+        F: Future<Output = R::Response> + Send + 'static,
+    {
         let state = state.clone();
-        let decode_and_handle = move |body: Bytes| {
-            let response = encoding::decode(&body).map(|request| handler(state.clone(), request));
+        let decode_and_handle = move |principal, body: Bytes| {
+            let response =
+                encoding::decode(&body).map(|request| handler(state.clone(), principal, request));
             async move {
                 let response = response.map_err(|error| {
                     RpcError::Protocol(format!("request {}: {error}", R::METHOD))
@@ -76,9 +92,8 @@ impl Router {
             .routes
             .get(method)
             .ok_or_else(|| RpcError::Protocol(format!("this server has no method {method:?}")))?;
-        self.authenticator
-            .authorize_hash(token_hash, *required_role)?
-            .check_method(method)?;
-        handler(body).await
+        let principal = (self.authenticator).authorize_hash(token_hash, *required_role)?;
+        principal.check_method(method)?;
+        handler(principal, body).await
     }
 }

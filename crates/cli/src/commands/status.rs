@@ -47,7 +47,7 @@ pub async fn run(context: &CommandContext) -> anyhow::Result<()> {
 }
 
 async fn wait_for_status(context: &CommandContext) -> anyhow::Result<StatusReport> {
-    let collect = |timeout| collect_status(&context.cluster, &context.database_name, timeout);
+    let collect = |timeout| collect_status(&context.cluster, &context.database_name, timeout, None);
     let find_outage = |result: &anyhow::Result<_>| {
         let outage = result.as_ref().err()?.downcast_ref::<MetadataOutage>()?;
         Some(OutageReport::from(outage))

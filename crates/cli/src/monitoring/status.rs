@@ -33,10 +33,11 @@ async fn run_with_timeout<T>(work: impl Future<Output = anyhow::Result<T>>) -> a
 
 pub async fn get_status(
     State(monitor): State<Arc<Monitor>>,
+    axum::Extension(viewer): axum::Extension<pagelayer_rpc::Principal>,
     Query(parameters): Query<StatusParameters>,
 ) -> Response {
     let name = (parameters.database.as_deref()).unwrap_or(monitor.get_database_name());
-    let collection = collect_status(monitor.get_cluster(), name, LEADER_TIMEOUT);
+    let collection = collect_status(monitor.get_cluster(), name, LEADER_TIMEOUT, Some(&viewer));
     let error = match run_with_timeout(collection).await {
         Ok(report) => return Json(report).into_response(),
         Err(error) => error,

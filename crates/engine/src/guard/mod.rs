@@ -176,6 +176,7 @@ impl Guard {
         result?;
 
         let analysis = &mut approved.analysis;
+        analysis.sequence_arguments = reached.list_sequence_arguments();
         analysis.returns_rows =
             kind == StatementKind::Query || cursor.find_returning_clause().is_some();
         if statement_type == DUCKDB_V2_STATEMENT_TYPE_INSERT
@@ -241,6 +242,7 @@ impl Guard {
                 uses_temporary_objects: analysis.uses_temporary_objects,
                 uses_sequences: explained.names_sequence_function,
                 sets_sequences: analysis.sets_sequences,
+                sequence_arguments: analysis.sequence_arguments,
                 writes_database: explained.names_sequence_function,
                 returns_rows: true,
                 ..StatementAnalysis::new(StatementKind::Query)

@@ -22,6 +22,8 @@ pub enum Reference {
     Call(String),
     /// A write to this table, which fires its triggers.
     Write(String),
+    /// The literal first argument of a sequence function, or an empty string if it is computed.
+    Sequence(String),
     /// What writers may not use, as it appears in an error.
     Denied(String),
     /// `query()` of a computed text.
@@ -62,6 +64,14 @@ impl References {
     pub fn calls_any(&self, names: &[&str]) -> bool {
         (self.0.iter())
             .any(|item| matches!(item, Reference::Call(name) if names.contains(&&**name)))
+    }
+
+    pub fn list_sequence_arguments(&self) -> Vec<String> {
+        let get_argument = |reference: &Reference| match reference {
+            Reference::Sequence(argument) => Some(argument.clone()),
+            _ => None,
+        };
+        self.0.iter().filter_map(get_argument).collect()
     }
 
     pub fn check_is_allowed(&self) -> EngineResult<()> {
@@ -129,6 +139,11 @@ impl Scanner {
                 continue;
             }
             let end = cursor.skip_group(index + 1);
+            if SEQUENCE_FUNCTIONS.contains(&name.as_str()) {
+                let literal = (cursor.get(index + 2).and_then(get_plain_string))
+                    .filter(|_| cursor.is_any_at(index + 3, &[")", ","]));
+                references.insert(Reference::Sequence(literal.unwrap_or_default()));
+            }
             let mut hazard = None;
             if TEXT_TABLE_FUNCTIONS.contains(&name.as_str()) {
                 let arguments = cursor.get(index + 2..end - 1).unwrap_or_default().iter();

@@ -26,7 +26,7 @@ use pagelayer_rpc::protocol::gateway::{
     Seal, WatchUploads,
 };
 use pagelayer_rpc::protocol::health::{
-    CancelStatement, GatewayHealth, GetHealth, ListStatements, WatchCrashes,
+    CancelStatement, GatewayHealth, GetHealth, ListStatements, WatchCrashes, redact_statements,
 };
 use pagelayer_rpc::protocol::metadata::{
     AcquireGateway, Acquisition, CreateDatabase, GatewayGrant, GatewayInfo,
@@ -148,15 +148,21 @@ impl Gateway {
                     }
                 }
             })
-            .add_route(self, |gateway, _: GetHealth| async move {
+            .add_route_with_principal(self, |gateway, viewer, _: GetHealth| async move {
                 match (gateway.get_halted_term(), gateway.get_active_term()) {
                     (Some(term), _) => GatewayHealth::Halted(term.halt.clone()),
-                    (None, Ok(term)) => GatewayHealth::Serving(term.sequencer.get_health()),
+                    (None, Ok(term)) => {
+                        let mut health = term.sequencer.get_health();
+                        redact_statements(&mut health.statements, &viewer);
+                        GatewayHealth::Serving(health)
+                    }
                     (None, Err(_)) => GatewayHealth::Inactive,
                 }
             })
-            .add_route(self, |gateway, _: ListStatements| async move {
-                Ok(gateway.get_active_term()?.sequencer.list_statements())
+            .add_route_with_principal(self, |gateway, viewer, _: ListStatements| async move {
+                let mut statements = gateway.get_active_term()?.sequencer.list_statements();
+                redact_statements(&mut statements, &viewer);
+                Ok(statements)
             })
             .add_route(self, |gateway, request: CancelStatement| async move {
                 Ok((gateway.get_active_term()?.sequencer).cancel_statement(&request.id)?)

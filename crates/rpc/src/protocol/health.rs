@@ -43,6 +43,19 @@ pub struct StatementInfo {
     pub blocked_by: Vec<String>,
 }
 
+/// Only an administrator may read another token's SQL, whose literals need not be in any table.
+pub fn redact_statements(statements: &mut [StatementInfo], viewer: &crate::Principal) {
+    for statement in statements {
+        if viewer.role != pagelayer_core::Role::Administrator
+            && statement.token.as_ref() != Some(&viewer.token_name)
+        {
+            statement.sql = REDACTED_SQL.to_owned();
+        }
+    }
+}
+
+const REDACTED_SQL: &str = "(needs an administrator token)";
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct TermHealth {
     pub serving_duration: Duration,

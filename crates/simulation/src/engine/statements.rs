@@ -70,6 +70,7 @@ impl<'a> Statement<'a> {
         StatementAnalysis {
             needs_checkpoint: false,
             sets_sequences: false,
+            sequence_arguments: Vec::new(),
             kind,
             written_tables: written_tables.into_iter().map(create_name).collect(),
             writes_unknown_tables: false,
