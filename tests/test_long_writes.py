@@ -9,6 +9,9 @@ from adbc_driver_manager import Error
 
 from harness import wait_until
 
+# Each round adds 320 KB to the WAL.
+ROUND_COUNT = 6
+
 
 def create_rows(start, end):
     return pa.record_batch({"id": pa.array(range(start, end), pa.int64())})
@@ -61,37 +64,19 @@ def test_stalled_load_is_atomic_and_blocks_nothing(cluster, is_aborted):
     assert count_rows(cluster, "events", cluster.seal()) == (2 if is_aborted else 5_500_002)
 
 
-def test_snapshot_holds_the_wal_while_a_transaction_blocks_the_checkpoint(cluster):
-    create_tables(cluster)
-    with cluster.connect_writer(autocommit=False) as connection, connection.cursor() as cursor:
-        cursor.execute("UPDATE totals SET total = 7")
-        cluster.ingest("events", create_rows(0, 10))
-        snapshot_id = cluster.seal()
-        assert has_wal(cluster, snapshot_id)
-        assert count_rows(cluster, "events", snapshot_id) == 10
-        assert cluster.query("SELECT total FROM totals", snapshot_id) == [(0,)]
-        connection.commit()
-    snapshot_id = cluster.seal()
-    assert not has_wal(cluster, snapshot_id)
-    assert cluster.query("SELECT total FROM totals", snapshot_id) == [(7,)]
-    assert cluster.seal() == snapshot_id
-
-
 def test_stalled_transaction_among_busy_writers_is_cancelled_at_the_wal_limit(start_cluster):
     cluster = start_cluster("--gateway-arg=--wal-limit=1MiB", seal_interval="200ms")
     create_tables(cluster)
     with cluster.connect_writer(autocommit=False) as connection, connection.cursor() as cursor:
         cursor.execute("SELECT count(*) FROM events")
-        wal_states = []
-        while len(wal_states) < 50 and wal_states[-2:] != [True, False]:
+        for _ in range(ROUND_COUNT):
             cluster.execute("UPDATE totals SET total = total + 1")
-            cluster.ingest("events", create_rows(0, 40_000))
-            wal_states.append(has_wal(cluster, cluster.seal()))
-        assert wal_states[-2:] == [True, False]
+            cluster.execute("INSERT INTO events FROM range(40000)")
+            assert not has_wal(cluster, cluster.seal())
         with pytest.raises(Error, match="WAL limit"):
             cursor.execute("SELECT count(*) FROM events")
-    assert count_rows(cluster, "events", "latest") == 40_000 * len(wal_states)
-    assert cluster.query("SELECT total FROM totals") == [(len(wal_states),)]
+    assert count_rows(cluster, "events", "latest") == 40_000 * ROUND_COUNT
+    assert cluster.query("SELECT total FROM totals") == [(ROUND_COUNT,)]
 
 
 def test_seals_can_be_suspended_at_the_wal_limit(start_cluster):

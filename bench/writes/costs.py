@@ -29,7 +29,7 @@ def summarize_seals(log_text: str) -> dict[str, Any]:
         step: summarize_latencies(float(seal[step]) for seal in seals)
         for step in (seals[0] if seals else [])
     }
-    return {**steps, "with_wal_count": sum("has_wal=true" in line for line in lines)}
+    return {**steps, "forked_count": sum("is_forked=true" in line for line in lines)}
 
 
 def summarize_bytes(

@@ -38,6 +38,8 @@ pub enum Request {
         database_file: PathBuf,
         is_read_only: bool,
         storage_version: Option<String>,
+        /// `None` for DuckDB's default.
+        row_group_rows: Option<u64>,
         vacuum_share: f64,
         reopen_row_count: u64,
         settings: InstanceSettings,

@@ -67,6 +67,7 @@ impl Database {
         database_file: &Path,
         is_read_only: bool,
         storage_version: Option<&str>,
+        row_group_rows: Option<u64>,
         vacuum_share: f64,
         reopen_row_count: u64,
         settings: &InstanceSettings,
@@ -81,7 +82,13 @@ impl Database {
         // Both take tens of milliseconds, which a failover waits for.
         std::thread::scope(|scope| {
             let cast_thread = scope.spawn(open_cast_instance);
-            let instance = open_file(database_file, is_read_only, storage_version, settings)?;
+            let instance = open_file(
+                database_file,
+                is_read_only,
+                storage_version,
+                row_group_rows,
+                settings,
+            )?;
             let (guard, cast_instance) = cast_thread
                 .join()
                 .expect("opening an instance does not panic")?;
@@ -122,9 +129,15 @@ fn open_file(
     database_file: &Path,
     is_read_only: bool,
     storage_version: Option<&str>,
+    row_group_rows: Option<u64>,
     settings: &InstanceSettings,
 ) -> EngineResult<Instance> {
-    let mut attach_options = Vec::new();
+    let row_group_rows = row_group_rows.map(|count| count.to_string());
+    let mut attach_options = Vec::from_iter(
+        row_group_rows
+            .as_deref()
+            .map(|count| ("row_group_size", count)),
+    );
     if is_read_only {
         attach_options.push(("read_only", "true"));
     } else if let Err(error) = crate::zero_updates::prepare_replay(database_file) {

@@ -12,6 +12,7 @@ use futures::future::BoxFuture;
 use futures::stream::BoxStream;
 use pagelayer_core::{CommitSequence, Epoch, SnapshotId, SnapshotRecord, Timestamp};
 
+use crate::volume::VolumeFork;
 pub use crate::volume::record::SequencerRecord;
 
 /// The largest plain size of a sequencer record.
@@ -22,18 +23,8 @@ pub const MAX_RECORD_BYTES: usize = 16 * 1024 * 1024;
 #[error("the gateway term has ended: {0}")]
 pub struct TermEnded(pub String);
 
-/// Which files a snapshot shows. The recovery point always holds all of them.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum SnapshotFiles {
-    /// After a checkpoint. The WAL may hold commits above the cut.
-    DatabaseOnly,
-    /// After a refused checkpoint. No commit above the cut may have started.
-    DatabaseAndWal,
-}
-
 #[derive(Clone, Copy, Debug)]
 pub struct SealRequest {
-    pub files: SnapshotFiles,
     pub sealed_at: Timestamp,
     /// The cut. It must be below [`Store::get_next_position`].
     pub commit_sequence: CommitSequence,
@@ -97,7 +88,17 @@ pub trait Store: Send + Sync + 'static {
     ///
     /// Resolves to the newest committed snapshot. That is the previous one if neither a page nor a
     /// sequencer record lies between the two cuts.
-    fn capture_files(&self, request: SealRequest) -> Pending<SnapshotRecord>;
+    ///
+    /// The snapshot is the database file of `fork`, or else the engine's. The recovery point always
+    /// holds the engine's files, with their WAL.
+    fn capture_files(
+        &self,
+        request: SealRequest,
+        fork: Option<VolumeFork>,
+    ) -> Pending<SnapshotRecord>;
+
+    /// Forks the engine's files as they are at the call. No other seal may commit while it is in use.
+    fn fork_files(&self) -> VolumeFork;
 
     async fn wait_until_published(&self, snapshot_id: SnapshotId) -> Result<(), TermEnded>;
 

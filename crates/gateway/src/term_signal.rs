@@ -12,6 +12,13 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 pub type TermSignal = Signal<TermEnded>;
 
 impl TermSignal {
+    /// Returns a signal that ends with this one, and whose own end does not affect this one.
+    pub fn create_child(&self) -> Self {
+        let (parent, child) = (self.clone(), Self::default());
+        child.spawn(async move { Err::<(), _>(parent.wait().await.0) });
+        child
+    }
+
     /// Ends the term, and returns the first reason given.
     pub fn end(&self, reason: impl ToString) -> TermEnded {
         self.cancel(TermEnded(reason.to_string()))

@@ -78,6 +78,7 @@ pub struct Events {
     pub attachment_count: u64,
     pub rebuild_count: u64,
     pub tail_rewrite_count: u64,
+    pub fork_engine_count: u64,
     /// The storage nodes that were drained and removed, and whose disks are to be erased.
     pub removed_nodes: Vec<String>,
     pub removed_node_count: u64,

@@ -218,9 +218,11 @@ pub fn run_seed(seed: u64) -> Report {
         Ok(()) => violations.extend(check_promises(&events)),
         Err(error) => violations.push(format!("{error:#}")),
     }
-    let has_wal = |record: &pagelayer_core::SnapshotRecord| {
-        record.file_sizes[pagelayer_core::FileId::Wal].is_some()
-    };
+    for (_, record) in &events.committed_seals {
+        if record.file_sizes[pagelayer_core::FileId::Wal].is_some() {
+            violations.push(format!("I18: snapshot {} has a WAL", record.id));
+        }
+    }
     let counts = [
         ("simulated_ms", run.world.now_ms),
         ("messages", run.world.network.state.lock().message_count),
@@ -232,14 +234,7 @@ pub fn run_seed(seed: u64) -> Report {
         ("queries", events.queries.len() as u64),
         ("gateway_epochs", events.grants.len() as u64),
         ("seals", events.committed_seals.len() as u64),
-        (
-            "seals_with_wal",
-            events
-                .committed_seals
-                .iter()
-                .filter(|(_, record)| has_wal(record))
-                .count() as u64,
-        ),
+        ("fork_engines", events.fork_engine_count),
         ("compactions", events.compaction_count),
         ("removed_storage_nodes", events.removed_node_count),
         ("snapshot_reads", events.snapshot_reads.len() as u64),

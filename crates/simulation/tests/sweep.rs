@@ -19,7 +19,7 @@ fn the_first_seeds_keep_every_promise() {
     for name in [
         "faults",
         "writes",
-        "seals_with_wal",
+        "fork_engines",
         "compactions",
         "tail_rewrites",
         "snapshot_reads",

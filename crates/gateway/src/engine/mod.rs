@@ -27,6 +27,7 @@ pub use process::ProcessLauncher;
 pub use quarantine::Quarantine;
 
 use crate::sequencer::Grant;
+use crate::volume::Volume;
 
 /// The start of the error of an engine that has been spawned and has not opened its database.
 pub(crate) const OPEN_FAILED: &str = "the engine cannot open the database";
@@ -76,10 +77,52 @@ pub struct EngineFiles {
     pub is_read_only: bool,
 }
 
+/// How a second engine differs from the main one.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct EngineTuning {
+    /// It gets this fraction of the memory limit.
+    pub memory_fraction: Option<f64>,
+    /// The size of the row groups that it writes.
+    pub row_group_rows: Option<u64>,
+    pub is_vacuum_disabled: bool,
+}
+
 #[async_trait]
 pub trait EngineLauncher: Send + Sync + 'static {
     /// Returns once the database is open and its WAL is replayed.
-    async fn launch(&self, files: EngineFiles) -> EngineResult<Arc<dyn Engine>>;
+    async fn launch(&self, files: EngineFiles) -> EngineResult<Arc<dyn Engine>> {
+        self.launch_with_tuning(files, EngineTuning::default())
+            .await
+    }
+
+    async fn launch_with_tuning(
+        &self,
+        files: EngineFiles,
+        tuning: EngineTuning,
+    ) -> EngineResult<Arc<dyn Engine>>;
+}
+
+#[async_trait]
+pub trait ForkLauncher: Send + Sync + 'static {
+    /// Returns once an engine has replayed the WAL of `volume`, which is a fork. No error affects the
+    /// main engine, and dropping the future kills the new one.
+    async fn launch_engine(
+        &self,
+        volume: &Volume,
+        row_group_rows: Option<u64>,
+    ) -> EngineResult<ForkEngine>;
+}
+
+/// Dropping it kills the engine, and then frees `resources`.
+pub struct ForkEngine {
+    pub engine: Arc<dyn Engine>,
+    pub resources: Box<dyn Send + Sync>,
+}
+
+impl Drop for ForkEngine {
+    fn drop(&mut self) {
+        self.engine.kill();
+    }
 }
 
 /// The table of a [`QueryResult`].

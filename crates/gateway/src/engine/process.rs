@@ -39,6 +39,7 @@ const LIBRARY_NAME: &str = "libduckdb.so";
 const DEFAULT_VACUUM_PERCENT: u8 = 2;
 const LOWEST_PRIORITY: i32 = 19;
 const DEFAULT_REOPEN_ROWS: u64 = 2_000_000_000;
+const MIN_REDUCED_MEMORY_BYTES: u64 = 512 << 20;
 const MAX_CONCURRENT_CASTS: usize = 16;
 
 #[derive(Clone, Debug)]
@@ -153,21 +154,35 @@ fn get_memory_bytes() -> u64 {
 
 #[async_trait]
 impl EngineLauncher for ProcessLauncher {
-    async fn launch(&self, files: EngineFiles) -> EngineResult<Arc<dyn Engine>> {
+    async fn launch_with_tuning(
+        &self,
+        files: EngineFiles,
+        tuning: EngineTuning,
+    ) -> EngineResult<Arc<dyn Engine>> {
+        let mut settings = self.prepare_instance(files.spill_directory).await?;
+        if let Some(fraction) = tuning.memory_fraction {
+            let limit_bytes = settings.memory_limit_bytes;
+            settings.memory_limit_bytes = ((limit_bytes as f64 * fraction) as u64)
+                .max(MIN_REDUCED_MEMORY_BYTES.min(limit_bytes));
+        }
+        let vacuum_percent = match tuning.is_vacuum_disabled {
+            true => 0,
+            false => self
+                .options
+                .vacuum_percent
+                .unwrap_or(DEFAULT_VACUUM_PERCENT),
+        };
         let request = Request::Open {
             database_file: std::path::absolute(files.database_file).map_err(EngineError::fatal)?,
             is_read_only: files.is_read_only,
             storage_version: self.options.storage_version.clone(),
-            vacuum_share: f64::from(
-                self.options
-                    .vacuum_percent
-                    .unwrap_or(DEFAULT_VACUUM_PERCENT),
-            ) / 100.0,
+            vacuum_share: f64::from(vacuum_percent) / 100.0,
+            row_group_rows: tuning.row_group_rows,
             reopen_row_count: self
                 .options
                 .engine_reopen_rows
                 .unwrap_or(DEFAULT_REOPEN_ROWS),
-            settings: self.prepare_instance(files.spill_directory).await?,
+            settings,
         };
         let process = self.spawn()?;
         if files.is_read_only {

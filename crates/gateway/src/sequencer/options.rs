@@ -24,6 +24,11 @@ pub struct Options {
     /// The WAL size above which a seal cancels the transactions that block the checkpoint.
     #[arg(long, value_name = "SIZE", default_value = "1GiB")]
     pub wal_limit: ByteSize,
+    /// While a transaction blocks the checkpoint, a second engine makes each snapshot. Once that takes
+    /// longer than this, the WAL counts as above its limit.
+    #[arg(long, value_name = "DURATION", default_value = "20s", value_parser = humantime::parse_duration)]
+    pub fork_timeout: Duration,
+
     // Off by default: long transactions always complete, but readers get no new snapshot
     // meanwhile. Turn it on for maintenance that outlasts the WAL limit
     // (journal/seals-and-open-transactions.md).

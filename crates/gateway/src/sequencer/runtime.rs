@@ -18,7 +18,7 @@ use super::connections::ConnectionPool;
 use super::error::{Result, SequencerError};
 use super::options::Options;
 use super::rows::{RowGroupWriter, SpoolSpace};
-use crate::engine::{Engine, QueryRunner};
+use crate::engine::{Engine, ForkLauncher, QueryRunner};
 use crate::store::Store;
 
 const DISK_FULL_MESSAGE: &str =
@@ -30,6 +30,7 @@ pub struct SequencerContext {
     pub store: Arc<dyn Store>,
     /// Open on the store's database file.
     pub engine: Arc<dyn Engine>,
+    pub fork_launcher: Arc<dyn ForkLauncher>,
     pub query_runner: Option<Arc<dyn QueryRunner>>,
     /// A local directory for loads and results that do not fit in memory.
     pub spool_disk: Arc<dyn Disk>,

@@ -177,6 +177,7 @@ impl Gateway {
             store: store.clone(),
             engine: engine.clone(),
             has_rejected_appends,
+            fork_launcher: context.host.get_fork_launcher(),
             query_runner: context.host.create_query_runner(store.volume().clone()),
             spool_disk: context.spool_disk.clone(),
             seal_interval: process.config.settings.seal_interval,

@@ -12,8 +12,9 @@ use pagelayer_core::{Environment, FileId};
 use parking_lot::Mutex;
 
 use super::active::run_teardown_step;
+use super::fork_launcher::ProcessForkLauncher;
 use super::query_runner::SnapshotQueryRunner;
-use crate::engine::{Engine, EngineFiles, EngineLauncher, QueryRunner};
+use crate::engine::{Engine, EngineFiles, EngineLauncher, ForkLauncher, QueryRunner};
 use crate::volume::{Volume, VolumeMount};
 
 /// The simulation implements this with a model engine that calls the volume directly.
@@ -23,6 +24,8 @@ pub trait EngineHost: Send + Sync + 'static {
 
     /// The future may be dropped. [`Self::stop_engine`] follows every call, whatever its outcome.
     async fn start_engine(&self, volume: Volume) -> anyhow::Result<Arc<dyn Engine>>;
+
+    fn get_fork_launcher(&self) -> Arc<dyn ForkLauncher>;
 
     /// Without one, long queries stay in the main engine.
     fn create_query_runner(&self, _volume: Volume) -> Option<Arc<dyn QueryRunner>> {
@@ -37,6 +40,7 @@ pub trait EngineHost: Send + Sync + 'static {
 pub struct LocalHost {
     environment: Environment,
     launcher: Arc<dyn EngineLauncher>,
+    fork_launcher: Arc<ProcessForkLauncher>,
     database_name: String,
     mount_directory: PathBuf,
     spill_directory: PathBuf,
@@ -58,6 +62,12 @@ impl LocalHost {
         unmount_all_below(&mount_directory)?;
         create_private_directory(&mount_directory)?;
         Ok(Self {
+            fork_launcher: Arc::new(ProcessForkLauncher::new(
+                environment.clone(),
+                launcher.clone(),
+                &data_directory.join("forks"),
+                database_name,
+            )?),
             environment,
             launcher,
             database_name: database_name.to_owned(),
@@ -100,6 +110,10 @@ impl EngineHost for LocalHost {
         let engine = self.launcher.launch(files).await?;
         *self.engine.lock() = Some(engine.clone());
         Ok(engine)
+    }
+
+    fn get_fork_launcher(&self) -> Arc<dyn ForkLauncher> {
+        self.fork_launcher.clone()
     }
 
     fn create_query_runner(&self, volume: Volume) -> Option<Arc<dyn QueryRunner>> {

@@ -5,6 +5,7 @@
 
 mod active;
 mod crashes;
+mod fork_launcher;
 mod halt;
 mod host;
 mod query_runner;

@@ -2,6 +2,7 @@
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use pagelayer_core::{SnapshotId, SnapshotSelector};
@@ -10,13 +11,17 @@ use tokio::sync::Semaphore;
 use crate::engine::table_copy::TableCopy;
 use crate::engine::{
     EngineConnection, EngineError, EngineErrorKind, EngineFiles, EngineLauncher, EngineResult,
-    QueryResult, QueryRunner, RESULT_TABLE, TableName, quote_string,
+    EngineTuning, QueryResult, QueryRunner, RESULT_TABLE, TableName, quote_string,
 };
 use crate::sequencer::Grant;
 use crate::volume::Volume;
 
-/// Each has the engine's memory limit. Further queries wait.
-const MAX_CONCURRENT_QUERIES: usize = 2;
+/// So many queries have the engine's memory limit.
+const FULL_MEMORY_QUERY_COUNT: usize = 2;
+/// Further ones run with less memory, so that two runaway queries do not starve them.
+const REDUCED_MEMORY_QUERY_COUNT: usize = 6;
+const REDUCED_MEMORY_FRACTION: f64 = 0.125;
+const QUEUE_TIMEOUT: Duration = Duration::from_secs(60);
 
 pub(super) struct SnapshotQueryRunner {
     launcher: Arc<dyn EngineLauncher>,
@@ -25,7 +30,8 @@ pub(super) struct SnapshotQueryRunner {
     mount_directory: PathBuf,
     /// The main engine's, because it may open no file elsewhere.
     spill_directory: PathBuf,
-    permits: Semaphore,
+    full_memory_permits: Semaphore,
+    reduced_memory_permits: Semaphore,
 }
 
 impl SnapshotQueryRunner {
@@ -42,8 +48,31 @@ impl SnapshotQueryRunner {
             database_name: database_name.to_owned(),
             mount_directory: mount_directory.to_owned(),
             spill_directory: spill_directory.to_owned(),
-            permits: Semaphore::new(MAX_CONCURRENT_QUERIES),
+            full_memory_permits: Semaphore::new(FULL_MEMORY_QUERY_COUNT),
+            reduced_memory_permits: Semaphore::new(REDUCED_MEMORY_QUERY_COUNT),
         }
+    }
+
+    async fn admit_query(&self) -> EngineResult<(impl Send, EngineTuning)> {
+        let (permit, memory_fraction) = tokio::select! {
+            biased;
+            permit = self.full_memory_permits.acquire() => (permit, None),
+            permit = self.reduced_memory_permits.acquire() => (permit, Some(REDUCED_MEMORY_FRACTION)),
+            () = tokio::time::sleep(QUEUE_TIMEOUT) => {
+                let message = format!(
+                    "{} other long queries are still running after {QUEUE_TIMEOUT:?}, which is the limit: see `pagelayer statement list`, and cancel one or retry later",
+                    FULL_MEMORY_QUERY_COUNT + REDUCED_MEMORY_QUERY_COUNT
+                );
+                return Err(EngineError::new(EngineErrorKind::ResourceExhausted, message));
+            }
+        };
+        Ok((
+            permit,
+            EngineTuning {
+                memory_fraction,
+                ..EngineTuning::default()
+            },
+        ))
     }
 }
 
@@ -84,7 +113,7 @@ impl SnapshotQueryRunner {
         selector: SnapshotSelector,
         prepare: impl FnOnce(Box<dyn EngineConnection>) -> F,
     ) -> EngineResult<(T, QueryResult)> {
-        let _permit = self.permits.acquire().await;
+        let (_permit, tuning) = self.admit_query().await?;
         let directory = self.spill_directory.join(name);
         let result = QueryResult {
             path: directory.join("result.duckdb"),
@@ -102,7 +131,7 @@ impl SnapshotQueryRunner {
                 spill_directory: directory,
                 is_read_only: true,
             };
-            let engine = self.launcher.launch(files).await?;
+            let engine = self.launcher.launch_with_tuning(files, tuning).await?;
             let (value, query) = prepare(engine.connect().await?).await?;
             let mut connection = engine.connect().await?;
             let path = quote_string(&result.path.to_string_lossy());

@@ -9,7 +9,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use pagelayer_core::{FileId, FileSizes, Geometry, PageKey};
+use pagelayer_core::{FileId, FileSizes, Geometry, PageKey, PageRef};
 
 use super::FileError;
 use super::page::{Location, PageVersion};
@@ -18,6 +18,8 @@ use super::page::{Location, PageVersion};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Inode(pub u64);
 
+/// By page number. `None` is a tombstone.
+pub(super) type PageRefs = BTreeMap<u64, Option<PageRef>>;
 pub(super) type PageMap = BTreeMap<u64, Arc<PageVersion>>;
 
 /// A page that was written since the previous capture.
@@ -125,6 +127,18 @@ pub(super) struct Files {
 }
 
 impl Files {
+    pub fn from_image(image: FileImage) -> Self {
+        let mut files = Self::default();
+        for (name, pages) in FileId::ALL.into_iter().zip(image.pages) {
+            if let Some(size_bytes) = image.sizes[name] {
+                let inode = files.create(name);
+                let file = files.get_mut(inode).expect("it was just created");
+                (file.size_bytes, file.pages) = (size_bytes, pages);
+            }
+        }
+        files
+    }
+
     pub fn find(&self, name: FileId) -> Option<Inode> {
         self.names[name as usize]
     }
@@ -241,8 +255,9 @@ impl Files {
         }
     }
 
-    /// Forgets the database pages that a snapshot of `image` now holds.
-    pub fn forget_sealed_pages(&mut self, image: &FileImage) {
+    /// Keeps the database file unchanged on top of a new snapshot, which differs from `image` in the
+    /// pages of `overlay`.
+    pub fn rebase(&mut self, image: &FileImage, overlay: &PageRefs) {
         let sealed = &image.pages[FileId::Database as usize];
         if let Some(file) = self
             .find(FileId::Database)
@@ -253,6 +268,9 @@ impl Files {
                     .get(number)
                     .is_some_and(|sealed| Arc::ptr_eq(version, sealed))
             });
+            for (&number, &page) in overlay {
+                (file.pages.entry(number)).or_insert_with(|| PageVersion::from_page_ref(page));
+            }
         }
     }
 }

@@ -11,6 +11,7 @@
 //!   last seal.
 
 mod files;
+mod fork;
 mod fuse;
 mod logger;
 mod page;
@@ -31,6 +32,7 @@ use std::sync::Arc;
 use bytes::{Bytes, BytesMut};
 pub use files::Inode;
 use files::{File, Files};
+pub use fork::VolumeFork;
 pub use fuse::VolumeMount;
 use page::{Content, Location, PageVersion, patch_page};
 use pagelayer_client::{ClientError, Cluster, PageCache, PageWriter, SnapshotReader, UploadFeed};
@@ -278,17 +280,23 @@ impl Volume {
         inode: Inode,
         page_number: u64,
     ) -> Result<Result<Bytes, FileError>, ClientError> {
-        let location = self.with_file(inode, |file| file.locate_page(self.0.geometry, page_number));
-        let content = match location {
-            Err(error) => return Ok(Err(error)),
-            Ok(Location::Unwritten) => Content::default(),
-            Ok(Location::Version(version)) => version.get_content(),
-            Ok(Location::Snapshot) => {
-                let file = FileId::Database;
-                let page = self
-                    .lookup_in_snapshot(PageKey { file, page_number })
-                    .await?;
-                Content { bytes: None, page }
+        let get_snapshot_id =
+            || (self.0.state.lock().snapshot.as_ref()).map(|reader| reader.record().id);
+        let content = loop {
+            let snapshot_id = get_snapshot_id();
+            match self.with_file(inode, |file| file.locate_page(self.0.geometry, page_number)) {
+                Err(error) => return Ok(Err(error)),
+                Ok(Location::Unwritten) => break Content::default(),
+                Ok(Location::Version(version)) => break version.get_content(),
+                Ok(Location::Snapshot) => {}
+            }
+            let file = FileId::Database;
+            let page = self
+                .lookup_in_snapshot(PageKey { file, page_number })
+                .await?;
+            // A newer snapshot may be that of a fork, whose pages differ from these files'.
+            if snapshot_id == get_snapshot_id() {
+                break Content { bytes: None, page };
             }
         };
         Ok(Ok(match (content.bytes, content.page) {

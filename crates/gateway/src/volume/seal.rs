@@ -2,11 +2,15 @@
 //!
 //! Invariants:
 //! - Raft learns of a seal only after its pages, its layers and the log below L are durable (I5).
+//! - A snapshot is the database file alone (I18). The recovery point's overlay holds every page in
+//!   which the engine's files differ from it.
 //! - The work is proportional to the pages written since the previous seal.
 //! - The difference compares page ids, not checksums: the volume may reuse the id of any captured
 //!   version, so the snapshot must name exactly that id (I7).
 
-use futures::{StreamExt, TryStreamExt, stream};
+use std::collections::BTreeSet;
+
+use futures::{StreamExt, TryStreamExt, future, stream};
 use pagelayer_client::{ClientError, LogWriter, SnapshotReader, write_layer};
 use pagelayer_core::{
     CommitSequence, FileId, FileSizes, LayerRef, PageKey, PageRef, RecoveryPoint, SnapshotId,
@@ -18,9 +22,9 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
 
 use super::Volume;
-use super::files::FileImage;
+use super::files::{FileImage, PageRefs};
 use crate::snapshots::commit_layer;
-use crate::store::{SealRequest, SnapshotFiles};
+use crate::store::SealRequest;
 use crate::term_signal::retry_operation;
 
 const LOOKUP_CONCURRENCY: usize = 32;
@@ -28,6 +32,8 @@ const LOOKUP_CONCURRENCY: usize = 32;
 pub(super) struct SealJob {
     pub request: SealRequest,
     pub image: FileImage,
+    /// The files that the snapshot shows instead of `image`.
+    pub fork_image: Option<FileImage>,
     pub captured_at: Instant,
     /// The position of the newest sequencer record at the capture.
     pub last_record_position: CommitSequence,
@@ -39,16 +45,8 @@ pub(super) struct SealJob {
 }
 
 impl SealJob {
-    fn is_in_snapshot(&self, file: FileId) -> bool {
-        file == FileId::Database
-            || (self.request.files == SnapshotFiles::DatabaseAndWal
-                && self.image.sizes[file].is_some_and(|size_bytes| size_bytes > 0))
-    }
-
-    fn get_snapshot_sizes(&self) -> FileSizes {
-        FileSizes(
-            FileId::ALL.map(|file| self.image.sizes[file].filter(|_| self.is_in_snapshot(file))),
-        )
+    fn get_snapshot_image(&self) -> &FileImage {
+        self.fork_image.as_ref().unwrap_or(&self.image)
     }
 }
 
@@ -94,6 +92,7 @@ impl Volume {
             return Ok(record);
         }
 
+        let differing_pages = self.list_differing_pages(seal).await?;
         let write_snapshot = async {
             if !is_new {
                 return Ok(None);
@@ -101,8 +100,10 @@ impl Volume {
             let layer = write_layer(&self.0.page_writer, record.id, record.id, entries).await?;
             Ok(Some(NewSnapshot { record, layer }))
         };
-        let (snapshot, overlay) =
-            futures::try_join!(write_snapshot, self.write_overlay(seal, record.id))?;
+        let (snapshot, overlay) = futures::try_join!(
+            write_snapshot,
+            self.write_overlay(seal, &differing_pages, record.id)
+        )?;
         self.0.page_writer.wait_durable(seal.watermark).await?;
         if seal.file_position.0 > 1 {
             log.wait_durable(CommitSequence(seal.file_position.0 - 1))
@@ -134,7 +135,7 @@ impl Volume {
         if reader.is_some() {
             state.snapshot = reader;
         }
-        state.files.forget_sealed_pages(&seal.image);
+        state.files.rebase(&seal.image, &differing_pages);
         drop(state);
         if is_new {
             log.roll_segment();
@@ -152,22 +153,18 @@ impl Volume {
         previous: Option<SnapshotRecord>,
     ) -> Result<(SnapshotRecord, Vec<IndexEntry>), ClientError> {
         let geometry = self.0.geometry;
-        let file_sizes = seal.get_snapshot_sizes();
-        let mut candidates: Vec<(PageKey, Option<PageRef>)> =
-            (seal.image.iterate_pages(FileId::Database))
-                .map(|(key, version)| (key, version.get_page_ref()))
-                .collect();
+        let image = seal.get_snapshot_image();
+        let file_sizes = FileSizes([image.sizes[FileId::Database], None, None, None]);
+        let mut candidates: Vec<(PageKey, Option<PageRef>)> = (image
+            .iterate_pages(FileId::Database))
+        .map(|(key, version)| (key, version.get_page_ref()))
+        .collect();
+        // An imported or restored snapshot may have a WAL.
         for &file in &FileId::ALL[1..] {
             let previous_bytes = previous.and_then(|record| record.file_sizes[file]);
-            let page_count =
-                geometry.page_count(file, previous_bytes.max(file_sizes[file]).unwrap_or(0));
-            candidates.extend((0..page_count).map(|page_number| {
-                let version = seal.image.pages[file as usize].get(&page_number);
-                let page = version
-                    .filter(|_| seal.is_in_snapshot(file))
-                    .and_then(|version| version.get_page_ref());
-                (PageKey { file, page_number }, page)
-            }));
+            let page_count = geometry.page_count(file, previous_bytes.unwrap_or(0));
+            candidates
+                .extend((0..page_count).map(|page_number| (PageKey { file, page_number }, None)));
         }
 
         let snapshot_id = previous.map_or(SnapshotId(1), |record| record.id.next());
@@ -214,19 +211,46 @@ impl Volume {
         Ok((record, entries))
     }
 
-    /// Writes the pages of the files that the snapshot does not show.
+    /// Returns the engine's version of each database page that the snapshot has another version of.
+    async fn list_differing_pages(&self, seal: &SealJob) -> Result<PageRefs, ClientError> {
+        let Some(fork_image) = &seal.fork_image else {
+            return Ok(PageRefs::new());
+        };
+        let file = FileId::Database;
+        let page_maps = [&seal.image, fork_image].map(|image| &image.pages[file as usize]);
+        let page_numbers =
+            BTreeSet::from_iter(page_maps[0].keys().chain(page_maps[1].keys()).copied());
+        let compare = |page_number| async move {
+            let old_page = self
+                .lookup_in_snapshot(PageKey { file, page_number })
+                .await?;
+            let [page, fork_page] = page_maps.map(|pages| {
+                (pages.get(&page_number)).map_or(old_page, |version| version.get_page_ref())
+            });
+            Ok((page != fork_page).then_some((page_number, page)))
+        };
+        let comparisons = stream::iter(page_numbers)
+            .map(compare)
+            .buffered(LOOKUP_CONCURRENCY);
+        comparisons.try_filter_map(future::ok).try_collect().await
+    }
+
+    /// Writes the pages of the engine's files that the snapshot does not show.
     async fn write_overlay(
         &self,
         seal: &SealJob,
+        differing_pages: &PageRefs,
         snapshot_id: SnapshotId,
     ) -> Result<Option<LayerRef>, ClientError> {
-        let entries: Vec<_> = (FileId::ALL.into_iter())
-            .filter(|file| !seal.is_in_snapshot(*file))
-            .flat_map(|file| seal.image.iterate_pages(file))
-            .map(|(key, version)| IndexEntry {
+        let file = FileId::Database;
+        let wal_pages = (FileId::ALL[1..].iter()).flat_map(|file| seal.image.iterate_pages(*file));
+        let entries: Vec<_> = (differing_pages.iter())
+            .map(|(&page_number, &page)| (PageKey { file, page_number }, page))
+            .chain(wal_pages.map(|(key, version)| (key, version.get_page_ref())))
+            .map(|(key, page)| IndexEntry {
                 key,
                 snapshot_id,
-                page: version.get_page_ref(),
+                page,
             })
             .collect();
         if entries.is_empty() {

@@ -19,7 +19,7 @@ use rand::{Rng, RngExt, SeedableRng};
 
 use super::record::SequencerRecord;
 use super::*;
-use crate::store::{Pending, SealRequest, SnapshotFiles, Store};
+use crate::store::{Pending, SealRequest, Store};
 
 const BLOCK_BYTES: usize = 256 * 1024;
 
@@ -80,6 +80,21 @@ impl Fixture {
         (store.await.unwrap(), signal)
     }
 
+    async fn check_seals(
+        &self,
+        store: &VolumeStore,
+        seals: &mut Vec<(Pending<SnapshotRecord>, Model)>,
+        seed: u64,
+    ) {
+        for (seal, expected) in seals.drain(..) {
+            let snapshot = self.read_snapshot(store, seal.await.unwrap()).await;
+            assert!(
+                snapshot == expected,
+                "seed {seed}: the snapshot differs from its capture"
+            );
+        }
+    }
+
     /// Reads a snapshot as a mount does, and checks its digest.
     async fn read_snapshot(&self, store: &VolumeStore, record: SnapshotRecord) -> Model {
         store.wait_until_published(record.id).await.unwrap();
@@ -119,17 +134,16 @@ async fn read_files(volume: &Volume) -> Model {
     model
 }
 
-fn start_seal(
-    store: &VolumeStore,
-    files: SnapshotFiles,
-    append_position: CommitSequence,
-) -> Pending<SnapshotRecord> {
-    store.capture_files(SealRequest {
-        files,
+fn create_seal_request(store: &VolumeStore, append_position: CommitSequence) -> SealRequest {
+    SealRequest {
         sealed_at: Timestamp(0),
         commit_sequence: CommitSequence(store.get_next_position().0 - 1),
         append_position,
-    })
+    }
+}
+
+fn start_seal(store: &VolumeStore, append_position: CommitSequence) -> Pending<SnapshotRecord> {
+    store.capture_files(create_seal_request(store, append_position), None)
 }
 
 async fn write_block(store: &VolumeStore, block_id: u64, value: u8) {
@@ -220,28 +234,28 @@ async fn check_random_history(seed: u64) {
                     recoverable.push(model.clone());
                 }
                 choice @ 4..8 => {
-                    let files =
-                        [SnapshotFiles::DatabaseOnly, SnapshotFiles::DatabaseAndWal][choice % 2];
-                    let mut expected = model.clone();
-                    expected.retain(|name, contents| {
-                        *name == FileId::Database
-                            || (files == SnapshotFiles::DatabaseAndWal && !contents.is_empty())
-                    });
-                    seals.push((
-                        start_seal(&store, files, store.get_next_position()),
-                        expected,
-                    ));
-                    recoverable.push(model.clone());
-                }
-                8..10 => {
-                    for (seal, expected) in seals.drain(..) {
-                        let snapshot = fixture.read_snapshot(&store, seal.await.unwrap()).await;
+                    let (mut expected, mut fork) = (model.clone(), None);
+                    if choice % 2 == 0 {
+                        fixture.check_seals(&store, &mut seals, seed).await;
+                        let volume = fork.insert(store.fork_files()).volume();
+                        for _ in 0..random.random_range(0..12) {
+                            apply_random_operation(&mut random, volume, &mut expected).await;
+                            if random.random_bool(0.3) {
+                                apply_random_operation(&mut random, store.volume(), &mut model)
+                                    .await;
+                            }
+                        }
                         assert!(
-                            snapshot == expected,
-                            "seed {seed}: the snapshot differs from its capture"
+                            read_files(volume).await == expected,
+                            "seed {seed}: a read of the fork differs"
                         );
                     }
+                    expected.retain(|name, _| *name == FileId::Database);
+                    let request = create_seal_request(&store, store.get_next_position());
+                    seals.push((store.capture_files(request, fork), expected));
+                    recoverable.push(model.clone());
                 }
+                8..10 => fixture.check_seals(&store, &mut seals, seed).await,
                 10..13 => assert!(
                     read_files(store.volume()).await == model,
                     "seed {seed}: a read differs"
@@ -268,22 +282,10 @@ async fn rewriting_a_block_with_the_same_bytes_uploads_nothing_and_makes_no_snap
     let fixture = Fixture::start().await;
     let (store, _signal) = fixture.start_term().await;
     write_block(&store, 0, 7).await;
-    let first = start_seal(
-        &store,
-        SnapshotFiles::DatabaseOnly,
-        store.get_next_position(),
-    )
-    .await
-    .unwrap();
+    let first = start_seal(&store, store.get_next_position()).await.unwrap();
     let uploaded_count = store.page_writer().next_sequence();
     write_block(&store, 0, 7).await;
-    let second = start_seal(
-        &store,
-        SnapshotFiles::DatabaseOnly,
-        store.get_next_position(),
-    )
-    .await
-    .unwrap();
+    let second = start_seal(&store, store.get_next_position()).await.unwrap();
     assert_eq!(second, first);
     assert_eq!(store.page_writer().next_sequence(), uploaded_count);
 }
@@ -295,13 +297,7 @@ async fn seals_go_on_past_the_depth_limit_of_the_layer_chain() {
     let mut record = None;
     for value in 1..=40 {
         write_block(&store, u64::from(value % 2), value).await;
-        record = start_seal(
-            &store,
-            SnapshotFiles::DatabaseOnly,
-            store.get_next_position(),
-        )
-        .await
-        .ok();
+        record = start_seal(&store, store.get_next_position()).await.ok();
     }
     assert_eq!(record.unwrap().id.0, 40);
     assert!(
@@ -324,9 +320,7 @@ async fn recovery_returns_the_sequencer_records_from_the_append_position() {
         ));
         if value == 100 {
             write_block(&store, 0, 1).await;
-            start_seal(&store, SnapshotFiles::DatabaseOnly, expected[50].0)
-                .await
-                .unwrap();
+            start_seal(&store, expected[50].0).await.unwrap();
         }
     }
     store.wait_until_durable(expected[199].0).await.unwrap();
@@ -343,24 +337,16 @@ async fn replaced_term_can_neither_append_nor_seal() {
     for is_seal in [false, true] {
         let (old_store, _old_signal) = fixture.start_term().await;
         write_block(&old_store, 0, 1).await;
-        let sealed = start_seal(
-            &old_store,
-            SnapshotFiles::DatabaseOnly,
-            old_store.get_next_position(),
-        )
-        .await
-        .unwrap();
+        let sealed = start_seal(&old_store, old_store.get_next_position())
+            .await
+            .unwrap();
         let expected = read_files(old_store.volume()).await;
         write_block(&old_store, 0, 2).await;
         let (_, new_signal) = fixture.start_term().await;
         if is_seal {
-            start_seal(
-                &old_store,
-                SnapshotFiles::DatabaseOnly,
-                old_store.get_next_position(),
-            )
-            .await
-            .unwrap_err();
+            start_seal(&old_store, old_store.get_next_position())
+                .await
+                .unwrap_err();
         } else if let Ok(position) = old_store.append_record(SequencerRecord::encode(b"late")) {
             old_store.wait_until_durable(position).await.unwrap_err();
         }

@@ -64,6 +64,13 @@ impl UnsealedWriteSaver<'_> {
             HaltCause::Apply(ranges) if is_only_rejected => Some(ranges),
             _ => None,
         };
+        // The snapshot of a fork holds records from R on.
+        let first_position = match (rejected_ranges, &self.state.snapshot) {
+            (None, Some(view)) => point
+                .append_position
+                .max(view.record.commit_sequence.next()),
+            _ => point.append_position,
+        };
         let mut writes = UnsealedWrites::default();
         let mut wal_files = match rejected_ranges {
             None => Some(self.load_wal_files().await?),
@@ -80,7 +87,7 @@ impl UnsealedWriteSaver<'_> {
             let mut records = stream_log_records(self.cluster, segments.clone(), range);
             while let Some((position, record)) = records.try_next().await? {
                 let result = match LogRecord::parse(record) {
-                    Ok(LogRecord::Sequencer(record)) if position >= point.append_position => {
+                    Ok(LogRecord::Sequencer(record)) if position >= first_position => {
                         match record.decode().and_then(|record| parse_append(&record)) {
                             Ok(Some((table, row_count, body))) => {
                                 if rejected_ranges.is_none_or(|ranges| {

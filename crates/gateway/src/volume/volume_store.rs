@@ -25,7 +25,7 @@ use super::record::{LogRecord, SequencerRecord};
 use super::recovery::RecoveredRecords;
 use super::seal::SealJob;
 use super::upload::Job;
-use super::{MAX_QUEUED_PAGE_COUNT, Shared, State, Volume};
+use super::{MAX_QUEUED_PAGE_COUNT, Shared, State, Volume, VolumeFork};
 use crate::store::{Pending, SealRequest, Store, StoreLoad, TermEnded};
 use crate::term_signal::TermSignal;
 
@@ -270,12 +270,22 @@ impl Store for VolumeStore {
         self.wait_for_reply(receiver)
     }
 
-    fn capture_files(&self, request: SealRequest) -> Pending<SnapshotRecord> {
+    fn fork_files(&self) -> VolumeFork {
+        self.volume.fork()
+    }
+
+    fn capture_files(
+        &self,
+        request: SealRequest,
+        fork: Option<VolumeFork>,
+    ) -> Pending<SnapshotRecord> {
+        let fork_image = fork.map(VolumeFork::into_image);
         let (reply, receiver) = oneshot::channel();
         let mut state = self.volume.0.state.lock();
         let seal = Box::new(SealJob {
             request,
             image: state.files.get_image(),
+            fork_image,
             captured_at: Instant::now(),
             last_record_position: CommitSequence(self.last_record_position.load(Ordering::Relaxed)),
             watermark: 0,

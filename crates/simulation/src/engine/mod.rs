@@ -14,7 +14,7 @@ use std::time::Duration;
 use arrow::array::RecordBatch;
 use async_trait::async_trait;
 use pagelayer_gateway::engine::{
-    Engine, EngineConnection, EngineError, EngineResult, TableDescription,
+    Engine, EngineConnection, EngineError, EngineResult, ForkEngine, ForkLauncher, TableDescription,
 };
 use pagelayer_gateway::term::EngineHost;
 use pagelayer_gateway::volume::Volume;
@@ -28,15 +28,53 @@ use crate::history::History;
 use crate::world::Random;
 
 const SLOW_CHECKPOINT_COUNTS: &[usize] = &[0, 0, 0, 0, 0, 0, 0, 0, 1, 3];
-const SLOW_CHECKPOINT_DURATION: Duration = Duration::from_secs(13);
+const SLOW_CHECKPOINT_DURATION: Duration = Duration::from_secs(15);
+const MAX_FORK_START_MS: u64 = 300;
+const FORK_FAILURE_PROBABILITY: f64 = 0.05;
 
 /// The engine of each gateway that has one, so that a fault can kill it.
 pub type EngineSlot = Arc<Mutex<Option<CancellationToken>>>;
 
+#[derive(Clone)]
 pub struct ModelHost {
     pub random: Random,
     pub history: History,
     pub slot: EngineSlot,
+}
+
+impl ModelHost {
+    async fn open_engine(&self, volume: Volume) -> anyhow::Result<Arc<ModelEngine>> {
+        let mut files = Files::parse(&Files::read_pages(&volume).await?).inspect_err(|error| {
+            (self.history)
+                .record_violation(format!("P1: the recovered files are damaged: {error}"));
+        })?;
+        files.prepare_for_writing(&volume).await?;
+        Ok(Arc::new(ModelEngine(Arc::new(Database {
+            volume,
+            random: self.random.clone(),
+            history: self.history.clone(),
+            committed: Mutex::new(files.tables.clone()),
+            files: tokio::sync::Mutex::new(files),
+            blocking_transaction_count: AtomicUsize::new(0),
+            slow_checkpoint_count: AtomicUsize::new(self.random.choose(SLOW_CHECKPOINT_COUNTS)),
+            exit: CancellationToken::new(),
+        }))))
+    }
+}
+
+#[async_trait]
+impl ForkLauncher for ModelHost {
+    async fn launch_engine(&self, volume: &Volume, _: Option<u64>) -> EngineResult<ForkEngine> {
+        self.random.sleep_up_to(MAX_FORK_START_MS).await;
+        if self.random.draw_bool(FORK_FAILURE_PROBABILITY) {
+            return Err(EngineError::fatal("killed"));
+        }
+        self.history.lock().fork_engine_count += 1;
+        Ok(ForkEngine {
+            engine: (self.open_engine(volume.clone()).await).map_err(EngineError::fatal)?,
+            resources: Box::new(()),
+        })
+    }
 }
 
 #[async_trait]
@@ -46,23 +84,13 @@ impl EngineHost for ModelHost {
     }
 
     async fn start_engine(&self, volume: Volume) -> anyhow::Result<Arc<dyn Engine>> {
-        let mut files = Files::parse(&Files::read_pages(&volume).await?).inspect_err(|error| {
-            (self.history)
-                .record_violation(format!("P1: the recovered files are damaged: {error}"));
-        })?;
-        files.prepare_for_writing(&volume).await?;
-        let exit = CancellationToken::new();
-        *self.slot.lock() = Some(exit.clone());
-        Ok(Arc::new(ModelEngine(Arc::new(Database {
-            volume,
-            random: self.random.clone(),
-            history: self.history.clone(),
-            committed: Mutex::new(files.tables.clone()),
-            files: tokio::sync::Mutex::new(files),
-            blocking_transaction_count: AtomicUsize::new(0),
-            slow_checkpoint_count: AtomicUsize::new(self.random.choose(SLOW_CHECKPOINT_COUNTS)),
-            exit,
-        }))))
+        let engine = self.open_engine(volume).await?;
+        *self.slot.lock() = Some(engine.0.exit.clone());
+        Ok(engine)
+    }
+
+    fn get_fork_launcher(&self) -> Arc<dyn ForkLauncher> {
+        Arc::new(self.clone())
     }
 
     async fn stop_engine(&self) {

@@ -219,12 +219,13 @@ impl Applier {
         Ok(())
     }
 
-    async fn send_appends(
+    /// Inserts `appends` in a transaction that has inserted `inserted_row_count` rows into `table`.
+    pub async fn insert_appends(
         &self,
         connection: &mut dyn EngineConnection,
         table: &TableName,
         appends: &[PendingAppend],
-        rewrites_tail: bool,
+        inserted_row_count: u64,
     ) -> Result<()> {
         let mut chunks = vec![Vec::new()];
         let mut chunk_bytes = 0;
@@ -247,16 +248,26 @@ impl Applier {
                     Ok(batches.collect::<Result<Vec<_>, _>>()?.concat())
                 })
         };
+        let chunks = stream::iter(chunks).map(decode_chunk).buffered(4).boxed();
+        (self.runtime.row_group_writer)
+            .append(connection, table, inserted_row_count, chunks)
+            .await
+    }
+
+    async fn send_appends(
+        &self,
+        connection: &mut dyn EngineConnection,
+        table: &TableName,
+        appends: &[PendingAppend],
+        rewrites_tail: bool,
+    ) -> Result<()> {
         let row_count: u64 = appends.iter().map(|append| append.row_count).sum();
         let tail_row_count = self.backlog.get_tail_row_count(table);
         let mut rewritten_count = 0;
         if rewrites_tail && tail_row_count > 0 && tail_row_count + row_count >= ROW_GROUP_ROWS {
             rewritten_count = connection.rewrite_last_rows(table, tail_row_count).await?;
         }
-        let chunks = stream::iter(chunks).map(decode_chunk).buffered(4).boxed();
-        self.runtime
-            .row_group_writer
-            .append(connection, table, rewritten_count, chunks)
+        self.insert_appends(connection, table, appends, rewritten_count)
             .await?;
         metrics::counter!("pagelayer_gateway_applied_rows_total").increment(row_count);
         metrics::counter!("pagelayer_gateway_rewritten_rows_total").increment(rewritten_count);
@@ -295,6 +306,10 @@ impl Applier {
                     && !running_tables.contains(&queue.table)
             });
             queues.sort_by_key(|queue| std::cmp::Reverse(queue.size_bytes));
+            if self.backlog.is_deferring() {
+                // The oldest queue is the least likely to fill a row group.
+                queues.sort_by_key(|queue| (queue.row_group_end.is_none(), queue.first_position));
+            }
             for QueueSummary { table, .. } in queues.into_iter().take(PARALLELISM - running.len()) {
                 running_tables.insert(table.clone());
                 let applier = self.clone();

@@ -11,6 +11,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::Bytes;
 use pagelayer_core::CommitSequence;
@@ -66,6 +67,7 @@ impl TableQueue {
 pub struct QueueSummary {
     pub table: TableName,
     pub size_bytes: usize,
+    pub first_position: CommitSequence,
     /// The appends up to this position and the tail fill row groups, with the least remainder.
     pub row_group_end: Option<CommitSequence>,
 }
@@ -81,6 +83,7 @@ pub struct Backlog {
     space: Arc<Semaphore>,
     capacity_bytes: usize,
     limit: Mutex<Limit>,
+    is_deferring: AtomicBool,
     /// Shared while an append gets its position. A seal holds it to suspend appends.
     pub(super) append_lock: tokio::sync::RwLock<()>,
     /// Notified when a queue and its tail fill a row group, or the backlog is under pressure.
@@ -102,6 +105,7 @@ impl Backlog {
             }),
             append_lock: Default::default(),
             apply_needed: Notify::new(),
+            is_deferring: AtomicBool::new(false),
         }
     }
 
@@ -150,7 +154,39 @@ impl Backlog {
 
     /// Whether queues should be applied before they hold a row group.
     pub fn is_under_pressure(&self) -> bool {
-        self.get_size_bytes() > self.get_limit_bytes() / 2
+        let quarter_count = if self.is_deferring() { 3 } else { 2 };
+        self.get_size_bytes() > self.get_limit_bytes() / 4 * quarter_count
+    }
+
+    /// Whether checkpoints are blocked, so that every fork would replay a short queue from the WAL.
+    pub fn is_deferring(&self) -> bool {
+        self.is_deferring.load(Ordering::Relaxed)
+    }
+
+    pub fn set_deferring(&self, is_deferring: bool) {
+        self.is_deferring.store(is_deferring, Ordering::Relaxed);
+        if is_deferring {
+            self.set_limit(usize::MAX);
+        }
+    }
+
+    /// The position of the oldest pending append.
+    pub fn get_first_position(&self) -> Option<CommitSequence> {
+        let queues = self.summarize(&TableSet::all(), CommitSequence(u64::MAX));
+        queues.iter().map(|queue| queue.first_position).min()
+    }
+
+    /// The pending appends up to `last_position`, longest queue first. No apply may be running.
+    pub fn list_appends(
+        &self,
+        last_position: CommitSequence,
+    ) -> Vec<(TableName, Vec<PendingAppend>)> {
+        let mut queues = self.summarize(&TableSet::all(), last_position);
+        queues.sort_by_key(|queue| std::cmp::Reverse(queue.size_bytes));
+        Vec::from_iter(queues.into_iter().map(|queue| {
+            let appends = self.peek(&queue.table, last_position);
+            (queue.table, appends)
+        }))
     }
 
     /// Queues the append that `log_append` logs, and returns its position.
@@ -195,6 +231,7 @@ impl Backlog {
             table: table.clone(),
             row_group_end: queue.find_row_group_end(),
             size_bytes: queue.size_bytes,
+            first_position: queue.appends[0].0.position,
         });
         summaries.collect()
     }

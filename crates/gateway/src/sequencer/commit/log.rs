@@ -26,6 +26,7 @@ use crate::sequencer::catalog::TableSet;
 use crate::sequencer::error::{Result, SequencerError};
 use crate::sequencer::runtime::Runtime;
 use crate::store::{Pending, SealRequest, SequencerRecord};
+use crate::volume::VolumeFork;
 
 const CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(60);
 const CHECKPOINT_RETRY_DELAY: Duration = Duration::from_millis(5);
@@ -96,7 +97,18 @@ impl CommitLog {
         assert!(guard.is_exclusive() && self.unlogged_commit_count.load(Ordering::SeqCst) == 0);
         assert!(applied <= cut, "write {applied} is above the cut {cut}");
         self.order.clear_positions();
-        self.runtime.store.capture_files(request)
+        self.runtime.store.capture_files(request, None)
+    }
+
+    /// Seals `fork`, with the engine's current files as the recovery point.
+    pub async fn capture_fork(
+        &self,
+        fork: VolumeFork,
+        request: SealRequest,
+    ) -> Result<Pending<SnapshotRecord>> {
+        let _lock = self.capture_lock.read().await;
+        self.runtime.failure.check()?;
+        Ok(self.runtime.store.capture_files(request, Some(fork)))
     }
 
     /// Commits the transaction of `connection`, and returns once it is logged, not yet durable.

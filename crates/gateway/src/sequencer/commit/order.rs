@@ -10,11 +10,13 @@
 //! Hold one guard at most. The exclusive commit lock stands for all order locks.
 
 use std::collections::BTreeMap;
+use std::pin::pin;
 use std::sync::Arc;
+use std::time::Duration;
 
 use pagelayer_core::CommitSequence;
 use parking_lot::Mutex;
-use tokio::sync::{OwnedRwLockReadGuard, OwnedRwLockWriteGuard, RwLock};
+use tokio::sync::{OwnedRwLockReadGuard, OwnedRwLockWriteGuard, RwLock, watch};
 
 use super::table_locks::{LockMode, TableLock, TableLocks};
 use crate::engine::TableName;
@@ -23,7 +25,7 @@ use crate::sequencer::catalog::TableSet;
 /// Proves that the commit lock is held, with the order locks of some tables.
 pub struct CommitGuard {
     _order_lock: Option<TableLock>,
-    _shared_lock: Option<OwnedRwLockReadGuard<()>>,
+    _shared_lock: Option<(OwnedRwLockReadGuard<()>, watch::Receiver<()>)>,
     exclusive_lock: Option<OwnedRwLockWriteGuard<()>>,
     /// No other holder commits to them.
     exclusive_tables: TableSet,
@@ -39,17 +41,6 @@ impl CommitGuard {
     }
 }
 
-impl From<OwnedRwLockReadGuard<()>> for CommitGuard {
-    fn from(lock: OwnedRwLockReadGuard<()>) -> Self {
-        Self {
-            _order_lock: None,
-            _shared_lock: Some(lock),
-            exclusive_lock: None,
-            exclusive_tables: TableSet::default(),
-        }
-    }
-}
-
 #[derive(Default)]
 struct NewestPositions {
     by_table: BTreeMap<TableName, CommitSequence>,
@@ -59,6 +50,8 @@ struct NewestPositions {
 #[derive(Default)]
 pub struct CommitOrder {
     commit_lock: Arc<RwLock<()>>,
+    /// Each recent holder of the shared commit lock has a receiver.
+    shared_holders: Mutex<watch::Sender<()>>,
     order_locks: TableLocks,
     newest: Mutex<NewestPositions>,
 }
@@ -66,12 +59,34 @@ pub struct CommitOrder {
 impl CommitOrder {
     /// For engine work that changes no user's rows.
     pub async fn lock_shared(&self) -> CommitGuard {
-        self.commit_lock.clone().read_owned().await.into()
+        self.create_shared_guard(self.commit_lock.clone().read_owned().await)
+    }
+
+    fn create_shared_guard(&self, lock: OwnedRwLockReadGuard<()>) -> CommitGuard {
+        CommitGuard {
+            _order_lock: None,
+            _shared_lock: Some((lock, self.shared_holders.lock().subscribe())),
+            exclusive_lock: None,
+            exclusive_tables: TableSet::default(),
+        }
+    }
+
+    /// Takes the commit lock exclusively within `timeout`. Otherwise it returns a future that waits
+    /// for the holders that were in the way, and delays nobody.
+    pub async fn try_lock_exclusively(
+        &self,
+        timeout: Duration,
+    ) -> Result<CommitGuard, impl Future<Output = ()> + use<>> {
+        let mut lock = pin!(self.lock_exclusively());
+        tokio::time::timeout(timeout, &mut lock).await.map_err(|_| {
+            let holders = std::mem::take(&mut *self.shared_holders.lock());
+            async move { holders.closed().await }
+        })
     }
 
     /// Fails once a seal holds the lock or waits for it.
     pub fn try_lock_shared(&self) -> Option<CommitGuard> {
-        Some(self.commit_lock.clone().try_read_owned().ok()?.into())
+        Some(self.create_shared_guard(self.commit_lock.clone().try_read_owned().ok()?))
     }
 
     /// Also takes the order locks of `tables`.

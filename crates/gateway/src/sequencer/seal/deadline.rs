@@ -6,9 +6,10 @@ use std::time::Duration;
 /// P3: the longest time from `sealed_at` to publication.
 const MAX_VISIBILITY_DELAY: Duration = Duration::from_secs(15);
 /// Reserved for the layer's upload and the Raft commits after the capture.
-const COMMIT_MARGIN: Duration = Duration::from_millis(2500);
+const MIN_COMMIT_MARGIN: Duration = Duration::from_secs(1);
+const MAX_COMMIT_MARGIN: Duration = Duration::from_secs(4);
 /// The intended duration of a whole seal under overload, as a fraction of the deadline.
-const TARGET_FRACTION: f64 = 0.85;
+const TARGET_FRACTION: f64 = 0.75;
 /// A seal that is slow with this backlog has another cause, which slower appends would not remove.
 const MIN_BACKLOG_LIMIT_BYTES: usize = 384 << 20;
 const MAX_GROWTH_FACTOR: f64 = 1.25;
@@ -17,13 +18,23 @@ const MAX_GROWTH_FACTOR: f64 = 1.25;
 pub struct SealDeadline {
     /// The longest time from a cut to its capture.
     pub max_cut_age: Duration,
+    publication_delay: Duration,
 }
 
 impl SealDeadline {
     pub fn new(publication_delay: Duration) -> Self {
-        Self {
-            max_cut_age: MAX_VISIBILITY_DELAY.saturating_sub(publication_delay + COMMIT_MARGIN),
-        }
+        let mut deadline = Self {
+            max_cut_age: Duration::ZERO,
+            publication_delay,
+        };
+        deadline.record_commit(Duration::ZERO);
+        deadline
+    }
+
+    /// Reserves twice `duration` for the next seal's commit.
+    pub fn record_commit(&mut self, duration: Duration) {
+        let margin = (2 * duration).clamp(MIN_COMMIT_MARGIN, MAX_COMMIT_MARGIN);
+        self.max_cut_age = MAX_VISIBILITY_DELAY.saturating_sub(self.publication_delay + margin);
     }
 
     /// Returns the next backlog limit after a seal that applied `applied_bytes` in `duration`.
@@ -69,7 +80,7 @@ mod tests {
     fn limit_converges_to_the_target_duration_from_both_sides() {
         for limit_bytes in [MIN_BACKLOG_LIMIT_BYTES, MAX_LIMIT_BYTES] {
             let (_, seconds) = run_overloaded_seals(limit_bytes, 1.0, 13e-9);
-            assert!((seconds - 10.5 * TARGET_FRACTION).abs() < 0.01, "{seconds}");
+            assert!((seconds - 12.0 * TARGET_FRACTION).abs() < 0.01, "{seconds}");
         }
     }
 

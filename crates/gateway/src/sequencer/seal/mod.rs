@@ -1,10 +1,13 @@
 //! Seals, and the maintenance of partitions that accompanies them.
 
+mod cut;
 mod data_age;
 mod deadline;
+mod fork;
 mod partitions;
 mod progress;
 mod sealer;
+mod step_timer;
 
 pub use self::data_age::UnpublishedWrites;
 pub use self::partitions::Partitions;

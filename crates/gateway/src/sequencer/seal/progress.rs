@@ -69,7 +69,7 @@ impl Seals {
                 Ok(snapshot)
             }
             _ => Err(SequencerError::ResourceExhausted(format!(
-                "seals are suspended: an open transaction blocks the checkpoint, and the WAL exceeds --wal-limit ({})",
+                "seals are suspended: an open transaction blocks the checkpoint, and the WAL exceeds --wal-limit ({}) or takes longer than --fork-timeout to replay",
                 self.runtime.options.wal_limit
             ))),
         }

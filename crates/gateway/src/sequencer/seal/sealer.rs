@@ -1,36 +1,39 @@
 //! Cuts the commit sequence, checkpoints, and hands the files to the store.
 //!
-//! - `sealed_at` is read before the cut, so the snapshot holds every write acknowledged before it.
-//! - The commit gate is held from the cut to the capture, so the files hold exactly the writes up
-//!   to the cut, in the database file or, after a refused checkpoint, also in the WAL (I4).
+//! - The commit lock is held from the cut to the capture, so the database file holds exactly the
+//!   writes up to the cut (I4). If DuckDB refuses the checkpoint, a fork is sealed instead (I18).
 //! - Appends above the cut are logged and acknowledged meanwhile.
-//! - A cut that has become too old for P3 is never captured: the seal cuts again. The last attempt
-//!   also suspends appends, so that no write follows the cut and `sealed_at` is read at the capture.
+//! - A cut that has become too old for P3 is captured only if no write follows it. Otherwise the seal
+//!   cuts again, and its last attempt suspends appends.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use pagelayer_core::{CommitSequence, Timestamp};
+use pagelayer_core::{CommitSequence, FileId, SnapshotRecord};
 use tokio::time::{Instant, sleep, sleep_until};
 
+use super::cut::{CANCELLATION_TIMEOUT, Cut};
 use super::deadline::SealDeadline;
+use super::fork::Forks;
 use super::partitions::Partitions;
 use super::progress::Seals;
+use super::step_timer::StepTimer;
 use crate::engine::CheckpointOutcome;
 use crate::sequencer::append::Applier;
-use crate::sequencer::catalog::Catalog;
+use crate::sequencer::catalog::{Catalog, TableSet};
 use crate::sequencer::commit::{CommitGuard, CommitLog};
 use crate::sequencer::connections::Connection;
 use crate::sequencer::error::{Result, SequencerError};
 use crate::sequencer::runtime::Runtime;
-use crate::sequencer::transaction::{Admission, SHORT_TRANSACTION_AGE};
-use crate::store::{SealRequest, SnapshotFiles};
+use crate::sequencer::transaction::Admission;
+use crate::store::{Pending, SealRequest};
 
 /// A catalog lookup can block a checkpoint for an instant.
 const CHECKPOINT_ATTEMPTS: u32 = 3;
 const CHECKPOINT_RETRY_DELAY: Duration = Duration::from_millis(10);
-const CANCELLATION_TIMEOUT: Duration = Duration::from_secs(2);
+const FORK_RETRY_DELAY: Duration = Duration::from_millis(200);
+/// How long appends stay out of an engine that cannot checkpoint. It bounds the log.
+const MAX_DEFERRAL_DURATION: Duration = Duration::from_secs(600);
 /// A checkpoint compresses the WAL's rows on one core. Above this size a seal starts early, which
 /// bounds the time from the cut to the snapshot, and slows the writers through the backlog.
 const EARLY_SEAL_WAL_BYTES: u64 = 256 << 20;
@@ -43,14 +46,7 @@ const WAL_POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// The time between deletions of obsolete progress rows and keys.
 const CLEANUP_INTERVAL: Duration = Duration::from_secs(60);
 
-struct Cut {
-    position: CommitSequence,
-    wall_time: Timestamp,
-    taken_at: Instant,
-    /// When the work for this cut started, and the size of the backlog then.
-    started_at: Instant,
-    backlog_bytes: usize,
-}
+type Capture = (SealRequest, Pending<SnapshotRecord>);
 
 pub struct SealContext {
     pub runtime: Arc<Runtime>,
@@ -65,10 +61,13 @@ pub struct Sealer<'a> {
     context: &'a SealContext,
     deadline: SealDeadline,
     connection: Connection,
-    /// The cut of this term's newest committed seal.
-    committed_cut: Option<CommitSequence>,
-    /// Whether the last checkpoint was refused.
-    has_wal: bool,
+    /// This term's newest committed seal.
+    committed: Option<SealRequest>,
+    /// When the last checkpoint was refused, if it was.
+    refused_at: Option<Instant>,
+    /// When a seal last applied the whole backlog.
+    applied_at: Instant,
+    forks: Forks,
     next_cleanup_at: Instant,
 }
 
@@ -82,8 +81,10 @@ impl Sealer<'_> {
             context: &context,
             connection: runtime.connections.acquire().await?,
             deadline: SealDeadline::new(runtime.publication_delay),
-            committed_cut: None,
-            has_wal: false,
+            committed: None,
+            refused_at: None,
+            applied_at: Instant::now(),
+            forks: Forks::default(),
             next_cleanup_at: Instant::now(),
         };
         let mut served_request_number = 0;
@@ -92,7 +93,7 @@ impl Sealer<'_> {
                 biased;
                 _ = requests.wait_for(|number| *number > served_request_number) => {}
                 () = sleep_until(next_seal_at) => {}
-                () = wait_for_large_wal(runtime), if !sealer.has_wal => {}
+                () = wait_for_large_wal(runtime), if sealer.refused_at.is_none() => {}
             }
             served_request_number = *requests.borrow();
             next_seal_at = Instant::now() + runtime.seal_interval;
@@ -105,84 +106,90 @@ impl Sealer<'_> {
         // The first seal of a term finds out whether recovery changed the files. A checkpoint's own
         // records lie above its cut: one more seal, which adds no snapshot, trims them from the log.
         let last_position = self.context.log.get_last_position();
-        self.has_wal || self.committed_cut.is_none_or(|cut| last_position > cut)
+        self.refused_at.is_some()
+            || self
+                .committed
+                .is_none_or(|seal| last_position > seal.commit_sequence)
+    }
+
+    /// Whether the newest snapshot has no WAL, and holds every write.
+    fn is_snapshot_current(&self) -> bool {
+        let SealContext { runtime, log, .. } = self.context;
+        runtime.store.get_newest_snapshot().is_some_and(|snapshot| {
+            log.get_last_commit_sequence() <= snapshot.commit_sequence && !has_wal(&snapshot)
+        })
     }
 
     /// Returns false if seals are suspended.
     async fn seal(&mut self) -> Result<bool> {
         let context @ SealContext { runtime, log, .. } = self.context;
         let mut timer = StepTimer::start();
-        let pause = context.admission.pause();
-        context
-            .admission
-            .wait_for_short_transactions(SHORT_TRANSACTION_AGE)
-            .await;
-        context
-            .admission
-            .cancel_restartable(CANCELLATION_TIMEOUT)
-            .await;
-        let guard = Arc::new(log.order.lock_exclusively().await);
-        timer.record("drain");
-        let mut append_pause = None;
-        let mut cut_count = 0;
-        let (cut, sealed_at) = loop {
-            cut_count += 1;
-            if cut_count > MAX_UNPAUSED_CUTS {
-                append_pause = Some(context.applier.backlog.suspend_appends().await);
+        let (request, commit) = loop {
+            let is_blocker_open = (self.refused_at.zip(context.admission.get_oldest_start()))
+                .is_some_and(|(refused_at, started_at)| started_at <= refused_at);
+            let has_blocker_ended = self.refused_at.is_some() && !is_blocker_open;
+            if has_blocker_ended {
+                context.applier.apply_pending(&TableSet::all()).await?;
+                timer.record("deferred_apply");
             }
-            let cut = self.cut_and_checkpoint(&guard, &mut timer).await?;
-            if self.has_wal
-                && runtime.options.suspend_seals_at_wal_limit
-                && self.is_above_wal_limit()
+            let pause = context.pause_writes(has_blocker_ended).await;
+            timer.record("drain");
+            // Appends enter the WAL only if a checkpoint is likely to remove them again.
+            let may_defer = is_blocker_open && self.applied_at.elapsed() < MAX_DEFERRAL_DURATION;
+            if (!may_defer || self.checkpoint().await?)
+                && let Some(capture) = self.capture_checkpoint(&pause.guard, &mut timer).await?
             {
-                tracing::warn!(wal_limit = %runtime.options.wal_limit, "seals are suspended until the transaction that blocks the checkpoint ends");
+                break capture;
+            }
+            if runtime.options.suspend_seals_at_wal_limit
+                && let Some(reason) = self.find_exceeded_limit()
+            {
+                tracing::warn!(
+                    reason,
+                    "seals are suspended until the transaction that blocks the checkpoint ends"
+                );
                 return Ok(false);
             }
-            let load = runtime.store.get_load();
-            if load.dirty_bytes + load.wal_bytes > MAX_CAPTURED_UPLOAD_BYTES {
-                runtime.store.log_files().await?;
-                timer.record("upload");
+            if self.is_snapshot_current() {
+                return Ok(true);
             }
-            self.adjust_backlog_limit(&cut);
-            if append_pause.is_some() {
-                break (cut.position, runtime.environment.wall_time());
+            log.protected
+                .create(&pause.guard, &runtime.connections)
+                .await?;
+            self.maintain_protected_tables().await?;
+            match self
+                .forks
+                .create_snapshot(context, pause, self.deadline, &mut timer)
+                .await
+            {
+                Some((fork, request)) => {
+                    metrics::counter!("pagelayer_gateway_forked_seals_total").increment(1);
+                    break (request, log.capture_fork(fork, request).await?);
+                }
+                None => sleep(FORK_RETRY_DELAY).await,
             }
-            let age = cut.taken_at.elapsed();
-            if age <= self.deadline.max_cut_age {
-                break (cut.position, cut.wall_time);
-            }
-            tracing::warn!(?age, max_age = ?self.deadline.max_cut_age, "the cut is too old for a snapshot: cutting again");
-            metrics::counter!("pagelayer_gateway_repeated_cuts_total").increment(1);
         };
-        assert!(self.committed_cut <= Some(cut), "cut {cut} moved backwards");
-        let request = SealRequest {
-            files: if self.has_wal {
-                SnapshotFiles::DatabaseAndWal
-            } else {
-                SnapshotFiles::DatabaseOnly
-            },
-            sealed_at,
-            commit_sequence: cut,
-            append_position: cut.next(),
-        };
-        let commit = log.capture_files(&guard, request);
-        if context.admission.is_idle() {
-            context.catalog.clear_change_times();
-        }
-        context.applier.backlog.record_seal(cut);
-        drop((append_pause, guard, pause));
-
+        let cut = request.commit_sequence;
+        assert!(
+            self.committed
+                .is_none_or(|seal| seal.commit_sequence <= cut),
+            "cut {cut} moved backwards"
+        );
+        let captured_at = Instant::now();
         let snapshot = commit.await?;
+        self.deadline.record_commit(captured_at.elapsed());
         timer.record("commit");
-        self.committed_cut = Some(cut);
+        self.committed = Some(request);
         tracing::info!(
             snapshot_id = %snapshot.id,
             %cut,
-            has_wal = self.has_wal,
+            is_forked = self.refused_at.is_some(),
             drain_seconds = timer.get_seconds("drain"),
             early_apply_seconds = timer.get_seconds("early_apply"),
             apply_seconds = timer.get_seconds("apply"),
             checkpoint_seconds = timer.get_seconds("checkpoint"),
+            fork_replay_seconds = timer.get_seconds("fork_replay"),
+            fork_checkpoint_seconds = timer.get_seconds("fork_checkpoint"),
             upload_seconds = timer.get_seconds("upload"),
             commit_seconds = timer.get_seconds("commit"),
             "sealed"
@@ -190,46 +197,82 @@ impl Sealer<'_> {
         Ok(true)
     }
 
-    async fn cut_and_checkpoint(
+    /// Returns `None` if DuckDB refuses the checkpoint.
+    async fn capture_checkpoint(
+        &mut self,
+        guard: &Arc<CommitGuard>,
+        timer: &mut StepTimer,
+    ) -> Result<Option<Capture>> {
+        let context @ SealContext { runtime, log, .. } = self.context;
+        let backlog = &context.applier.backlog;
+        let mut cut_count = 0;
+        loop {
+            cut_count += 1;
+            let mut _append_pause = None;
+            if cut_count > MAX_UNPAUSED_CUTS {
+                _append_pause = Some(backlog.suspend_appends().await);
+            }
+            let (started_at, backlog_bytes) = (Instant::now(), backlog.get_size_bytes());
+            let cut = self.cut_and_apply(guard, timer).await?;
+            runtime.crash_point("seal.before_checkpoint").await;
+            let has_checkpointed = self.checkpoint().await?;
+            timer.record("checkpoint");
+            runtime.crash_point("seal.after_checkpoint").await;
+            if !has_checkpointed {
+                return Ok(None);
+            }
+            let load = runtime.store.get_load();
+            if load.dirty_bytes + load.wal_bytes > MAX_CAPTURED_UPLOAD_BYTES {
+                runtime.store.log_files().await?;
+                timer.record("upload");
+            }
+            self.adjust_backlog_limit(backlog_bytes, started_at.elapsed());
+            let Some(sealed_at) = context.get_seal_time(&cut, self.deadline) else {
+                continue;
+            };
+            let request = SealRequest {
+                sealed_at,
+                commit_sequence: cut.position,
+                append_position: cut.position.next(),
+            };
+            let commit = log.capture_files(guard, request);
+            if context.admission.is_idle() {
+                context.catalog.clear_change_times();
+            }
+            backlog.record_seal(cut.position);
+            return Ok(Some((request, commit)));
+        }
+    }
+
+    async fn cut_and_apply(
         &mut self,
         guard: &Arc<CommitGuard>,
         timer: &mut StepTimer,
     ) -> Result<Cut> {
-        let context @ SealContext { runtime, log, .. } = self.context;
-        let (started_at, backlog_bytes) =
-            (Instant::now(), context.applier.backlog.get_size_bytes());
-        if backlog_bytes > MAX_BACKLOG_BYTES_AT_CUT {
-            context
-                .applier
-                .apply(guard, log.get_last_position())
-                .await?;
+        let context @ SealContext {
+            runtime,
+            log,
+            applier,
+            ..
+        } = self.context;
+        if applier.backlog.get_size_bytes() > MAX_BACKLOG_BYTES_AT_CUT {
+            applier.apply(guard, log.get_last_position()).await?;
             timer.record("early_apply");
         }
-        let cut = Cut {
-            taken_at: Instant::now(),
-            wall_time: runtime.environment.wall_time(),
-            position: log.get_last_position(),
-            started_at,
-            backlog_bytes,
-        };
+        let cut = context.take_cut();
         runtime.crash_point("seal.after_cut").await;
-
         self.apply_up_to(guard, cut.position).await?;
+        self.applied_at = Instant::now();
         timer.record("apply");
-        runtime.crash_point("seal.before_checkpoint").await;
-
-        self.has_wal = !self.checkpoint().await?;
-        timer.record("checkpoint");
-        runtime.crash_point("seal.after_checkpoint").await;
         Ok(cut)
     }
 
-    fn adjust_backlog_limit(&self, cut: &Cut) {
+    fn adjust_backlog_limit(&self, applied_bytes: usize, duration: Duration) {
         let backlog = &self.context.applier.backlog;
         backlog.set_limit(self.deadline.compute_backlog_limit(
             backlog.get_limit_bytes(),
-            cut.backlog_bytes,
-            cut.started_at.elapsed(),
+            applied_bytes,
+            duration,
         ));
         metrics::gauge!("pagelayer_gateway_backlog_limit_bytes")
             .set(backlog.get_limit_bytes() as f64);
@@ -237,11 +280,11 @@ impl Sealer<'_> {
 
     async fn apply_up_to(&mut self, guard: &Arc<CommitGuard>, cut: CommitSequence) -> Result<()> {
         let context @ SealContext { runtime, log, .. } = self.context;
-        // After this, the last commit sequence covers every append up to the cut.
-        context.applier.backlog.wait_for_pushes();
+        let first_position = context.applier.backlog.get_first_position();
         let snapshot = runtime.store.get_newest_snapshot();
         let sealed = snapshot.map_or(CommitSequence(0), |snapshot| snapshot.commit_sequence);
-        if log.get_last_commit_sequence() <= sealed {
+        // The snapshot of a fork holds appends that the engine does not.
+        if log.get_last_commit_sequence() <= sealed && first_position.is_none() {
             return Ok(());
         }
         log.protected.create(guard, &runtime.connections).await?;
@@ -257,13 +300,13 @@ impl Sealer<'_> {
         log.protected
             .insert_keys(connection, &log.keys.take_unsequenced())
             .await?;
-        if let Some(committed_cut) = self.committed_cut
+        if let Some(committed) = self.committed
             && Instant::now() >= self.next_cleanup_at
         {
             self.next_cleanup_at = Instant::now() + CLEANUP_INTERVAL;
             let expiry_clock_seconds = log.keys.get_expiry_clock_seconds();
             log.protected
-                .delete_obsolete_rows(connection, committed_cut.next(), expiry_clock_seconds)
+                .delete_obsolete_rows(connection, committed.append_position, expiry_clock_seconds)
                 .await?;
         }
         Ok(())
@@ -280,26 +323,38 @@ impl Sealer<'_> {
             } else if !self.cancel_blocker().await {
                 tracing::debug!(reason, "checkpoint refused");
                 metrics::counter!("pagelayer_gateway_refused_checkpoints_total").increment(1);
+                self.refused_at = Some(Instant::now());
+                self.context.applier.backlog.set_deferring(true);
                 return Ok(false);
             }
         }
+        (self.refused_at, self.forks) = (None, Forks::default());
+        self.context.applier.backlog.set_deferring(false);
         Ok(true)
     }
 
-    fn is_above_wal_limit(&self) -> bool {
-        self.context.runtime.store.get_load().wal_bytes
-            > self.context.runtime.options.wal_limit.as_u64()
+    fn find_exceeded_limit(&self) -> Option<String> {
+        let (runtime, limit) = (
+            &self.context.runtime,
+            self.context.runtime.options.wal_limit,
+        );
+        match runtime.store.get_load().wal_bytes > limit.as_u64() {
+            true => Some(format!(
+                "the WAL exceeded the WAL limit (--wal-limit {limit})"
+            )),
+            false => self.forks.failure.clone(),
+        }
     }
 
     /// Returns whether it cancelled a transaction.
     async fn cancel_blocker(&mut self) -> bool {
         let context @ SealContext { runtime, .. } = self.context;
-        if runtime.options.suspend_seals_at_wal_limit || !self.is_above_wal_limit() {
+        let reason = self.find_exceeded_limit();
+        let Some(reason) = reason.filter(|_| !runtime.options.suspend_seals_at_wal_limit) else {
             return false;
-        }
+        };
         let error = SequencerError::ResourceExhausted(format!(
-            "the transaction was rolled back: it blocked checkpoints until the WAL exceeded the WAL limit (--wal-limit {}). A load of any size avoids that if it is alone in its transaction and its table is new or partitioned (`pagelayer table partition`)",
-            runtime.options.wal_limit
+            "the transaction was rolled back: it blocked checkpoints until {reason}. Split it, or run its long statement with autocommit: CREATE TABLE AS may then take any time, and so may a load into a table that is new or partitioned (`pagelayer table partition`)"
         ));
         context
             .admission
@@ -317,39 +372,17 @@ async fn wait_for_large_wal(runtime: &Runtime) {
     }
 }
 
-/// Keeps the seal interval across a failover, and seals a new database at once.
+fn has_wal(snapshot: &SnapshotRecord) -> bool {
+    snapshot.file_sizes[FileId::Database] != Some(snapshot.file_sizes.total_bytes())
+}
+
+/// Keeps the seal interval across a failover. A new database, or an imported WAL, is sealed at once.
 fn get_first_seal_delay(runtime: &Runtime) -> Duration {
-    let Some(snapshot) = runtime.store.get_newest_snapshot() else {
+    let Some(snapshot) =
+        (runtime.store.get_newest_snapshot()).filter(|snapshot| !has_wal(snapshot))
+    else {
         return Duration::ZERO;
     };
     let age = (runtime.environment.wall_time()).duration_since(snapshot.sealed_at);
     runtime.seal_interval.saturating_sub(age)
-}
-
-struct StepTimer {
-    step_started_at: Instant,
-    seconds_by_step: BTreeMap<&'static str, f64>,
-}
-
-impl StepTimer {
-    fn start() -> Self {
-        Self {
-            step_started_at: Instant::now(),
-            seconds_by_step: BTreeMap::new(),
-        }
-    }
-
-    /// Records the time since the previous step ended.
-    fn record(&mut self, step: &'static str) {
-        let seconds = std::mem::replace(&mut self.step_started_at, Instant::now())
-            .elapsed()
-            .as_secs_f64();
-        metrics::histogram!("pagelayer_gateway_seal_step_seconds", "step" => step).record(seconds);
-        *self.seconds_by_step.entry(step).or_default() += seconds;
-    }
-
-    /// Returns the total of a step, rounded to milliseconds.
-    fn get_seconds(&self, step: &str) -> f64 {
-        (self.seconds_by_step.get(step)).map_or(0.0, |seconds| (seconds * 1000.0).round() / 1000.0)
-    }
 }

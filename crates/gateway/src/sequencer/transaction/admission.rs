@@ -159,6 +159,19 @@ impl Admission {
         self.0.borrow().open.is_empty()
     }
 
+    pub fn get_oldest_start(&self) -> Option<Instant> {
+        (self.0.borrow().open.values().next()).map(|open| open.started_at)
+    }
+
+    pub fn count_younger_than(&self, age: Duration) -> usize {
+        let state = self.0.borrow();
+        (state
+            .open
+            .values()
+            .filter(|open| open.started_at.elapsed() < age))
+        .count()
+    }
+
     /// Waits until every open transaction has ended or is `max_age` old.
     pub async fn wait_for_short_transactions(&self, max_age: Duration) {
         let mut receiver = self.0.subscribe();
@@ -180,15 +193,17 @@ impl Admission {
     }
 
     /// Cancels the transaction most likely to block a checkpoint, and waits up to `timeout` for
-    /// its end. Returns false if every open transaction is cancelled already.
+    /// its end. Returns false if there is none, or if it is cancelled already.
     pub async fn cancel_blocker(&self, error: SequencerError, timeout: Duration) -> bool {
         let number = {
             let state = self.0.borrow();
-            let candidates = state
-                .open
-                .iter()
-                .filter(|(_, open)| open.cancellation.check().is_ok());
-            let Some((&number, blocker)) = candidates.min_by_key(|(_, open)| !open.has_barrier)
+            let oldest = state.open.values().next();
+            let min_age = oldest.map_or(Duration::ZERO, |open| open.started_at.elapsed() / 2);
+            let candidates =
+                (state.open.iter()).filter(|(_, open)| open.started_at.elapsed() >= min_age);
+            let blocker = candidates.min_by_key(|(_, open)| !open.has_barrier);
+            let Some((&number, blocker)) =
+                blocker.filter(|(_, open)| open.cancellation.check().is_ok())
             else {
                 return false;
             };

@@ -6,7 +6,7 @@ mod operation;
 mod write_request;
 
 pub use self::admission::{
-    AbortReason, Admission, EXCLUSION_TIMEOUT, Owner, SHORT_TRANSACTION_AGE,
+    AbortReason, Admission, AdmissionPause, EXCLUSION_TIMEOUT, Owner, SHORT_TRANSACTION_AGE,
 };
 pub use self::engine_transaction::{Transaction, Transactions};
 pub use self::operation::{Operation, Plan, Statement, get_loads_of_one_table, hash_operation};
