@@ -4,6 +4,7 @@ With `WEED_BINARY` set to SeaweedFS's `weed`, the tests that take `url` also run
 """
 
 import itertools
+import json
 import os
 import shutil
 import threading
@@ -12,7 +13,9 @@ from concurrent.futures import ThreadPoolExecutor
 import pyarrow as pa
 import pytest
 
+from harness import wait_until
 from harness.s3 import BUCKET_NAME, run_s3_server
+from tests.wal_snapshot import import_file_with_wal
 
 WEED_BINARY = os.environ.get("WEED_BINARY")
 # 16 MB that do not compress: two packs.
@@ -122,19 +125,17 @@ def test_interrupted_backup_is_not_listed_or_restored(url, start_cluster):
 
 def test_killed_restore_resumes_with_the_wal(url, start_cluster, tmp_path):
     source, target = start_cluster(), start_cluster()
-    source.execute(CREATE_BLOBS.replace("2_000_000", "6_000_000"), "CREATE TABLE a AS SELECT 1 id")
-    # An open transaction that has updated makes DuckDB refuse the checkpoint.
-    with source.connect_writer(autocommit=False) as connection, connection.cursor() as cursor:
-        cursor.execute("UPDATE a SET id = 2")
-        source.execute("CREATE TABLE b AS SELECT 3 AS id")
-        source.seal()
-    expected_files = read_snapshot_files(source)
+    sql = CREATE_BLOBS.replace("2_000_000", "6_000_000") + "; CREATE TABLE a AS SELECT 1 id"
+    snapshot_id = import_file_with_wal(source, tmp_path, sql)
+    expected_files = read_snapshot_files(source, snapshot_id)
     assert "freight.duckdb.wal" in expected_files
-    source.run_cli("backup", "create", url)
+    source.run_cli("backup", "create", url, "--snapshot", snapshot_id)
     arguments = ["backup", "restore", url, "--state-dir", tmp_path / "state"]
     target.run_cli_until_crash("import.after_part", *arguments)
-    assert "resuming after" in target.run_cli(*arguments).stderr
-    assert read_snapshot_files(target) == expected_files
+    result = target.run_cli(*arguments, "--json")
+    assert "resuming after" in result.stderr
+    assert read_snapshot_files(target, json.loads(result.stdout)["snapshot_id"]) == expected_files
+    wait_until(lambda: list(read_snapshot_files(target)) == ["freight.duckdb"], "the WAL is sealed")
     assert target.query("FROM a, b") == [(1, 3)]
 
 

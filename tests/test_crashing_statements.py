@@ -20,7 +20,7 @@ def test_crashing_statement_gets_a_final_error_from_every_gateway(cluster):
     assert "INTERNAL Error" in result.stderr
     for gateway_index in range(len(cluster.endpoints.flight_uris)):
         with (
-            cluster.connect_writer(gateway_index=gateway_index) as connection,
+            cluster.endpoints.connect_writer(gateway_index) as connection,
             connection.cursor() as cursor,
             pytest.raises(ProgrammingError, match="has crashed the engine"),
         ):

@@ -43,7 +43,7 @@ class Writer:
         rows = pa.table({"id": ids, "note": ids.cast(pa.string())})
         self.row_count += row_count
         with (
-            self.cluster.connect_writer(gateway_index=self.cluster.get_active_gateway_index()) as connection,
+            self.cluster.connect_writer() as connection,
             connection.cursor() as cursor,
         ):
             cursor.adbc_ingest(table_name, rows, "append")
@@ -67,7 +67,7 @@ class Writer:
 
 @contextlib.contextmanager
 def block_checkpoints(cluster):
-    connection = cluster.connect_writer(gateway_index=cluster.get_active_gateway_index(), autocommit=False)
+    connection = cluster.connect_writer(autocommit=False)
     with connection.cursor() as cursor:
         cursor.execute("UPDATE blocker SET value = value + 1")
     try:

@@ -8,6 +8,7 @@ import pytest
 
 from harness import run_python, wait_until
 from harness.tools import get_binary_path, send_get_request
+from tests.wal_snapshot import import_file_with_wal
 
 CREATE_ITEMS = (
     "CREATE OR REPLACE TABLE items AS SELECT {} AS version, hash(range) FROM range(300000)"
@@ -65,22 +66,23 @@ query("SELECT max(version), count(DISTINCT #2) FROM freight.items")
 
 
 @pytest.mark.parametrize("version", ["1.5.5", "2.0.0"])
-def test_snapshot_with_a_wal_is_read_by_id_and_refused_as_latest(start_cluster, version):
-    cluster = start_cluster("--gateway-arg=--storage-version=v1.5.0")
-    cluster.execute("CREATE TABLE a AS SELECT 1 AS id")
+def test_snapshot_with_a_wal_is_read_by_id_and_refused_as_latest(start_cluster, version, tmp_path):
+    cluster = start_cluster("--gateway-arg=--stall-timeout=5m")
+    sql = "CREATE TABLE a AS SELECT 1 AS id"
+    snapshot_id = import_file_with_wal(cluster, tmp_path, sql, "v1.5.0")
     cluster.seal()
-    with cluster.connect_writer(autocommit=False) as connection, connection.cursor() as cursor:
-        cursor.execute("UPDATE a SET id = 2")
-        cluster.execute("CREATE TABLE b AS SELECT 3 AS id")
-        cluster.seal()
-        assert cluster.endpoints.get_database_path().with_suffix(".duckdb.wal").exists()
-        source = """
+    # The next term would seal the WAL at once.
+    for gateway in cluster.get_process_names("gateway"):
+        directory = cluster.create_crash_point_directory(gateway)
+        (directory / "failover.after_acquire.delay_seconds").write_text("300")
+    cluster.run_cli("restore", snapshot_id)
+    source = """
 query(f"ATTACH '{url}/latest/freight.duckdb' AS refused")
 [(id,)] = connection.sql(f"SELECT content FROM read_text('{url}/latest/snapshot_id')").fetchall()
 connection.execute(f"ATTACH '{url}/snapshots/{id}/freight.duckdb' AS freight")
 query("FROM freight.a, freight.b")
 """
-        error, rows = run_reader(cluster, source, version)
+    error, rows = run_reader(cluster, source, version)
     assert {"1.5.5": "does not exist", "2.0.0": "409"}[version] in error
     assert rows == [[1, 3]]
 
