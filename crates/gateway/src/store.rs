@@ -90,7 +90,7 @@ pub trait Store: Send + Sync + 'static {
     /// sequencer record lies between the two cuts.
     ///
     /// The snapshot is the database file of `fork`, or else the engine's. The recovery point always
-    /// holds the engine's files, with their WAL.
+    /// holds the engine's files, with their WAL. The seal of a fork must resolve before the next call.
     fn capture_files(
         &self,
         request: SealRequest,

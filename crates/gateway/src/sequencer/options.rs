@@ -26,7 +26,7 @@ pub struct Options {
     pub wal_limit: ByteSize,
     /// While a transaction blocks the checkpoint, a second engine makes each snapshot. Once that takes
     /// longer than this, the WAL counts as above its limit.
-    #[arg(long, value_name = "DURATION", default_value = "20s", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "DURATION", default_value = "25s", value_parser = humantime::parse_duration)]
     pub fork_timeout: Duration,
 
     // Off by default: long transactions always complete, but readers get no new snapshot

@@ -34,6 +34,8 @@ pub(super) struct SealJob {
     pub image: FileImage,
     /// The files that the snapshot shows instead of `image`.
     pub fork_image: Option<FileImage>,
+    /// The snapshot below `image`.
+    pub base_snapshot_id: Option<SnapshotId>,
     pub captured_at: Instant,
     /// The position of the newest sequencer record at the capture.
     pub last_record_position: CommitSequence,
@@ -57,12 +59,20 @@ impl Volume {
         mut seals: mpsc::Receiver<Box<SealJob>>,
     ) -> Result<(), ClientError> {
         let mut previous_commit = None;
+        let mut fork_snapshot_id = None;
         while let Some(seal) = seals.recv().await {
+            assert!(
+                seal.base_snapshot_id >= fork_snapshot_id,
+                "a seal overlaps that of a fork"
+            );
             let is_sealing = self.0.is_sealing.lock().await;
             let record = match self.get_snapshot() {
                 Some(snapshot) if !*is_sealing => *snapshot.record(),
                 _ => self.commit_seal(&log, &seal, &mut previous_commit).await?,
             };
+            if seal.fork_image.is_some() {
+                fork_snapshot_id = Some(record.id);
+            }
             // The caller may have left.
             let _ = seal.reply.send(record);
         }

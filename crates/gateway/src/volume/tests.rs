@@ -253,6 +253,9 @@ async fn check_random_history(seed: u64) {
                     expected.retain(|name, _| *name == FileId::Database);
                     let request = create_seal_request(&store, store.get_next_position());
                     seals.push((store.capture_files(request, fork), expected));
+                    if choice % 2 == 0 {
+                        fixture.check_seals(&store, &mut seals, seed).await;
+                    }
                     recoverable.push(model.clone());
                 }
                 8..10 => fixture.check_seals(&store, &mut seals, seed).await,

@@ -286,6 +286,7 @@ impl Store for VolumeStore {
             request,
             image: state.files.get_image(),
             fork_image,
+            base_snapshot_id: state.snapshot.as_ref().map(|reader| reader.record().id),
             captured_at: Instant::now(),
             last_record_position: CommitSequence(self.last_record_position.load(Ordering::Relaxed)),
             watermark: 0,

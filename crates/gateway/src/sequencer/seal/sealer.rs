@@ -31,6 +31,8 @@ use crate::store::{Pending, SealRequest};
 /// A catalog lookup can block a checkpoint for an instant.
 const CHECKPOINT_ATTEMPTS: u32 = 3;
 const CHECKPOINT_RETRY_DELAY: Duration = Duration::from_millis(10);
+/// Beside a transaction of this age, a seal tries a checkpoint before it applies any append.
+const MIN_BLOCKER_AGE: Duration = Duration::from_secs(1);
 const FORK_RETRY_DELAY: Duration = Duration::from_millis(200);
 /// How long appends stay out of an engine that cannot checkpoint. It bounds the log.
 const MAX_DEFERRAL_DURATION: Duration = Duration::from_secs(600);
@@ -135,11 +137,22 @@ impl Sealer<'_> {
             let pause = context.pause_writes(has_blocker_ended).await;
             timer.record("drain");
             // Appends enter the WAL only if a checkpoint is likely to remove them again.
-            let may_defer = is_blocker_open && self.applied_at.elapsed() < MAX_DEFERRAL_DURATION;
-            if (!may_defer || self.checkpoint().await?)
-                && let Some(capture) = self.capture_checkpoint(&pause.guard, &mut timer).await?
-            {
-                break capture;
+            let is_long = |started_at: Instant| started_at.elapsed() >= MIN_BLOCKER_AGE;
+            let may_be_refused =
+                is_blocker_open || context.admission.get_oldest_start().is_some_and(is_long);
+            let may_defer = may_be_refused && self.applied_at.elapsed() < MAX_DEFERRAL_DURATION;
+            if !may_defer || self.checkpoint().await? {
+                if may_defer && is_blocker_open {
+                    // Statements run while the deferred appends are applied.
+                    drop(pause);
+                    timer.record("checkpoint");
+                    context.applier.apply_pending(&TableSet::all()).await?;
+                    timer.record("deferred_apply");
+                    continue;
+                }
+                if let Some(capture) = self.capture_checkpoint(&pause.guard, &mut timer).await? {
+                    break capture;
+                }
             }
             if runtime.options.suspend_seals_at_wal_limit
                 && let Some(reason) = self.find_exceeded_limit()
