@@ -17,7 +17,9 @@ def create_cluster_factory():
     with contextlib.ExitStack() as stack:
 
         def start(*arguments, **options):
-            cluster = stack.enter_context(Cluster(*arguments, **{**DEFAULT_OPTIONS, **options}))
+            merged = {**DEFAULT_OPTIONS, **options}
+            options = {name: value for name, value in merged.items() if value is not None}
+            cluster = stack.enter_context(Cluster(*arguments, **options))
             running_clusters.append(cluster)
             stack.callback(running_clusters.remove, cluster)
             return cluster

@@ -40,6 +40,7 @@ READER_METHODS = {
     "metadata.record_mount_report",
     "metadata.release_lease",
     "metadata.renew_lease",
+    "metadata.report_readiness",
     "metadata.update_lease",
     "metadata.watch_cluster",
     "metadata.watch_database",

@@ -30,7 +30,7 @@ pub struct SettingsOptions {
     /// Keep the last snapshot of each UTC day for this long [default: 0s].
     #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
     daily_retention: Option<Duration>,
-    /// Time for mounts to prefetch a snapshot before it is published [default: 500ms].
+    /// Minimum time before a snapshot is published [default: until the hosts are ready].
     #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
     publication_delay: Option<Duration>,
     /// Time for which a storage node stays down before its pages move to others [default: 5m].
@@ -47,11 +47,11 @@ impl SettingsOptions {
             (self.retention, &mut settings.retention),
             (self.hourly_retention, &mut settings.hourly_retention),
             (self.daily_retention, &mut settings.daily_retention),
-            (self.publication_delay, &mut settings.publication_delay),
             (self.rereplication_delay, &mut settings.rereplication_delay),
         ] {
             *setting = value.unwrap_or(*setting);
         }
+        settings.publication_delay = self.publication_delay.or(settings.publication_delay);
         settings.validate().map_err(anyhow::Error::msg)
     }
 }

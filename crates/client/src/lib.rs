@@ -5,6 +5,7 @@ mod cluster;
 mod compaction;
 pub mod duckdb_metadata;
 mod error;
+mod follower;
 mod layers;
 mod lease;
 mod log;
@@ -15,6 +16,7 @@ pub use cache::PageCache;
 pub use cluster::Cluster;
 pub use compaction::{compact_database, merge_all_layers};
 pub use error::{ClientError, Result};
+pub use follower::DatabaseFollower;
 pub use layers::{
     ChunkSource, LayerItem, LayerWriter, PageChange, PageTableStream, SnapshotReader,
     SupersededPages, VersionScan, diff_page_tables, write_difference_layer, write_layer,
@@ -25,5 +27,6 @@ pub use log::{
     inspect_log, recover_log, stream_log_records,
 };
 pub use pagelayer_index::IndexEntry;
+pub use pagelayer_rpc::protocol::metadata::ReaderKind;
 pub use pages::{PageWriter, Upload, UploadFeed};
 pub use verification::{CopyCounts, Verification, verify_database};

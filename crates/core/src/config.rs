@@ -72,9 +72,9 @@ pub struct Settings {
     /// The last snapshot of each UTC day is retained for this long.
     #[serde(with = "humantime_serde")]
     pub daily_retention: Duration,
-    /// How long a committed snapshot is staged, so that mounts can prefetch, before it is published.
-    #[serde(with = "humantime_serde")]
-    pub publication_delay: Duration,
+    /// The minimum time from a snapshot's commit to its publication, which also waits for readers.
+    #[serde(with = "humantime_serde", skip_serializing_if = "Option::is_none")]
+    pub publication_delay: Option<Duration>,
     /// How long the active gateway's lease lasts without a renewal.
     #[serde(with = "humantime_serde")]
     pub gateway_lease_duration: Duration,
@@ -91,7 +91,7 @@ impl Default for Settings {
             retention: Duration::from_secs(3600),
             hourly_retention: Duration::ZERO,
             daily_retention: Duration::ZERO,
-            publication_delay: Duration::from_millis(500),
+            publication_delay: None,
             gateway_lease_duration: Duration::from_millis(1500),
             rereplication_delay: Duration::from_secs(300),
         }
@@ -122,7 +122,7 @@ impl Settings {
             ),
             (
                 "publication_delay",
-                self.publication_delay,
+                self.publication_delay.unwrap_or_default(),
                 Duration::ZERO,
                 Duration::from_secs(5),
             ),

@@ -1,62 +1,51 @@
 //! One database of the mount: its links and its current lease.
 
 use std::sync::Arc;
-use std::time::Duration;
 
-use pagelayer_client::{Lease, LeaseOptions, Result};
+use pagelayer_client::{DatabaseFollower, Lease, LeaseOptions, ReaderKind, Result};
 use pagelayer_core::{DatabaseId, SnapshotId, SnapshotRecord, SnapshotSelector};
 use pagelayer_rpc::protocol::metadata::{GetSnapshot, MetadataError};
 use parking_lot::Mutex;
 
 use crate::aliases::{AliasTable, DirectoryName};
 use crate::follower::follow_database;
-use crate::latest::LatestTracker;
 use crate::pool::{InodeDirectory, InodePool};
 use crate::read_ahead::DatabaseReadAhead;
 use crate::resume_table::{Record, RecordSlot};
 use crate::services::Services;
 
-/// New snapshots are prefetched for this long after a file was last opened.
-const READER_IDLE_TIMEOUT: Duration = Duration::from_secs(300);
-
 pub struct Database {
     pub id: DatabaseId,
     pub name: String,
     pub services: Arc<Services>,
-    pub latest: LatestTracker,
+    pub follower: DatabaseFollower,
     pub aliases: Mutex<AliasTable>,
     pub read_ahead: Arc<DatabaseReadAhead>,
     inodes: InodeDirectory,
     pool: Mutex<Option<Arc<InodePool>>>,
     acquisition_lock: tokio::sync::Mutex<()>,
-    /// Boot time.
-    opened_at: Mutex<Option<Duration>>,
     latest_record: Mutex<Option<(SnapshotId, RecordSlot)>>,
 }
 
 impl Database {
-    pub fn start(
+    pub fn new(
         services: Arc<Services>,
         inodes: InodeDirectory,
         id: DatabaseId,
         name: String,
     ) -> Arc<Self> {
-        let database = Arc::new(Self {
+        Arc::new(Self {
             id,
             name,
-            latest: LatestTracker::new(services.cluster.clone(), id),
+            follower: DatabaseFollower::new(services.cluster.clone(), id, ReaderKind::Mount),
             read_ahead: DatabaseReadAhead::new(services.clone(), id),
             services,
             aliases: Mutex::default(),
             inodes,
             pool: Mutex::default(),
             acquisition_lock: tokio::sync::Mutex::default(),
-            opened_at: Mutex::default(),
             latest_record: Mutex::default(),
-        });
-        let renewed = database.clone();
-        tokio::spawn(async move { renewed.latest.renew_while_used().await });
-        database
+        })
     }
 
     pub fn get_current_pool(&self) -> Option<Arc<InodePool>> {
@@ -100,13 +89,8 @@ impl Database {
 
     /// Returns whether the open follows a link change inside one `connect()`.
     pub fn record_open(&self, thread_id: u32, snapshot_id: SnapshotId) -> bool {
-        *self.opened_at.lock() = Some(self.services.get_boot_time());
+        self.follower.record_use();
         self.aliases.lock().record_open(thread_id, snapshot_id)
-    }
-
-    pub fn has_recent_readers(&self) -> bool {
-        let now = self.services.get_boot_time();
-        (*self.opened_at.lock()).is_some_and(|time| now < time + READER_IDLE_TIMEOUT)
     }
 
     /// Returns the published snapshot that `link` names at this instant.
@@ -114,7 +98,7 @@ impl Database {
         if *link == SnapshotSelector::Latest {
             // The floor must be in place first, or the answer could be deleted before it is opened.
             self.get_pool().await?;
-            let latest_id = self.latest.resolve().await?;
+            let latest_id = self.follower.resolve_latest().await?;
             return latest_id.ok_or_else(|| MetadataError::NotFound(link.to_string()).into());
         }
         let request = GetSnapshot {
@@ -123,7 +107,7 @@ impl Database {
             allow_staged: false,
         };
         let snapshot_id = self.services.cluster.call(request).await?.record.id;
-        self.latest.record_published(snapshot_id);
+        self.follower.record_published(snapshot_id);
         Ok(snapshot_id)
     }
 
@@ -150,13 +134,11 @@ impl Database {
             .resolve(thread_id, link, snapshot_id, generate_nonce)
     }
 
-    /// Returns the record of a snapshot that is published (I12) and retained.
-    pub async fn find_snapshot(
-        self: &Arc<Self>,
-        snapshot_id: SnapshotId,
-    ) -> Result<SnapshotRecord> {
-        let id = Some(snapshot_id);
-        if self.latest.get_known() < id && self.latest.resolve().await? < id {
+    /// Returns the record of a retained snapshot that is published (I12), unless `name` is private.
+    pub async fn find_snapshot(self: &Arc<Self>, name: DirectoryName) -> Result<SnapshotRecord> {
+        let DirectoryName { snapshot_id, nonce } = name;
+        let is_private = |nonce| self.follower.is_private_nonce(snapshot_id, nonce);
+        if !self.follower.is_published(snapshot_id).await? && !nonce.is_some_and(is_private) {
             return Err(MetadataError::NotFound(format!("snapshot {snapshot_id}")).into());
         }
         Ok(*self

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use pagelayer_client::SnapshotReader;
 use pagelayer_core::SnapshotId;
-use pagelayer_rpc::protocol::metadata::{DatabaseView, SnapshotView, WatchDatabase};
+use pagelayer_rpc::protocol::metadata::SnapshotView;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
@@ -15,8 +15,6 @@ use crate::database::Database;
 use crate::pool::InodePool;
 use crate::prefetch::{UploadPrefetch, prepare_snapshot};
 
-const WATCH_TIMEOUT: Duration = Duration::from_secs(10);
-const RETRY_DELAY: Duration = Duration::from_millis(100);
 const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(250);
 /// A snapshot stays pinned for this long after a newer one is published, so that a reader that has
 /// just resolved `latest` can open it.
@@ -25,15 +23,18 @@ const FLOOR_DELAY: Duration = Duration::from_secs(2);
 /// Runs until the lease ends.
 pub async fn follow_database(database: Arc<Database>, pool: Arc<InodePool>) {
     let services = &database.services;
-    let (view_sender, view_receiver) = watch::channel(None);
+    let prefetched_id = &watch::Sender::new(SnapshotId(0));
+    let wait_for_prefetch = |snapshot_id| async move {
+        let _ = (prefetched_id.subscribe().wait_for(|id| *id >= snapshot_id)).await;
+    };
     let distribution = services.pages.get_distribution(database.id);
     let own_address = (services.pages.peer_address.as_ref()).unwrap_or(&services.options.name);
     let upload_prefetch = UploadPrefetch::default();
     tokio::select! {
         biased;
         () = pool.lease.wait_until_ended() => {}
-        () = watch_database(&database, view_sender) => {}
-        () = prepare_snapshots(&database, &pool, &upload_prefetch, view_receiver) => {}
+        () = prepare_snapshots(&database, &pool, &upload_prefetch, prefetched_id) => {}
+        () = database.follower.run(wait_for_prefetch) => {}
         () = distribution.follow_cluster(own_address), if !services.options.no_peers => {}
         () = upload_prefetch.fetch_uploaded_pages(&database) => {}
         () = maintain_pool(&database, &pool) => {}
@@ -42,36 +43,11 @@ pub async fn follow_database(database: Arc<Database>, pool: Arc<InodePool>) {
     database.remove_pool(&pool);
 }
 
-async fn watch_database(database: &Database, views: watch::Sender<Option<DatabaseView>>) {
-    let mut known_version = None;
-    loop {
-        let request = WatchDatabase {
-            database_id: database.id,
-            known_version,
-            max_wait: WATCH_TIMEOUT,
-        };
-        let cluster = &database.services.cluster;
-        match cluster.call_long_poll(request, WATCH_TIMEOUT).await {
-            Ok(view) => {
-                known_version = Some(view.version);
-                if let Some(latest) = &view.latest {
-                    database.latest.record_published(latest.id);
-                }
-                views.send_replace(Some(view));
-            }
-            Err(error) => {
-                tracing::debug!(%error, database = database.name, "cannot watch the database");
-                sleep(RETRY_DELAY).await;
-            }
-        }
-    }
-}
-
 async fn maintain_pool(database: &Database, pool: &InodePool) {
     let mut observations = VecDeque::new();
     loop {
         sleep(MAINTENANCE_INTERVAL).await;
-        let Some(latest_id) = database.latest.get_known() else {
+        let Some(latest_id) = database.follower.get_known_latest() else {
             continue;
         };
         observations.push_back((Instant::now(), latest_id));
@@ -88,8 +64,9 @@ async fn prepare_snapshots(
     database: &Database,
     pool: &Arc<InodePool>,
     upload_prefetch: &UploadPrefetch,
-    mut views: watch::Receiver<Option<DatabaseView>>,
+    prefetched_id: &watch::Sender<SnapshotId>,
 ) {
+    let mut views = database.follower.watch_views();
     let mut prepared_id = SnapshotId(0);
     // Two at most: a prefetch that is slower than two seals is cancelled.
     let mut prefetches = VecDeque::new();
@@ -111,12 +88,19 @@ async fn prepare_snapshots(
             let cluster = database.services.pages.create_index_client(database.id);
             let reader = SnapshotReader::new(&cluster, database.id, snapshot);
             let reader = pool.add_reader(reader);
-            if !database.has_recent_readers() {
+            let (prefetched_id, snapshot_id) = (prefetched_id.clone(), record.id);
+            let record_completion =
+                move || prefetched_id.send_modify(|id| *id = snapshot_id.max(*id));
+            if !database.follower.is_active() {
+                record_completion();
                 continue;
             }
-            match prepare_snapshot(database, reader, *layer).await {
+            match prepare_snapshot(database, reader, *layer, record_completion.clone()).await {
                 Ok(prefetch) => prefetches.push_back(prefetch),
-                Err(error) => tracing::debug!(%error, snapshot_id = %record.id, "cannot prefetch"),
+                Err(error) => {
+                    tracing::debug!(%error, %snapshot_id, "cannot prefetch");
+                    record_completion();
+                }
             }
             prefetches.drain(..prefetches.len().saturating_sub(2));
         }

@@ -7,7 +7,6 @@ mod distribution;
 mod filesystem;
 mod follower;
 mod inode;
-mod latest;
 mod memory;
 mod namespace;
 mod nodes;
@@ -29,7 +28,6 @@ mod spill;
 mod supervisor;
 
 pub use allocator::{configure_allocator, limit_arena_count, release_free_memory};
-pub use latest::LatestTracker;
 pub use options::Options;
 pub use readers::list_readers;
 pub use server::{run, unmount};

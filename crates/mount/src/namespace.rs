@@ -80,7 +80,7 @@ impl Namespace {
             .ok_or(Errno::ENOENT)?;
         let mut databases = self.databases.write();
         let database = databases.entry(database_id).or_insert_with(|| {
-            Database::start(
+            Database::new(
                 self.services.clone(),
                 self.inodes.clone(),
                 database_id,
@@ -103,7 +103,7 @@ impl Namespace {
             (DatabaseNode::Top, "tags") => DatabaseNode::Tags,
             (DatabaseNode::Top, "at") => DatabaseNode::Times,
             (DatabaseNode::Top, "latest") => {
-                if database.latest.get_known().is_none() {
+                if database.follower.get_known_latest().is_none() {
                     self.resolve_link(&database, &SnapshotSelector::Latest, thread_id)
                         .await?;
                 }
@@ -123,7 +123,7 @@ impl Namespace {
             }
             (DatabaseNode::Snapshots, _) => {
                 let name = DirectoryName::parse(name).ok_or(Errno::ENOENT)?;
-                let record = database.find_snapshot(name.snapshot_id).await;
+                let record = database.find_snapshot(name).await;
                 let record = record.map_err(report_path_error)?;
                 DatabaseNode::Snapshot {
                     name,
@@ -253,10 +253,10 @@ impl Namespace {
             DatabaseNode::Top => {
                 let directories = ["at", "snapshots", "tags"];
                 entries.extend(directories.map(|name| (name.to_owned(), FileType::Directory)));
-                if database.latest.get_known().is_some()
+                if database.follower.get_known_latest().is_some()
                     || database
-                        .latest
-                        .resolve()
+                        .follower
+                        .resolve_latest()
                         .await
                         .map_err(report_path_error)?
                         .is_some()

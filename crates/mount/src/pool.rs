@@ -13,6 +13,7 @@ use pagelayer_client::{Lease, Result, SnapshotReader};
 use pagelayer_core::{
     Checksum, DatabaseId, FileId, SnapshotId, SnapshotRecord, SnapshotSelector, Timestamp,
 };
+use pagelayer_rpc::protocol::metadata::GetSnapshot;
 use parking_lot::{Mutex, RwLock};
 use rustc_hash::FxHashMap;
 
@@ -66,7 +67,7 @@ impl InodePool {
         }
     }
 
-    /// Returns the reader of a snapshot that the caller knows to be published, if it is retained.
+    /// Returns the reader of a retained snapshot. It may be unpublished: the caller keeps I12.
     pub async fn get_reader(&self, snapshot_id: SnapshotId) -> Result<SnapshotReader> {
         if self.lease.is_pinned(snapshot_id)
             && let Some(snapshot) = self.snapshots.lock().get_mut(&snapshot_id)
@@ -74,10 +75,14 @@ impl InodePool {
             snapshot.used_at = self.services.get_boot_time();
             return Ok(snapshot.reader.clone());
         }
-        let selector = SnapshotSelector::Id(snapshot_id);
+        let request = GetSnapshot {
+            database_id: self.database_id,
+            selector: SnapshotSelector::Id(snapshot_id),
+            allow_staged: true,
+        };
         let cluster = self.services.pages.create_index_client(self.database_id);
-        let reader = SnapshotReader::open(&cluster, self.database_id, selector);
-        Ok(self.add_reader(reader.await?))
+        let view = cluster.call(request).await?;
+        Ok(self.add_reader(SnapshotReader::new(&cluster, self.database_id, view)))
     }
 
     /// Loads a snapshot, and returns the reader that it already had, if any.
@@ -90,7 +95,7 @@ impl InodePool {
         snapshot.reader.clone()
     }
 
-    /// Returns the inode of a file in a published snapshot, and counts one lookup of it.
+    /// Returns the inode of a file of a snapshot, and counts one lookup of it.
     pub async fn look_up_inode(
         &self,
         snapshot_id: SnapshotId,

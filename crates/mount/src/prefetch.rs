@@ -48,7 +48,7 @@ impl UploadPrefetch {
             // Half of the cache. In a larger load, later pages would evict earlier ones.
             let capacity_bytes = 2 * source.cache.get_prefetch_capacity();
             let total_bytes = self.fetched_bytes.fetch_add(length, Ordering::Relaxed) + length;
-            if !database.has_recent_readers()
+            if !database.follower.is_active()
                 || total_bytes > capacity_bytes.min(options.prefetch_size.as_u64())
             {
                 return;
@@ -71,6 +71,7 @@ pub async fn prepare_snapshot(
     database: &Database,
     reader: SnapshotReader,
     layer: LayerRef,
+    on_completion: impl FnOnce() + Send + 'static,
 ) -> Result<AbortOnDropHandle<()>> {
     let (services, started_at) = (database.services.clone(), Instant::now());
     let snapshot_id = reader.record().id;
@@ -115,6 +116,7 @@ pub async fn prepare_snapshot(
             .increment((page_count - missing_count) as u64);
         metrics::gauge!("pagelayer_mount_prefetched_snapshot_id").set(snapshot_id.0 as f64);
         tracing::debug!(%snapshot_id, page_count, missing_count, ?duration, "prefetch finished");
+        on_completion();
     })))
 }
 

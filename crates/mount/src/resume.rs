@@ -61,7 +61,7 @@ pub async fn restore_state(namespace: &Arc<Namespace>, records: StoredRecords) {
             .lock()
             .set_inherited_latest(Some(snapshot_id));
         tokio::spawn(async move {
-            while database.latest.resolve().await.is_err() {
+            while database.follower.resolve_latest().await.is_err() {
                 tokio::time::sleep(RETRY_DELAY).await;
             }
             tokio::time::sleep(INHERITED_LATEST_TIMEOUT).await;
@@ -89,8 +89,8 @@ async fn restore_lease(
     let database = find_database(namespace, database_id).await?;
     // No floor that the earlier process sent is above the latest snapshot.
     let floor = database
-        .latest
-        .resolve()
+        .follower
+        .resolve_latest()
         .await?
         .unwrap_or(pagelayer_core::SnapshotId(1));
     let snapshot_ids: Vec<_> = handles

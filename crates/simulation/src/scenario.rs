@@ -61,7 +61,8 @@ impl Scenario {
                 seal_interval: choose_duration(&[200, 500, 1000, 3000]),
                 lease_duration: choose_duration(&[1000, 3000, 10_000]),
                 retention: choose_duration(&[0, 0, 2000]),
-                publication_delay: choose_duration(&[0, 100, 500]),
+                publication_delay: Some(choose_duration(&[0, 100, 500]))
+                    .filter(|_| random.draw_bool(0.5)),
                 gateway_lease_duration: choose_duration(&[500, 1500]),
                 rereplication_delay: choose_duration(&[500, 300_000]),
                 ..Settings::default()

@@ -181,7 +181,11 @@ impl Gateway {
             query_runner: context.host.create_query_runner(store.volume().clone()),
             spool_disk: context.spool_disk.clone(),
             seal_interval: process.config.settings.seal_interval,
-            publication_delay: process.config.settings.publication_delay,
+            publication_delay: process
+                .config
+                .settings
+                .publication_delay
+                .unwrap_or_default(),
             options: context.sequencer_options.clone(),
         });
         let sequencer = sequencer.await.context("sequencer start")?;

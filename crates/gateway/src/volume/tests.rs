@@ -34,7 +34,7 @@ struct Fixture {
 impl Fixture {
     async fn start() -> Self {
         let settings = Settings {
-            publication_delay: Duration::ZERO,
+            publication_delay: Some(Duration::ZERO),
             ..Settings::default()
         };
         let servers = TestCluster::start_with(1, 3, settings).await;

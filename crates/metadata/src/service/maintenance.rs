@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use pagelayer_rpc::protocol::metadata::MetadataResult;
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
 use super::Service;
 use super::storage_nodes::PlacementInputs;
@@ -44,7 +44,12 @@ impl Service {
         loop {
             self.wait_for_leadership().await;
             let delay = (self.publish_snapshots().await).unwrap_or(PUBLICATION_RETRY_INTERVAL);
-            let _ = timeout(delay.min(HOUSEKEEPING_INTERVAL), changes.changed()).await;
+            tokio::select! {
+                biased;
+                _ = changes.changed() => {}
+                () = self.publication_stage_changed.notified() => {}
+                () = sleep(delay.min(HOUSEKEEPING_INTERVAL)) => {}
+            }
         }
     }
 
@@ -99,6 +104,7 @@ impl Service {
                 (state.get_database(*database_id))
                     .is_ok_and(|database| Some(*snapshot_id) >= database.latest_id)
             });
+            (timers.publications).retain(|id, _| state.get_database(*id).is_ok());
             timers.forget_silent_gateways();
             (timers.gateway_contacts).retain(|id| state.get_database(*id).is_ok());
 

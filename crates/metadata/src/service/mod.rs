@@ -2,8 +2,8 @@
 //!
 //! Invariants:
 //! - A read starts after a quorum has confirmed leadership in a round that began after the request
-//!   arrived (ReadIndex). Concurrent reads share one round. `get_latest` and `list_peers` state
-//!   why they need none.
+//!   arrived (ReadIndex). Concurrent reads share one round. `get_latest`, `list_peers` and
+//!   `report_readiness` state why they need none.
 //! - A command that is based on the timers of a term is applied only in that term.
 
 mod activity;
@@ -12,6 +12,7 @@ mod discovery;
 mod gateways;
 mod leases;
 mod maintenance;
+mod publication;
 mod routes;
 mod snapshots;
 mod storage_nodes;
@@ -29,7 +30,7 @@ use pagelayer_rpc::ProcessContext;
 use pagelayer_rpc::protocol::metadata::{ClusterView, MetadataError, MetadataResult};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
-use tokio::sync::{mpsc, oneshot, watch};
+use tokio::sync::{Notify, mpsc, oneshot, watch};
 use tokio::time::timeout;
 
 use self::activity::ReportTable;
@@ -54,6 +55,7 @@ pub struct Service {
     state_machine: StateMachine,
     timers: Mutex<Timers>,
     reports: Mutex<ReportTable>,
+    publication_stage_changed: Notify,
     read_sender: mpsc::Sender<ReadWaiter>,
     /// Whether Raft considers this node the leader. A hint.
     is_leader: watch::Sender<bool>,
@@ -72,6 +74,7 @@ impl Service {
             state_machine,
             timers: Mutex::new(Timers::new(0)),
             reports: Mutex::default(),
+            publication_stage_changed: Notify::new(),
             read_sender,
             is_leader: watch::Sender::new(false),
         };

@@ -68,6 +68,7 @@ pub fn add_routes(router: &mut Router, service: &Arc<Service>) {
         GetSnapshot => get_snapshot,
         GetLatest => get_latest,
         WatchDatabase => watch_database,
+        ReportReadiness => report_readiness,
         ListSnapshots => list_snapshots,
         CreateLease => create_lease,
         RenewLease => renew_lease,

@@ -1,18 +1,32 @@
 //! Reading, publishing and deleting snapshots.
 //!
-//! Invariant (I12): a leader publishes a snapshot no earlier than `State::max_promised_delay` after
-//! it first saw the snapshot, and promises no longer `valid_for` than that. A new leader sees every
-//! snapshot for the first time, so it also keeps its predecessor's promises.
+//! Invariant (I12): no `valid_for` exceeds `State::max_promised_delay`, and a leader publishes nothing
+//! for that long after its election, so it keeps its predecessors' promises. `PublicationSchedule`
+//! keeps its own.
 
 use std::time::Duration;
 
 use pagelayer_core::{DatabaseId, SnapshotSelector};
 use pagelayer_rpc::protocol::metadata::*;
+use tokio::time::Instant;
 
 use super::Service;
+use super::publication::{PublicationSchedule, RoundLimits, Stage};
 use super::timers::Timers;
 use crate::state::{Command, State};
 
+/// A publication waits for the last promise to end, and each reader renews its promise, so the
+/// duration trades the delay of a snapshot against the load on the leader.
+const MIN_PROMISE_DURATION: Duration = Duration::from_millis(100);
+const MAX_PROMISE_DURATION: Duration = Duration::from_millis(500);
+const PROMISE_DURATION_PER_LEASE: Duration = Duration::from_millis(1);
+/// Readers are waited for until this long after `sealed_at`. The rest of P3's 15 s covers the last
+/// promise, an election, and the offset between the gateway's clock and the leader's.
+const MAX_UNPUBLISHED_AGE: Duration = Duration::from_secs(12);
+/// The same limit from the snapshot's commit, which needs no wall clock.
+const MAX_READINESS_WAIT: Duration = Duration::from_secs(10);
+/// How often a round is checked for readers that have stopped reporting, and for its deadline.
+const ROUND_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_DELETIONS_PER_ENTRY: usize = 10_000;
 /// An older confirmation would shorten the promise, and so raise the rate of renewals.
 const MAX_CONFIRMATION_AGE: Duration = Duration::from_millis(25);
@@ -45,7 +59,7 @@ impl Service {
     }
 
     /// A recent confirmation of leadership is as good as a new one: a successor was elected after it
-    /// started, and so publishes nothing new until `publication_delay` after that.
+    /// started, and so publishes nothing new until `max_promised_delay` after that.
     pub(super) async fn get_latest(&self, request: GetLatest) -> MetadataResult<LatestSnapshot> {
         self.get_leader_raft()?;
         let unconfirmed = self.state_machine.read(|applied| {
@@ -74,11 +88,17 @@ impl Service {
         confirmation_age: Duration,
     ) -> MetadataResult<LatestSnapshot> {
         let database = state.get_database(database_id)?;
-        let delay = (self.get_settings().publication_delay).min(state.max_promised_delay);
-        let remaining = database.staged.first().map_or(delay, |(record, _)| {
-            (timers.snapshots).get_remaining((database_id, record.id), delay)
+        let min_delay = self.get_settings().publication_delay.unwrap_or_default();
+        let remaining_delay = database.staged.first().map_or(min_delay, |(record, _)| {
+            (timers.snapshots).get_remaining((database_id, record.id), min_delay)
         });
-        let valid_for = remaining.min(delay.saturating_sub(confirmation_age));
+        let max_duration = self.get_max_promise().min(state.max_promised_delay);
+        let duration = (PROMISE_DURATION_PER_LEASE * state.leases.len() as u32)
+            .clamp(MIN_PROMISE_DURATION, MAX_PROMISE_DURATION)
+            .max(remaining_delay)
+            .min(max_duration.saturating_sub(confirmation_age));
+        let schedule = self.get_schedule(state, timers, database_id)?;
+        let valid_for = schedule.make_promise(duration, Instant::now());
         Ok(LatestSnapshot {
             snapshot_id: database.latest_id,
             // The margin covers a caller's clock that runs up to 1.5% slower.
@@ -103,37 +123,96 @@ impl Service {
         .await
     }
 
-    /// Publishes the snapshots that are due. Returns the time until the next one is.
+    fn get_max_promise(&self) -> Duration {
+        (self.get_settings().publication_delay).unwrap_or(MAX_PROMISE_DURATION)
+    }
+
+    /// Returns the database's schedule, which has a round if a snapshot is unpublished.
+    fn get_schedule<'a>(
+        &self,
+        state: &State,
+        timers: &'a mut Timers,
+        database_id: DatabaseId,
+    ) -> MetadataResult<&'a mut PublicationSchedule> {
+        let database = state.get_database(database_id)?;
+        let schedule = timers.publications.entry(database_id).or_default();
+        // Also starts the timer of a snapshot that is committed during a round.
+        let ages: Vec<_> = (database.staged.iter())
+            .map(|(record, _)| timers.snapshots.get_elapsed((database_id, record.id)))
+            .collect();
+        if schedule.record_latest(database.latest_id) || ages.is_empty() {
+            return Ok(schedule);
+        }
+        let (now, wall_time) = (Instant::now(), self.context.environment.wall_time());
+        let min_delay = self.get_settings().publication_delay.unwrap_or_default();
+        let target_index = ages.iter().rposition(|age| *age >= min_delay).unwrap_or(0);
+        let oldest_seal_age = wall_time.duration_since(database.staged[0].0.sealed_at);
+        let max_wait = (MAX_READINESS_WAIT.saturating_sub(ages[0]))
+            .min(MAX_UNPUBLISHED_AGE.saturating_sub(oldest_seal_age));
+        let limits = RoundLimits {
+            target_id: database.staged[target_index].0.id,
+            not_before: (now + min_delay.saturating_sub(ages[target_index]))
+                .max(timers.started_at + state.max_promised_delay),
+            deadline: now + max_wait,
+        };
+        schedule.start_round(limits, now);
+        Ok(schedule)
+    }
+
+    /// Needs no confirmation of leadership: a report changes only the time of a publication.
+    pub(super) async fn report_readiness(
+        &self,
+        report: ReportReadiness,
+    ) -> MetadataResult<Option<PreparationTarget>> {
+        self.get_leader_raft()?;
+        self.state_machine.read(|applied| {
+            let (mut timers, now) = (self.timers.lock(), Instant::now());
+            let schedule = self.get_schedule(&applied.state, &mut timers, report.database_id)?;
+            schedule.record_report(&report, now);
+            let (target, stage) = (schedule.get_target(), schedule.get_stage());
+            if target.is_some_and(|target| target.snapshot_id <= report.prepared_id) {
+                schedule.advance_round(now);
+            }
+            if schedule.get_stage() != stage {
+                self.publication_stage_changed.notify_one();
+            }
+            Ok(target)
+        })
+    }
+
+    /// Publishes the snapshots that are due. Returns the time until the next one may be.
     pub(super) async fn publish_snapshots(&self) -> MetadataResult<Duration> {
-        let configured_delay = self.get_settings().publication_delay;
         let mut next_delay = Duration::MAX;
         let (term, commands) = self
             .read_with_timers(|state, timers| {
                 let mut commands = Vec::new();
                 // A shorter delay takes effect once the promises of earlier leaders have run out.
-                if state.max_promised_delay != configured_delay
+                if state.max_promised_delay != self.get_max_promise()
                     && timers.started_at.elapsed() >= state.max_promised_delay
                 {
-                    commands.push(Command::SetMaxPromisedDelay(configured_delay));
+                    commands.push(Command::SetMaxPromisedDelay(self.get_max_promise()));
                 }
-                let delay = configured_delay.max(state.max_promised_delay);
                 for (database_id, database) in state.list_databases() {
-                    let mut last_due_id = None;
-                    let mut longest_remaining = Duration::ZERO;
-                    for (record, _) in &database.staged {
-                        let key = (*database_id, record.id);
-                        longest_remaining =
-                            longest_remaining.max(timers.snapshots.get_remaining(key, delay));
-                        if longest_remaining.is_zero() {
-                            last_due_id = Some(record.id);
-                        } else {
-                            next_delay = next_delay.min(longest_remaining);
-                        }
+                    if database.staged.is_empty() {
+                        continue;
                     }
-                    commands.extend(last_due_id.map(|id| Command::PublishSnapshots {
-                        database_id: *database_id,
-                        last_snapshot_id: id,
-                    }));
+                    let schedule = self.get_schedule(state, timers, *database_id)?;
+                    let now = Instant::now();
+                    schedule.advance_round(now);
+                    next_delay = next_delay.min(match schedule.get_stage() {
+                        Some(Stage::Scheduled { at, target_id }) if at <= now => {
+                            commands.push(Command::PublishSnapshots {
+                                database_id: *database_id,
+                                last_snapshot_id: target_id,
+                            });
+                            Duration::ZERO
+                        }
+                        Some(Stage::Scheduled { at, .. }) => at - now,
+                        Some(Stage::AwaitingStragglers { until }) => {
+                            ROUND_CHECK_INTERVAL.min(until - now)
+                        }
+                        Some(Stage::AwaitingQuorum) | None => ROUND_CHECK_INTERVAL,
+                    });
                 }
                 Ok((timers.term, commands))
             })

@@ -13,6 +13,8 @@ use pagelayer_core::{BootId, DatabaseId, Epoch, LeaseId, NodeId, SnapshotId};
 use pagelayer_rpc::protocol::metadata::{GatewayInfo, StorageReport};
 use tokio::time::Instant;
 
+use super::publication::PublicationSchedule;
+
 /// A longer gap in the leader's own work does not count against other processes.
 const STALL_THRESHOLD: Duration = Duration::from_millis(500);
 
@@ -73,6 +75,7 @@ pub struct Timers {
     pub gateway_epochs: TimerSet<Epoch>,
     /// Since the leader first saw each snapshot that is staged or the newest.
     pub snapshots: TimerSet<(DatabaseId, SnapshotId)>,
+    pub publications: BTreeMap<DatabaseId, PublicationSchedule>,
     /// Since the last heartbeat of each storage process that counts as up.
     pub storage_processes: TimerSet<(NodeId, BootId)>,
     /// Since each storage node was marked as down.
@@ -96,6 +99,7 @@ impl Timers {
             uploads: TimerSet::default(),
             gateway_epochs: TimerSet::default(),
             snapshots: TimerSet::default(),
+            publications: BTreeMap::new(),
             storage_processes: TimerSet::default(),
             storage_outages: TimerSet::default(),
             heartbeats: BTreeMap::new(),

@@ -6,4 +6,5 @@ mod fixtures;
 mod gateways;
 mod leases;
 mod raft;
+mod readiness;
 mod snapshots;

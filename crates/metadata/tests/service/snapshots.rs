@@ -37,7 +37,7 @@ async fn a_staged_snapshot_is_visible_only_to_watchers() {
 #[tokio::test(start_paused = true)]
 async fn a_new_leader_with_a_shorter_delay_keeps_the_old_promise() {
     let settings = Settings {
-        publication_delay: Duration::from_secs(5),
+        publication_delay: Some(Duration::from_secs(5)),
         ..Settings::default()
     };
     let (mut cluster, epoch) = start_with_snapshots(settings, 0).await;
@@ -48,7 +48,7 @@ async fn a_new_leader_with_a_shorter_delay_keeps_the_old_promise() {
     let sent_at = Instant::now();
     let valid_for = cluster.call(request.clone()).await.unwrap().valid_for;
     assert!(valid_for > Duration::from_secs(4));
-    cluster.config.settings.publication_delay = Duration::ZERO;
+    cluster.config.settings.publication_delay = Some(Duration::ZERO);
     for index in 0..3 {
         cluster.stop_node(index).await;
         cluster.start_node(index).await;
@@ -140,7 +140,7 @@ async fn an_isolated_leader_promises_nothing_beyond_its_last_confirmation() {
     );
     cluster.call(GetLiveRoots).await.unwrap();
     crate::raft::set_isolated(&cluster, leader, true);
-    let promise_limit = Instant::now() + Settings::default().publication_delay;
+    let promise_limit = Instant::now() + Duration::from_millis(500);
     let mut answer_count = 0;
     while let Ok(Ok(latest)) = rpc.call(&address, &request, Duration::from_secs(5)).await {
         assert!(Instant::now() + latest.valid_for <= promise_limit);

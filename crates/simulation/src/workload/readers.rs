@@ -6,7 +6,10 @@ use std::time::Duration;
 use anyhow::{Context, bail, ensure};
 use futures::TryStreamExt;
 use futures::future::try_join_all;
-use pagelayer_client::{ClientError, Cluster, Lease, LeaseOptions, SnapshotPin, SnapshotReader};
+use pagelayer_client::{
+    ClientError, Cluster, DatabaseFollower, Lease, LeaseOptions, ReaderKind, SnapshotPin,
+    SnapshotReader,
+};
 use pagelayer_core::{
     Checksum, DatabaseId, FileId, PageKey, SnapshotId, SnapshotSelector, TableDigest, encoding,
 };
@@ -25,14 +28,43 @@ const MAX_HELD_PIN_COUNT: usize = 3;
 
 pub async fn run_reader(client: Client) -> anyhow::Result<()> {
     let cluster = Cluster::connect(&client.context);
+    let kind = client.random.choose(&ReaderKind::ALL);
+    let follower = DatabaseFollower::new(cluster.clone(), DATABASE_ID, kind);
+    let max_preparation_ms = client.random.choose(&[1, 64, 512, 512, 16_384]);
+    tokio::select! {
+        biased;
+        result = read_snapshots(&client, &cluster) => result,
+        () = follower.run(|_| client.random.sleep_up_to(max_preparation_ms)) => Ok(()),
+        () = record_latest_answers(&client, &follower) => Ok(()),
+    }
+}
+
+/// Resolves `latest` as a mount or a query service does, mostly from a promise.
+async fn record_latest_answers(client: &Client, follower: &DatabaseFollower) {
+    loop {
+        sleep(Duration::from_millis(client.random.draw_in(1..100))).await;
+        follower.record_use();
+        let started_ms = client.clock.get_time_ms();
+        if let Ok(snapshot_id) = follower.resolve_latest().await {
+            client.history.lock().latest_answers.push(LatestAnswer {
+                started_ms,
+                finished_ms: client.clock.get_time_ms(),
+                valid_until_ms: started_ms,
+                snapshot_id,
+            });
+        }
+    }
+}
+
+async fn read_snapshots(client: &Client, cluster: &Cluster) -> anyhow::Result<()> {
     while !client.is_finishing() {
         let options = LeaseOptions {
             holder: "reader".to_owned(),
             peer_address: None,
             with_floor: true,
         };
-        match Lease::acquire(&cluster, DATABASE_ID, options).await {
-            Ok(lease) => read_under_lease(&client, &cluster, lease).await?,
+        match Lease::acquire(cluster, DATABASE_ID, options).await {
+            Ok(lease) => read_under_lease(client, cluster, lease).await?,
             Err(_) => sleep(Duration::from_millis(200)).await,
         }
     }

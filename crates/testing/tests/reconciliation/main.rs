@@ -30,7 +30,7 @@ impl Fixture {
     async fn start(storage_node_count: usize) -> Self {
         let settings = Settings {
             retention: Duration::ZERO,
-            publication_delay: Duration::ZERO,
+            publication_delay: Some(Duration::ZERO),
             gateway_lease_duration: Duration::from_secs(3600),
             lease_duration: Duration::from_secs(3600),
             rereplication_delay: Duration::from_secs(20),

@@ -61,6 +61,41 @@ pub struct WatchDatabase {
 }
 define_metadata_request!(WatchDatabase => DatabaseView, "watch_database", Reader);
 
+/// How often an active reader reports while it has no snapshot to prepare.
+pub const IDLE_READINESS_INTERVAL: Duration = Duration::from_secs(10);
+
+/// Publication waits for nearly all active readers of each kind.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ReaderKind {
+    Mount,
+    QueryService,
+}
+
+impl ReaderKind {
+    pub const ALL: [Self; 2] = [Self::Mount, Self::QueryService];
+}
+
+/// The snapshot that will be the next latest one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PreparationTarget {
+    pub snapshot_id: SnapshotId,
+    /// Until it has prepared the snapshot, a reader must report this often to be waited for.
+    pub report_interval: Duration,
+}
+
+/// Affects only the time of a publication, and needs no Raft write. The answer may be stale.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReportReadiness {
+    pub database_id: DatabaseId,
+    /// Random for each process.
+    pub reader_id: u64,
+    pub kind: ReaderKind,
+    /// The last snapshot whose preparation completed.
+    pub prepared_id: SnapshotId,
+    pub is_active: bool,
+}
+define_metadata_request!(ReportReadiness => Option<PreparationTarget>, "report_readiness", Reader);
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SnapshotListing {
     /// The retained, published snapshots, oldest first.

@@ -6,11 +6,12 @@
 
 use std::time::Duration;
 
-use pagelayer_client::{ClientError, Cluster, Result};
 use pagelayer_core::{DatabaseId, SnapshotId};
 use pagelayer_rpc::protocol::metadata::GetLatest;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
+
+use crate::{ClientError, Cluster, Result};
 
 /// Several elections fit in this time.
 const LATEST_TIMEOUT: Duration = Duration::from_secs(15);
@@ -20,7 +21,7 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 const MIN_RENEWAL_INTERVAL: Duration = Duration::from_millis(20);
 
 #[derive(Default)]
-struct State {
+struct Promise {
     /// The highest id known to be published.
     snapshot_id: Option<SnapshotId>,
     /// Boot time up to which no higher id is published.
@@ -31,7 +32,7 @@ struct State {
 pub struct LatestTracker {
     cluster: Cluster,
     database_id: DatabaseId,
-    state: Mutex<State>,
+    state: Mutex<Promise>,
     request_lock: tokio::sync::Mutex<()>,
     activated: Notify,
 }
@@ -100,6 +101,7 @@ impl LatestTracker {
 
     /// Renews the promise before it runs out while there are callers, so that they need no request.
     pub async fn renew_while_used(&self) {
+        let mut previous_end = Duration::ZERO;
         loop {
             let (valid_until, requested_at) = {
                 let state = self.state.lock();
@@ -110,7 +112,12 @@ impl LatestTracker {
                 self.activated.notified().await;
                 continue;
             }
-            let delay = valid_until.saturating_sub(now) * 2 / 3;
+            let mut delay = valid_until.saturating_sub(now);
+            // A promise that a renewal did not extend ends at a scheduled publication.
+            if valid_until > previous_end + MIN_RENEWAL_INTERVAL / 2 {
+                delay = delay * 2 / 3;
+            }
+            previous_end = valid_until;
             tokio::time::sleep(delay.max(MIN_RENEWAL_INTERVAL)).await;
             if let Err(error) = self.confirm(valid_until).await {
                 tracing::debug!(%error, "cannot confirm the latest snapshot");
