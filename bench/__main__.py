@@ -16,6 +16,7 @@ PROGRAMS = {
     "loading": ("bench.loading", "file loads against embedded DuckDB"),
     "partitions": ("bench.partitions", "a table of 300,000 row groups"),
     "scans": ("bench.reads.scans", "cold and cached scans over a slow link"),
+    "seals": ("bench.reads.seals", "bytes and time that each seal costs a dashboard host"),
     "transfers": ("bench.transfers", "import, export, backup, clone and restore"),
     "writes": ("bench.writes.commands", "appends, upserts and long writes"),
 }

@@ -38,6 +38,10 @@ CASES = [
         "scan_seconds",
     ),
     (["scans --rows=200000 --cores 1 --queries one_column --repetitions=1"], "cold_ms"),
+    (
+        [f"seals {SMALL} --state-rows=9000 --seal-interval=1 --duration=4 --readers=1"],
+        "received_mb_per_seal",
+    ),
     (["transfers --mebibytes 1 --repeats=1"], "backup_restore"),
     (["writes appends --jobs=4 --rows-per-second=2000 --duration=2"], "seal_steps"),
 ]

@@ -8,6 +8,7 @@ import argparse
 import time
 from collections import Counter
 from collections.abc import Sequence
+from pathlib import Path
 from typing import NamedTuple
 
 import numpy as np
@@ -39,7 +40,8 @@ SETTLING_SECONDS = 4
 SAMPLING_SECONDS = 2
 MOUNT_COUNTER_NAMES = [
     "prefetched_pages",
-    "prefetched_uploads",
+    "delta_pages",
+    "encoded_deltas",
     "read_misses",
     "peer_pages",
     "referred_pages",
@@ -57,9 +59,16 @@ class Counters(NamedTuple):
 
 
 def refresh_after_each_seal(
-    emit: Emit, period: Period, sources: Sequence[FileSource], workload: Workload, seed: int
+    emit: Emit,
+    period: Period,
+    sources: Sequence[FileSource],
+    workload: Workload,
+    seed: int,
+    start_path: Path,
 ) -> None:
     generator = np.random.default_rng(seed)
+    while not start_path.exists() and time.time() < period.end_time:
+        time.sleep(0.1)
     while time.time() < period.end_time:
         snapshot_id = sources[0].read_latest_snapshot_id()
         for source in sources:
@@ -93,10 +102,18 @@ def measure_strategy(strategy: str, mount_count: int, options: argparse.Namespac
         if options.link_rate:
             network.limit_processes(cluster, names + storage_names, options.link_rate)
         live_sources = [load.create_source(names.index(name), 1) for name in live_names]
+        start_path = cluster.directory / "start-readers"
+        if not options.cold:
+            start_path.touch()
         tasks = [
             Task(
                 refresh_after_each_seal,
-                (live_sources[index :: options.readers], load.workload, index),
+                (
+                    live_sources[index :: options.readers] * options.dashboards,
+                    load.workload,
+                    index,
+                    start_path,
+                ),
             )
             for index in range(min(options.readers, len(live_sources)))
         ]
@@ -134,6 +151,7 @@ def measure_strategy(strategy: str, mount_count: int, options: argparse.Namespac
                 samples.append(read_counters())
                 mount_samples.append(sum_mount_metrics(cluster, live_names))
                 if len(samples) == 1:
+                    start_path.touch()
                     for name in paused_names:
                         cluster.pause_process(name)
                     for name in killed_names:
@@ -143,6 +161,9 @@ def measure_strategy(strategy: str, mount_count: int, options: argparse.Namespac
     increases = mount_samples[-1] - mount_samples[0]
     change = Counters(*np.subtract(samples[-1], samples[0]).tolist())
     refreshes = [one for one in result.select(Refresh) if one.scheduled_at > samples[0].time]
+    # Release 0.1.0 has no counter of these bytes, and relays plain blocks.
+    peer_bytes = increases["mount_peer_bytes_total"] or increases["mount_peer_pages_total"] << 18
+    received_bytes = peer_bytes + increases["client_read_bytes_total"]
     print_figures(
         result,
         strategy=strategy,
@@ -150,6 +171,9 @@ def measure_strategy(strategy: str, mount_count: int, options: argparse.Namespac
         seals=change.snapshot_id,
         reads_per_new_page=round(change.read_page_count / change.written_page_count, 2),
         storage_mb_per_seal=round(change.read_bytes / change.snapshot_id / 1e6),
+        received_mb_per_mount_and_seal=round(
+            received_bytes / len(live_names) / change.snapshot_id / 1e6
+        ),
         reads_per_new_page_by_cause={
             cause: round(count / change.written_page_count, 2)
             for cause, count in get_storage_reads_by_cause(increases).items()
@@ -164,7 +188,7 @@ def measure_strategy(strategy: str, mount_count: int, options: argparse.Namespac
                 increases[f'mount_prefetch_step_seconds_sum{{step="{step}"}}'],
                 increases[f'mount_prefetch_step_seconds_count{{step="{step}"}}'],
             )
-            for step in ["layer", "metadata_list", "new_pages"]
+            for step in ["layer", "metadata", "selection"]
         },
         per_mount_and_seal={
             name: round(increases[f"mount_{name}_total"] / len(live_names) / change.snapshot_id, 1)
@@ -182,6 +206,8 @@ def main() -> None:
     # Small by default, so that hundreds of mounts fit in one machine's memory.
     parser.add_argument("--memory-cache-size", default="160MiB")
     parser.add_argument("--kernel-cache", default="off")
+    parser.add_argument("--dashboards", type=int, default=1, help="for each mount and seal")
+    parser.add_argument("--cold", action="store_true", help="start the readers at the first sample")
     parser.add_argument("--readers", type=int, default=12, help="processes")
     add_workload_arguments(parser, history_seconds=5)
     parser.add_argument(

@@ -48,7 +48,7 @@ UP_ARGUMENTS = [
 ]
 # The summary shows that these paths ran. A restart resets a counter, so each is a lower bound.
 PATH_COUNTERS = {
-    "mount": ["prefetched_uploads", "peer_pages", "referred_pages", "peer_hedges", "peer_errors"],
+    "mount": ["delta_pages", "peer_pages", "referred_pages", "peer_hedges", "peer_errors"],
     "gateway": ["repeated_cuts", "staged_loads"],
 }
 

@@ -56,9 +56,10 @@ def test_prefetch_larger_than_memory_is_not_dropped(start_cluster):
     )
     cluster.query("SELECT 1")
     create_random_table(cluster, "t", mebibytes)
-    snapshot_id = cluster.seal()
-    wait_for_prefetch(cluster, snapshot_id)
-    assert get_counter(cluster, "mount_prefetch_omitted_pages_total") == 0
+    wait_for_prefetch(cluster, cluster.seal())
+    cluster.query("SELECT sum(a), sum(b) FROM t")
+    create_random_table(cluster, "t", mebibytes, seed=1)
+    wait_for_prefetch(cluster, cluster.seal())
     storage_page_count = get_counter(cluster, "mount_storage_pages_total")
     assert storage_page_count >= mebibytes * 4
     cluster.query("SELECT sum(a), sum(b) FROM t")
@@ -69,6 +70,8 @@ def test_prefetch_larger_than_memory_is_not_dropped(start_cluster):
 def test_mounts_share_new_pages_and_bypass_a_paused_and_a_dead_peer(start_cluster):
     cluster = start_cluster(mounts=8, publication_delay="300ms")
     names = cluster.get_process_names("mount")
+    create_random_table(cluster, "t", 4)
+    cluster.seal()
     for index in range(8):
         hash_path(cluster.endpoints.get_database_path(mount_index=index))
     for name in names:
@@ -76,7 +79,7 @@ def test_mounts_share_new_pages_and_bypass_a_paused_and_a_dead_peer(start_cluste
             lambda name=name: get_counter(cluster, "mount_peers", name) == 7, "peers are known"
         )
     storage_page_count = cluster.sum_metric("pagelayer_mount_storage_pages_total", *names)
-    create_random_table(cluster, "t", 16)
+    create_random_table(cluster, "t", 16, seed=2)
     snapshot_id = cluster.seal()
     for name in names:
         wait_for_prefetch(cluster, snapshot_id, name)

@@ -19,7 +19,7 @@ const MAX_COLUMN_PART_COUNT: usize = 8;
 const END_OF_OBJECT: u16 = 0xffff;
 
 /// A position in the metadata. The top byte of `part` is the index within the block.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Pointer {
     pub part: u64,
     pub offset: usize,
@@ -217,11 +217,29 @@ fn find_records<'a, T>(
 
 /// Returns where each table's statistics and row groups are.
 pub fn find_tables(catalog: &[u8]) -> impl Iterator<Item = Pointer> {
-    find_records(catalog, |fields| {
+    find_named_tables(catalog).map(|(_, pointer)| pointer)
+}
+
+/// Like [`find_tables`], with each table's name, which is empty if it was not found.
+pub fn find_named_tables(catalog: &[u8]) -> impl Iterator<Item = (&[u8], Pointer)> {
+    let records = find_records(catalog, |fields| {
+        let offset = catalog.len() - fields.0.len();
         fields.expect_field(101)?;
         let pointer = fields.read_pointer()?;
         let row_count = fields.read_field(102)?;
-        (row_count > 0).then_some(pointer)
+        (row_count > 0).then_some((offset, pointer))
+    });
+    records.scan(0, |previous_offset, (offset, pointer)| {
+        let definition = &catalog[std::mem::replace(previous_offset, offset)..offset];
+        let name = (0..definition.len()).rev().find_map(|start| {
+            let mut fields = Fields(&definition[start..]);
+            let length = fields.read_field(200)?;
+            let (name, remainder) = fields.0.split_at_checked(length.try_into().ok()?)?;
+            fields.0 = remainder;
+            fields.expect_field(201)?;
+            fields.expect_field(100).map(|()| name)
+        });
+        Some((name.unwrap_or_default(), pointer))
     })
 }
 
@@ -245,6 +263,7 @@ pub struct Segment {
     pub row_count: u64,
     /// `None` for a constant segment.
     pub block_id: Option<u64>,
+    pub offset: u32,
 }
 
 pub fn find_segments(column: &[u8]) -> impl Iterator<Item = Segment> {
@@ -253,13 +272,14 @@ pub fn find_segments(column: &[u8]) -> impl Iterator<Item = Segment> {
         fields.expect_field(102)?;
         fields.expect_field(100)?;
         let (block_id, is_negative) = fields.read_integer()?;
-        let _offset = fields.read_field(101);
+        let offset = fields.read_field(101).unwrap_or(0) as u32;
         fields.expect_field(END_OF_OBJECT)?;
         fields.expect_field(103)?;
         let block_id = (!is_negative).then_some(block_id);
         Some(Segment {
             row_count,
             block_id,
+            offset,
         })
     })
 }
@@ -270,6 +290,18 @@ pub fn list_column_blocks(
     row_group: &RowGroup,
     column: usize,
 ) -> Vec<u32> {
+    let segments = list_column_segments(blocks, row_group, column).into_iter();
+    let mut seen_ids = FxHashSet::default();
+    let block_ids = segments.filter_map(|segment| u32::try_from(segment.block_id?).ok());
+    block_ids.filter(|id| seen_ids.insert(*id)).collect()
+}
+
+/// Returns the segments of one column of `row_group`: the values, then their validity masks.
+pub fn list_column_segments(
+    blocks: &MetadataBlocks,
+    row_group: &RowGroup,
+    column: usize,
+) -> Vec<Segment> {
     let end = row_group.columns.get(column + 1).copied();
     let (bytes, chain_end) =
         blocks.read_chain(row_group.columns[column], end, MAX_COLUMN_PART_COUNT);
@@ -284,7 +316,5 @@ pub fn list_column_blocks(
         remaining_rows = remaining_rows.saturating_sub(segment.row_count);
         is_included
     });
-    let mut seen_ids = FxHashSet::default();
-    let block_ids = segments.filter_map(|segment| u32::try_from(segment.block_id?).ok());
-    block_ids.filter(|id| seen_ids.insert(*id)).collect()
+    segments.collect()
 }

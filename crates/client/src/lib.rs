@@ -28,5 +28,5 @@ pub use log::{
 };
 pub use pagelayer_index::IndexEntry;
 pub use pagelayer_rpc::protocol::metadata::ReaderKind;
-pub use pages::{PageWriter, Upload, UploadFeed};
+pub use pages::{PageWriter, Upload, decode_delta, encode_delta};
 pub use verification::{CopyCounts, Verification, verify_database};

@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 use crate::aliases::{AliasTable, DirectoryName};
 use crate::follower::follow_database;
 use crate::pool::{InodeDirectory, InodePool};
+use crate::prefetch::UsageTracker;
 use crate::read_ahead::DatabaseReadAhead;
 use crate::resume_table::{Record, RecordSlot};
 use crate::services::Services;
@@ -21,6 +22,7 @@ pub struct Database {
     pub follower: DatabaseFollower,
     pub aliases: Mutex<AliasTable>,
     pub read_ahead: Arc<DatabaseReadAhead>,
+    pub usage: Mutex<UsageTracker>,
     inodes: InodeDirectory,
     pool: Mutex<Option<Arc<InodePool>>>,
     acquisition_lock: tokio::sync::Mutex<()>,
@@ -41,6 +43,7 @@ impl Database {
             read_ahead: DatabaseReadAhead::new(services.clone(), id),
             services,
             aliases: Mutex::default(),
+            usage: Mutex::default(),
             inodes,
             pool: Mutex::default(),
             acquisition_lock: tokio::sync::Mutex::default(),

@@ -8,16 +8,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use pagelayer_client::{Cluster, UploadFeed};
-use pagelayer_core::{DatabaseId, EncodedPage, PageId, PageRef};
-use pagelayer_rpc::protocol::gateway::WatchUploads;
-use pagelayer_rpc::protocol::metadata::{GetActiveGateway, ListPeers};
-use pagelayer_rpc::protocol::storage::ReadPriority;
+use pagelayer_client::Cluster;
+use pagelayer_core::{CorruptPage, DatabaseId, EncodedPage, PageId, PageRef};
+use pagelayer_rpc::protocol::metadata::ListPeers;
+use pagelayer_rpc::protocol::storage::{PageDelta, PageSlice, ReadPriority};
 use pagelayer_rpc::{Request, RpcError, define_request};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
+use crate::pages::{DeltaBases, ReceivedPage};
 use crate::peers::{CANDIDATE_COUNT, Parent, PeerSet, Stripe};
 
 /// For each mount between the caller and storage. The child of a slow peer therefore times out
@@ -33,8 +33,13 @@ const SLOW_PEER_EXCLUSION: Duration = Duration::from_secs(15);
 const MIN_MEMBERSHIP_INTERVAL: Duration = Duration::from_secs(3);
 /// Limits the metadata leader to 50 listings a second, however many mounts there are.
 const MEMBERSHIP_INTERVAL_PER_PEER: Duration = Duration::from_millis(20);
-const UPLOAD_WATCH_TIMEOUT: Duration = UploadFeed::MAX_WAIT.saturating_mul(2);
-const UPLOAD_WATCH_RETRY_DELAY: Duration = Duration::from_millis(500);
+/// A probe of the parent's cache delays a read from storage by at most this.
+const PROBE_TIMEOUT: Duration = Duration::from_millis(50);
+/// In skipped probes. So while probes fail, one miss in 33 is probed.
+const PROBE_COST: u32 = 32;
+/// Every miss is probed while one probe in four finds its page.
+const PROBE_HIT_REWARD: u32 = 4 * PROBE_COST;
+const MAX_PROBE_BUDGET: u32 = 64 * PROBE_COST;
 /// The pages of this many of the newest snapshots come from peers without a referral.
 const NEW_SNAPSHOT_COUNT: usize = 2;
 
@@ -56,33 +61,40 @@ impl Request for GetPeerPage {
     }
 }
 
-/// Like [`WatchUploads`], from the peer's copy of the gateway's feed.
+/// Like [`GetPeerPage`] for a prefetch, as a delta against some of `bases`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct WatchPeerUploads {
+pub struct GetPeerDelta {
     pub database_id: DatabaseId,
-    pub after_id: PageId,
+    pub page: PageRef,
+    pub bases: Vec<PageSlice>,
 }
-define_request!(WatchPeerUploads => Vec<PageRef>, "mount.watch_uploads", Reader, Demand);
+define_request!(GetPeerDelta => Option<PageDelta>, "mount.get_page_delta", Reader, Bulk);
+
+/// Returns the page if it is in the peer's memory.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetCachedPage(pub PageRef);
+define_request!(GetCachedPage => Option<EncodedPage>, "mount.get_cached_page", Reader, Demand);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Ping;
 define_request!(Ping => (), "mount.ping", Reader, Demand);
 
 pub struct Distribution {
-    pub uploads: UploadFeed,
     pub peers: Mutex<PeerSet>,
     cluster: Cluster,
     database_id: DatabaseId,
+    /// Raised by a probe that finds its page, and lowered by one that does not.
+    probe_budget: Mutex<u32>,
     new_page_ranges: Mutex<VecDeque<RangeInclusive<PageId>>>,
 }
 
 impl Distribution {
     pub fn new(cluster: Cluster, database_id: DatabaseId) -> Self {
         Self {
-            uploads: UploadFeed::default(),
             peers: Mutex::default(),
             cluster,
             database_id,
+            probe_budget: Mutex::new(MAX_PROBE_BUDGET),
             new_page_ranges: Mutex::default(),
         }
     }
@@ -99,10 +111,10 @@ impl Distribution {
         ranges.iter().any(|range| range.contains(&page_id))
     }
 
-    /// Keeps the list of peers and the upload feed current.
-    pub async fn follow_cluster(self: &Arc<Self>, own_address: &str) {
+    /// Keeps the list of peers current.
+    pub async fn follow_cluster(&self, own_address: &str) {
         let mut known_version = None;
-        let mut update_members = async || {
+        loop {
             let request = ListPeers {
                 database_id: self.database_id,
                 known_version,
@@ -113,83 +125,48 @@ impl Distribution {
             }
             let peer_count = self.peers.lock().get_peer_count() as u32;
             metrics::gauge!("pagelayer_mount_peers").set(peer_count);
-            MIN_MEMBERSHIP_INTERVAL.max(MEMBERSHIP_INTERVAL_PER_PEER * peer_count)
-        };
-        let mut interval = update_members().await;
-        let watch_members = async {
-            loop {
-                sleep(interval).await;
-                interval = update_members().await;
-            }
-        };
-        tokio::join!(watch_members, self.watch_uploads());
-    }
-
-    /// The feed travels down the first stripe's tree, so only its roots ask the gateway.
-    async fn watch_uploads(self: &Arc<Self>) {
-        let (mut after_id, mut gateway_address) = (PageId::default(), None);
-        loop {
-            let parent = self.peers.lock().choose_parent(Stripe::default());
-            let pages = match parent {
-                Some(parent) => self.poll_peer_uploads(parent, after_id).await,
-                None => (self.poll_gateway_uploads(&mut gateway_address, after_id)).await,
-            };
-            match pages {
-                Some(pages) => {
-                    after_id = pages.last().map_or(after_id, |page| page.id);
-                    self.uploads.add_pages(&pages);
-                }
-                None => sleep(UPLOAD_WATCH_RETRY_DELAY).await,
-            }
+            sleep(MIN_MEMBERSHIP_INTERVAL.max(MEMBERSHIP_INTERVAL_PER_PEER * peer_count)).await;
         }
     }
 
-    async fn poll_peer_uploads(
-        self: &Arc<Self>,
-        parent: Parent,
-        after_id: PageId,
-    ) -> Option<Vec<PageRef>> {
-        let request = WatchPeerUploads {
-            database_id: self.database_id,
-            after_id,
-        };
-        let rpc = &self.cluster.context().rpc;
-        let result = rpc.call(&parent.address, &request, UPLOAD_WATCH_TIMEOUT);
-        let exclude = |error| self.exclude_peer(&parent, error, READMISSION_INTERVAL);
-        result.await.map_err(exclude).ok()
-    }
-
-    /// `known_address` is looked up if it is `None`, and becomes `None` on a failure.
-    async fn poll_gateway_uploads(
-        &self,
-        known_address: &mut Option<String>,
-        after_id: PageId,
-    ) -> Option<Vec<PageRef>> {
-        let database_id = self.database_id;
-        let address = match known_address.take() {
-            Some(address) => address,
-            None => {
-                let gateway = self.cluster.call(GetActiveGateway { database_id }).await;
-                gateway.ok()??.rpc_address
+    /// Asks the parent for a page that it may have in memory, unless few such probes succeed.
+    pub async fn probe_parent(self: &Arc<Self>, page: PageRef) -> Option<Bytes> {
+        let parent = self.peers.lock().choose_parent(Stripe::from_page(&page))?;
+        {
+            let mut budget = self.probe_budget.lock();
+            *budget += 1;
+            *budget = budget.checked_sub(PROBE_COST + 1)?;
+        }
+        let (rpc, request) = (&self.cluster.context().rpc, GetCachedPage(page));
+        let encoded = match rpc.call(&parent.address, &request, PROBE_TIMEOUT).await {
+            Ok(encoded) => encoded?,
+            Err(_) => {
+                *self.probe_budget.lock() = 0;
+                return None;
             }
         };
-        let (rpc, request) = (&self.cluster.context().rpc, WatchUploads { after_id });
-        let result = rpc.call(&address, &request, UPLOAD_WATCH_TIMEOUT).await;
-        let pages = result.ok()?.ok()?;
-        *known_address = Some(address);
-        Some(pages)
+        record_peer_page(&encoded.0);
+        let exclude = |error| self.exclude_peer(&parent, error, SLOW_PEER_EXCLUSION);
+        let plain = encoded.decode(&page).map_err(exclude).ok()?;
+        let mut budget = self.probe_budget.lock();
+        *budget = MAX_PROBE_BUDGET.min(*budget + PROBE_HIT_REWARD);
+        Some(plain)
     }
 
     /// Asks the parent, and its replacements if it fails. `None` means ask storage.
     pub async fn fetch_from_parent(
         self: &Arc<Self>,
         page: PageRef,
+        bases: Option<&DeltaBases>,
         priority: ReadPriority,
-    ) -> Option<Bytes> {
+    ) -> Option<ReceivedPage> {
         for _ in 0..CANDIDATE_COUNT {
             let parent = self.peers.lock().choose_parent(Stripe::from_page(&page))?;
-            if let Ok(plain) = self.fetch_from_peer(parent, page, priority).await {
-                return plain;
+            if let Ok(received) = self
+                .fetch_from_peer(parent, page, bases.cloned(), priority)
+                .await
+            {
+                return received;
             }
         }
         None
@@ -198,8 +175,8 @@ impl Distribution {
     /// `None` means ask storage.
     pub async fn fetch_from_backup(self: &Arc<Self>, page: PageRef) -> Option<Bytes> {
         let backup = self.peers.lock().choose_backup(Stripe::from_page(&page))?;
-        let fetch = self.fetch_from_peer(backup, page, ReadPriority::Demand);
-        fetch.await.ok()?
+        let fetch = self.fetch_from_peer(backup, page, None, ReadPriority::Demand);
+        Some(fetch.await.ok()??.plain)
     }
 
     /// Fails if the peer has been excluded. Returns `None` if the peer could not get the page.
@@ -209,41 +186,70 @@ impl Distribution {
         self: &Arc<Self>,
         peer: Parent,
         page: PageRef,
+        bases: Option<DeltaBases>,
         priority: ReadPriority,
-    ) -> Result<Option<Bytes>, ()> {
+    ) -> Result<Option<ReceivedPage>, ()> {
         let distribution = self.clone();
-        let request = async move { distribution.request_page(&peer, page, priority).await };
+        let request = async move {
+            let exclude = |reason: &dyn ToString, duration| {
+                distribution.exclude_peer(&peer, reason.to_string(), duration)
+            };
+            let reply = tokio::select! {
+                biased;
+                reply = distribution.request_page(&peer, page, bases, priority) => reply,
+                error = distribution.wait_for_ping_failure(&peer.address) => {
+                    exclude(&error, READMISSION_INTERVAL);
+                    return Err(());
+                }
+            };
+            let received = reply.map_err(|error| match error {
+                RpcError::Unreachable { .. } => exclude(&error, READMISSION_INTERVAL),
+                _ => exclude(&error, SLOW_PEER_EXCLUSION),
+            })?;
+            received
+                .transpose()
+                .map_err(|error| exclude(&error, SLOW_PEER_EXCLUSION))
+        };
         tokio::spawn(request).await.map_err(drop)?
     }
 
     async fn request_page(
-        self: &Arc<Self>,
+        &self,
         peer: &Parent,
         page: PageRef,
+        bases: Option<DeltaBases>,
         priority: ReadPriority,
-    ) -> Result<Option<Bytes>, ()> {
+    ) -> Result<Option<Result<ReceivedPage, CorruptPage>>, RpcError> {
+        let (rpc, database_id) = (&self.cluster.context().rpc, self.database_id);
+        let timeout = PEER_TIMEOUT_PER_HOP * peer.hop_count;
+        if let Some(bases) = bases {
+            let request = GetPeerDelta {
+                database_id,
+                page,
+                bases: bases.list_slices(),
+            };
+            match rpc.call(&peer.address, &request, timeout).await {
+                // A mount of an earlier release lacks the method.
+                Err(RpcError::Protocol(_)) => {}
+                reply => {
+                    let delta = reply?.inspect(|delta| record_peer_page(&delta.bytes));
+                    return Ok(delta.map(|delta| bases.decode_page(&page, delta)));
+                }
+            }
+        }
         let request = GetPeerPage {
-            database_id: self.database_id,
+            database_id,
             page,
             priority,
         };
-        let rpc = &self.cluster.context().rpc;
-        let reply = tokio::select! {
-            biased;
-            reply = rpc.call(&peer.address, &request, PEER_TIMEOUT_PER_HOP * peer.hop_count) => reply,
-            error = self.wait_for_ping_failure(&peer.address) => {
-                self.exclude_peer(peer, error, READMISSION_INTERVAL);
-                return Err(());
-            }
-        };
-        let encoded = reply.map_err(|error| match error {
-            RpcError::Unreachable { .. } => self.exclude_peer(peer, error, READMISSION_INTERVAL),
-            _ => self.exclude_peer(peer, error, SLOW_PEER_EXCLUSION),
-        })?;
-        let plain = encoded.map(|encoded| encoded.decode(&page)).transpose();
-        let plain = plain.map_err(|error| self.exclude_peer(peer, error, SLOW_PEER_EXCLUSION))?;
-        metrics::counter!("pagelayer_mount_peer_pages_total").increment(plain.is_some().into());
-        Ok(plain)
+        let reply = rpc.call(&peer.address, &request, timeout).await?;
+        Ok(reply.map(|encoded| {
+            record_peer_page(&encoded.0);
+            Ok(ReceivedPage {
+                plain: encoded.decode(&page)?,
+                delta: None,
+            })
+        }))
     }
 
     async fn ping_peer(&self, address: &str) -> Result<(), RpcError> {
@@ -283,4 +289,9 @@ impl Distribution {
             distribution.peers.lock().readmit_peer(&address);
         });
     }
+}
+
+fn record_peer_page(received_bytes: &Bytes) {
+    metrics::counter!("pagelayer_mount_peer_pages_total").increment(1);
+    metrics::counter!("pagelayer_mount_peer_bytes_total").increment(received_bytes.len() as u64);
 }

@@ -10,10 +10,11 @@ use pagelayer_core::SnapshotId;
 use pagelayer_rpc::protocol::metadata::SnapshotView;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::database::Database;
 use crate::pool::InodePool;
-use crate::prefetch::{UploadPrefetch, prepare_snapshot};
+use crate::prefetch::Prefetch;
 
 const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(250);
 /// A snapshot stays pinned for this long after a newer one is published, so that a reader that has
@@ -29,14 +30,12 @@ pub async fn follow_database(database: Arc<Database>, pool: Arc<InodePool>) {
     };
     let distribution = services.pages.get_distribution(database.id);
     let own_address = (services.pages.peer_address.as_ref()).unwrap_or(&services.options.name);
-    let upload_prefetch = UploadPrefetch::default();
     tokio::select! {
         biased;
         () = pool.lease.wait_until_ended() => {}
-        () = prepare_snapshots(&database, &pool, &upload_prefetch, prefetched_id) => {}
+        () = prepare_snapshots(&database, &pool, prefetched_id) => {}
         () = database.follower.run(wait_for_prefetch) => {}
         () = distribution.follow_cluster(own_address), if !services.options.no_peers => {}
-        () = upload_prefetch.fetch_uploaded_pages(&database) => {}
         () = maintain_pool(&database, &pool) => {}
     }
     pool.retire_all();
@@ -61,9 +60,8 @@ async fn maintain_pool(database: &Database, pool: &InodePool) {
 }
 
 async fn prepare_snapshots(
-    database: &Database,
+    database: &Arc<Database>,
     pool: &Arc<InodePool>,
-    upload_prefetch: &UploadPrefetch,
     prefetched_id: &watch::Sender<SnapshotId>,
 ) {
     let mut views = database.follower.watch_views();
@@ -79,7 +77,6 @@ async fn prepare_snapshots(
                 continue;
             }
             prepared_id = record.id;
-            upload_prefetch.reset_budget();
             let snapshot = SnapshotView {
                 raft_index: view.raft_index,
                 record: *record,
@@ -95,13 +92,19 @@ async fn prepare_snapshots(
                 record_completion();
                 continue;
             }
-            match prepare_snapshot(database, reader, *layer, record_completion.clone()).await {
-                Ok(prefetch) => prefetches.push_back(prefetch),
-                Err(error) => {
+            let (database, pool, layer) = (database.clone(), pool.clone(), *layer);
+            prefetches.push_back(AbortOnDropHandle::new(tokio::spawn(async move {
+                let previous_reader = pool.get_reader(SnapshotId(snapshot_id.0 - 1)).await.ok();
+                let prefetch = Prefetch {
+                    database,
+                    reader,
+                    previous_reader,
+                };
+                if let Err(error) = prefetch.run(layer).await {
                     tracing::debug!(%error, %snapshot_id, "cannot prefetch");
-                    record_completion();
                 }
-            }
+                record_completion();
+            })));
             prefetches.drain(..prefetches.len().saturating_sub(2));
         }
     }

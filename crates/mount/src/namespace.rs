@@ -362,7 +362,7 @@ impl Namespace {
                 _record: record,
                 _reader: (inode.file == FileId::Database)
                     .then(|| crate::readers::ReaderRegistration::new(&pin, thread_id)),
-                database_id,
+                database: database.clone(),
                 target,
                 pin,
                 process,

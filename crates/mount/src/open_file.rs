@@ -1,5 +1,6 @@
 //! An open file of a snapshot, and its reads.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -10,6 +11,7 @@ use pagelayer_core::{DatabaseId, PageSpan, SnapshotId};
 use pagelayer_rpc::protocol::storage::ReadPriority;
 use tokio::time::Instant;
 
+use crate::database::Database;
 use crate::inode::InodeUse;
 use crate::options::KernelCacheMode;
 use crate::process::ProcessId;
@@ -26,7 +28,7 @@ const DAMAGED_PAGE_TIMEOUT: Duration = Duration::from_secs(10);
 pub struct OpenFile {
     /// First, so that the record is cleared before the pin and the inode are released.
     pub _record: RecordSlot,
-    pub database_id: DatabaseId,
+    pub database: Arc<Database>,
     pub target: InodeUse,
     pub pin: SnapshotPin,
     /// Known only if a process has two paths to this snapshot; see `Namespace::read_spill_link`.
@@ -38,7 +40,7 @@ pub struct OpenFile {
 
 impl OpenFile {
     pub fn is_open_by(&self, key: (DatabaseId, SnapshotId, ProcessId)) -> bool {
-        (self.database_id, self.pin.snapshot_id(), self.process) == (key.0, key.1, Some(key.2))
+        (self.database.id, self.pin.snapshot_id(), self.process) == (key.0, key.1, Some(key.2))
     }
 
     /// Returns the bytes in order. Completes without waiting if they are all in memory.
@@ -126,12 +128,13 @@ impl OpenFile {
                         .await;
                     services
                         .pages
-                        .load(self.database_id, page, ReadPriority::Demand)
+                        .load(self.database.id, page, ReadPriority::Demand)
                         .await?
                 }
             };
             if is_last_request {
                 cache.record_read(&page, &plain);
+                self.database.usage.lock().record_read(page.id);
             }
         }
         if plain.len() < end {

@@ -107,7 +107,7 @@ async fn restore_lease(
         let target = inode.start_use(reader).await;
         let file = OpenFile {
             _record: slot,
-            database_id,
+            database: database.clone(),
             target,
             pin,
             process: None,

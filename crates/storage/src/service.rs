@@ -5,9 +5,9 @@ use std::sync::Arc;
 use pagelayer_core::disk::Disk;
 use pagelayer_core::{BootId, EncodedPage, Environment, PageId, PageRef};
 use pagelayer_rpc::protocol::storage::{
-    AppendLog, CheckPages, CopyState, FenceLog, GetPages, GetUnpopularPage, InspectLog,
-    MAX_READ_BYTES, MAX_REQUEST_PAGE_COUNT, PutPages, ReadLog, ReadPriority, RepairLog,
-    StorageError, UnpopularPageReply, VerifyPages,
+    AppendLog, CheckPages, CopyState, FenceLog, GetPageDelta, GetPages, GetUnpopularPage,
+    InspectLog, MAX_READ_BYTES, MAX_REQUEST_PAGE_COUNT, PageDelta, PutPages, ReadLog, ReadPriority,
+    RepairLog, StorageError, UnpopularPageReply, VerifyPages,
 };
 use pagelayer_rpc::{Authenticator, Router};
 use parking_lot::Mutex;
@@ -81,6 +81,7 @@ impl Service {
         router
             .add_route(self, Self::put_pages)
             .add_route(self, Self::get_pages)
+            .add_route(self, Self::get_page_delta)
             .add_route(self, Self::get_unpopular_page)
             .add_route(self, Self::check_pages)
             .add_route(self, Self::verify_pages)
@@ -166,6 +167,21 @@ impl Service {
                 .collect())
         };
         self.run_read(priority, read).await
+    }
+
+    async fn get_page_delta(self: Arc<Self>, request: GetPageDelta) -> Option<PageDelta> {
+        let encode = move |pages: &PageStore| {
+            let read_plain = |id| {
+                let (page, encoded) = pages.read_page(id)?;
+                encoded.decode(&page).ok()
+            };
+            let plain = read_plain(request.page_id)?;
+            let delta =
+                pagelayer_client::encode_delta(&plain, &request.bases, |base| read_plain(base.id));
+            record_read(ReadPriority::Prefetch, 1, delta.bytes.len());
+            Some(delta)
+        };
+        self.run_read(ReadPriority::Prefetch, encode).await
     }
 
     async fn get_unpopular_page(

@@ -68,6 +68,22 @@ impl NodeHealth {
         });
     }
 
+    /// Whether the node is up, and its recent reads would not have needed a hedge.
+    pub fn is_responsive(
+        &self,
+        view: &ClusterView,
+        node_id: NodeId,
+        hedge_delay: Duration,
+    ) -> bool {
+        let is_fast = |load: &NodeLoad| {
+            load.get_latency_seconds(Instant::now()) < hedge_delay.as_secs_f64() / 2.0
+        };
+        view.storage_nodes
+            .get(&node_id)
+            .is_some_and(|node| node.is_up)
+            && self.0.lock().nodes.get(&node_id).is_none_or(is_fast)
+    }
+
     /// How long a read waits for one node before it also asks the next.
     pub fn get_hedge_delay(&self, priority: ReadPriority) -> Duration {
         let (min_seconds, max_seconds) = match priority {

@@ -14,7 +14,8 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, Either, Shared, join_all};
 use pagelayer_core::{EncodedPage, NodeId, PageId, PageRef};
 use pagelayer_rpc::protocol::storage::{
-    GetPages, GetUnpopularPage, ReadPriority, UnpopularPageReply,
+    GetPageDelta, GetPages, GetUnpopularPage, PageDelta, PageSlice, ReadPriority,
+    UnpopularPageReply,
 };
 use tokio::time::{Instant, sleep, timeout};
 
@@ -63,11 +64,61 @@ impl Cluster {
             }
         };
         let hedge_delay = self.health().get_hedge_delay(priority);
-        match race_nodes(self.list_candidates(page_id, None), hedge_delay, attempt).await {
+        // All mounts ask the same replica, so that one node counts the page's readers.
+        let view = self.view();
+        let first_node = (view.get_replicas(page_id))
+            .map(|replicas| replicas[usize::from(page.checksum.0[1]) % replicas.len()])
+            .filter(|node_id| self.health().is_responsive(&view, *node_id, hedge_delay));
+        match race_nodes(
+            self.list_candidates(page_id, first_node),
+            hedge_delay,
+            attempt,
+        )
+        .await
+        {
             Ok((_, plain)) => Ok(plain),
             // The ordinary read retries, and finds the cause.
             Err(_) => self.read_page(page, priority).await.map(Some),
         }
+    }
+
+    /// Asks the replica that should hold the most of `bases`. The caller decodes and verifies the
+    /// result, and reads the whole page if that fails or there is none.
+    pub async fn read_page_delta(
+        &self,
+        page_id: PageId,
+        bases: Vec<PageSlice>,
+    ) -> Option<PageDelta> {
+        let (view, priority) = (self.view(), ReadPriority::Prefetch);
+        let hedge_delay = self.health().get_hedge_delay(priority);
+        let mut nodes = self.list_candidates(page_id, None);
+        nodes.truncate(view.get_replicas(page_id)?.len());
+        nodes.sort_by_cached_key(|node_id| {
+            let is_missing = |base: &&PageSlice| {
+                view.get_replicas(base.page.id)
+                    .is_none_or(|nodes| !nodes.contains(node_id))
+            };
+            let missing_bytes: u64 = bases
+                .iter()
+                .filter(is_missing)
+                .map(|base| u64::from(base.end.saturating_sub(base.start)))
+                .sum();
+            (
+                !self.health().is_responsive(&view, *node_id, hedge_delay),
+                missing_bytes,
+            )
+        });
+        let request = &GetPageDelta { page_id, bases };
+        let attempt = |node_id| async move {
+            let tracker = self.health().start_request(node_id, priority);
+            let reply = self.call_node(node_id, request, ATTEMPT_TIMEOUT).await;
+            // A node of an earlier release lacks the method, and is healthy.
+            tracker.finish(!reply.as_ref().is_err_and(|error| error.is_retryable()));
+            reply.ok().flatten().ok_or(())
+        };
+        let (_, delta) = race_nodes(nodes, hedge_delay, attempt).await.ok()?;
+        metrics::counter!("pagelayer_client_read_bytes_total").increment(delta.bytes.len() as u64);
+        Some(delta)
     }
 
     /// Returns the stored form of the page and its plain bytes.

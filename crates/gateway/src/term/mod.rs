@@ -24,7 +24,7 @@ use pagelayer_core::{DatabaseId, SnapshotRecord};
 use pagelayer_rpc::Router;
 use pagelayer_rpc::protocol::gateway::{
     CheckImport, DiscardAppends, GatewayError, GetHalt, ListTables, ReplaceDatabase, RestoreTable,
-    Seal, WatchUploads,
+    Seal,
 };
 use pagelayer_rpc::protocol::health::{
     CancelStatement, GatewayHealth, GetHealth, ListStatements, WatchCrashes, redact_statements,
@@ -132,10 +132,6 @@ impl Gateway {
             .add_route(self, |gateway, request: RestoreTable| async move {
                 let sequencer = gateway.get_active_term()?.sequencer.clone();
                 Ok(sequencer.restore_table(request).await?)
-            })
-            .add_route(self, |gateway, request: WatchUploads| async move {
-                let volume = gateway.get_active_term()?.store.volume().clone();
-                Ok(volume.wait_for_uploads(request.after_id).await)
             })
             .add_route(self, |gateway, _: CheckImport| async move {
                 gateway.get_active_term()?.check_empty().await

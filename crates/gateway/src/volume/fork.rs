@@ -58,7 +58,6 @@ impl Volume {
             geometry: shared.geometry,
             signal: shared.signal.create_child(),
             page_writer: shared.page_writer.clone(),
-            upload_feed: Default::default(),
             state: Mutex::new(State {
                 files: Files::from_image(state.files.get_image()),
                 snapshot: state.snapshot.clone(),

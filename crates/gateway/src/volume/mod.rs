@@ -35,7 +35,7 @@ use files::{File, Files};
 pub use fork::VolumeFork;
 pub use fuse::VolumeMount;
 use page::{Content, Location, PageVersion, patch_page};
-use pagelayer_client::{ClientError, Cluster, PageCache, PageWriter, SnapshotReader, UploadFeed};
+use pagelayer_client::{ClientError, Cluster, PageCache, PageWriter, SnapshotReader};
 use pagelayer_core::{DatabaseId, Epoch, FileId, FileSizes, Geometry, PageKey, PageRef};
 use pagelayer_rpc::protocol::storage::ReadPriority;
 use parking_lot::Mutex;
@@ -75,7 +75,6 @@ struct Shared {
     geometry: Geometry,
     signal: TermSignal,
     page_writer: PageWriter,
-    upload_feed: UploadFeed,
     state: Mutex<State>,
     /// One for the database file and one for the WAL files, held across a read-modify-write.
     write_locks: [tokio::sync::Mutex<()>; 2],

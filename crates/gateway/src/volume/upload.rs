@@ -8,13 +8,11 @@
 //! - A seal's watermark is taken after all its pages have their ids and before any later page has.
 
 use std::sync::{Arc, Weak};
-use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use pagelayer_client::ClientError;
-use pagelayer_core::{Checksum, FileId, PageId, PageKey, PageRef};
+use pagelayer_core::{Checksum, FileId, PageKey, PageRef};
 use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
-use tokio::time::{sleep, timeout};
 
 use super::Volume;
 use super::files::FileChange;
@@ -31,9 +29,6 @@ const MAX_INLINE_TAIL_BYTES: usize = 64 * 1024;
 const JOB_BATCH_COUNT: usize = 64;
 /// How many pages are checksummed and looked up at once.
 const PREPARATION_CONCURRENCY: usize = 8;
-/// Limits every mount to 40 batches of uploaded pages a second.
-const UPLOAD_BATCH_INTERVAL: Duration = Duration::from_millis(25);
-const UPLOAD_DURABILITY_TIMEOUT: Duration = Duration::from_millis(500);
 
 pub(super) struct PageUpload {
     pub key: PageKey,
@@ -53,20 +48,6 @@ pub(super) enum Job {
 type Comparison = (Checksum, Option<PageRef>);
 
 impl Volume {
-    /// Answers `WatchUploads`.
-    pub async fn wait_for_uploads(&self, after_id: PageId) -> Vec<PageRef> {
-        sleep(UPLOAD_BATCH_INTERVAL).await;
-        let writer = &self.0.page_writer;
-        let mut pages = self.0.upload_feed.wait_for_pages(after_id).await;
-        if let Some(first) = pages.first() {
-            let wait = writer.wait_durable(first.id.sequence + 1);
-            let _ = timeout(UPLOAD_DURABILITY_TIMEOUT, wait).await;
-        }
-        let durable_sequence = writer.durable_sequence();
-        pages.retain(|page| page.id.sequence < durable_sequence);
-        pages
-    }
-
     pub(super) async fn run_upload_stage(
         self,
         mut jobs: mpsc::UnboundedReceiver<Job>,
@@ -163,16 +144,12 @@ impl Volume {
                 };
                 metrics::counter!("pagelayer_gateway_uploaded_bytes_total", "file" => kind)
                     .increment(bytes.len() as u64);
-                let page = match comparison {
+                match comparison {
                     Some((checksum, _)) => {
                         writer.write_with_checksum(bytes.clone(), checksum).await
                     }
                     None => writer.write(bytes.clone()).await,
-                };
-                if key.file == FileId::Database {
-                    self.0.upload_feed.add_pages(&[page]);
                 }
-                page
             }
         };
         if key.file == FileId::Database {

@@ -80,7 +80,6 @@ impl VolumeStore {
                 .unwrap_or_default(),
             signal: signal.clone(),
             page_writer: PageWriter::new(cluster, grant.epoch),
-            upload_feed: Default::default(),
             state: Mutex::new(State {
                 files: Files::default(),
                 snapshot,

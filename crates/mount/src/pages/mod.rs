@@ -1,12 +1,14 @@
 //! Where page bytes come from: the cache, another mount, or the storage nodes.
 //!
 //! A new page comes down its tree of mounts. For any other page, and for an index chunk, a mount
+//! probes its parent's cache and then
 //! asks storage, which refers it to the tree if many mounts are reading that page. Storage load
 //! therefore does not grow with the number of mounts that read the same pages.
 //!
 //! One failed or slow peer delays a reader by at most [`BACKUP_HEDGE_DELAY`], and any number of them
 //! by at most [`STORAGE_HEDGE_DELAY`].
 
+mod deltas;
 #[cfg(test)]
 mod tests;
 
@@ -16,16 +18,18 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
-use pagelayer_client::{Cluster, PageCache, Result};
+use pagelayer_client::{Cluster, PageCache, Result, encode_delta};
 use pagelayer_core::{Checksum, DatabaseId, EncodedPage, PageRef};
 use pagelayer_rpc::Router;
-use pagelayer_rpc::protocol::storage::ReadPriority;
+use pagelayer_rpc::protocol::storage::{PageDelta, PageSlice, ReadPriority};
 use parking_lot::Mutex;
 use rustc_hash::FxHashSet;
 use tokio::time::sleep;
 
+use self::deltas::RecentDeltas;
+pub use self::deltas::{DeltaBases, ReceivedPage};
 use crate::allocator::advise_heap_growth;
-use crate::distribution::{Distribution, GetPeerPage, Ping, WatchPeerUploads};
+use crate::distribution::{Distribution, GetCachedPage, GetPeerDelta, GetPeerPage, Ping};
 use crate::peers::Stripe;
 
 /// After this long, a reader that waits for the tree also asks a peer in another branch.
@@ -73,6 +77,7 @@ pub struct PageSource {
     distributions: Mutex<BTreeMap<DatabaseId, Arc<Distribution>>>,
     /// The pages whose shared fetch is waiting for the tree.
     tree_fetches: Mutex<FxHashSet<Checksum>>,
+    recent_deltas: Mutex<RecentDeltas>,
 }
 
 /// Removes a page from `tree_fetches` when dropped.
@@ -92,6 +97,7 @@ impl PageSource {
             cluster,
             distributions: Mutex::default(),
             tree_fetches: Mutex::default(),
+            recent_deltas: Mutex::default(),
         }
     }
 
@@ -99,19 +105,60 @@ impl PageSource {
         router
             .add_route(self, async |source, request: GetPeerPage| {
                 let distribution = source.find_distribution(request.database_id)?;
-                let load = source.load_from_tree(&distribution, request.page, request.priority);
+                let load =
+                    source.load_from_tree(&distribution, request.page, None, request.priority);
                 let plain = load.await.ok()?;
                 metrics::counter!("pagelayer_mount_peer_served_pages_total").increment(1);
                 Some(EncodedPage(plain))
             })
-            .add_route(self, async |source, request: WatchPeerUploads| {
-                let Some(distribution) = source.find_distribution(request.database_id) else {
-                    sleep(pagelayer_client::UploadFeed::MAX_WAIT).await;
-                    return Vec::new();
-                };
-                distribution.uploads.wait_for_pages(request.after_id).await
+            .add_route(self, Self::serve_delta)
+            .add_route(self, async |source, GetCachedPage(page)| {
+                source.cache.peek(&page).map(EncodedPage)
             })
             .add_route(self, async |_, Ping| ());
+    }
+
+    async fn serve_delta(self: Arc<Self>, request: GetPeerDelta) -> Option<PageDelta> {
+        let GetPeerDelta {
+            database_id,
+            page,
+            bases: offered_bases,
+        } = request;
+        let distribution = self.find_distribution(database_id)?;
+        let load = self.load_from_tree(
+            &distribution,
+            page,
+            Some(&offered_bases),
+            ReadPriority::Prefetch,
+        );
+        let plain = load.await.ok()?;
+        metrics::counter!("pagelayer_mount_peer_served_pages_total").increment(1);
+        let bases = DeltaBases::new(&self.cache, &offered_bases);
+        let common_bases = bases.list_slices();
+        // The peer can decode it, and a new delta would have no further base.
+        let is_suitable = |delta: &PageDelta| {
+            delta.bases.iter().all(|base| offered_bases.contains(base))
+                && common_bases.iter().all(|base| delta.bases.contains(base))
+        };
+        if let Some(delta) = self.recent_deltas.lock().find(&page, is_suitable) {
+            return Some(delta);
+        }
+        let encode = move || encode_delta(&plain, &common_bases, |base| bases.get_page(base));
+        let delta = self
+            .cluster
+            .context()
+            .environment
+            .run_blocking(encode)
+            .await;
+        metrics::counter!("pagelayer_mount_encoded_deltas_total").increment(1);
+        self.retain_delta(&page, delta.clone());
+        Some(delta)
+    }
+
+    fn retain_delta(&self, page: &PageRef, delta: PageDelta) {
+        // A thirty-second of the cache. Children ask within moments of their parent.
+        let max_bytes = self.cache.get_prefetch_capacity() as usize / 8;
+        self.recent_deltas.lock().insert(page, delta, max_bytes);
     }
 
     /// Unlike [`Self::get_distribution`], allocates nothing for an id that a peer has sent.
@@ -166,13 +213,17 @@ impl PageSource {
                 if distribution.peers.lock().is_root(Stripe::from_page(&page)) {
                     return self.fetch_from_storage(page, priority, cause).await;
                 }
+                if let Some(plain) = distribution.probe_parent(page).await {
+                    return Ok(plain);
+                }
                 if let Some(plain) = self.cluster.read_unpopular_page(page, priority).await? {
                     cause.record_read();
                     return Ok(plain);
                 }
                 metrics::counter!("pagelayer_mount_referred_pages_total").increment(1);
             }
-            self.fetch_from_tree(&distribution, page, priority).await
+            self.fetch_from_tree(&distribution, page, None, priority)
+                .await
         };
         // The shared fetch may be another caller's, with a lower priority and no hedge.
         tokio::select! {
@@ -182,15 +233,17 @@ impl PageSource {
         }
     }
 
-    /// Like [`Self::load`], for a page that every mount is about to read.
+    /// Like [`Self::load`], for a page that many mounts are about to read. With `bases`, even if
+    /// there are none, it travels as a delta, which saves bytes and adds a millisecond.
     pub async fn load_from_tree(
         &self,
         distribution: &Arc<Distribution>,
         page: PageRef,
+        bases: Option<&[PageSlice]>,
         priority: ReadPriority,
     ) -> Result<Bytes> {
         advise_heap_growth();
-        let fetch = self.fetch_from_tree(distribution, page, priority);
+        let fetch = self.fetch_from_tree(distribution, page, bases, priority);
         self.cache.prefetch(&page, fetch).await
     }
 
@@ -199,20 +252,35 @@ impl PageSource {
         &self,
         distribution: &Arc<Distribution>,
         page: PageRef,
+        bases: Option<&[PageSlice]>,
         priority: ReadPriority,
     ) -> Result<Bytes> {
         self.tree_fetches.lock().insert(page.checksum);
         let _tree_fetch = TreeFetch(self, page.checksum);
-        if let Some(plain) = distribution.fetch_from_parent(page, priority).await {
-            return Ok(plain);
+        let bases = bases.map(|slices| DeltaBases::new(&self.cache, slices));
+        let mut received = distribution
+            .fetch_from_parent(page, bases.as_ref(), priority)
+            .await;
+        if received.is_none() {
+            match distribution.peers.lock().is_root(Stripe::from_page(&page)) {
+                true => Cause::Root.record_read(),
+                false => Cause::PeerFailure.record_read(),
+            }
+            if let Some(bases) = &bases {
+                let delta = self
+                    .cluster
+                    .read_page_delta(page.id, bases.list_slices())
+                    .await;
+                received = delta.and_then(|delta| bases.decode_page(&page, delta).ok());
+            }
         }
-        let is_root = distribution.peers.lock().is_root(Stripe::from_page(&page));
-        let cause = if is_root {
-            Cause::Root
-        } else {
-            Cause::PeerFailure
+        let Some(ReceivedPage { plain, delta }) = received else {
+            return self.cluster.read_page(page, priority).await;
         };
-        self.fetch_from_storage(page, priority, cause).await
+        if let Some(delta) = delta.filter(|_| distribution.peers.lock().get_peer_count() > 0) {
+            self.retain_delta(&page, delta);
+        }
+        Ok(plain)
     }
 
     /// Never returns while the page is awaited from storage, whose client has its own hedges.

@@ -193,7 +193,7 @@ async fn old_page_comes_from_storage_until_it_is_popular() {
     let client = fixture.cluster.connect("other-mounts").await;
     let reads = (0..100).map(|_| client.read_unpopular_page(page, ReadPriority::Demand));
     let served = join_all(reads).await.into_iter().filter_map(Result::unwrap);
-    assert_eq!(served.count(), 2 * 3 - 1);
+    assert_eq!(served.count(), 1);
     fixture
         .time_load(&path[2], page, ReadPriority::Demand)
         .await;

@@ -14,11 +14,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::StreamExt;
 use pagelayer_client::SnapshotReader;
-use pagelayer_client::duckdb_metadata::{Header, MetadataBlocks, load_block_list};
+use pagelayer_client::duckdb_metadata::{MetadataBlocks, load_block_list};
 use pagelayer_core::{DatabaseId, FileId, Geometry, PageKey, SnapshotId};
 use pagelayer_rpc::protocol::storage::ReadPriority;
 use parking_lot::Mutex;
-use rustc_hash::FxHashSet;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::inode::InodeUse;
@@ -92,24 +91,9 @@ impl DatabaseReadAhead {
         }
     }
 
-    /// Returns the pages that DuckDB reads before any data.
-    pub async fn list_metadata_pages(&self, reader: &SnapshotReader) -> FxHashSet<PageKey> {
-        let block_ids = self.load_block_list(reader).await.map(|(_, ids)| ids);
-        block_ids
-            .into_iter()
-            .flatten()
-            .map(Geometry::block_key)
-            .collect()
-    }
-
-    /// Returns the header and the ids of all metadata blocks.
-    async fn load_block_list(&self, reader: &SnapshotReader) -> Option<(Header, Vec<u64>)> {
-        load_block_list(|key| self.load_page(reader, key)).await
-    }
-
     /// Returns the map, and whether all metadata blocks were loaded for it.
     async fn build_map(&self, reader: &SnapshotReader) -> Option<(ColumnMap, bool)> {
-        let (header, block_ids) = self.load_block_list(reader).await?;
+        let (header, block_ids) = load_block_list(|key| self.load_page(reader, key)).await?;
         // Metadata that is too large for the cache is mapped as far as DuckDB has read it.
         let cache = &self.services.pages.cache;
         let metadata_bytes =
@@ -138,7 +122,7 @@ impl DatabaseReadAhead {
     }
 
     /// A failure is left to the demand read, which retries and reports it.
-    async fn load_page(&self, reader: &SnapshotReader, key: PageKey) -> Option<Bytes> {
+    pub async fn load_page(&self, reader: &SnapshotReader, key: PageKey) -> Option<Bytes> {
         let page = reader.lookup(key).await.ok()??;
         let load = self
             .services
@@ -243,7 +227,7 @@ impl FileReadAhead {
     }
 }
 
-fn get_block_id(key: PageKey) -> Option<u32> {
+pub fn get_block_id(key: PageKey) -> Option<u32> {
     let block_id = key.page_number.checked_sub(Geometry::HEADER_PAGE_COUNT)?;
     block_id
         .try_into()

@@ -1,8 +1,7 @@
 //! Internal requests to a gateway. Writes use Flight SQL and HTTP.
 
 use pagelayer_core::{
-    CommitSequence, Epoch, FileSizes, Geometry, LayerRef, PageId, PageRef, SnapshotId,
-    SnapshotRecord, TableSummary,
+    CommitSequence, Epoch, FileSizes, Geometry, LayerRef, SnapshotId, SnapshotRecord, TableSummary,
 };
 use serde::{Deserialize, Serialize};
 
@@ -43,14 +42,6 @@ pub struct RestoredTable {
     pub row_count: u64,
     pub commit_sequence: CommitSequence,
 }
-
-/// Returns the recently uploaded pages of the database file with an id above `after_id`, ascending.
-/// Waits up to a second for one. The pages are durable, but may never become part of a snapshot.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct WatchUploads {
-    pub after_id: PageId,
-}
-define_request!(WatchUploads => Result<Vec<PageRef>, GatewayError>, "gateway.watch_uploads", Reader, Control);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ReplacementSource {

@@ -82,6 +82,32 @@ impl crate::Request for GetPages {
     }
 }
 
+/// Further bases of a request are ignored.
+pub const MAX_BASE_COUNT: usize = 12;
+
+/// A byte range of a page.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PageSlice {
+    pub page: PageRef,
+    pub start: u32,
+    pub end: u32,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PageDelta {
+    pub bases: Vec<PageSlice>,
+    /// If shorter than the page, a zstd frame whose prefix is `bases`. Otherwise the plain bytes.
+    pub bytes: Bytes,
+}
+
+/// Returns the page as a delta against those of `bases` that the node holds, if it holds the page.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetPageDelta {
+    pub page_id: PageId,
+    pub bases: Vec<PageSlice>,
+}
+define_request!(GetPageDelta => Option<PageDelta>, "storage.get_page_delta", Reader, Bulk);
+
 /// Like [`GetPages`] for one page, from a mount that can also get it from its peers.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GetUnpopularPage {
