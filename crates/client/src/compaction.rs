@@ -40,6 +40,11 @@ struct GarbageScan {
     next_scan_at: Instant,
 }
 
+/// Whether [`compact_database`] would have any work with these roots. Sends no request.
+pub fn is_compaction_due(cluster: &Cluster, roots: &DatabaseRoots) -> bool {
+    select_layers_to_merge(&roots.manifest.layers).is_some() || is_garbage_scan_due(cluster, roots)
+}
+
 /// Runs one merge if the chain needs one. Returns whether the manifest has changed.
 pub async fn compact_database(cluster: &Cluster, database_id: DatabaseId) -> Result<bool> {
     let roots = get_database_roots(cluster, database_id).await?;
@@ -152,24 +157,29 @@ async fn merge_layers(
     writer.finish(first_snapshot_id, last_snapshot_id).await
 }
 
-/// Whether a merge of the whole chain would release enough pages to pay for itself.
-async fn has_excess_garbage(cluster: &Cluster, roots: &DatabaseRoots) -> Result<bool> {
-    let (layers, retained_ids) = (&roots.manifest.layers, &roots.retained_snapshot_ids);
-    // Only the deletion of a snapshot makes garbage.
-    let is_due = match cluster.garbage_scans().0.lock().get(&roots.database_id) {
+/// Only the deletion of a snapshot makes garbage.
+fn is_garbage_scan_due(cluster: &Cluster, roots: &DatabaseRoots) -> bool {
+    match cluster.garbage_scans().0.lock().get(&roots.database_id) {
         Some(scan) => {
             let scanned_ids = &scan.retained_snapshot_ids;
             let first_new_id = scanned_ids.last().copied().unwrap_or_default().next();
             let new_ids = (first_new_id.0..).map(SnapshotId);
             let expected_ids = scanned_ids.iter().copied().chain(new_ids);
-            let is_complete = expected_ids.zip(retained_ids).all(|(a, b)| a == *b);
+            let is_complete = expected_ids
+                .zip(&roots.retained_snapshot_ids)
+                .all(|(a, b)| a == *b);
             !is_complete && Instant::now() >= scan.next_scan_at
         }
-        None => !layers.is_empty(),
-    };
-    if !is_due {
+        None => !roots.manifest.layers.is_empty(),
+    }
+}
+
+/// Whether a merge of the whole chain would release enough pages to pay for itself.
+async fn has_excess_garbage(cluster: &Cluster, roots: &DatabaseRoots) -> Result<bool> {
+    if !is_garbage_scan_due(cluster, roots) {
         return Ok(false);
     }
+    let (layers, retained_ids) = (&roots.manifest.layers, &roots.retained_snapshot_ids);
     let entry_count: u64 = layers.iter().map(|layer| layer.entry_count).sum();
     let page_count = count_latest_pages(cluster, roots.database_id).await?;
     if entry_count > page_count + page_count / MAX_GARBAGE_DIVISOR {

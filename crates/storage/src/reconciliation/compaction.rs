@@ -3,9 +3,9 @@
 //! Two nodes may briefly both compact a database. The commit is a compare-and-set, so that only
 //! wastes work.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use pagelayer_client::{Cluster, compact_database};
+use pagelayer_client::{Cluster, compact_database, is_compaction_due};
 use pagelayer_core::{DatabaseId, NodeId};
 use pagelayer_rpc::protocol::metadata::{ClusterView, StorageNodeState};
 use tokio_util::task::AbortOnDropHandle;
@@ -14,14 +14,19 @@ use super::{RootsReceiver, wait_for_roots};
 
 pub async fn run_compaction(cluster: Cluster, node_id: NodeId, mut receiver: RootsReceiver) {
     let mut tasks = BTreeMap::new();
-    while wait_for_roots(&mut receiver).await.is_some() {
+    while let Some(roots) = wait_for_roots(&mut receiver).await {
         let view = cluster.view();
         // Unlike the roots, the view omits the dropped databases that still have leases.
-        let owned_ids: Vec<_> = (view.databases.values().copied())
+        let owned_ids: BTreeSet<_> = (view.databases.values().copied())
             .filter(|id| select_compactor(&view, *id) == Some(node_id))
             .collect();
         tasks.retain(|_, task: &mut AbortOnDropHandle<()>| !task.is_finished());
-        for database_id in owned_ids {
+        for database in &roots.databases {
+            let database_id = database.database_id;
+            // Each task reads the roots of all databases again, so an idle one must not start any.
+            if !owned_ids.contains(&database_id) || !is_compaction_due(&cluster, database) {
+                continue;
+            }
             tasks.entry(database_id).or_insert_with(|| {
                 AbortOnDropHandle::new(tokio::spawn(compact_while_due(
                     cluster.clone(),
