@@ -16,6 +16,7 @@ from .support import (
     hash_export,
     hash_file,
     hash_path,
+    publish_version,
     wait_for_prefetch,
 )
 
@@ -45,6 +46,22 @@ def test_second_reader_of_a_snapshot_is_served_by_the_kernel(cluster):
     assert cluster.query("SELECT sum(a), sum(b) FROM t") == expected_rows
     # The kernel may evict a page at any time, so a few requests are allowed.
     assert get_counter(cluster, "mount_read_bytes_total") - served_bytes <= 4 * BLOCK_BYTES
+
+
+def test_hot_pages_are_in_the_kernel_before_the_first_reader_until_they_are_no_longer_read(cluster):
+    create_random_table(cluster, "t", 8)
+    for version in range(3):
+        cluster.query("SELECT 1")
+        snapshot_id = publish_version(cluster, "versions", version)
+        wait_for_prefetch(cluster, snapshot_id)
+        served_bytes = get_counter(cluster, "mount_read_bytes_total")
+        assert hash_path(cluster.endpoints.get_database_path()) == hash_export(cluster, snapshot_id)
+    assert get_counter(cluster, "mount_read_bytes_total") - served_bytes < 4 << 20
+    preloaded_counts = []
+    for version in range(10):
+        wait_for_prefetch(cluster, publish_version(cluster, "versions", version))
+        preloaded_counts.append(get_counter(cluster, "mount_preloaded_pages_total"))
+    assert preloaded_counts[0] < preloaded_counts[-2] == preloaded_counts[-1]
 
 
 def test_prefetch_larger_than_memory_is_not_dropped(start_cluster):

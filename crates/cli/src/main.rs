@@ -60,6 +60,8 @@ enum Command {
     Client(commands::ClientCommand),
     #[command(name = pagelayer_mount::SUPERVISOR_SUBCOMMAND, hide = true)]
     MountSupervisor(pagelayer_mount::SupervisorOptions),
+    #[command(name = pagelayer_mount::PRELOADER_SUBCOMMAND, hide = true)]
+    MountPreloader,
     /// Print a shell completion script.
     Completions {
         /// The shell to print it for.
@@ -112,6 +114,7 @@ async fn run(global: GlobalOptions, command: Command) -> anyhow::Result<()> {
             commands::run(&CommandContext::connect(&global)?, command).await
         }
         Command::MountSupervisor(options) => pagelayer_mount::run_supervisor(&options),
+        Command::MountPreloader => pagelayer_mount::run_preloader(),
         Command::Completions { shell } => {
             let mut script = Vec::new();
             clap_complete::generate(shell, &mut Arguments::command(), "pagelayer", &mut script);

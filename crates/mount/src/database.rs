@@ -11,6 +11,7 @@ use crate::aliases::{AliasTable, DirectoryName};
 use crate::follower::follow_database;
 use crate::pool::{InodeDirectory, InodePool};
 use crate::prefetch::UsageTracker;
+use crate::preload::Preloader;
 use crate::read_ahead::DatabaseReadAhead;
 use crate::resume_table::{Record, RecordSlot};
 use crate::services::Services;
@@ -22,6 +23,7 @@ pub struct Database {
     pub follower: DatabaseFollower,
     pub aliases: Mutex<AliasTable>,
     pub read_ahead: Arc<DatabaseReadAhead>,
+    pub preloader: Preloader,
     pub usage: Mutex<UsageTracker>,
     inodes: InodeDirectory,
     pool: Mutex<Option<Arc<InodePool>>>,
@@ -43,6 +45,7 @@ impl Database {
             read_ahead: DatabaseReadAhead::new(services.clone(), id),
             services,
             aliases: Mutex::default(),
+            preloader: Preloader::default(),
             usage: Mutex::default(),
             inodes,
             pool: Mutex::default(),

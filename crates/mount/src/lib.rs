@@ -16,6 +16,7 @@ mod pages;
 mod peers;
 mod pool;
 mod prefetch;
+mod preload;
 mod process;
 mod read_ahead;
 mod readers;
@@ -29,6 +30,7 @@ mod supervisor;
 
 pub use allocator::{configure_allocator, limit_arena_count, release_free_memory};
 pub use options::Options;
+pub use preload::{PRELOADER_SUBCOMMAND, run_preloader};
 pub use readers::list_readers;
 pub use server::{run, unmount};
 pub use supervisor::{SUPERVISOR_SUBCOMMAND, SupervisorOptions, run_supervisor};

@@ -327,7 +327,8 @@ impl Namespace {
             .start_use(reader.map_err(report_path_error)?)
             .await;
         let database = self.get_database(database_id)?;
-        let is_miskeyed = database.record_open(thread_id, snapshot_id);
+        let is_preloading = database.preloader.claim_open(thread_id);
+        let is_miskeyed = !is_preloading && database.record_open(thread_id, snapshot_id);
         let mut instances = self.miskeyed_instances.lock();
         let is_tracked = inode.file == FileId::Database
             && (is_miskeyed
@@ -360,7 +361,8 @@ impl Namespace {
             handle,
             OpenFile {
                 _record: record,
-                _reader: (inode.file == FileId::Database)
+                is_preloading,
+                _reader: (inode.file == FileId::Database && !is_preloading)
                     .then(|| crate::readers::ReaderRegistration::new(&pin, thread_id)),
                 database: database.clone(),
                 target,

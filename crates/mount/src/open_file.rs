@@ -33,6 +33,8 @@ pub struct OpenFile {
     pub pin: SnapshotPin,
     /// Known only if a process has two paths to this snapshot; see `Namespace::read_spill_link`.
     pub process: Option<ProcessId>,
+    /// Its reads say nothing about what readers use.
+    pub is_preloading: bool,
     pub read_ahead: FileReadAhead,
     /// Set for a database file that was opened through this mount process.
     pub _reader: Option<crate::readers::ReaderRegistration>,
@@ -98,7 +100,8 @@ impl OpenFile {
         // The kernel may split the read of a page into several requests, and its own read-ahead may
         // ask for a first part that no one reads. So only the last request counts as a read.
         let end = span.offset_in_page + span.length;
-        let is_last_request = end == self.target.reader.record().geometry.page_bytes(span.key);
+        let counts_as_read =
+            !self.is_preloading && end == self.target.reader.record().geometry.page_bytes(span.key);
         if services.options.kernel_cache != KernelCacheMode::Off
             && self.target.record_resident(span.key)
             && span.offset_in_page == 0
@@ -112,7 +115,7 @@ impl OpenFile {
             if cached.is_none() {
                 self.read_ahead.record_miss(&self.target.reader, span.key);
             }
-            if is_last_request {
+            if counts_as_read {
                 self.read_ahead.record_read(&self.target, span.key);
             }
             plain = match cached {
@@ -132,9 +135,10 @@ impl OpenFile {
                         .await?
                 }
             };
-            if is_last_request {
+            if counts_as_read {
                 cache.record_read(&page, &plain);
                 self.database.usage.lock().record_read(page.id);
+                (self.database.preloader).record_read(self.pin.snapshot_id(), span.key, page);
             }
         }
         if plain.len() < end {

@@ -111,6 +111,7 @@ async fn restore_lease(
             target,
             pin,
             process: None,
+            is_preloading: false,
             _reader: None,
             read_ahead: database.read_ahead.open_file(),
         };

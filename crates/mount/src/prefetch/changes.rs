@@ -22,8 +22,8 @@ type TableId = (u32, u32);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum BlockOwner {
     Column(TableId, u32),
-    /// The blocks that hold small segments of several columns, of which this one is the largest.
-    SharedColumn(TableId, u32),
+    /// The blocks that hold small segments of several columns.
+    Table(TableId),
     /// Indexes, long strings, and whatever the parser has missed.
     Unattributed,
 }
@@ -31,7 +31,6 @@ pub enum BlockOwner {
 pub struct SnapshotMetadata {
     pub blocks: MetadataBlocks,
     pub catalog: Pointer,
-    pub block_bytes: u32,
 }
 
 pub struct NewBlock {
@@ -104,7 +103,7 @@ impl SnapshotMetadata {
                         stream: (column as u32, covered_row_count / row_group.row_count),
                         rows: start_row..start_row.saturating_add(segment.row_count),
                         block_id,
-                        bytes: segment.offset.saturating_add(BLOCK_HEADER_BYTES)..self.block_bytes,
+                        bytes: segment.offset.saturating_add(BLOCK_HEADER_BYTES)..u32::MAX,
                     }));
                     covered_row_count = covered_row_count.saturating_add(segment.row_count);
                 }
@@ -122,31 +121,15 @@ impl SnapshotMetadata {
 }
 
 fn find_owners(table_id: TableId, segments: &[SegmentLocation]) -> FxHashMap<u64, BlockOwner> {
-    // The length and the column of the largest segment, and whether there is another column.
-    let mut blocks = FxHashMap::default();
+    let mut owners = FxHashMap::default();
     for segment in segments {
-        let candidate = (segment.bytes.len(), segment.stream.0);
-        let (largest, is_shared) = blocks.entry(segment.block_id).or_insert((candidate, false));
-        *is_shared |= largest.1 != candidate.1;
-        *largest = candidate.max(*largest);
+        let column = BlockOwner::Column(table_id, segment.stream.0);
+        let owner = owners.entry(segment.block_id).or_insert(column);
+        if *owner != column {
+            *owner = BlockOwner::Table(table_id);
+        }
     }
-    let owners = blocks
-        .into_iter()
-        .map(|(id, ((_, column), is_shared))| match is_shared {
-            true => (
-                id,
-                BlockOwner::SharedColumn(
-                    table_id,
-                    if std::env::var("X_TABLE").is_ok() {
-                        0
-                    } else {
-                        column
-                    },
-                ),
-            ),
-            false => (id, BlockOwner::Column(table_id, column)),
-        });
-    owners.collect()
+    owners
 }
 
 type PositionedRowGroups<'a> = Vec<(u64, &'a RowGroup)>;

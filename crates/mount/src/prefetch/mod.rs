@@ -18,6 +18,7 @@ use tokio::time::Instant;
 use self::changes::{BlockChanges, BlockOwner, SnapshotMetadata};
 pub use self::usage::UsageTracker;
 use crate::database::Database;
+use crate::options::KernelCacheMode;
 use crate::read_ahead::get_block_id;
 
 /// Few enough that a demand read waits behind at most 6 MiB of prefetch.
@@ -78,6 +79,16 @@ impl Prefetch {
             record_step("selection");
             fetched_count += self.fetch_pages(data_fetches, &mut remaining_bytes).await;
         }
+        record_step("data");
+        if services.options.kernel_cache == KernelCacheMode::PerSnapshot
+            && let Err(error) = self
+                .database
+                .preloader
+                .preload_snapshot(&self.database, &self.reader)
+                .await
+        {
+            tracing::debug!(%error, "cannot preload the kernel's cache");
+        }
         let (snapshot_id, duration) = (self.reader.record().id, started_at.elapsed());
         metrics::histogram!("pagelayer_mount_prefetch_duration_seconds").record(duration);
         metrics::counter!("pagelayer_mount_prefetch_omitted_pages_total")
@@ -126,7 +137,6 @@ impl Prefetch {
         Some(SnapshotMetadata {
             blocks,
             catalog: header.catalog,
-            block_bytes: reader.record().geometry.block_bytes,
         })
     }
 
