@@ -75,9 +75,9 @@ fn main() -> ExitCode {
         command,
         Command::Role(roles::RoleCommand::Mount { .. }) | Command::Client(_)
     ) {
-        pagelayer_mount::configure_allocator();
+        pagelayer_core::allocator::configure_allocator();
     } else if matches!(command, Command::Role(roles::RoleCommand::Gateway(_))) {
-        pagelayer_mount::limit_arena_count();
+        pagelayer_core::allocator::limit_arena_count();
     }
     let mut builder = tokio::runtime::Builder::new_multi_thread();
     if matches!(command, Command::Role(roles::RoleCommand::Metadata(_))) {

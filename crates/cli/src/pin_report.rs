@@ -33,9 +33,9 @@ pub struct LeaseReport {
     pub is_revoked: bool,
     /// The lease pins this snapshot and every later one.
     pub floor_snapshot_id: Option<SnapshotId>,
-    /// The snapshots below the floor that the holder has open.
+    /// The snapshots below `floor_snapshot_id` that the holder has open.
     pub pins: Vec<SnapshotPinReport>,
-    /// When the oldest pin, or the floor, began.
+    /// When the oldest pin, or the pinned range, began.
     pub pinned_since: Option<String>,
     pub held_bytes: Option<u64>,
 }
@@ -82,11 +82,17 @@ pub async fn collect_pins(
     let sum_bytes = |ids: &[SnapshotId]| pages.as_ref().map(|pages| pages.sum_bytes(ids));
 
     let create_lease_report = |lease: &LeaseInfo| {
-        let floor_record = records
+        let min_pinned_record = records
             .iter()
-            .find(|record| Some(record.id) == lease.pins.floor);
-        let floor_since = floor_record.map(|record| record.sealed_at.max(lease.created_at));
-        let start_times = lease.pins.snapshots.values().copied().chain(floor_since);
+            .find(|record| Some(record.id) == lease.pins.min_pinned_id);
+        let range_pinned_at =
+            min_pinned_record.map(|record| record.sealed_at.max(lease.created_at));
+        let start_times = lease
+            .pins
+            .snapshots
+            .values()
+            .copied()
+            .chain(range_pinned_at);
         let pins = (lease.pins.snapshots.iter()).map(|(id, since)| SnapshotPinReport {
             snapshot_id: *id,
             pinned_since: since.to_string(),
@@ -98,7 +104,7 @@ pub async fn collect_pins(
             created_at: lease.created_at.to_string(),
             expires_in_seconds: lease.expires_in.as_secs_f64(),
             is_revoked: lease.is_revoked,
-            floor_snapshot_id: lease.pins.floor,
+            floor_snapshot_id: lease.pins.min_pinned_id,
             pins: pins.collect(),
             pinned_since: start_times.min().map(|time| time.to_string()),
             held_bytes: sum_bytes(&list_pinned_ids(lease, records)),
@@ -118,10 +124,14 @@ pub async fn collect_pins(
 
 /// In ascending order.
 fn list_pinned_ids(lease: &LeaseInfo, records: &[SnapshotRecord]) -> Vec<SnapshotId> {
-    let floor = lease.pins.floor.unwrap_or(SnapshotId(u64::MAX));
-    let floor_index = records.partition_point(|record| record.id < floor);
-    let listed_ids = lease.pins.snapshots.range(..floor).map(|(id, _)| *id);
-    let covered_ids = records[floor_index..].iter().map(|record| record.id);
+    let min_pinned_id = lease.pins.min_pinned_id.unwrap_or(SnapshotId(u64::MAX));
+    let min_pinned_index = records.partition_point(|record| record.id < min_pinned_id);
+    let listed_ids = lease
+        .pins
+        .snapshots
+        .range(..min_pinned_id)
+        .map(|(id, _)| *id);
+    let covered_ids = records[min_pinned_index..].iter().map(|record| record.id);
     listed_ids.chain(covered_ids).collect()
 }
 

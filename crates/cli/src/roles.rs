@@ -99,7 +99,7 @@ async fn run_gateway(
         loop {
             tokio::time::sleep(TRIM_INTERVAL).await;
             environment
-                .run_blocking(pagelayer_mount::release_free_memory)
+                .run_blocking(pagelayer_core::allocator::release_free_memory)
                 .await;
         }
     };

@@ -3,8 +3,8 @@
 //! Invariants:
 //! - I11: the local deadline counts from the time a renewal was sent, on a clock that includes
 //!   suspend, so it passes before the cluster may expire the lease. An ended lease stays ended.
-//! - The local floor is at or above every floor that was sent, and each update lists every pin
-//!   below its floor. A snapshot at or above the local floor is therefore pinned without a request.
+//! - The local `min_pinned_id` is at or above every one that was sent, and each update lists every
+//!   pin below its own. A snapshot at or above the local one is therefore pinned without a request.
 //! - Updates are sent one at a time with increasing versions, so a delayed one is rejected.
 
 use std::collections::BTreeMap;
@@ -38,7 +38,7 @@ pub struct LeaseOptions {
     pub holder: String,
     pub peer_address: Option<String>,
     /// Whether the lease starts by pinning the latest snapshot and all later ones.
-    pub with_floor: bool,
+    pub pins_latest: bool,
 }
 
 /// What another process needs to take over a lease.
@@ -63,24 +63,25 @@ struct PinEntry {
     status: watch::Sender<PinStatus>,
 }
 
-struct State {
+struct LeaseState {
     /// Boot time; zero once the lease has ended.
     deadline: Duration,
-    floor: Option<SnapshotId>,
+    min_pinned_id: Option<SnapshotId>,
     pins: BTreeMap<SnapshotId, PinEntry>,
     needs_update: bool,
 }
 
-impl State {
-    fn is_covered_by_floor(&self, snapshot_id: SnapshotId) -> bool {
-        self.floor.is_some_and(|floor| floor <= snapshot_id)
+impl LeaseState {
+    fn is_in_pinned_range(&self, snapshot_id: SnapshotId) -> bool {
+        self.min_pinned_id
+            .is_some_and(|min_pinned_id| min_pinned_id <= snapshot_id)
     }
 }
 
-struct Shared {
+struct LeaseClient {
     cluster: Cluster,
     credentials: LeaseCredentials,
-    state: Mutex<State>,
+    state: Mutex<LeaseState>,
     changed: Notify,
     ended: CancellationToken,
 }
@@ -88,7 +89,7 @@ struct Shared {
 /// Renews itself in the background. Dropping the last clone and the last pin releases it.
 #[derive(Clone)]
 pub struct Lease {
-    shared: Arc<Shared>,
+    client: Arc<LeaseClient>,
     _release_on_drop: Arc<DropGuard>,
 }
 
@@ -105,7 +106,7 @@ impl Lease {
             database_id,
             holder: options.holder,
             peer_address: options.peer_address,
-            with_floor: options.with_floor,
+            pins_latest: options.pins_latest,
             secret,
         };
         let grant = cluster.call(request).await?;
@@ -117,26 +118,26 @@ impl Lease {
             sent_at = environment.boot_time();
             duration = cluster.call(RenewLease { lease_id, secret }).await?;
         }
-        let lease = Self::new(cluster, credentials, grant.floor, sent_at, duration);
+        let lease = Self::new(cluster, credentials, grant.min_pinned_id, sent_at, duration);
         lease.start(duration);
         Ok(lease)
     }
 
     /// Takes over the lease of a process that has exited, and pins `snapshot_ids`, which that
-    /// process held. `floor` must be at or above every floor that it sent.
+    /// process held. `min_pinned_id` must be at or above every minimum that it sent.
     pub async fn resume(
         cluster: &Cluster,
         credentials: LeaseCredentials,
-        floor: SnapshotId,
+        min_pinned_id: SnapshotId,
         snapshot_ids: &[SnapshotId],
     ) -> Result<(Self, Vec<SnapshotPin>)> {
         let LeaseCredentials { lease_id, secret } = credentials;
         let sent_at = cluster.context().environment.boot_time();
         let duration = cluster.call(RenewLease { lease_id, secret }).await?;
-        let lease = Self::new(cluster, credentials, Some(floor), sent_at, duration);
+        let lease = Self::new(cluster, credentials, Some(min_pinned_id), sent_at, duration);
         // Every pin exists before the first update, which replaces the committed list.
         let pins = snapshot_ids.iter().map(|id| lease.add_pin(*id).0).collect();
-        lease.shared.state.lock().needs_update = true;
+        lease.client.state.lock().needs_update = true;
         lease.start(duration);
         Ok((lease, pins))
     }
@@ -171,20 +172,20 @@ impl Lease {
     fn new(
         cluster: &Cluster,
         credentials: LeaseCredentials,
-        floor: Option<SnapshotId>,
+        min_pinned_id: Option<SnapshotId>,
         sent_at: Duration,
         duration: Duration,
     ) -> Self {
         let ended = CancellationToken::new();
-        let state = State {
+        let state = LeaseState {
             deadline: compute_deadline(sent_at, duration),
-            floor,
+            min_pinned_id,
             pins: BTreeMap::new(),
             needs_update: false,
         };
         Self {
             _release_on_drop: Arc::new(ended.clone().drop_guard()),
-            shared: Arc::new(Shared {
+            client: Arc::new(LeaseClient {
                 cluster: cluster.clone(),
                 credentials,
                 state: Mutex::new(state),
@@ -195,31 +196,31 @@ impl Lease {
     }
 
     fn start(&self, duration: Duration) {
-        tokio::spawn(self.shared.clone().maintain(duration));
+        tokio::spawn(self.client.clone().maintain(duration));
     }
 
     pub fn id(&self) -> LeaseId {
-        self.shared.credentials.lease_id
+        self.client.credentials.lease_id
     }
 
     pub fn credentials(&self) -> LeaseCredentials {
-        self.shared.credentials
+        self.client.credentials
     }
 
     /// Returns the time until the local deadline, or `LeaseEnded`. Never waits.
     pub fn get_remaining_time(&self) -> Result<Duration> {
-        self.shared.get_remaining_time()
+        self.client.get_remaining_time()
     }
 
     pub async fn wait_until_ended(&self) {
-        self.shared.ended.cancelled().await;
+        self.client.ended.cancelled().await;
     }
 
-    /// Whether the floor or a committed pin covers `snapshot_id`.
+    /// Whether `min_pinned_id` or a committed pin covers `snapshot_id`.
     pub fn is_pinned(&self, snapshot_id: SnapshotId) -> bool {
-        let state = self.shared.state.lock();
+        let state = self.client.state.lock();
         let entry = state.pins.get(&snapshot_id);
-        state.is_covered_by_floor(snapshot_id)
+        state.is_in_pinned_range(snapshot_id)
             || entry.is_some_and(|entry| *entry.status.borrow() == PinStatus::Held)
     }
 
@@ -242,16 +243,16 @@ impl Lease {
     }
 
     fn add_pin(&self, snapshot_id: SnapshotId) -> (SnapshotPin, watch::Receiver<PinStatus>) {
-        let mut state = self.shared.state.lock();
+        let mut state = self.client.state.lock();
         let mut status = PinStatus::Held;
-        if !state.is_covered_by_floor(snapshot_id) && !state.pins.contains_key(&snapshot_id) {
+        if !state.is_in_pinned_range(snapshot_id) && !state.pins.contains_key(&snapshot_id) {
             status = PinStatus::Pending;
             state.needs_update = true;
-            self.shared.changed.notify_one();
+            self.client.changed.notify_one();
         }
         let entry = state.pins.entry(snapshot_id).or_insert_with(|| PinEntry {
             use_count: 0,
-            since: self.shared.cluster.context().environment.wall_time(),
+            since: self.client.cluster.context().environment.wall_time(),
             released_at: Duration::ZERO,
             status: watch::Sender::new(status),
         });
@@ -260,20 +261,23 @@ impl Lease {
         (SnapshotPin { lease, snapshot_id }, entry.status.subscribe())
     }
 
-    /// Stops pinning the unused snapshots below `floor`, which must be published.
-    pub fn raise_floor(&self, floor: SnapshotId) {
-        let mut state = self.shared.state.lock();
-        if state.floor.is_some_and(|current| current < floor) {
-            state.floor = Some(floor);
+    /// Stops pinning the unused snapshots below `min_pinned_id`, which must be published.
+    pub fn raise_min_pinned_id(&self, min_pinned_id: SnapshotId) {
+        let mut state = self.client.state.lock();
+        if state
+            .min_pinned_id
+            .is_some_and(|current| current < min_pinned_id)
+        {
+            state.min_pinned_id = Some(min_pinned_id);
             state.needs_update = true;
-            self.shared.changed.notify_one();
+            self.client.changed.notify_one();
         }
     }
 
     /// Ends the lease and frees its pins. If the cluster is unreachable, they go at expiry.
     pub async fn release(&self) {
-        self.shared.end();
-        self.shared.send_release().await;
+        self.client.end();
+        self.client.send_release().await;
     }
 }
 
@@ -282,7 +286,7 @@ fn compute_deadline(sent_at: Duration, duration: Duration) -> Duration {
     sent_at + duration - duration / 500
 }
 
-impl Shared {
+impl LeaseClient {
     fn get_boot_time(&self) -> Duration {
         self.cluster.context().environment.boot_time()
     }
@@ -358,8 +362,9 @@ impl Shared {
     fn take_update(&self) -> (Option<LeasePins>, bool) {
         let now = self.get_boot_time();
         let state = &mut *self.state.lock();
-        let floor = state.floor;
-        let is_listed = |id: &SnapshotId| floor.is_none_or(|floor| *id < floor);
+        let min_pinned_id = state.min_pinned_id;
+        let is_listed =
+            |id: &SnapshotId| min_pinned_id.is_none_or(|min_pinned_id| *id < min_pinned_id);
         state.pins.retain(|id, entry| {
             let is_kept = entry.use_count > 0 || now < entry.released_at + UNPIN_DELAY;
             state.needs_update |= !is_kept && is_listed(id);
@@ -368,7 +373,10 @@ impl Shared {
         let update = std::mem::take(&mut state.needs_update).then(|| {
             let listed = state.pins.iter().filter(|(id, _)| is_listed(id));
             let snapshots = listed.map(|(id, entry)| (*id, entry.since)).collect();
-            LeasePins { floor, snapshots }
+            LeasePins {
+                min_pinned_id,
+                snapshots,
+            }
         });
         (update, state.pins.values().any(|pin| pin.use_count == 0))
     }
@@ -441,14 +449,14 @@ impl SnapshotPin {
 
 impl Drop for SnapshotPin {
     fn drop(&mut self) {
-        let shared = &self.lease.shared;
-        let mut state = shared.state.lock();
-        let is_listed = !state.is_covered_by_floor(self.snapshot_id);
+        let client = &self.lease.client;
+        let mut state = client.state.lock();
+        let is_listed = !state.is_in_pinned_range(self.snapshot_id);
         if let Some(entry) = state.pins.get_mut(&self.snapshot_id) {
             entry.use_count -= 1;
-            entry.released_at = shared.get_boot_time();
+            entry.released_at = client.get_boot_time();
             if entry.use_count == 0 && is_listed {
-                shared.changed.notify_one();
+                client.changed.notify_one();
             }
         }
     }

@@ -23,7 +23,7 @@ pub use layers::{
 };
 pub use lease::{Lease, LeaseCredentials, LeaseOptions, SnapshotPin};
 pub use log::{
-    LogTail, LogWriter, RecoveredLog, SegmentHealth, Verdict, close_log, decide_segment_end,
+    LogTail, LogWriter, RecoveredLog, SegmentEnd, SegmentHealth, close_log, decide_segment_end,
     inspect_log, recover_log, stream_log_records,
 };
 pub use pagelayer_index::IndexEntry;

@@ -2,6 +2,7 @@
 
 use std::ops::{Index, IndexMut};
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 /// One of the files that DuckDB keeps for a database. The discriminants are a stored format.
@@ -79,6 +80,19 @@ pub struct PageSpan {
     pub key: PageKey,
     pub offset_in_page: usize,
     pub length: usize,
+}
+
+impl PageSpan {
+    /// Returns this span of a page's stored bytes, and zeros where it passes their end.
+    pub fn slice_page(self, plain: &Bytes) -> Bytes {
+        let range = self.offset_in_page..self.offset_in_page + self.length;
+        if range.end <= plain.len() {
+            return plain.slice(range);
+        }
+        let mut padded = plain.get(range.start..).unwrap_or_default().to_vec();
+        padded.resize(self.length, 0);
+        padded.into()
+    }
 }
 
 /// Maps file offsets to pages.

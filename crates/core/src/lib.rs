@@ -1,5 +1,6 @@
 //! Identifiers, page geometry, checksums, configuration, clock and disk traits.
 
+pub mod allocator;
 mod checksum;
 pub mod config;
 pub mod disk;
@@ -13,6 +14,7 @@ mod page;
 mod snapshot;
 mod table_pattern;
 mod table_summary;
+pub mod task;
 mod timestamp;
 mod token;
 

@@ -12,9 +12,9 @@ use tokio::task::JoinHandle;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::raft::election::run_election_timer;
-use crate::raft::gate::Gate;
 use crate::raft::log_store::{Identity, LogStore};
 use crate::raft::network;
+use crate::raft::startup_check::StartupCheck;
 use crate::raft::state_machine::StateMachine;
 use crate::service::{self, Service};
 
@@ -32,7 +32,7 @@ pub struct Options {
     /// Start without the peers' confirmation that the data directory is current. This restores a
     /// quorum after another node is lost for good. If the directory was restored, replaced or
     /// damaged, it can lose acknowledged writes.
-    // Off by default because of that risk; see journal/raft-start-up-gate.md.
+    // Off by default because of that risk; see journal/raft-startup-check.md.
     #[arg(long)]
     pub trust_disk: bool,
 }
@@ -55,7 +55,7 @@ pub async fn run(context: ProcessContext, options: Options) -> anyhow::Result<()
 /// A running metadata node. Dropping it stops the node.
 pub struct MetadataServer {
     router: Router,
-    gate: Arc<Gate>,
+    startup_check: Arc<StartupCheck>,
     task: JoinHandle<anyhow::Result<()>>,
     stop_guard: DropGuard,
 }
@@ -67,12 +67,18 @@ impl MetadataServer {
     }
 
     pub fn is_leader(&self) -> bool {
-        self.gate.get_raft().is_ok_and(|raft| raft.is_leader())
+        self.startup_check
+            .get_raft()
+            .is_ok_and(|raft| raft.is_leader())
     }
 
     /// Writes a Raft snapshot and purges the log that it covers, without waiting for the threshold.
     pub async fn compact_log(&self) -> anyhow::Result<()> {
-        let trigger = self.gate.get_raft().map_err(anyhow::Error::msg)?.trigger();
+        let trigger = self
+            .startup_check
+            .get_raft()
+            .map_err(anyhow::Error::msg)?
+            .trigger();
         trigger.snapshot().await?;
         Ok(trigger.purge_log(u64::MAX - 1).await?)
     }
@@ -113,24 +119,26 @@ pub(crate) async fn start_node(
     };
     let ((log_store, log_writer), state_machine) =
         context.environment.run_blocking(open_storage).await?;
-    let gate = Gate::new(node_id, context.clone(), log_store, state_machine.clone());
-    let gate = Arc::new(gate);
-    let (service, read_receiver) = Service::new(context.clone(), gate.clone(), state_machine);
+    let startup_check =
+        StartupCheck::new(node_id, context.clone(), log_store, state_machine.clone());
+    let startup_check = Arc::new(startup_check);
+    let (service, read_receiver) =
+        Service::new(context.clone(), startup_check.clone(), state_machine);
     let service = Arc::new(service);
     let mut router = Router::new(context.authenticator.clone());
-    network::add_routes(&mut router, &gate);
+    network::add_routes(&mut router, &startup_check);
     service::add_routes(&mut router, &service);
 
     let stop: CancellationToken = context.shutdown.child_token();
     let stop_guard = stop.clone().drop_guard();
     let task = tokio::spawn({
-        let gate = gate.clone();
+        let startup_check = startup_check.clone();
         async move {
             let environment = context.environment;
             let serve_requests = async {
-                let raft = gate.start_raft(trusts_disk).await?;
+                let raft = startup_check.start_raft(trusts_disk).await?;
                 let run_elections = async {
-                    gate.wait_until_caught_up().await;
+                    startup_check.wait_until_caught_up().await;
                     run_election_timer(raft, &environment).await;
                 };
                 tokio::select! {
@@ -144,7 +152,7 @@ pub(crate) async fn start_node(
             let run_node = async {
                 let result = stop.run_until_cancelled(serve_requests).await;
                 service.stop();
-                if let Ok(raft) = gate.get_raft() {
+                if let Ok(raft) = startup_check.get_raft() {
                     // With a full disk, Raft waits for the log writer indefinitely.
                     let _ =
                         tokio::time::timeout(crate::raft::ELECTION_TIMEOUT, raft.shutdown()).await;
@@ -154,13 +162,13 @@ pub(crate) async fn start_node(
             tokio::select! {
                 biased;
                 result = run_node => result,
-                () = log_writer.run(environment.clone()) => unreachable!("the gate holds a log store"),
+                () = log_writer.run(environment.clone()) => unreachable!("the startup check holds a log store"),
             }
         }
     });
     Ok(MetadataServer {
         router,
-        gate,
+        startup_check,
         task,
         stop_guard,
     })

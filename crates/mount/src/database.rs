@@ -71,7 +71,7 @@ impl Database {
         let options = LeaseOptions {
             holder: self.services.options.name.clone(),
             peer_address: self.services.pages.peer_address.clone(),
-            with_floor: true,
+            pins_latest: true,
         };
         let lease = Lease::acquire(&self.services.cluster, self.id, options).await?;
         tracing::info!(lease_id = %lease.id(), database = self.name, "lease acquired");
@@ -102,7 +102,7 @@ impl Database {
     /// Returns the published snapshot that `link` names at this instant.
     pub async fn resolve_link(self: &Arc<Self>, link: &SnapshotSelector) -> Result<SnapshotId> {
         if *link == SnapshotSelector::Latest {
-            // The floor must be in place first, or the answer could be deleted before it is opened.
+            // The lease must exist first, or the answer could be deleted before it is opened.
             self.get_pool().await?;
             let latest_id = self.follower.resolve_latest().await?;
             return latest_id.ok_or_else(|| MetadataError::NotFound(link.to_string()).into());

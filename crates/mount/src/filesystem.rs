@@ -7,7 +7,6 @@ use std::ffi::OsStr;
 use std::io::{self, IoSlice};
 use std::os::unix::ffi::OsStrExt;
 use std::sync::{Arc, OnceLock};
-use std::task::{Context, Waker};
 use std::time::{Duration, UNIX_EPOCH};
 
 use fuser::{
@@ -15,6 +14,7 @@ use fuser::{
     KernelConfig, LockOwner, OpenAccMode, OpenFlags, ReplyAttr, ReplyData, ReplyDirectory,
     ReplyEmpty, ReplyEntry, ReplyOpen, ReplyXattr, Request,
 };
+use pagelayer_core::task::poll_or_spawn;
 use pagelayer_core::{SnapshotSelector, Timestamp};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
@@ -42,7 +42,7 @@ const UNKNOWN_INODE_NUMBER: INodeNo = INodeNo(0xffff_ffff);
 
 type Listing = Arc<[(String, FileType)]>;
 
-pub struct Shared {
+pub struct RequestHandler {
     namespace: Arc<Namespace>,
     runtime: tokio::runtime::Handle,
     group_id: Option<u32>,
@@ -55,11 +55,11 @@ pub struct Shared {
 }
 
 #[derive(Clone)]
-pub struct Filesystem(pub Arc<Shared>);
+pub struct Filesystem(pub Arc<RequestHandler>);
 
 impl Filesystem {
     pub fn new(namespace: Arc<Namespace>, group_id: Option<u32>) -> Self {
-        Self(Arc::new(Shared {
+        Self(Arc::new(RequestHandler {
             started_at: namespace.services.environment().wall_time(),
             namespace,
             runtime: tokio::runtime::Handle::current(),
@@ -73,17 +73,9 @@ impl Filesystem {
 
     fn dispatch<F: Future<Output = ()> + Send + 'static>(
         &self,
-        operation: impl FnOnce(Arc<Shared>) -> F,
+        operation: impl FnOnce(Arc<RequestHandler>) -> F,
     ) {
-        let _runtime_guard = self.0.runtime.enter();
-        let mut future = Box::pin(operation(self.0.clone()));
-        if future
-            .as_mut()
-            .poll(&mut Context::from_waker(Waker::noop()))
-            .is_pending()
-        {
-            self.0.runtime.spawn(future);
-        }
+        poll_or_spawn(&self.0.runtime, operation(self.0.clone()));
     }
 }
 
@@ -92,7 +84,7 @@ fn derive_handle(request: &Request) -> u64 {
     request.request_id().0 & !RESENT_REQUEST_FLAG
 }
 
-impl Shared {
+impl RequestHandler {
     fn get_node(&self, number: INodeNo) -> Result<Node, Errno> {
         self.nodes.lock().get_node(number).ok_or(Errno::ESTALE)
     }
@@ -279,7 +271,9 @@ impl fuser::Filesystem for Filesystem {
 
     fn lookup(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
         let (name, thread_id) = (name.to_str().map(str::to_owned), request.pid());
-        self.dispatch(|shared| async move { shared.look_up(parent, name, thread_id, reply).await });
+        self.dispatch(
+            |handler| async move { handler.look_up(parent, name, thread_id, reply).await },
+        );
     }
 
     fn forget(&self, _request: &Request, number: INodeNo, lookup_count: u64) {
@@ -312,12 +306,12 @@ impl fuser::Filesystem for Filesystem {
 
     fn readlink(&self, request: &Request, number: INodeNo, reply: ReplyData) {
         let (thread_id, user_id) = (request.pid(), request.uid());
-        self.dispatch(|shared| async move {
+        self.dispatch(|handler| async move {
             let target = async {
                 let user_id = user_id.ok_or(Errno::EACCES)?;
-                shared
+                handler
                     .namespace
-                    .read_link(&shared.get_node(number)?, thread_id, user_id)
+                    .read_link(&handler.get_node(number)?, thread_id, user_id)
                     .await
             };
             match target.await {
@@ -343,8 +337,8 @@ impl fuser::Filesystem for Filesystem {
             KernelCacheMode::Off => FopenFlags::FOPEN_DIRECT_IO,
             KernelCacheMode::PerSnapshot => FopenFlags::FOPEN_KEEP_CACHE,
         };
-        self.dispatch(|shared| async move {
-            match shared.namespace.open_file(number, handle, thread_id).await {
+        self.dispatch(|handler| async move {
+            match handler.namespace.open_file(number, handle, thread_id).await {
                 Ok(()) => reply.opened(FileHandle(handle), cache_flag | FopenFlags::FOPEN_NOFLUSH),
                 Err(errno) => reply.error(errno),
             }
@@ -365,8 +359,8 @@ impl fuser::Filesystem for Filesystem {
         let Some(file) = self.0.namespace.open_files.read().get(&handle.0).cloned() else {
             return reply.error(Errno::ESTALE);
         };
-        self.dispatch(|shared| async move {
-            match file.read(&shared.namespace.services, offset, length).await {
+        self.dispatch(|handler| async move {
+            match file.read(&handler.namespace.services, offset, length).await {
                 Ok(parts) => {
                     let slices: Vec<_> = parts.iter().map(|part| IoSlice::new(part)).collect();
                     reply.data_vectored(&slices);
@@ -407,8 +401,8 @@ impl fuser::Filesystem for Filesystem {
         offset: u64,
         mut reply: ReplyDirectory,
     ) {
-        self.dispatch(|shared| async move {
-            let listing = match shared.get_listing(number, handle.0, offset).await {
+        self.dispatch(|handler| async move {
+            let listing = match handler.get_listing(number, handle.0, offset).await {
                 Ok(listing) => listing,
                 Err(errno) => return reply.error(errno),
             };

@@ -1,5 +1,5 @@
 //! Follows a database under one lease: prepares each staged snapshot before it is published, moves
-//! the lease's floor, and unloads idle snapshots.
+//! the lease's `min_pinned_id`, and unloads idle snapshots.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -19,7 +19,7 @@ use crate::prefetch::Prefetch;
 const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(250);
 /// A snapshot stays pinned for this long after a newer one is published, so that a reader that has
 /// just resolved `latest` can open it.
-const FLOOR_DELAY: Duration = Duration::from_secs(2);
+const UNPIN_DELAY: Duration = Duration::from_secs(2);
 
 /// Runs until the lease ends.
 pub async fn follow_database(database: Arc<Database>, pool: Arc<InodePool>) {
@@ -51,9 +51,9 @@ async fn maintain_pool(database: &Database, pool: &InodePool) {
         };
         observations.push_back((Instant::now(), latest_id));
         while let Some((_, id)) =
-            observations.pop_front_if(|(time, _)| time.elapsed() >= FLOOR_DELAY)
+            observations.pop_front_if(|(time, _)| time.elapsed() >= UNPIN_DELAY)
         {
-            pool.lease.raise_floor(id);
+            pool.lease.raise_min_pinned_id(id);
         }
         pool.unload_idle_snapshots(latest_id);
     }

@@ -1,7 +1,6 @@
 //! Read-only file system, prefetch and peer distribution.
 
 mod aliases;
-mod allocator;
 mod database;
 mod distribution;
 mod filesystem;
@@ -28,7 +27,6 @@ mod session;
 mod spill;
 mod supervisor;
 
-pub use allocator::{configure_allocator, limit_arena_count, release_free_memory};
 pub use options::Options;
 pub use preload::{PRELOADER_SUBCOMMAND, run_preloader};
 pub use readers::list_readers;

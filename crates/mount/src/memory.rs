@@ -2,8 +2,7 @@
 //! column maps and the connections. See journal/mount-memory.md.
 
 use pagelayer_client::PageCache;
-
-use crate::allocator::release_free_memory;
+use pagelayer_core::allocator::release_free_memory;
 
 /// The index cache takes at most `1 / INDEX_SHARE_DIVISOR` of the budget.
 pub const INDEX_SHARE_DIVISOR: u64 = 4;

@@ -141,11 +141,6 @@ impl OpenFile {
                 (self.database.preloader).record_read(self.pin.snapshot_id(), span.key, page);
             }
         }
-        if plain.len() < end {
-            let mut padded = plain.to_vec();
-            padded.resize(end, 0);
-            plain = padded.into();
-        }
-        Ok(plain.slice(span.offset_in_page..end))
+        Ok(span.slice_page(&plain))
     }
 }

@@ -87,8 +87,8 @@ async fn restore_lease(
     handles: Vec<(HandleRecord, RecordSlot)>,
 ) -> Result<()> {
     let database = find_database(namespace, database_id).await?;
-    // No floor that the earlier process sent is above the latest snapshot.
-    let floor = database
+    // No minimum that the earlier process sent is above the latest snapshot.
+    let min_pinned_id = database
         .follower
         .resolve_latest()
         .await?
@@ -98,7 +98,7 @@ async fn restore_lease(
         .map(|(handle, _)| handle.snapshot_id)
         .collect();
     let cluster = &namespace.services.cluster;
-    let (lease, pins) = Lease::resume(cluster, credentials, floor, &snapshot_ids).await?;
+    let (lease, pins) = Lease::resume(cluster, credentials, min_pinned_id, &snapshot_ids).await?;
     let pool = database.install_lease(lease, lease_slot);
     let readers = join_all(snapshot_ids.iter().map(|id| pool.get_reader(*id))).await;
     for (((handle, slot), pin), reader) in handles.into_iter().zip(pins).zip(readers) {

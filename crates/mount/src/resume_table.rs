@@ -53,7 +53,7 @@ pub enum Record {
 
 pub type StoredRecords = Vec<(Record, RecordSlot)>;
 
-struct Shared {
+struct TableFile {
     file: File,
     slots: Mutex<SlotAllocator>,
 }
@@ -65,7 +65,7 @@ struct SlotAllocator {
 }
 
 #[derive(Clone)]
-pub struct ResumeTable(Arc<Shared>);
+pub struct ResumeTable(Arc<TableFile>);
 
 /// Clears its record when it is dropped.
 pub struct RecordSlot {
@@ -91,7 +91,7 @@ impl ResumeTable {
     pub fn create() -> io::Result<Self> {
         let file = memfd_create("pagelayer-mount", MemfdFlags::CLOEXEC)?.into();
         let slots = Mutex::default();
-        Ok(Self(Arc::new(Shared { file, slots })))
+        Ok(Self(Arc::new(TableFile { file, slots })))
     }
 
     pub fn open(file: File) -> anyhow::Result<(Self, MountHeader, StoredRecords)> {
@@ -109,7 +109,7 @@ impl ResumeTable {
             }
         }
         let slots = Mutex::new(allocator);
-        let table = Self(Arc::new(Shared { file, slots }));
+        let table = Self(Arc::new(TableFile { file, slots }));
         let records = records.into_iter().map(|(record, index)| {
             let table = table.clone();
             (record, RecordSlot { table, index })

@@ -45,14 +45,14 @@ pub async fn run(context: ProcessContext, options: Options) -> anyhow::Result<()
     }
     let mount_point = resolve_mount_point(&options.mount_point).context(description.clone())?;
     let cluster_id = context.config.cluster_id.clone();
-    let inheritance =
+    let resume_state =
         claim_mount_point(&mount_point, &cluster_id, group_id).context(description.clone())?;
     // Must outlive every early return: dropping a record would clear it.
-    let mut inheritance = std::mem::ManuallyDrop::new(inheritance);
+    let mut resume_state = std::mem::ManuallyDrop::new(resume_state);
     let _data_directory_lock = LocalDisk::open_directory(&options.data_dir)?;
 
-    let (table, spill_secret) = match &*inheritance {
-        Some(inheritance) => (inheritance.table.clone(), inheritance.header.spill_secret),
+    let (table, spill_secret) = match &*resume_state {
+        Some(resume_state) => (resume_state.table.clone(), resume_state.header.spill_secret),
         None => (ResumeTable::create()?, context.environment.random_u64()),
     };
     let spill = SpillDirectories::open(
@@ -67,11 +67,11 @@ pub async fn run(context: ProcessContext, options: Options) -> anyhow::Result<()
     let namespace = Arc::new(Namespace::new(services.clone(), spill));
     let filesystem = Filesystem::new(namespace.clone(), group_id);
 
-    let session = match &*inheritance {
-        Some(inheritance) => resume_session(
+    let session = match &*resume_state {
+        Some(resume_state) => resume_session(
             filesystem.clone(),
-            &inheritance.fuse_device,
-            &inheritance.header,
+            &resume_state.fuse_device,
+            &resume_state.header,
         ),
         None => mount_session(filesystem.clone(), &mount_point, group_id),
     };
@@ -98,8 +98,8 @@ pub async fn run(context: ProcessContext, options: Options) -> anyhow::Result<()
         supervisor: None,
     };
     let mut records = Vec::new();
-    if let Some(inheritance) = inheritance.take() {
-        (supervision.supervisor, records) = (Some(inheritance.supervisor), inheritance.records);
+    if let Some(resume_state) = resume_state.take() {
+        (supervision.supervisor, records) = (Some(resume_state.supervisor), resume_state.records);
     }
 
     let serve = async {

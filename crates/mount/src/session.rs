@@ -41,7 +41,7 @@ pub fn resolve_mount_point(path: &Path) -> io::Result<PathBuf> {
 }
 
 /// What a killed process left with its supervisor.
-pub struct Inheritance {
+pub struct ResumeState {
     pub supervisor: Supervisor,
     pub fuse_device: OwnedFd,
     pub table: ResumeTable,
@@ -55,7 +55,7 @@ pub fn claim_mount_point(
     mount_point: &Path,
     cluster_id: &str,
     group_id: Option<u32>,
-) -> anyhow::Result<Option<Inheritance>> {
+) -> anyhow::Result<Option<ResumeState>> {
     let mut attachment = Supervisor::attach(mount_point)?;
     for _ in 0..TAKEOVER_TIMEOUT.div_duration_f64(TAKEOVER_RETRY_DELAY) as u32 {
         if matches!(attachment, Attachment::Busy) {
@@ -78,7 +78,7 @@ pub fn claim_mount_point(
                         && (header.cluster_id.as_str(), header.group_id)
                             == (cluster_id, group_id) =>
                 {
-                    return Ok(Some(Inheritance {
+                    return Ok(Some(ResumeState {
                         supervisor,
                         fuse_device,
                         table,

@@ -218,6 +218,6 @@ async fn connect(
     .write_to(&mut stream)
     .await?;
     stream.flush().await?;
-    let (verdict, _): (Result<(), RpcError>, _) = read_header(&mut stream, 0).await?;
-    Ok(verdict.map(|()| stream))
+    let (handshake_result, _): (Result<(), RpcError>, _) = read_header(&mut stream, 0).await?;
+    Ok(handshake_result.map(|()| stream))
 }

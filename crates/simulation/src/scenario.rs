@@ -1,4 +1,4 @@
-//! One run: the cluster, settings and kinds of faults that a seed draws, and its verdict.
+//! One run: the cluster, settings and kinds of faults that a seed draws, and its result.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

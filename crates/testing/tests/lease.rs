@@ -83,11 +83,11 @@ impl Fixture {
         .await;
     }
 
-    async fn acquire_with_floor(&self) -> Lease {
+    async fn acquire_pins_latest(&self) -> Lease {
         let options = LeaseOptions {
             holder: "reader".to_owned(),
             peer_address: None,
-            with_floor: true,
+            pins_latest: true,
         };
         Lease::acquire(&self.reader, self.database_id, options)
             .await
@@ -106,14 +106,14 @@ impl Fixture {
 #[tokio::test(start_paused = true)]
 async fn pin_outlives_the_floor_and_a_deleted_snapshot_cannot_be_pinned() {
     let mut fixture = Fixture::start().await;
-    let lease = fixture.acquire_with_floor().await;
+    let lease = fixture.acquire_pins_latest().await;
     let pin = lease.pin(SnapshotId(1)).await.unwrap();
     fixture.publish_snapshot().await;
     fixture.publish_snapshot().await;
     sleep(3 * LEASE_DURATION).await;
     assert_eq!(fixture.list_retained().await, [1, 2, 3]);
 
-    lease.raise_floor(SnapshotId(3));
+    lease.raise_min_pinned_id(SnapshotId(3));
     fixture.wait_until_retained(&[1, 3]).await;
     let error = lease.pin(SnapshotId(2)).await.err();
     assert_eq!(error, Some(ClientError::SnapshotGone("2".to_owned())));
@@ -156,7 +156,7 @@ async fn isolated_holder_stops_before_the_cluster_expires_its_lease() {
 #[tokio::test(start_paused = true)]
 async fn short_partition_does_not_end_the_lease_and_revocation_does() {
     let fixture = Fixture::start().await;
-    let lease = fixture.acquire_with_floor().await;
+    let lease = fixture.acquire_pins_latest().await;
     fixture.isolate_reader(true);
     sleep(LEASE_DURATION / 2).await;
     fixture.isolate_reader(false);
@@ -176,7 +176,7 @@ async fn short_partition_does_not_end_the_lease_and_revocation_does() {
 #[tokio::test(start_paused = true)]
 async fn resumed_lease_keeps_its_pins() {
     let mut fixture = Fixture::start().await;
-    let lease = fixture.acquire_with_floor().await;
+    let lease = fixture.acquire_pins_latest().await;
     let _pin = lease.pin(SnapshotId(1)).await.unwrap();
     fixture.publish_snapshot().await;
     fixture.publish_snapshot().await;

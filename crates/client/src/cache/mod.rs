@@ -25,9 +25,9 @@ use policy::{PROBATION_DIVISOR, Tier};
 
 /// Clones share the contents.
 #[derive(Clone)]
-pub struct PageCache(Arc<Shared>);
+pub struct PageCache(Arc<CacheTiers>);
 
-struct Shared {
+struct CacheTiers {
     memory: Mutex<Tier<Bytes>>,
     buffers: Arc<BufferPool>,
     disk: Option<Arc<DiskTier>>,
@@ -42,28 +42,24 @@ struct PendingFetch {
 
 /// One caller's share of a [`PendingFetch`]. The last one to be dropped removes it.
 struct FetchWaiter<'a> {
-    shared: &'a Shared,
+    tiers: &'a CacheTiers,
     key: Checksum,
     result: Arc<OnceCell<Bytes>>,
 }
 
 impl<'a> FetchWaiter<'a> {
-    fn new(shared: &'a Shared, key: Checksum) -> Self {
-        let mut fetches = shared.fetches.lock();
+    fn new(tiers: &'a CacheTiers, key: Checksum) -> Self {
+        let mut fetches = tiers.fetches.lock();
         let fetch = fetches.entry(key).or_default();
         fetch.waiter_count += 1;
         let result = fetch.result.clone();
-        Self {
-            shared,
-            key,
-            result,
-        }
+        Self { tiers, key, result }
     }
 }
 
 impl Drop for FetchWaiter<'_> {
     fn drop(&mut self) {
-        let mut fetches = self.shared.fetches.lock();
+        let mut fetches = self.tiers.fetches.lock();
         if let Some(fetch) = fetches.get_mut(&self.key) {
             fetch.waiter_count -= 1;
             if fetch.waiter_count == 0 {
@@ -93,7 +89,7 @@ impl PageCache {
     }
 
     fn from_tiers(memory_budget_bytes: u64, disk: Option<Arc<DiskTier>>) -> Self {
-        Self(Arc::new(Shared {
+        Self(Arc::new(CacheTiers {
             memory: Mutex::new(Tier::new(memory_budget_bytes)),
             buffers: Arc::default(),
             disk,

@@ -19,10 +19,10 @@ const HALF_LIFE_SECONDS: f64 = 0.5;
 const BASE_LATENCY_SECONDS: f64 = 0.001;
 
 #[derive(Default)]
-pub(crate) struct NodeHealth(Mutex<State>);
+pub(crate) struct NodeHealth(Mutex<LatencyStatistics>);
 
 #[derive(Default)]
-struct State {
+struct LatencyStatistics {
     nodes: BTreeMap<NodeId, NodeLoad>,
     latencies: BTreeMap<ReadPriority, LatencyEstimate>,
 }

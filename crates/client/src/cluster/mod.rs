@@ -29,9 +29,9 @@ const RETRY_DELAY: Duration = Duration::from_millis(200);
 
 /// Clones share all state. The view is watched until the last clone is dropped.
 #[derive(Clone)]
-pub struct Cluster(Arc<Shared>, Option<ChunkSource>);
+pub struct Cluster(Arc<ClusterConnection>, Option<ChunkSource>);
 
-struct Shared {
+struct ClusterConnection {
     source: Arc<ViewSource>,
     health: NodeHealth,
     chunk_cache: ChunkCache,
@@ -98,7 +98,7 @@ impl Cluster {
             metadata: MetadataClient::new(context),
             view: watch::Sender::default(),
         });
-        let shared = Shared {
+        let shared = ClusterConnection {
             _watcher: AbortOnDropHandle::new(tokio::spawn(source.clone().watch_forever())),
             source,
             health: NodeHealth::default(),

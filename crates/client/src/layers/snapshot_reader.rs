@@ -23,9 +23,9 @@ const SLOW_LOOKUP_DELAY: Duration = Duration::from_millis(100);
 
 /// Does not pin the snapshot. Clones share the manifest.
 #[derive(Clone)]
-pub struct SnapshotReader(Arc<Shared>);
+pub struct SnapshotReader(Arc<OpenSnapshot>);
 
-struct Shared {
+struct OpenSnapshot {
     cluster: Cluster,
     database_id: DatabaseId,
     record: SnapshotRecord,
@@ -36,7 +36,7 @@ struct Shared {
 
 impl SnapshotReader {
     pub fn new(cluster: &Cluster, database_id: DatabaseId, view: SnapshotView) -> Self {
-        Self(Arc::new(Shared {
+        Self(Arc::new(OpenSnapshot {
             cluster: cluster.clone(),
             database_id,
             record: view.record,

@@ -11,9 +11,9 @@ use pagelayer_core::{BootId, CommitSequence, NodeId};
 use pagelayer_rpc::protocol::storage::ReplicaState;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Verdict {
+pub enum SegmentEnd {
     /// No record from this position on was acknowledged, or ever will be.
-    EndsAt(CommitSequence),
+    At(CommitSequence),
     /// These replicas have not answered, or have reported damage.
     NeedsNodes(Vec<NodeId>),
 }
@@ -22,7 +22,7 @@ pub enum Verdict {
 pub fn decide_segment_end(
     replicas: &[(NodeId, BootId)],
     replies: &BTreeMap<NodeId, ReplicaState>,
-) -> Verdict {
+) -> SegmentEnd {
     let (mut reply_count, mut intact_count, mut damaged_count) = (0, 0, 0);
     let mut end_position = CommitSequence::default();
     let mut needed_nodes = Vec::new();
@@ -39,8 +39,8 @@ pub fn decide_segment_end(
         }
     }
     if intact_count + 1 >= replicas.len() || (reply_count == replicas.len() && damaged_count <= 1) {
-        Verdict::EndsAt(end_position)
+        SegmentEnd::At(end_position)
     } else {
-        Verdict::NeedsNodes(needed_nodes)
+        SegmentEnd::NeedsNodes(needed_nodes)
     }
 }

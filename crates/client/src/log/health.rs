@@ -8,7 +8,7 @@ use pagelayer_core::{CommitSequence, NodeId};
 use pagelayer_rpc::protocol::metadata::LogSegment;
 use pagelayer_rpc::protocol::storage::{InspectLog, ReplicaState};
 
-use super::{Verdict, decide_segment_end};
+use super::{SegmentEnd, decide_segment_end};
 use crate::Cluster;
 
 #[derive(Clone, Debug)]
@@ -72,7 +72,7 @@ async fn inspect_segment(
         Some(end_position) => readable_end == end_position,
         None => matches!(
             decide_segment_end(&segment.replicas, &replies),
-            Verdict::EndsAt(_)
+            SegmentEnd::At(_)
         ),
     };
     let expected_end = segment.end_position.unwrap_or(readable_end);

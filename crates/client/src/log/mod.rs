@@ -18,7 +18,7 @@ mod writer;
 
 use std::time::Duration;
 
-pub use evidence::{Verdict, decide_segment_end};
+pub use evidence::{SegmentEnd, decide_segment_end};
 pub use health::{SegmentHealth, inspect_log};
 pub use reader::stream_log_records;
 pub use recovery::{RecoveredLog, close_log, recover_log};

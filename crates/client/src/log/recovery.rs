@@ -19,7 +19,7 @@ use tokio::time::{Instant, sleep};
 
 use super::machine::LogMachine;
 use super::reader::SegmentReader;
-use super::{LogTail, LogWriter, Verdict, decide_segment_end, get_transfer_time};
+use super::{LogTail, LogWriter, SegmentEnd, decide_segment_end, get_transfer_time};
 use crate::cluster::race_nodes;
 use crate::{ClientError, Cluster, Result};
 
@@ -175,8 +175,8 @@ async fn fence_segment(
     let mut warn_at = Instant::now() + WARNING_INTERVAL / 5;
     loop {
         let needed_nodes = match decide_segment_end(&segment.replicas, &replies) {
-            Verdict::EndsAt(end_position) => return Ok((end_position, replies)),
-            Verdict::NeedsNodes(needed_nodes) => needed_nodes,
+            SegmentEnd::At(end_position) => return Ok((end_position, replies)),
+            SegmentEnd::NeedsNodes(needed_nodes) => needed_nodes,
         };
         if Instant::now() >= warn_at {
             warn_at = Instant::now() + WARNING_INTERVAL;

@@ -25,11 +25,11 @@ const DISK_FULL_DELAY: Duration = Duration::from_millis(200);
 /// Clones share all state. The writer stops when the last clone is dropped.
 #[derive(Clone)]
 pub struct LogWriter {
-    shared: Arc<Shared>,
+    shared: Arc<LogReplicator>,
     _driver: Arc<AbortOnDropHandle<()>>,
 }
 
-struct Shared {
+struct LogReplicator {
     epoch: Epoch,
     machine: Mutex<LogMachine>,
     has_input: Notify,
@@ -61,7 +61,7 @@ impl LogWriter {
         epoch: Epoch,
         machine: LogMachine,
     ) -> Result<Self> {
-        let shared = Arc::new(Shared {
+        let shared = Arc::new(LogReplicator {
             epoch,
             durable_position: watch::Sender::new(machine.durable_position()),
             machine: Mutex::new(machine),
@@ -105,10 +105,6 @@ impl LogWriter {
     /// Every record below this position is fsynced on two nodes.
     pub fn durable_position(&self) -> CommitSequence {
         self.shared.status.borrow().durable_position
-    }
-
-    pub fn watch_durable(&self) -> watch::Receiver<CommitSequence> {
-        self.shared.durable_position.subscribe()
     }
 
     /// Waits until every record up to and including `position` is durable. Fails only with `Fenced`.
@@ -163,7 +159,7 @@ impl LogWriter {
     }
 }
 
-async fn drive_machine(cluster: Cluster, shared: Arc<Shared>) {
+async fn drive_machine(cluster: Cluster, shared: Arc<LogReplicator>) {
     let mut requests = FuturesUnordered::new();
     let mut ticks = interval(TICK_INTERVAL);
     ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);

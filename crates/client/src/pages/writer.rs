@@ -33,14 +33,14 @@ const RETRY_DELAY: Duration = Duration::from_millis(200);
 /// Clones share all state. Uploads stop when the last clone is dropped.
 #[derive(Clone)]
 pub struct PageWriter {
-    shared: Arc<Shared>,
+    shared: Arc<PageReplicator>,
     _stop_on_drop: Arc<DropGuard>,
 }
 
-struct Shared {
+struct PageReplicator {
     cluster: Cluster,
     epoch: Epoch,
-    state: Mutex<State>,
+    state: Mutex<ReplicationState>,
     progress: watch::Sender<Progress>,
     pending_budget: Arc<Semaphore>,
     third_copy_budget: Semaphore,
@@ -48,7 +48,7 @@ struct Shared {
 }
 
 #[derive(Default)]
-struct State {
+struct ReplicationState {
     next_sequence: u64,
     may_use_reserve: bool,
     /// The plain bytes of the pages that are not durable.
@@ -68,7 +68,7 @@ impl PageWriter {
         let stop = CancellationToken::new();
         Self {
             _stop_on_drop: Arc::new(stop.clone().drop_guard()),
-            shared: Arc::new(Shared {
+            shared: Arc::new(PageReplicator {
                 cluster: cluster.clone(),
                 epoch,
                 state: Mutex::default(),
@@ -219,7 +219,7 @@ impl PageWriter {
     }
 }
 
-impl Shared {
+impl PageReplicator {
     async fn upload_page(&self, page: PageRef, plain: Bytes, permit: Option<OwnedSemaphorePermit>) {
         let encoded = if plain.len() <= MAX_INLINE_ENCODE_BYTES {
             EncodedPage::encode(&{ plain })

@@ -239,17 +239,11 @@ async fn read_span(
     span: PageSpan,
 ) -> Result<Bytes, ClientError> {
     let reader = &snapshot.reader;
-    let mut page = match reader.lookup(span.key).await? {
+    let page = match reader.lookup(span.key).await? {
         Some(page) => {
             (cache.get_or_fetch(&page, reader.fetch_page(page, ReadPriority::Demand))).await?
         }
         None => Bytes::new(),
     };
-    let end = span.offset_in_page + span.length;
-    if page.len() < end {
-        let mut padded = page.to_vec();
-        padded.resize(end, 0);
-        page = padded.into();
-    }
-    Ok(page.slice(span.offset_in_page..end))
+    Ok(span.slice_page(&page))
 }

@@ -6,7 +6,6 @@
 use std::ffi::OsStr;
 use std::io;
 use std::path::Path;
-use std::task::{Context, Waker};
 use std::time::{Duration, UNIX_EPOCH};
 
 use bytes::Bytes;
@@ -129,14 +128,8 @@ impl VolumeFileSystem {
             .ok_or(error)
     }
 
-    /// Runs `operation` on this thread, and hands it to the runtime only if it has to wait.
     fn run_operation(&self, operation: impl Future<Output = ()> + Send + 'static) {
-        let _runtime = self.runtime.enter();
-        let mut operation = Box::pin(operation);
-        let mut context = Context::from_waker(Waker::noop());
-        if operation.as_mut().poll(&mut context).is_pending() {
-            self.runtime.spawn(operation);
-        }
+        pagelayer_core::task::poll_or_spawn(&self.runtime, operation);
     }
 }
 

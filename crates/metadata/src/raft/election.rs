@@ -1,4 +1,4 @@
-//! The election timer. It replaces openraft's, which ignores the start-up gate, draws ambient
+//! The election timer. It replaces openraft's, which ignores the startup check, draws ambient
 //! randomness, and waits for twice the election timeout.
 
 use std::time::Duration;

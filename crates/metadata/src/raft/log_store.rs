@@ -3,7 +3,7 @@
 //! Invariants:
 //! - Changes reach the file in the order in which they were made in memory.
 //! - Every prefix of the file is an earlier state. Loading stops at the first damaged record, which
-//!   makes corruption a rolled-back disk, and the start-up gate handles those (I8).
+//!   makes corruption a rolled-back disk, and the startup check handles those (I8).
 
 use std::collections::BTreeMap;
 use std::io;

@@ -1,10 +1,10 @@
-//! The binding to openraft: storage, transport, elections and the start-up gate.
+//! The binding to openraft: storage, transport, elections and the startup check.
 
 pub mod election;
-pub mod gate;
 pub mod log_store;
 pub mod network;
 mod record_file;
+pub mod startup_check;
 pub mod state_machine;
 #[cfg(test)]
 mod tests;
@@ -75,7 +75,7 @@ pub fn create_config() -> Config {
         enable_pre_vote: Some(true),
         election_timeout_min: election_timeout_ms - 1,
         election_timeout_max: election_timeout_ms,
-        // `gate` makes this safe.
+        // `startup_check` makes this safe.
         allow_log_reversion: Some(true),
         backoff: Some("50ms 100ms ...200ms".to_owned()),
         install_snapshot_timeout: network::SNAPSHOT_TIMEOUT.as_millis() as u64,

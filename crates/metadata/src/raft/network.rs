@@ -16,7 +16,7 @@ use openraft::{RaftNetworkFactory, RaftNetworkV2};
 use pagelayer_rpc::{ProcessContext, Request, Router, RpcClient, RpcError, define_request};
 use serde::{Deserialize, Serialize};
 
-use super::gate::{Gate, GetMemberState};
+use super::startup_check::{GetMemberState, StartupCheck};
 use super::{Member, Types, Vote, resolve_address};
 
 /// A follower answers a heartbeat only after its pending `fsync`, and openraft sends one at a time.
@@ -52,46 +52,56 @@ define_request!(Addressed<PreVote> => Reply<VoteResponse<Types>>, "raft.pre_vote
 define_request!(Addressed<InstallSnapshot> => Reply<SnapshotResponse<Types>>, "raft.install_snapshot", Administrator, Bulk);
 define_request!(Addressed<TransferLeaderRequest<Types>> => Reply<TransferLeaderResponse<Types>>, "raft.transfer_leader", Administrator, Control);
 
-pub fn add_routes(router: &mut Router, gate: &Arc<Gate>) {
+pub fn add_routes(router: &mut Router, startup_check: &Arc<StartupCheck>) {
     router
-        .add_route(gate, async |gate, request: GetMemberState| {
-            gate.answer_query(request).await
-        })
         .add_route(
-            gate,
-            async |gate, request: Addressed<AppendEntriesRequest<Types>>| {
-                let raft = gate.admit_request(request.node_id)?;
+            startup_check,
+            async |startup_check, request: GetMemberState| {
+                startup_check.answer_query(request).await
+            },
+        )
+        .add_route(
+            startup_check,
+            async |startup_check, request: Addressed<AppendEntriesRequest<Types>>| {
+                let raft = startup_check.admit_request(request.node_id)?;
                 let result = raft.append_entries(request.message).await;
                 Ok((result.map_err(|error| error.to_string())?).map_err(Into::into))
             },
         )
         .add_route(
-            gate,
-            async |gate, request: Addressed<VoteRequest<Types>>| {
-                let raft = gate.admit_request(request.node_id)?;
-                gate.check_candidate(&request.message)?;
+            startup_check,
+            async |startup_check, request: Addressed<VoteRequest<Types>>| {
+                let raft = startup_check.admit_request(request.node_id)?;
+                startup_check.check_candidate(&request.message)?;
                 (raft.vote(request.message).await).map_err(|error| error.to_string())
             },
         )
-        .add_route(gate, async |gate, request: Addressed<PreVote>| {
-            let raft = gate.admit_request(request.node_id)?;
-            gate.check_candidate(&request.message.0)?;
-            (raft.pre_vote(request.message.0).await).map_err(|error| error.to_string())
-        })
-        .add_route(gate, async |gate, request: Addressed<InstallSnapshot>| {
-            let InstallSnapshot { vote, meta, bytes } = request.message;
-            let snapshot = SnapshotOf::<Types, Bytes> {
-                meta,
-                snapshot: bytes,
-            };
-            let raft = gate.admit_request(request.node_id)?;
-            (raft.install_full_snapshot(vote, snapshot).await).map_err(|error| error.to_string())
-        })
         .add_route(
-            gate,
-            async |gate, request: Addressed<TransferLeaderRequest<Types>>| {
-                let raft = gate.admit_request(request.node_id)?;
-                if !gate.is_caught_up() {
+            startup_check,
+            async |startup_check, request: Addressed<PreVote>| {
+                let raft = startup_check.admit_request(request.node_id)?;
+                startup_check.check_candidate(&request.message.0)?;
+                (raft.pre_vote(request.message.0).await).map_err(|error| error.to_string())
+            },
+        )
+        .add_route(
+            startup_check,
+            async |startup_check, request: Addressed<InstallSnapshot>| {
+                let InstallSnapshot { vote, meta, bytes } = request.message;
+                let snapshot = SnapshotOf::<Types, Bytes> {
+                    meta,
+                    snapshot: bytes,
+                };
+                let raft = startup_check.admit_request(request.node_id)?;
+                (raft.install_full_snapshot(vote, snapshot).await)
+                    .map_err(|error| error.to_string())
+            },
+        )
+        .add_route(
+            startup_check,
+            async |startup_check, request: Addressed<TransferLeaderRequest<Types>>| {
+                let raft = startup_check.admit_request(request.node_id)?;
+                if !startup_check.is_caught_up() {
                     return Err("the node has not caught up".to_owned());
                 }
                 let result = raft.handle_transfer_leader(request.message).await;

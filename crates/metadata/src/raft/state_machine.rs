@@ -74,9 +74,9 @@ impl AppliedState {
 }
 
 #[derive(Clone)]
-pub struct StateMachine(Arc<Shared>);
+pub struct StateMachine(Arc<StateMachineStore>);
 
-struct Shared {
+struct StateMachineStore {
     applied: RwLock<AppliedState>,
     cluster_version: watch::Sender<u64>,
     /// The sum of the versions of all databases.
@@ -103,7 +103,7 @@ impl StateMachine {
             disk.rename(FILE_NAME, &format!("{FILE_NAME}.damaged"))?;
         }
         let snapshot = (applied.as_ref()).map(|applied| applied.create_snapshot(bytes));
-        let state_machine = Self(Arc::new(Shared {
+        let state_machine = Self(Arc::new(StateMachineStore {
             applied: RwLock::new(applied.unwrap_or_default()),
             cluster_version: watch::Sender::default(),
             database_versions: watch::Sender::default(),

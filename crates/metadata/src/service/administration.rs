@@ -10,7 +10,7 @@ use pagelayer_rpc::protocol::metadata::*;
 use tokio::time::timeout;
 
 use super::{Service, WRITE_TIMEOUT};
-use crate::raft::gate::GetMemberState;
+use crate::raft::startup_check::GetMemberState;
 use crate::raft::{Member, Membership, Raft};
 use crate::state::Command;
 
@@ -61,7 +61,7 @@ impl Service {
                     .collect(),
             });
             let databases = databases.collect();
-            let leader = members.membership.get_node(&self.gate.node_id);
+            let leader = members.membership.get_node(&self.startup_check.node_id);
             Ok(ClusterStatus {
                 leader_name: leader.map(|node| node.name.clone()).unwrap_or_default(),
                 unreachable_metadata_nodes: (members.membership.nodes())
@@ -190,7 +190,7 @@ impl Service {
                 voter_ids.len()
             )));
         }
-        if node_id == self.gate.node_id {
+        if node_id == self.startup_check.node_id {
             let _ = raft.trigger().transfer_leader(*reachable_ids[0]).await;
             return Err(MetadataError::Conflict(
                 "the node is handing over Raft leadership".to_owned(),

@@ -36,7 +36,7 @@ use tokio::time::timeout;
 use self::activity::ReportTable;
 pub use self::routes::add_routes;
 use self::timers::Timers;
-use crate::raft::gate::Gate;
+use crate::raft::startup_check::StartupCheck;
 use crate::raft::state_machine::StateMachine;
 use crate::raft::{ELECTION_TIMEOUT, Raft, resolve_address};
 use crate::state::{Command, Proposal, State};
@@ -51,7 +51,7 @@ type ReadWaiter = oneshot::Sender<MetadataResult<u64>>;
 
 pub struct Service {
     context: ProcessContext,
-    gate: Arc<Gate>,
+    startup_check: Arc<StartupCheck>,
     state_machine: StateMachine,
     timers: Mutex<Timers>,
     reports: Mutex<ReportTable>,
@@ -64,13 +64,13 @@ pub struct Service {
 impl Service {
     pub fn new(
         context: ProcessContext,
-        gate: Arc<Gate>,
+        startup_check: Arc<StartupCheck>,
         state_machine: StateMachine,
     ) -> (Self, mpsc::Receiver<ReadWaiter>) {
         let (read_sender, read_receiver) = mpsc::channel(MAX_PENDING_READ_COUNT);
         let service = Self {
             context,
-            gate,
+            startup_check,
             state_machine,
             timers: Mutex::new(Timers::new(0)),
             reports: Mutex::default(),
@@ -152,7 +152,7 @@ impl Service {
 
     /// The error for a request that this node cannot serve.
     fn create_redirect(&self) -> MetadataError {
-        let raft = match self.gate.get_raft() {
+        let raft = match self.startup_check.get_raft() {
             Ok(raft) => raft,
             Err(reason) => return MetadataError::Unavailable(reason),
         };
@@ -170,7 +170,7 @@ impl Service {
 
     /// Fails at once on a node that knows that it is not the leader.
     fn get_leader_raft(&self) -> MetadataResult<&Raft> {
-        match self.gate.get_raft() {
+        match self.startup_check.get_raft() {
             Ok(raft) if *self.is_leader.borrow() => Ok(raft),
             _ => Err(self.create_redirect()),
         }

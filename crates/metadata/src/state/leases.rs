@@ -50,7 +50,7 @@ impl State {
         let create_grant = |lease_id, lease: &Lease| LeaseGrant {
             lease_id,
             duration: lease.duration,
-            floor: lease.pins.floor,
+            min_pinned_id: lease.pins.min_pinned_id,
         };
         if let Some((lease_id, lease)) = self.leases.iter().find(|(_, lease)| {
             lease.secret == request.secret
@@ -73,7 +73,7 @@ impl State {
             created_at,
             duration,
             pins: LeasePins {
-                floor: (request.with_floor).then_some(latest_id.unwrap_or(SnapshotId(1))),
+                min_pinned_id: (request.pins_latest).then_some(latest_id.unwrap_or(SnapshotId(1))),
                 ..LeasePins::default()
             },
             is_revoked: false,
@@ -96,7 +96,8 @@ impl State {
         }
         let database = self.get_database(lease.database_id)?;
         let mut pins = request.pins;
-        pins.floor = (pins.floor).map(|floor| floor.max(lease.pins.floor.unwrap_or_default()));
+        pins.min_pinned_id = (pins.min_pinned_id)
+            .map(|min_pinned_id| min_pinned_id.max(lease.pins.min_pinned_id.unwrap_or_default()));
         let unpinned_ids = (pins.snapshots)
             .extract_if(.., |id, _| database.get_published(*id).is_err())
             .map(|(id, _)| id)
@@ -136,15 +137,16 @@ impl State {
         let Ok(database) = self.get_database(database_id) else {
             return snapshot_ids.clear();
         };
-        let mut floor = database.latest_id.unwrap_or_default();
+        let mut min_pinned_id = database.latest_id.unwrap_or_default();
         let mut kept_ids: BTreeSet<_> = database.tags.values().collect();
         for lease in self.leases.values() {
             if lease.database_id == database_id {
-                floor = floor.min(lease.pins.floor.unwrap_or(floor));
+                min_pinned_id =
+                    min_pinned_id.min(lease.pins.min_pinned_id.unwrap_or(min_pinned_id));
                 kept_ids.extend(lease.pins.snapshots.keys());
             }
         }
-        snapshot_ids.retain(|id| *id < floor && !kept_ids.contains(id));
+        snapshot_ids.retain(|id| *id < min_pinned_id && !kept_ids.contains(id));
     }
 
     pub(super) fn delete_snapshots(

@@ -38,7 +38,7 @@ async fn dropped_database_keeps_its_snapshots_until_its_leases_expire() {
         database_id,
         holder: "mount".to_owned(),
         peer_address: None,
-        with_floor: true,
+        pins_latest: true,
         secret: SECRET,
     };
     let lease_id = cluster.call(lease.clone()).await.unwrap().lease_id;

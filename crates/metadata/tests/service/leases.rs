@@ -24,15 +24,15 @@ async fn create_lease(cluster: &TestCluster) -> LeaseId {
         database_id: DATABASE_ID,
         holder: "mount".to_owned(),
         peer_address: None,
-        with_floor: true,
+        pins_latest: true,
         secret: SECRET,
     };
     cluster.call(request).await.unwrap().lease_id
 }
 
-fn create_update(lease_id: LeaseId, version: u64, floor: u64, ids: &[u64]) -> UpdateLease {
+fn create_update(lease_id: LeaseId, version: u64, min_pinned_id: u64, ids: &[u64]) -> UpdateLease {
     let pins = LeasePins {
-        floor: Some(SnapshotId(floor)),
+        min_pinned_id: Some(SnapshotId(min_pinned_id)),
         snapshots: ids
             .iter()
             .map(|id| (SnapshotId(*id), Timestamp(0)))
@@ -143,7 +143,7 @@ async fn peers_are_listed_only_when_they_have_changed() {
             database_id: DATABASE_ID,
             holder: name.to_owned(),
             peer_address: Some(name.to_owned()),
-            with_floor: true,
+            pins_latest: true,
             secret: SECRET,
         };
         cluster.call(request).await.unwrap().lease_id

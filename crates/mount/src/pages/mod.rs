@@ -19,6 +19,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::FutureExt;
 use pagelayer_client::{Cluster, PageCache, Result, encode_delta};
+use pagelayer_core::allocator::advise_heap_growth;
 use pagelayer_core::{Checksum, DatabaseId, EncodedPage, PageRef};
 use pagelayer_rpc::Router;
 use pagelayer_rpc::protocol::storage::{PageDelta, PageSlice, ReadPriority};
@@ -28,7 +29,6 @@ use tokio::time::sleep;
 
 use self::deltas::RecentDeltas;
 pub use self::deltas::{DeltaBases, ReceivedPage};
-use crate::allocator::advise_heap_growth;
 use crate::distribution::{Distribution, GetCachedPage, GetPeerDelta, GetPeerPage, Ping};
 use crate::peers::Stripe;
 

@@ -61,7 +61,7 @@ async fn read_snapshots(client: &Client, cluster: &Cluster) -> anyhow::Result<()
         let options = LeaseOptions {
             holder: "reader".to_owned(),
             peer_address: None,
-            with_floor: true,
+            pins_latest: true,
         };
         match Lease::acquire(cluster, DATABASE_ID, options).await {
             Ok(lease) => read_under_lease(client, cluster, lease).await?,
@@ -90,7 +90,7 @@ async fn read_under_lease(client: &Client, cluster: &Cluster, lease: Lease) -> a
         } else {
             None
         };
-        lease.raise_floor(latest_id);
+        lease.raise_min_pinned_id(latest_id);
 
         let max_pause_ms = random.choose(&[1, MAX_PAUSE_MS]);
         match read_snapshot(client, DATABASE_ID, snapshot_id, max_pause_ms).await? {

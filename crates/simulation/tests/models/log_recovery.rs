@@ -4,7 +4,7 @@
 //! segment. Every request and reply may be delayed without bound, every replica may restart, and
 //! one may restart with an older disk.
 
-use pagelayer_client::{Verdict, decide_segment_end};
+use pagelayer_client::{SegmentEnd, decide_segment_end};
 use pagelayer_core::{BootId, CommitSequence, NodeId};
 use pagelayer_rpc::protocol::storage::ReplicaState;
 use stateright::{Model, Property};
@@ -103,8 +103,8 @@ impl LogRecovery {
             Some((NodeId(id), state))
         });
         match decide_segment_end(&replicas, &replies.collect()) {
-            Verdict::EndsAt(position) => Some(position.0 as u8),
-            Verdict::NeedsNodes(_) => None,
+            SegmentEnd::At(position) => Some(position.0 as u8),
+            SegmentEnd::NeedsNodes(_) => None,
         }
     }
 

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use pagelayer_client::{Cluster, Verdict, decide_segment_end};
+use pagelayer_client::{Cluster, SegmentEnd, decide_segment_end};
 use pagelayer_core::CommitSequence;
 use pagelayer_rpc::protocol::metadata::{LiveRoots, LogSegment};
 use pagelayer_rpc::protocol::storage::{InspectLog, ReadLog, RepairLog};
@@ -130,10 +130,10 @@ async fn find_open_end(
     });
     let replies: BTreeMap<_, _> = join_all(calls).await.into_iter().flatten().collect();
     let end_position = replies.values().map(|state| state.end_position).max();
-    let verdict = decide_segment_end(&segment.replicas, &replies);
+    let segment_end = decide_segment_end(&segment.replicas, &replies);
     (
         end_position.unwrap_or_default(),
-        matches!(verdict, Verdict::EndsAt(_)),
+        matches!(segment_end, SegmentEnd::At(_)),
     )
 }
 

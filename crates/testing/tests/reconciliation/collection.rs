@@ -24,12 +24,12 @@ impl Fixture {
             database_id: snapshot.database_id,
             holder: "test".to_owned(),
             peer_address: None,
-            with_floor: false,
+            pins_latest: false,
             secret: snapshot.id.0,
         };
         let lease_id = self.client.call(request).await.unwrap().lease_id;
         let pins = LeasePins {
-            floor: None,
+            min_pinned_id: None,
             snapshots: [(snapshot.id, Timestamp(0))].into(),
         };
         let unpinned_ids = self

@@ -11,7 +11,7 @@ use super::define_metadata_request;
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LeasePins {
     /// Pins every retained snapshot from this id on, future ones included.
-    pub floor: Option<SnapshotId>,
+    pub min_pinned_id: Option<SnapshotId>,
     /// Single snapshots, each with the time since which it has been open.
     pub snapshots: BTreeMap<SnapshotId, Timestamp>,
 }
@@ -21,7 +21,7 @@ pub struct LeaseGrant {
     pub lease_id: LeaseId,
     /// The lease lasts at least this long after the caller sent the request.
     pub duration: Duration,
-    pub floor: Option<SnapshotId>,
+    pub min_pinned_id: Option<SnapshotId>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -31,8 +31,8 @@ pub struct CreateLease {
     pub holder: String,
     /// Where the holder serves cached pages to other mounts.
     pub peer_address: Option<String>,
-    /// Whether to start with a floor at the latest snapshot (at 1 if there is none).
-    pub with_floor: bool,
+    /// Whether `min_pinned_id` starts at the latest snapshot (at 1 if there is none).
+    pub pins_latest: bool,
     /// Random; it makes a retry recognizable, and authorizes later requests on the lease.
     pub secret: u64,
 }
@@ -46,7 +46,7 @@ pub struct RenewLease {
 }
 define_metadata_request!(RenewLease => Duration, "renew_lease", Reader);
 
-/// Replaces the pins. Fails with `Conflict` if a higher `version` was applied; the floor never
+/// Replaces the pins. Fails with `Conflict` if a higher `version` was applied; the minimum never
 /// decreases. Returns the listed snapshots that are gone or unpublished, and so not pinned (I9).
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct UpdateLease {

@@ -1,4 +1,4 @@
-//! The start-up gate (I8). A member cannot tell whether its disk is old or empty, so after every
+//! The startup check (I8). A member cannot tell whether its disk is old or empty, so after every
 //! start it learns from its peers what it may have forgotten.
 //!
 //! Invariants:
@@ -49,7 +49,7 @@ pub struct MemberState {
 }
 
 /// What one round of queries found.
-struct Survey {
+struct PeerStates {
     highest_vote: Option<Vote>,
     best_log_id: Option<LogId>,
     missing_members: Vec<Member>,
@@ -70,20 +70,20 @@ fn find_highest_vote(votes: impl IntoIterator<Item = Option<Vote>>) -> Option<Vo
         .max_by_key(|vote| *vote.leader_id())
 }
 
-pub struct Gate {
+pub struct StartupCheck {
     pub node_id: u64,
     context: ProcessContext,
     log_store: LogStore,
     state_machine: StateMachine,
     raft: OnceLock<Raft>,
-    /// Held while the gate changes the stored vote, which belongs to Raft once it has started.
+    /// Held while the check changes the stored vote, which belongs to Raft once it has started.
     vote_lock: tokio::sync::Mutex<()>,
-    /// The best log that the last sufficient survey found.
+    /// The best log that the last sufficient query found.
     min_log_id: Mutex<Option<LogId>>,
     missing_members: Mutex<Vec<Member>>,
 }
 
-impl Gate {
+impl StartupCheck {
     pub fn new(
         node_id: u64,
         context: ProcessContext,
@@ -106,19 +106,19 @@ impl Gate {
     pub async fn start_raft(&self, trusts_disk: bool) -> anyhow::Result<&Raft> {
         let started_at = Instant::now();
         let (mut min_term, mut next_warning_at) = (0, started_at + Duration::from_secs(2));
-        let survey = loop {
+        let peer_states = loop {
             let have_votes_timed_out = started_at.elapsed() >= VOTE_TIMEOUT;
-            let survey = self.query_peers(min_term).await;
-            if survey.missing_members.is_empty() || trusts_disk {
-                break survey;
+            let peer_states = self.query_peers(min_term).await;
+            if peer_states.missing_members.is_empty() || trusts_disk {
+                break peer_states;
             }
-            if survey.covers_quorums && have_votes_timed_out {
-                min_term = min_term.max(survey.required_term);
-                if survey.lowest_term >= min_term {
-                    break survey;
+            if peer_states.covers_quorums && have_votes_timed_out {
+                min_term = min_term.max(peer_states.required_term);
+                if peer_states.lowest_term >= min_term {
+                    break peer_states;
                 }
             }
-            *self.missing_members.lock() = survey.missing_members;
+            *self.missing_members.lock() = peer_states.missing_members;
             if Instant::now() >= next_warning_at {
                 next_warning_at += Duration::from_secs(10);
                 tracing::warn!("{}", self.describe_wait());
@@ -128,16 +128,16 @@ impl Gate {
         let _vote_lock = self.vote_lock.lock().await;
         let mut log_store = self.log_store.clone();
         let first_entry = self.create_first_entry();
-        if self.get_last_log_id().is_none() && survey.best_log_id <= Some(first_entry.log_id) {
+        if self.get_last_log_id().is_none() && peer_states.best_log_id <= Some(first_entry.log_id) {
             log_store.append_durably(first_entry).await?;
         }
-        let votes = [survey.highest_vote, log_store.get_vote()];
+        let votes = [peer_states.highest_vote, log_store.get_vote()];
         if let Some(vote) = find_highest_vote(votes) {
             // Without the committed flag, a former leader cannot resume its term with an old log.
             let leader_id = vote.leader_id();
             (log_store.save_vote(&Vote::new(leader_id.term, leader_id.node_id))).await?;
         }
-        *self.min_log_id.lock() = survey.best_log_id;
+        *self.min_log_id.lock() = peer_states.best_log_id;
         let raft = Raft::new(
             self.node_id,
             super::create_config().validate()?.into(),
@@ -149,15 +149,15 @@ impl Gate {
         Ok(self.raft.get_or_init(|| raft))
     }
 
-    /// Repeats the survey until the log has caught up. The best log may have had a tail that its
-    /// holder has lost since; then only a later survey lets this node vote again.
+    /// Repeats the query until the log has caught up. The best log may have had a tail that its
+    /// holder has lost since; then only a later query lets this node vote again.
     pub async fn wait_until_caught_up(&self) {
         while !self.is_caught_up() {
             sleep(CATCH_UP_QUERY_INTERVAL).await;
-            let survey = self.query_peers(0).await;
-            if survey.covers_quorums {
+            let peer_states = self.query_peers(0).await;
+            if peer_states.covers_quorums {
                 let mut min_log_id = self.min_log_id.lock();
-                *min_log_id = survey.best_log_id.min(*min_log_id);
+                *min_log_id = peer_states.best_log_id.min(*min_log_id);
             }
         }
         // From here on, Raft's own comparison of logs is sufficient.
@@ -168,7 +168,7 @@ impl Gate {
         self.get_last_log_id() >= *self.min_log_id.lock()
     }
 
-    /// Returns Raft once the gate has opened, or else what it waits for.
+    /// Returns Raft once the check has passed, or else what it waits for.
     pub fn get_raft(&self) -> Result<&Raft, String> {
         self.raft.get().ok_or_else(|| self.describe_wait())
     }
@@ -250,7 +250,7 @@ impl Gate {
     }
 
     /// Queries the members of the newest membership that any answer holds.
-    async fn query_peers(&self, min_term: u64) -> Survey {
+    async fn query_peers(&self, min_term: u64) -> PeerStates {
         let mut best_state = self.get_local_state();
         let mut votes = BTreeMap::from([(self.node_id, best_state.vote)]);
         let mut queried_ids = vec![self.node_id];
@@ -282,7 +282,7 @@ impl Gate {
                 Some(Err(_)) => {}
                 None => {
                     let is_missing = |id: &u64| !votes.contains_key(id);
-                    return Survey {
+                    return PeerStates {
                         highest_vote: find_highest_vote(votes.values().copied()),
                         lowest_term: (votes.iter().filter(|(id, _)| **id != self.node_id))
                             .map(|(_, vote)| get_term(*vote))
