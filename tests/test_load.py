@@ -37,7 +37,7 @@ def test_text_without_a_header_is_refused_or_reported(shared_cluster, table_name
     assert "warning" not in load_text("line1,id\nMain St,1\n").stdout
 
 
-@pytest.mark.parametrize("delimiter", ",;")
+@pytest.mark.parametrize("delimiter", ",;", ids=["comma", "semicolon"])
 def test_stray_quotes_do_not_merge_rows(shared_cluster, table_name, delimiter):
     stray = 'id,note\n1,"tall\n2,plain\n3,pipe 5"\n'.replace(",", delimiter)
     error = shared_cluster.run_cli("load", table_name, "-", standard_input=stray, check=False)
