@@ -223,7 +223,7 @@ fn read_contents(
             };
             let table = request.table.as_ref();
             let source = match is_json {
-                true => text_sources::describe_json(&instance.connect()?, &path, table)?,
+                true => text_sources::describe_json(instance, &path, table)?,
                 false => text_sources::describe_csv(&path, table, &request.options)?,
             };
             text::read_text(instance, source, table, &request.options)

@@ -11,8 +11,7 @@ use super::csv_layout::{SAMPLE_BYTES, count_line_breaks, find_column, find_layou
 use super::line_breaks::normalize_line_breaks;
 use super::precision::{Category, replace_leaf_types};
 use super::{convert_io_error, read_prefix};
-use pagelayer_duckdb::Connection;
-use pagelayer_duckdb::convert_path;
+use pagelayer_duckdb::{Connection, Instance, convert_path};
 
 const MAX_ROW_BYTES: usize = 16 << 20;
 const MAX_COLUMN_COUNT: usize = 10_000;
@@ -118,7 +117,7 @@ pub fn describe_csv(
 }
 
 pub fn describe_json(
-    connection: &Connection,
+    instance: &Instance,
     path: &Path,
     table: Option<&TableDefinition>,
 ) -> EngineResult<TextSource> {
@@ -137,15 +136,19 @@ pub fn describe_json(
         "{}, format = '{format}', compression = 'uncompressed', hive_partitioning = false, maximum_object_size = {MAX_ROW_BYTES}",
         quote_string(convert_path(path)?)
     );
-    let keys = find_json_keys(connection, &arguments)?;
-    if keys.is_empty() {
-        return Err(EngineError::invalid(
-            "the file has no JSON object with a key",
-        ));
-    }
+    let find_keys = || find_json_keys(&instance.connect()?, &arguments);
     let (columns, query) = match table {
-        Some(table) => select_json_text(&arguments, keys, table),
-        None => select_inferred_json(connection, &arguments)?,
+        Some(table) => select_json_text(&arguments, find_keys()?, table),
+        // DuckDB infers types on one thread, so the other threads check the keys meanwhile.
+        None => std::thread::scope(|scope| {
+            let connection = instance.connect()?;
+            let inference = connection.get_interrupt_handle();
+            let keys = scope.spawn(move || find_keys().inspect_err(|_| inference.interrupt()));
+            let selection = select_inferred_json(&connection, &arguments);
+            keys.join()
+                .expect("the key check does not panic")
+                .and(selection)
+        })?,
     };
     Ok(TextSource {
         query,
@@ -172,6 +175,11 @@ fn find_json_keys(connection: &Connection, arguments: &str) -> EngineResult<Vec<
             .flatten()
             .flatten(),
     );
+    if keys.is_empty() {
+        return Err(EngineError::invalid(
+            "the file has no JSON object with a key",
+        ));
+    }
     check_column_count(keys.len())?;
     keys.sort_by_cached_key(|key| (key.to_ascii_lowercase(), key.clone()));
     if keys.first().is_some_and(String::is_empty) {
