@@ -163,6 +163,12 @@ def measure_dbt(cluster: Cluster, arguments: argparse.Namespace) -> Iterator[Cas
     yield {
         "build_seconds": [round(end - start, 1) for start, end in periods],
         "has_load_outlasted_builds": result.period.end_time > periods[-1][1],
+        "slowest_refreshes": [
+            [one.category, one.snapshot_id, round(one.finished_at - one.scheduled_at, 2)]
+            for one in sorted(
+                result.select(Refresh), key=lambda one: one.scheduled_at - one.finished_at
+            )[:3]
+        ],
         "violations": find_violations(result)[:10],
         "during_builds": during,
         "between_builds": between,

@@ -19,10 +19,11 @@ from pagelayer.dbapi.errors import create_unsupported_error
 from pagelayer.dbapi.local import PURE_TABLE_FUNCTIONS, LocalInstance
 from pagelayer.dbapi.request import Request, create_replacement, get_token_range
 from pagelayer.dbapi.results import SUCCESS_TABLE, GatewayResult, Result, create_count_table
-from pagelayer.dbapi.session import Phase, Session, Upload
+from pagelayer.dbapi.session import IngestMode, Phase, Session, Upload
 from pagelayer.dbapi.syntax import WRITE_WORDS, Reference, Syntax
 from pagelayer.dbapi.tokens import quote_identifier, quote_literal
 from pagelayer.dbapi.values import (
+    PLAIN_TYPES,
     convert_parameter_rows,
     format_casts,
     get_transfer_type,
@@ -132,11 +133,15 @@ class Router:
             or syntax.verb in ("set", "use", "reset")
             or (syntax.verb == "create" and syntax.target[0].lower() == "temp")
         )
+        has_returning = syntax.tokens.find_word(0, "returning") < len(syntax.tokens)
+        if batch is not None and syntax.verb in WRITE_WORDS and not (has_returning or uploads):
+            row_count = self.session.run_update(sql, batch)
+            return self.create_result(create_count_table(row_count), row_count)
         table, row_count = self.session.run_statement(sql, batch, uploads, creates_state)
         if table.num_columns:
             return self.create_result(table)
         if syntax.verb in WRITE_WORDS or (syntax.object_type == "table" and syntax.source):
-            if syntax.tokens.find_word(0, "returning") < len(syntax.tokens):
+            if has_returning:
                 raise duckdb.ConnectionException(
                     "Connection Error: the statement has taken effect, "
                     "but a failover lost the rows of its RETURNING clause"
@@ -247,12 +252,15 @@ class Router:
         if (source := self._get_source(request)) and self.is_local_statement(source):
             relation = self.evaluate(source)
             syntax = self.instance.analyze(request.sql)
-            column_names = self._find_append_columns(syntax, relation)
+            mode = self._find_create_mode(syntax, relation)
+            column_names = relation.columns if mode else self._find_append_columns(syntax, relation)
             request = self._replace_source(request, uploads.add(relation, column_names))
             if column_names:
                 # A refused ingest has no effect, and the statement then gives DuckDB's own error.
                 with contextlib.suppress(*REFUSAL_ERRORS):
-                    row_count = self.session.append_rows(syntax.target, uploads.items[0])
+                    row_count = self.session.ingest_rows(
+                        syntax.target, uploads.items[0], mode or "append"
+                    )
                     return self.create_result(create_count_table(row_count), row_count)
         syntax = self.instance.analyze(request.sql)
         if names := syntax.names & self.instance.function_names:
@@ -273,6 +281,34 @@ class Router:
         sql = syntax.tokens.replace_spans(replacements)
         return self.run_on_gateway(request.replace_sql(sql), uploads.items)
 
+    def _can_ingest(self, syntax: Syntax) -> bool:
+        assert syntax.source is not None
+        return (
+            syntax.source[1] == len(syntax.tokens)
+            and self.session.phase is Phase.AUTOCOMMIT
+            and not self.session.has_state
+            and len(syntax.target) <= 3
+        )
+
+    def _find_create_mode(
+        self, syntax: Syntax, relation: duckdb.DuckDBPyRelation
+    ) -> IngestMode | None:
+        """The mode of a bulk ingest that equals the statement, if that is a CREATE TABLE AS."""
+        assert syntax.source is not None
+        words = [syntax.tokens.get_word(index) for index in range(4)]
+        plain_types = PLAIN_TYPES.values()
+        if (
+            not self._can_ingest(syntax)
+            or syntax.source[0] != syntax.target_end + 1
+            or syntax.target[0].lower() == "temp"
+            or len({name.lower() for name in relation.columns}) < len(relation.columns)
+            or any(item.id != "decimal" and str(item) not in plain_types for item in relation.types)
+        ):
+            return None
+        if words == ["create", "or", "replace", "table"]:
+            return "replace"
+        return "create" if words[:2] == ["create", "table"] and words[2] != "if" else None
+
     def _find_append_columns(
         self, syntax: Syntax, relation: duckdb.DuckDBPyRelation
     ) -> list[str] | None:
@@ -280,10 +316,8 @@ class Router:
         tokens = syntax.tokens
         assert syntax.source is not None
         if (
-            (syntax.verb, tokens.get_word(1), syntax.source[1]) != ("insert", "into", len(tokens))
-            or self.session.phase is not Phase.AUTOCOMMIT
-            or self.session.has_state
-            or len(syntax.target) > 3
+            (syntax.verb, tokens.get_word(1)) != ("insert", "into")
+            or not self._can_ingest(syntax)
             or any(get_transfer_type(item) != str(item) for item in relation.types)
         ):
             return None

@@ -11,7 +11,7 @@ import enum
 import uuid
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
-from typing import TypeVar
+from typing import Literal, TypeVar
 
 import adbc_driver_flightsql.dbapi as flight_sql
 import duckdb
@@ -45,6 +45,7 @@ REUSED_KEY_MESSAGE = "was used for a different request"
 MAXIMUM_REPLACEMENT_COUNT = 8
 
 Value = TypeVar("Value")
+IngestMode = Literal["append", "create", "replace"]
 
 
 class Phase(enum.Enum):
@@ -97,7 +98,11 @@ class Session(Writer):
         self._remove_uploads()
         return result
 
-    def append_rows(self, target: Sequence[str], upload: Upload) -> int:
+    def run_update(self, sql: str, parameters: pa.RecordBatch) -> int:
+        """Runs a write without result rows in one round trip. Returns the changed row count."""
+        return self._call(lambda cursor: execute_update(cursor, sql, parameters))
+
+    def ingest_rows(self, target: Sequence[str], upload: Upload, mode: IngestMode) -> int:
         catalog, schema, table = [None, None, *target][-3:]
         assert table is not None
 
@@ -105,7 +110,7 @@ class Session(Writer):
             self._set_ingest_timeout(cursor, upload.size_bytes)
             stream = upload.open_stream()
             return cursor.adbc_ingest(
-                table, stream, "append", catalog_name=catalog, db_schema_name=schema
+                table, stream, mode, catalog_name=catalog, db_schema_name=schema
             )
 
         return self._call(send_rows, is_cursor_shared=False)
@@ -322,6 +327,15 @@ def execute_query(
     stream, row_count = _blocking_call(statement.execute_query, (), {}, statement.cancel)
     with AdbcRecordBatchReader._import_from_c(stream.address) as reader:
         return reader.read_all(), row_count
+
+
+def execute_update(cursor: flight_sql.Cursor, sql: str, parameters: pa.RecordBatch) -> int:
+    try:
+        cursor.executemany(sql, parameters)
+    except flight_sql.Error:
+        cursor._last_query = None
+        raise
+    return cursor.rowcount
 
 
 def set_unprepared_sql(cursor: flight_sql.Cursor, sql: str) -> AdbcStatement:
