@@ -141,3 +141,8 @@ The likely cause is that the VM returns free huge pages to its host. And the rea
 Skipping the spool is the largest gain left. The prototype could not retry a load, which reads its rows again, and did not know the row
 count that an idempotency key records. It also let a slow or corrupt file hold a transaction open. Streaming only into a staging table
 would avoid that last problem. Letting the engine read the upload itself would give up the isolation above.
+
+## JSON into a new table
+
+Checking the keys while DuckDB infers the types took 5.33 to 5.67 s against 5.65 to 6.21 s for 2,000,000 rows, in three alternated runs. DuckDB alone takes 2.0 s.
+The inference, the profile and the conversion each still read the file.

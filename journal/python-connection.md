@@ -59,3 +59,10 @@ Preparing a statement with parameters on each call cost 5 to 8 ms more, so the p
 A load of 5 million Parquet rows takes three times DuckDB's time: 1.3 to 2.1 s to read and spool it, and then the upload and the insert. Overlapping the spool with the
 upload would give about 2x. It is not built, because the ingest's timeout needs the size in advance, and a read error must never end the stream cleanly.
 The reader's peak memory was 0.7 to 1.0 GB for 5 million rows and 0.6 to 0.9 GB for 15 million, under varied read-ahead and memory settings; 0.2 GB of it is the imports.
+
+An insert with a parameter took 4.6 ms more than through ADBC, at a load average of 7 to 42. As one `DoPut`, instead of a bind and a query, it takes -0.1 to 0.5 ms more at a load
+average of 4; the old code was not measured at that load. `CREATE TABLE AS` as an ingest, instead of a temporary table, took 2.03 to 2.28 s against 2.25 to 2.60 s on an idle machine.
+The spool takes only 0.3 to 0.5 s, whatever the streaming buffer, so the guess above was wrong: overlapping it would leave about 2.7x. The limit is the gateway's ingest (file-loading.md).
+
+Beside the freight load on a shared machine, refresh p99 during dbt builds was 7.8 s against 0.22 s, from one stall. On an idle machine it was 114 against 112 ms, and the slowest
+of 3,000 refreshes took 145 ms. That one run does not prove that other processes caused the stall.
