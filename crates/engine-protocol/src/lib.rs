@@ -4,4 +4,5 @@ pub mod columns;
 pub mod files;
 pub mod frame;
 pub mod messages;
+pub mod reader;
 pub mod types;

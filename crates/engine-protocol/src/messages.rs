@@ -7,6 +7,7 @@ use std::path::PathBuf;
 use serde::{Deserialize, Serialize};
 
 use crate::files::{FileFormat, TextOptions, UploadedFile};
+use crate::reader::{ReaderReply, ReaderRequest};
 use crate::types::*;
 
 /// The gateway passes this as the engine's only argument.
@@ -30,6 +31,8 @@ pub struct InstanceSettings {
     pub spill_directory: PathBuf,
     pub memory_limit_bytes: u64,
     pub thread_count: Option<usize>,
+    /// Further DuckDB settings, as names and values.
+    pub options: Vec<(String, String)>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -77,6 +80,7 @@ pub enum Request {
     Staging(StagingCommand),
     /// Only for a process without a database. `FetchBatch` then returns the rows in groups.
     ReadFile(Box<ReadFile>),
+    Reader(ReaderRequest),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -110,4 +114,5 @@ pub enum Reply {
     FileOpened {
         header_line: Option<u64>,
     },
+    Reader(ReaderReply),
 }

@@ -155,7 +155,9 @@ fn open_file(
     instance.enable_result_conversion()?;
     // BEGIN takes the snapshot, at a moment that the gateway chooses (I15).
     (instance.connect()?).run("SET GLOBAL immediate_transaction_mode = true")?;
-    lock_instance(&instance, &SESSION_SETTINGS)?;
+    // A query service divides its memory among its engines.
+    let service_settings = if is_read_only { &["memory_limit"][..] } else { &[] };
+    lock_instance(&instance, &[&SESSION_SETTINGS, service_settings].concat())?;
     Ok(instance)
 }
 
@@ -195,6 +197,7 @@ fn create_instance(
             .thread_count
             .map(|count| ("threads", count.to_string())),
     );
+    options.extend((settings.options.iter()).map(|(name, value)| (&**name, value.clone())));
     options.extend((extra_options.iter()).map(|(name, value)| (*name, (*value).to_owned())));
     let instance = Instance::create(&options)?;
     // Casts must not depend on the host that runs the gateway.

@@ -12,6 +12,7 @@ mod guard;
 mod interrupt;
 mod output;
 mod partition;
+mod reader;
 mod reopen;
 mod replay;
 mod segments;

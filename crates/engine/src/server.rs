@@ -17,6 +17,7 @@ use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, recvmsg}
 use crate::database::Database;
 use crate::files::{FileReader, open_file};
 use crate::interrupt::CallState;
+use crate::reader::ReaderSession;
 use crate::segments::SegmentPool;
 use crate::session::Session;
 
@@ -97,6 +98,7 @@ fn receive_control_message(
 #[derive(Default)]
 struct ConnectionState {
     session: Option<Session>,
+    reader_session: Option<ReaderSession>,
     file_reader: Option<FileReader>,
 }
 
@@ -178,6 +180,14 @@ fn handle_request(
             let database = DATABASE
                 .get()
                 .ok_or_else(|| EngineError::fatal("no database is open"))?;
+            if let Request::Reader(request) = request {
+                let session = match &mut state.reader_session {
+                    Some(session) => session,
+                    session => session.insert(ReaderSession::new(database, calls.clone())?),
+                };
+                let (reply, streams) = session.handle(request, rows)?;
+                return Ok((Reply::Reader(reply), streams));
+            }
             let session = match &mut state.session {
                 Some(session) => session,
                 session => session.insert(Session::new(database, calls.clone())?),

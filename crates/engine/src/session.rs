@@ -17,7 +17,7 @@ use crate::database::Database;
 use crate::duckdb::StatementType::*;
 use crate::duckdb::{Connection, Parameters, QueryResult, TypedName};
 use crate::guard::{
-    ApprovedStatement, check_table_is_writable, get_control_kind, mark_transaction_as_writing,
+    ApprovedStatement, Guard, check_table_is_writable, get_control_kind, mark_transaction_as_writing,
 };
 use crate::interrupt::CallState;
 use crate::output::Output;
@@ -45,6 +45,8 @@ pub struct Session {
     connection: Connection,
     caster: Caster,
     database: &'static Database,
+    /// Replaces the database's guard.
+    private_guard: Option<Guard>,
     calls: Arc<CallState>,
     /// A request has failed since the last BEGIN, so DuckDB may have aborted the transaction.
     has_failed: bool,
@@ -67,6 +69,7 @@ impl Session {
             connection,
             caster: Caster(database.cast_instance.connect()?),
             database,
+            private_guard: None,
             calls,
             has_failed: false,
             is_in_transaction: false,
@@ -74,6 +77,14 @@ impl Session {
             has_temporary_definitions: false,
             database_use: None,
         })
+    }
+
+    pub fn get_connection(&self) -> &Connection {
+        &self.connection
+    }
+
+    pub fn set_private_guard(&mut self, guard: Option<Guard>) {
+        self.private_guard = guard;
     }
 
     pub fn handle(
@@ -147,7 +158,7 @@ impl Session {
         let get_batch = |rows: Option<Rows>| rows.and_then(|mut rows| rows.batches.pop());
         let mut streams = Vec::new();
         let reply = match request {
-            Request::Open { .. } | Request::Ping | Request::ReadFile(_) => {
+            Request::Open { .. } | Request::Ping | Request::ReadFile(_) | Request::Reader(_) => {
                 return Err(EngineError::fatal(
                     "the request does not belong to a session",
                 ));
@@ -321,7 +332,7 @@ impl Session {
         }
         let mut approved = match self.approve_by_template(sql) {
             Some(approved) => approved,
-            None => (self.database.guard).approve(&self.connection, sql, self.is_in_transaction)?,
+            None => (self.private_guard.as_ref().unwrap_or(&self.database.guard)).approve(&self.connection, sql, self.is_in_transaction)?,
         };
         let analysis = &approved.analysis;
         if analysis.reads_unknown_tables || analysis.kind == StatementKind::Definition {
@@ -405,7 +416,7 @@ impl Session {
         Ok(fields.collect())
     }
 
-    fn execute(
+    pub fn execute(
         &mut self,
         approved: &ApprovedStatement,
         parameters: Option<RecordBatch>,

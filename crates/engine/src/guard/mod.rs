@@ -15,6 +15,7 @@ mod builtins;
 mod definition;
 mod macros;
 mod plan;
+mod reader;
 mod references;
 mod syntax;
 mod unplanned;
@@ -27,7 +28,7 @@ use pagelayer_engine_protocol::types::*;
 pub use self::builtins::SESSION_SETTINGS;
 use self::builtins::*;
 use self::plan::Inspector;
-
+pub use self::reader::VolatileTables;
 use self::references::{Definitions, Reference, References, Scanner};
 pub use self::syntax::get_control_kind;
 use crate::duckdb::StatementType::*;

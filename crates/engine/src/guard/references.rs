@@ -39,7 +39,7 @@ pub struct References(pub BTreeSet<Reference>);
 
 /// What each view, macro and trigger mentions. Entries are only added, so they cover the catalog
 /// of every connection and transaction.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Definitions(BTreeMap<Reference, BTreeSet<Reference>>);
 
 /// Equal for all spellings of a name.
@@ -85,6 +85,7 @@ impl References {
     }
 }
 
+#[derive(Clone)]
 pub struct Scanner {
     /// Every built-in table function that is not on an allow-list, and the denied scalar functions.
     denied_functions: BTreeSet<String>,
@@ -112,6 +113,10 @@ impl Scanner {
             scanner.builtin_functions.insert(name);
         }
         Ok(scanner)
+    }
+
+    pub fn is_builtin(&self, function_name: &str) -> bool {
+        self.builtin_functions.contains(function_name)
     }
 
     /// The direct references of a statement.

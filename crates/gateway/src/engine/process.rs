@@ -136,6 +136,7 @@ impl ProcessLauncher {
             spill_directory,
             memory_limit_bytes,
             thread_count: self.options.engine_threads,
+            options: Vec::new(),
         })
     }
 }

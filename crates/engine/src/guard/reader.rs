@@ -1,0 +1,114 @@
+//! Judges a query on a read-only database by the names that it reaches, without a plan.
+//!
+//! The names are a superset of what the query uses, so both answers err on the safe side: a doubt
+//! leads to the full analysis, or to a result that is not cached.
+
+use std::collections::BTreeSet;
+use std::sync::{LazyLock, RwLock};
+
+use pagelayer_engine_protocol::types::*;
+
+use super::builtins::SEQUENCE_FUNCTIONS;
+use super::references::{Reference, References, normalize_name};
+use super::{ApprovedStatement, Guard};
+use crate::duckdb::{Connection, Statement};
+use crate::sql::TokenCursor;
+
+/// DuckDB's own stability flag is no proof: it calls `current_localtime()` and `age(x)` consistent.
+static DETERMINISTIC_FUNCTIONS: LazyLock<BTreeSet<&str>> = LazyLock::new(|| {
+    BTreeSet::from_iter(include_str!("deterministic_functions.txt").split_whitespace())
+});
+
+/// The words that read the clock or a random generator without being followed by a parenthesis.
+/// `list_aggregate()` takes the name of an aggregate as a string.
+const VOLATILE_WORDS: [&str; 8] = [
+    "current_date",
+    "current_time",
+    "current_timestamp",
+    "localtime",
+    "localtimestamp",
+    "reservoir_quantile",
+    "sample",
+    "tablesample",
+];
+
+/// The tables whose generated columns may differ between two reads.
+pub struct VolatileTables(BTreeSet<String>);
+
+impl Guard {
+    /// A copy, so that one session's temporary definitions cannot affect the analysis of another.
+    pub fn fork(&self) -> Self {
+        Self {
+            scanner: self.scanner.clone(),
+            definitions: RwLock::new(self.definitions.read().expect("no holder panics").clone()),
+        }
+    }
+
+    pub fn list_volatile_tables(&self, connection: &Connection) -> EngineResult<VolatileTables> {
+        let sql = "SELECT table_name, sql FROM system.main.duckdb_tables()
+            WHERE system.main.contains(sql, ' GENERATED ALWAYS AS')";
+        let mut tables = VolatileTables(BTreeSet::new());
+        for [name, sql] in connection.query_strings(sql, &[])? {
+            let reached = TokenCursor::new(connection, &sql)
+                .and_then(|cursor| self.scanner.scan(connection, &cursor))
+                .and_then(|references| self.expand(connection, &references));
+            if !reached.is_ok_and(|reached| self.is_deterministic(&reached, &tables)) {
+                tables.0.insert(normalize_name(&name));
+            }
+        }
+        Ok(tables)
+    }
+
+    /// Approves a SELECT without listing its tables, and returns whether it is deterministic.
+    /// `None` if it needs [`Guard::approve`].
+    pub fn approve_by_names(
+        &self,
+        connection: &Connection,
+        statement: Statement,
+        cursor: &TokenCursor,
+        volatile_tables: &VolatileTables,
+    ) -> EngineResult<Option<(ApprovedStatement, bool)>> {
+        let reached = self.expand(connection, &self.scanner.scan(connection, cursor)?)?;
+        let only_reads = reached.0.iter().all(|reference| {
+            matches!(
+                reference,
+                Reference::Name(_) | Reference::Call(_) | Reference::ImplicitCall
+            )
+        });
+        if !only_reads || reached.calls_any(SEQUENCE_FUNCTIONS) || reached.calls_any(&["setseed"]) {
+            return Ok(None);
+        }
+        let approved = ApprovedStatement {
+            signature: match statement.get_parameter_names()?.is_empty() {
+                true => None,
+                false => connection.bind(&statement)?,
+            },
+            statement,
+            analysis: StatementAnalysis {
+                reads_unknown_tables: true,
+                returns_rows: true,
+                ..StatementAnalysis::new(StatementKind::Query)
+            },
+            names_sequence_function: false,
+            partition_statement: None,
+        };
+        let is_deterministic = self.is_deterministic(&reached, volatile_tables);
+        Ok(Some((approved, is_deterministic)))
+    }
+
+    fn is_deterministic(&self, reached: &References, volatile_tables: &VolatileTables) -> bool {
+        reached.0.iter().all(|reference| match reference {
+            Reference::Name(name) | Reference::Call(name)
+                if VOLATILE_WORDS.contains(&&**name) || volatile_tables.0.contains(name) =>
+            {
+                false
+            }
+            // Any other name is a keyword, a type, an alias, or a macro whose body is in `reached`.
+            Reference::Call(name) => {
+                DETERMINISTIC_FUNCTIONS.contains(&**name) || !self.scanner.is_builtin(name)
+            }
+            Reference::Name(_) | Reference::ImplicitCall => true,
+            _ => false,
+        })
+    }
+}
