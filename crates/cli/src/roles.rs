@@ -19,6 +19,8 @@ pub enum RoleCommand {
     Mount(RoleOptions<pagelayer_mount::Options>),
     /// Run a gateway.
     Gateway(Box<RoleOptions<pagelayer_gateway::Options>>),
+    /// Run a query service beside this host's mount.
+    Query(RoleOptions<pagelayer_query::Options>),
 }
 
 #[derive(clap::Args)]
@@ -46,7 +48,11 @@ pub async fn run(global: &GlobalOptions, command: RoleCommand) -> anyhow::Result
                 options.role.name.clone(),
                 ProcessRole::Mount { mount_point },
             );
-            run_role(global, identity, options, run_mount).await
+            let run = async |context: ProcessContext, options| {
+                let mount = pagelayer_mount::run(context.clone(), options);
+                run_with_unlimited_token(&context, "a mount", mount).await
+            };
+            run_role(global, identity, options, run).await
         }
         RoleCommand::Gateway(options) => {
             let database_name = options.role.database.clone();
@@ -56,13 +62,25 @@ pub async fn run(global: &GlobalOptions, command: RoleCommand) -> anyhow::Result
             );
             run_role(global, identity, *options, run_gateway).await
         }
+        RoleCommand::Query(options) => {
+            let role = ProcessRole::Query {
+                database_name: options.role.database.clone(),
+                mount_point: options.role.mount_point.clone(),
+            };
+            let run = async |context: ProcessContext, options| {
+                let service = pagelayer_query::run(context.clone(), options);
+                run_with_unlimited_token(&context, "a query service", service).await
+            };
+            run_role(global, (options.role.name.clone(), role), options, run).await
+        }
     }
 }
 
-/// The other processes refuse each read of a limited token, so a mount that has one exits.
-async fn run_mount(
-    context: ProcessContext,
-    options: pagelayer_mount::Options,
+/// The other processes refuse each read of a limited token, so a role that has one exits.
+async fn run_with_unlimited_token(
+    context: &ProcessContext,
+    description: &str,
+    role: impl Future<Output = anyhow::Result<()>>,
 ) -> anyhow::Result<()> {
     const POLL_INTERVAL: std::time::Duration = std::time::Duration::from_millis(100);
     let check_token = async {
@@ -73,17 +91,17 @@ async fn run_mount(
                 .authenticator
                 .authorize(token, pagelayer_core::Role::Reader)
             {
-                Ok(principal) => return principal.check_unlimited("a mount"),
+                Ok(principal) => return principal.check_unlimited(description),
                 Err(_) => tokio::time::sleep(POLL_INTERVAL).await,
             }
         }
     };
-    let mut mount = std::pin::pin!(pagelayer_mount::run(context.clone(), options));
+    let mut role = std::pin::pin!(role);
     tokio::select! {
-        result = &mut mount => result,
+        result = &mut role => result,
         Err(error) = check_token => {
             context.shutdown.cancel();
-            mount.await.and(Err(error.into()))
+            role.await.and(Err(error.into()))
         }
     }
 }

@@ -11,7 +11,10 @@ pub const SNAPSHOT_SETTING: &str = "snapshot";
 #[derive(Debug, Serialize, Deserialize)]
 pub enum ReaderRequest {
     /// Applies the guard to a single statement, or splits a script.
-    Classify { sql: String, needs_analysis: bool },
+    Classify {
+        sql: String,
+        needs_analysis: bool,
+    },
     /// Like `Classify` of a single statement, with its analysis and its schemas.
     Describe(String),
     /// Applies the guard and runs one statement. Optionally the parameters.
@@ -20,7 +23,9 @@ pub enum ReaderRequest {
     GetSettings,
     /// Takes the reply to `GetSettings` of another connection.
     RestoreSettings(Vec<String>),
-    SetMemoryLimit { limit_bytes: u64 },
+    SetMemoryLimit {
+        limit_bytes: u64,
+    },
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -31,7 +36,9 @@ pub enum ReaderReply {
     /// The statements of a text that does not have exactly one.
     Script(Vec<String>),
     /// The next rows, if the statement returns rows.
-    Rows { is_complete: bool },
+    Rows {
+        is_complete: bool,
+    },
     /// Statements without any volatile expression. Equal lists give equal settings and variables.
     Settings(Vec<String>),
 }

@@ -156,7 +156,11 @@ fn open_file(
     // BEGIN takes the snapshot, at a moment that the gateway chooses (I15).
     (instance.connect()?).run("SET GLOBAL immediate_transaction_mode = true")?;
     // A query service divides its memory among its engines.
-    let service_settings = if is_read_only { &["memory_limit"][..] } else { &[] };
+    let service_settings = if is_read_only {
+        &["memory_limit"][..]
+    } else {
+        &[]
+    };
     lock_instance(&instance, &[&SESSION_SETTINGS, service_settings].concat())?;
     Ok(instance)
 }

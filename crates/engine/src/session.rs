@@ -17,7 +17,8 @@ use crate::database::Database;
 use crate::duckdb::StatementType::*;
 use crate::duckdb::{Connection, Parameters, QueryResult, TypedName};
 use crate::guard::{
-    ApprovedStatement, Guard, check_table_is_writable, get_control_kind, mark_transaction_as_writing,
+    ApprovedStatement, Guard, check_table_is_writable, get_control_kind,
+    mark_transaction_as_writing,
 };
 use crate::interrupt::CallState;
 use crate::output::Output;
@@ -332,7 +333,11 @@ impl Session {
         }
         let mut approved = match self.approve_by_template(sql) {
             Some(approved) => approved,
-            None => (self.private_guard.as_ref().unwrap_or(&self.database.guard)).approve(&self.connection, sql, self.is_in_transaction)?,
+            None => (self.private_guard.as_ref().unwrap_or(&self.database.guard)).approve(
+                &self.connection,
+                sql,
+                self.is_in_transaction,
+            )?,
         };
         let analysis = &approved.analysis;
         if analysis.reads_unknown_tables || analysis.kind == StatementKind::Definition {

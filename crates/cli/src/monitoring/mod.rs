@@ -30,8 +30,16 @@ const CONTENT_SECURITY_POLICY: &str = "default-src 'none'; script-src 'self'; st
 pub enum ProcessRole {
     Metadata,
     Storage,
-    Gateway { database_name: Option<String> },
-    Mount { mount_point: PathBuf },
+    Gateway {
+        database_name: Option<String>,
+    },
+    Mount {
+        mount_point: PathBuf,
+    },
+    Query {
+        database_name: Option<String>,
+        mount_point: PathBuf,
+    },
 }
 
 impl ProcessRole {
@@ -41,6 +49,7 @@ impl ProcessRole {
             Self::Storage => "storage",
             Self::Gateway { .. } => "gateway",
             Self::Mount { .. } => "mount",
+            Self::Query { .. } => "query",
         }
     }
 }
@@ -61,13 +70,20 @@ impl Monitor {
 
     /// Metadata and storage nodes are members of the cluster, and have heartbeats instead.
     fn sends_reports(&self) -> bool {
-        !matches!(self.role, ProcessRole::Metadata | ProcessRole::Storage)
+        !matches!(
+            self.role,
+            ProcessRole::Metadata | ProcessRole::Storage | ProcessRole::Query { .. }
+        )
     }
 
     fn get_database_name(&self) -> &str {
         match &self.role {
             ProcessRole::Gateway {
                 database_name: Some(name),
+            }
+            | ProcessRole::Query {
+                database_name: Some(name),
+                ..
             } => name,
             _ => &self.context.config.database,
         }

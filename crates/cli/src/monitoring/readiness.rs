@@ -47,6 +47,14 @@ async fn check_readiness(monitor: &Monitor) -> Readiness {
         let is_mounted = path.and_then(|path| Ok(list_fuse_mounts(&path)?.contains(&path)));
         return (is_mounted.unwrap_or(false).then_some("mounted")).ok_or("not mounted");
     }
+    if let ProcessRole::Query { mount_point, .. } = &monitor.role {
+        let snapshots = mount_point
+            .join(monitor.get_database_name())
+            .join("snapshots");
+        let exists = tokio::time::timeout(LEADER_TIMEOUT, tokio::fs::metadata(snapshots)).await;
+        return (matches!(exists, Ok(Ok(_))).then_some("serving"))
+            .ok_or("the mount does not show the database");
+    }
     if let ProcessRole::Gateway { .. } = monitor.role {
         let mut databases = status.databases.iter();
         let database = databases.find(|database| database.name == monitor.get_database_name());

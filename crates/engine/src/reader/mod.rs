@@ -64,9 +64,9 @@ impl ReaderSession {
                 needs_analysis,
             } => match <[_; 1]>::try_from(connection.parse(&sql)?) {
                 Ok([statement]) => self.describe_statement(sql, statement, needs_analysis)?.0,
-                Err(statements) => {
-                    ReaderReply::Script(Result::from_iter(statements.iter().map(Statement::get_text))?)
-                }
+                Err(statements) => ReaderReply::Script(Result::from_iter(
+                    statements.iter().map(Statement::get_text),
+                )?),
             },
             ReaderRequest::Describe(sql) => {
                 let statement = connection.parse_one(&sql)?;
@@ -105,10 +105,11 @@ impl ReaderSession {
         use ReaderStatementKind::*;
         let classified = self.classify_statement(statement, sql)?;
         let kind = classified.kind.clone();
-        let (analysis, schemas) = (needs_analysis && !matches!(kind, SelectSnapshot(_) | Begin | End))
-            .then(|| self.analyze_statement(&classified.sql))
-            .transpose()?
-            .unzip();
+        let (analysis, schemas) = (needs_analysis
+            && !matches!(kind, SelectSnapshot(_) | Begin | End))
+        .then(|| self.analyze_statement(&classified.sql))
+        .transpose()?
+        .unzip();
         self.classified = Some(classified);
         let reply = ReaderReply::Statement(Box::new(ReaderStatement { kind, analysis }));
         Ok((reply, schemas.unwrap_or_default()))
@@ -134,8 +135,12 @@ impl ReaderSession {
             ReaderStatementKind::SelectSnapshot(selector?)
         } else if is_select
             && !self.has_temporary_objects
-            && let Some((statement, is_deterministic)) =
-                guard.approve_by_names(connection, statement, &cursor, self.get_volatile_tables()?)?
+            && let Some((statement, is_deterministic)) = guard.approve_by_names(
+                connection,
+                statement,
+                &cursor,
+                self.get_volatile_tables()?,
+            )?
         {
             approved = Some(statement);
             self.session.set_private_guard(None);

@@ -31,7 +31,10 @@ pub fn capture_settings(connection: &Connection) -> EngineResult<Vec<String>> {
                 "the variable {name} of type {duckdb_type} cannot be kept, because its text does not convert back to the same value"
             ))
         })?;
-        statements.push(format!("SET VARIABLE {} = {literal}", quote_identifier(&name)));
+        statements.push(format!(
+            "SET VARIABLE {} = {literal}",
+            quote_identifier(&name)
+        ));
     }
     Ok(statements)
 }

@@ -12,6 +12,7 @@ mod file_reader;
 mod local_cast;
 mod process;
 mod quarantine;
+mod snapshot_engine;
 pub mod table_copy;
 
 use std::path::PathBuf;
@@ -23,8 +24,9 @@ use async_trait::async_trait;
 pub use file_reader::{FileReaders, FileRows, Upload};
 pub use pagelayer_engine_protocol::files::*;
 pub use pagelayer_engine_protocol::types::*;
-pub use process::ProcessLauncher;
+pub use process::{ProcessLauncher, get_memory_bytes};
 pub use quarantine::Quarantine;
+pub use snapshot_engine::{SnapshotConnection, SnapshotEngine};
 
 use crate::sequencer::Grant;
 use crate::volume::Volume;

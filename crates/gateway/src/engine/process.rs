@@ -142,7 +142,7 @@ impl ProcessLauncher {
 }
 
 /// The host's memory, or the limit of this control group if that is lower.
-fn get_memory_bytes() -> u64 {
+pub fn get_memory_bytes() -> u64 {
     let system = rustix::system::sysinfo();
     let limits = [
         "/sys/fs/cgroup/memory.max",
@@ -296,6 +296,15 @@ impl EngineProcess {
             kill_request,
             exit_cause,
         })
+    }
+
+    pub(super) fn has_exited(&self) -> bool {
+        self.exit_cause.borrow().is_some()
+    }
+
+    /// `None` once the process has exited.
+    pub(super) fn get_id(&self) -> Option<Pid> {
+        self.process_id.filter(|_| !self.has_exited())
     }
 
     /// Call it before the first connection: only later threads inherit the priority.

@@ -88,7 +88,12 @@ impl Children {
 
     /// Stops each role before the roles that it depends on.
     pub async fn stop(&mut self) {
-        for roles in [&["mount", "gateway"][..], &["storage"], &["metadata"]] {
+        for roles in [
+            &["query"][..],
+            &["mount", "gateway"],
+            &["storage"],
+            &["metadata"],
+        ] {
             let processes = self
                 .running
                 .iter_mut()

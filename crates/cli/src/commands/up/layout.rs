@@ -19,13 +19,22 @@ pub struct ClusterLayout {
     pub config: PathBuf,
     pub database: String,
     pub token: Token,
+    pub reader_token: Token,
     pub mounts: Vec<PathBuf>,
     pub gateways: Vec<GatewayLayout>,
+    pub query_services: Vec<QueryServiceLayout>,
     pub processes: Vec<ProcessLayout>,
 }
 
 #[derive(Serialize)]
 pub struct GatewayLayout {
+    pub name: String,
+    pub flight_uri: String,
+    pub http_uri: String,
+}
+
+#[derive(Serialize)]
+pub struct QueryServiceLayout {
     pub name: String,
     pub flight_uri: String,
     pub http_uri: String,
@@ -73,6 +82,12 @@ pub fn prepare_layout(
         directory.display()
     );
 
+    let query_count = options.query_services.unwrap_or(options.mounts.min(1));
+    ensure!(
+        query_count == 0 || options.mounts > 0,
+        "--query-services is {query_count}, but a query service needs a mount and --mounts is 0"
+    );
+
     let metadata_addresses =
         (0..METADATA_NODE_COUNT).map(|index| ports.reserve_port(&format!("metadata-{index}.rpc")));
     bundle.configure(
@@ -85,6 +100,8 @@ pub fn prepare_layout(
         config: config_directory.join(Bundle::ADMINISTRATOR_FILE_NAME),
         database,
         token: bundle.writer.token,
+        reader_token: bundle.reader.token,
+        query_services: Vec::new(),
         mounts: Vec::new(),
         gateways: Vec::new(),
         processes: Vec::new(),
@@ -95,8 +112,9 @@ pub fn prepare_layout(
         ("storage", storage_count, &options.storage_arg),
         ("gateway", GATEWAY_COUNT, &options.gateway_arg),
         ("mount", usize::from(options.mounts), &options.mount_arg),
+        ("query", usize::from(query_count), &options.query_arg),
     ] {
-        let config_path = config_directory.join(if role == "mount" {
+        let config_path = config_directory.join(if matches!(role, "mount" | "query") {
             Bundle::READER_FILE_NAME
         } else {
             Bundle::SERVER_FILE_NAME
@@ -125,7 +143,7 @@ pub fn prepare_layout(
                 "http://{}/metrics",
                 add_port("--metrics-listen", "metrics")?
             );
-            if role != "metadata" {
+            if !matches!(role, "metadata" | "query") {
                 add_port("--listen", "rpc")?;
             }
             if role == "gateway" {
@@ -136,6 +154,14 @@ pub fn prepare_layout(
                     flight_uri,
                     http_uri,
                 });
+            }
+            if role == "query" {
+                layout.query_services.push(QueryServiceLayout {
+                    name: name.clone(),
+                    flight_uri: format!("grpc://{}", add_port("--flight-listen", "flight")?),
+                    http_uri: format!("http://{}", add_port("--http-listen", "http")?),
+                });
+                command.push(get_path_text(&layout.mounts[index % layout.mounts.len()])?);
             }
             if role == "mount" {
                 let mount_point = directory.join("mnt").join(index.to_string());

@@ -39,6 +39,9 @@ pub struct Options {
     /// Number of mounts.
     #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u16).range(0..=1000))]
     mounts: u16,
+    /// Number of query services [default: 1, or 0 without a mount].
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(0..=1000))]
+    query_services: Option<u16>,
     #[command(flatten)]
     settings: SettingsOptions,
     /// Pass an argument to each storage node. Repeatable.
@@ -50,6 +53,9 @@ pub struct Options {
     /// Pass an argument to each mount. Repeatable.
     #[arg(long, value_name = "ARGUMENT", allow_hyphen_values = true)]
     mount_arg: Vec<String>,
+    /// Pass an argument to each query service. Repeatable.
+    #[arg(long, value_name = "ARGUMENT", allow_hyphen_values = true)]
+    query_arg: Vec<String>,
 }
 
 pub async fn run(global: &GlobalOptions, options: Options) -> anyhow::Result<()> {
@@ -157,6 +163,12 @@ async fn wait_until_ready(layout: &ClusterLayout) -> anyhow::Result<()> {
             .await
             .is_err()
         {
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+    }
+    for service in &layout.query_services {
+        let address = service.http_uri.trim_start_matches("http://");
+        while tokio::net::TcpStream::connect(address).await.is_err() {
             tokio::time::sleep(POLL_INTERVAL).await;
         }
     }

@@ -34,9 +34,15 @@ impl Grant {
         let principal = principal.filter(|token| token.allowed_tables.is_some());
         Self(principal.map(|principal| Limit {
             principal: principal.clone(),
-            database_catalog: database_catalog.to_owned(),
+            database_catalog: database_catalog.to_ascii_lowercase(),
             result_catalog: None,
         }))
+    }
+
+    /// `None` if it covers all tables.
+    pub fn list_patterns(&self) -> Option<Vec<String>> {
+        let patterns = self.0.as_ref()?.list_patterns();
+        Some(patterns.map(ToString::to_string).collect())
     }
 
     /// The same grant, which also covers the attached database `catalog`.

@@ -1,0 +1,148 @@
+//! The results of deterministic queries. Equal concurrent queries wait for the first.
+
+use std::sync::Arc;
+
+use arrow::array::Array;
+use pagelayer_core::SnapshotId;
+use pagelayer_engine_protocol::frame::Rows;
+use pagelayer_frontend::Description;
+use quick_cache::sync::{Cache, DefaultLifecycle, PlaceholderGuard};
+use quick_cache::{DefaultHashBuilder, Weighter};
+
+use crate::instance::Settings;
+
+const MAX_RESULT_BYTES: u64 = 4 << 20;
+const ENTRY_OVERHEAD_BYTES: usize = 1024;
+const COLUMN_OVERHEAD_BYTES: usize = 512;
+
+/// All that determines the result of a deterministic query on one snapshot, and who may have it.
+#[derive(PartialEq, Eq, Hash, PartialOrd, Ord)]
+pub struct QueryKey {
+    pub sql: String,
+    pub settings: Settings,
+    /// An Arrow IPC stream.
+    pub parameters: Vec<u8>,
+    pub allowed_tables: Option<Vec<String>>,
+    /// A cast to TIMETZ uses the zone's present offset, which changes only between quarter hours.
+    pub quarter_hour: Option<i64>,
+}
+
+impl QueryKey {
+    pub fn get_size_bytes(&self) -> usize {
+        self.sql.len()
+            + self.parameters.len()
+            + self.settings.iter().map(String::len).sum::<usize>()
+    }
+}
+
+type Key = (SnapshotId, Arc<QueryKey>);
+
+#[derive(Clone)]
+pub struct CachedResult {
+    pub rows: Arc<Rows>,
+    pub template_hash: u64,
+}
+
+#[derive(Clone)]
+pub struct SizeWeighter;
+
+impl Weighter<Key, CachedResult> for SizeWeighter {
+    fn weight(&self, (_, query): &Key, result: &CachedResult) -> u64 {
+        (ENTRY_OVERHEAD_BYTES + query.get_size_bytes()) as u64 + measure_rows(&result.rows)
+    }
+}
+
+impl Weighter<Key, Description> for SizeWeighter {
+    fn weight(&self, (_, query): &Key, description: &Description) -> u64 {
+        let schema_bytes = description.parameter_schema.fields().size()
+            + description.result_schema.fields().size();
+        (ENTRY_OVERHEAD_BYTES + query.get_size_bytes() + schema_bytes) as u64
+    }
+}
+
+/// Its holder runs the query. Dropping it lets the next equal query run.
+pub type Reservation<'a> = PlaceholderGuard<
+    'a,
+    Key,
+    CachedResult,
+    SizeWeighter,
+    DefaultHashBuilder,
+    DefaultLifecycle<Key, CachedResult>,
+>;
+
+pub struct ResultCache {
+    results: Cache<Key, CachedResult, SizeWeighter>,
+    /// Drivers prepare each statement before they run it.
+    descriptions: Cache<Key, Description, SizeWeighter>,
+}
+
+/// The columns of a reply share one allocation, so the buffers' capacities would count it repeatedly.
+pub fn measure_rows(rows: &Rows) -> u64 {
+    fn measure_array(data: &arrow::array::ArrayData) -> usize {
+        let buffer_bytes: usize = data.buffers().iter().map(|buffer| buffer.len()).sum();
+        let child_bytes: usize = data.child_data().iter().map(measure_array).sum();
+        COLUMN_OVERHEAD_BYTES + data.len() / 8 + buffer_bytes + child_bytes
+    }
+    let columns = rows.batches.iter().flat_map(|batch| batch.columns());
+    let array_bytes: usize = columns.map(|column| measure_array(&column.to_data())).sum();
+    (array_bytes + rows.schema.fields().size()) as u64
+}
+
+pub fn is_small_enough(rows: &Rows) -> bool {
+    measure_rows(rows) <= MAX_RESULT_BYTES
+}
+
+impl ResultCache {
+    pub fn new(capacity_bytes: u64) -> Self {
+        let entry_count = capacity_bytes as usize / (16 * ENTRY_OVERHEAD_BYTES);
+        Self {
+            results: Cache::with_weighter(entry_count.max(1), capacity_bytes / 8 * 7, SizeWeighter),
+            descriptions: Cache::with_weighter(
+                entry_count / 8 + 1,
+                capacity_bytes / 8,
+                SizeWeighter,
+            ),
+        }
+    }
+
+    pub fn get_description(
+        &self,
+        snapshot_id: SnapshotId,
+        query: &Arc<QueryKey>,
+    ) -> Option<Description> {
+        self.descriptions.get(&(snapshot_id, query.clone()))
+    }
+
+    pub fn insert_description(
+        &self,
+        snapshot_id: SnapshotId,
+        query: Arc<QueryKey>,
+        description: Description,
+    ) {
+        self.descriptions.insert((snapshot_id, query), description);
+    }
+
+    pub fn is_enabled(&self) -> bool {
+        self.results.capacity() > 0
+    }
+
+    pub async fn get_or_reserve(
+        &self,
+        snapshot_id: SnapshotId,
+        query: &Arc<QueryKey>,
+    ) -> Result<CachedResult, Reservation<'_>> {
+        self.results
+            .get_value_or_guard_async(&(snapshot_id, query.clone()))
+            .await
+    }
+
+    pub fn remove_snapshot(&self, snapshot_id: SnapshotId) {
+        self.descriptions.retain(|(id, _), _| *id != snapshot_id);
+        self.results.retain(|(id, _), _| *id != snapshot_id);
+    }
+
+    pub fn record_size(&self) {
+        metrics::gauge!("pagelayer_query_cache_bytes")
+            .set((self.results.weight() + self.descriptions.weight()) as f64);
+    }
+}

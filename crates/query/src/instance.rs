@@ -1,0 +1,216 @@
+//! The engine process of one snapshot, and its pooled connections.
+
+use std::path::PathBuf;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use arrow::array::RecordBatch;
+use pagelayer_engine_protocol::frame::Rows;
+use pagelayer_engine_protocol::reader::{ReaderReply, ReaderRequest};
+use pagelayer_frontend::{RequestError, Result};
+use pagelayer_gateway::engine::{
+    EngineError, EngineErrorKind, EngineOptions, SnapshotConnection, SnapshotEngine,
+};
+use parking_lot::Mutex;
+use tokio::sync::SetOnce;
+use tokio::time::Instant;
+
+use crate::Options;
+use crate::database::Snapshot;
+
+/// The statements that restore a session's settings and variables.
+pub type Settings = Arc<[String]>;
+
+const MAX_IDLE_CONNECTION_COUNT: usize = 32;
+const DUCKDB_SETTINGS: [(&str, &str); 3] = [
+    ("async_threads", "0"),
+    // The worker threads alternate between queries, so a short one does not wait for a scan.
+    ("scheduler_process_partial", "true"),
+    // Nothing is stored, so one query's internal error cannot harm another.
+    ("disable_database_invalidation", "true"),
+];
+
+static NEXT_SPILL_NUMBER: AtomicU64 = AtomicU64::new(0);
+
+pub struct Instance {
+    pub snapshot: Arc<Snapshot>,
+    engine: SnapshotEngine,
+    spill_directory: PathBuf,
+    open_result: SetOnce<Result<()>>,
+    kill_reason: OnceLock<RequestError>,
+    /// The most recently used is last.
+    idle_connections: Mutex<Vec<(Settings, SnapshotConnection)>>,
+    last_use: Mutex<Instant>,
+    /// Locked while the engine changes it.
+    memory_limit_bytes: Arc<tokio::sync::Mutex<u64>>,
+}
+
+/// Dropping it cancels its statement and discards its state.
+pub struct Connection {
+    instance: Arc<Instance>,
+    settings: Settings,
+    inner: SnapshotConnection,
+}
+
+impl Instance {
+    /// Opens the database in the background.
+    pub fn start(
+        snapshot: Arc<Snapshot>,
+        options: &Options,
+        memory_limit_bytes: u64,
+    ) -> Result<Arc<Self>> {
+        let engine = SnapshotEngine::spawn(EngineOptions {
+            engine_memory_limit: Some(bytesize::ByteSize(memory_limit_bytes)),
+            engine_threads: options.engine_threads.map(usize::from),
+            ..EngineOptions::default()
+        });
+        let spill_number = NEXT_SPILL_NUMBER.fetch_add(1, Ordering::Relaxed);
+        let instance = Arc::new(Self {
+            snapshot,
+            engine: engine.map_err(|error| RequestError::Unavailable(error.message))?,
+            spill_directory: options.data_dir.join(format!("spill/{spill_number}")),
+            open_result: SetOnce::new(),
+            kill_reason: OnceLock::new(),
+            idle_connections: Mutex::default(),
+            last_use: Mutex::new(Instant::now()),
+            memory_limit_bytes: Arc::new(memory_limit_bytes.into()),
+        });
+        metrics::counter!("pagelayer_query_engine_starts_total").increment(1);
+        tokio::spawn(instance.clone().open_database());
+        Ok(instance)
+    }
+
+    async fn open_database(self: Arc<Self>) {
+        let started_at = Instant::now();
+        let (path, spill_directory) = (self.snapshot.path.clone(), self.spill_directory.clone());
+        let result = (self
+            .engine
+            .open_database(path, spill_directory, &DUCKDB_SETTINGS))
+        .await;
+        let result = result.map_err(|error| self.convert_error(EngineError::fatal(error)));
+        metrics::histogram!("pagelayer_query_open_seconds").record(started_at.elapsed());
+        self.record_use();
+        self.open_result
+            .set(result)
+            .expect("an instance opens once");
+    }
+
+    pub async fn connect(self: &Arc<Self>, settings: &Settings) -> Result<Connection> {
+        self.open_result.wait().await.clone()?;
+        let idle_connection = {
+            let mut connections = self.idle_connections.lock();
+            let index = connections.iter().rposition(|(other, _)| other == settings);
+            index.map(|index| connections.remove(index).1)
+        };
+        let is_new = idle_connection.is_none();
+        let mut connection = Connection {
+            instance: self.clone(),
+            settings: settings.clone(),
+            inner: match idle_connection {
+                Some(connection) => connection,
+                None => (self.engine.connect().await).map_err(|error| self.convert_error(error))?,
+            },
+        };
+        if is_new && !settings.is_empty() {
+            let request = ReaderRequest::RestoreSettings(settings.to_vec());
+            connection.call(request, None).await?;
+        }
+        Ok(connection)
+    }
+
+    pub fn record_use(&self) {
+        *self.last_use.lock() = Instant::now();
+    }
+
+    pub fn get_idle_time(&self) -> Duration {
+        self.last_use.lock().elapsed()
+    }
+
+    pub fn is_alive(&self) -> bool {
+        self.kill_reason.get().is_none() && !self.engine.has_exited()
+    }
+
+    pub fn get_memory_bytes(&self) -> u64 {
+        self.engine.get_memory_bytes()
+    }
+
+    /// Its running queries fail with the returned error: `reason`, or that of an earlier call.
+    pub fn kill(&self, reason: RequestError) -> RequestError {
+        let reason = self.kill_reason.get_or_init(|| {
+            tracing::warn!(snapshot_id = %self.snapshot.id, %reason, "an engine has ended");
+            metrics::counter!("pagelayer_query_engine_failures_total").increment(1);
+            reason
+        });
+        self.engine.kill();
+        reason.clone()
+    }
+
+    /// DuckDB refuses a limit below what its queries hold, so call it repeatedly.
+    pub fn request_memory_limit(self: &Arc<Self>, limit_bytes: u64) {
+        let Ok(mut current_bytes) = self.memory_limit_bytes.clone().try_lock_owned() else {
+            return;
+        };
+        if *current_bytes == limit_bytes {
+            return;
+        }
+        let instance = self.clone();
+        tokio::spawn(async move {
+            let mut connection = instance.connect(&Settings::default()).await?;
+            let request = ReaderRequest::SetMemoryLimit { limit_bytes };
+            if connection.call(request, None).await.is_ok() {
+                *current_bytes = limit_bytes;
+            }
+            connection.release();
+            Result::<()>::Ok(())
+        });
+    }
+
+    fn convert_error(&self, error: EngineError) -> RequestError {
+        match error.kind {
+            EngineErrorKind::Fatal => {
+                self.kill(self.snapshot.check_lease().err().unwrap_or_else(|| {
+                    let id = self.snapshot.id;
+                    RequestError::Unavailable(format!(
+                        "the engine of snapshot {id} failed: {error}"
+                    ))
+                }))
+            }
+            // The guard words its refusals for a gateway.
+            EngineErrorKind::Denied => RequestError::Denied(
+                (error.message.replace("writers may", "clients may"))
+                    .replace("the gateway's", "the server's"),
+            ),
+            _ => error.into(),
+        }
+    }
+}
+
+impl Drop for Instance {
+    fn drop(&mut self) {
+        self.engine.kill();
+        let directory = std::mem::take(&mut self.spill_directory);
+        // The next start removes whatever this leaves.
+        std::thread::spawn(move || std::fs::remove_dir_all(directory));
+    }
+}
+
+impl Connection {
+    pub async fn call(
+        &mut self,
+        request: ReaderRequest,
+        parameters: Option<RecordBatch>,
+    ) -> Result<(ReaderReply, Vec<Rows>)> {
+        let result = self.inner.call(request, parameters).await;
+        result.map_err(|error| self.instance.convert_error(error))
+    }
+
+    /// Lets other sessions use it. It must have no open result, and no state but its first settings.
+    pub fn release(self) {
+        let mut connections = self.instance.idle_connections.lock();
+        if connections.len() >= MAX_IDLE_CONNECTION_COUNT {
+            connections.remove(0);
+        }
+        connections.push((self.settings, self.inner));
+    }
+}
