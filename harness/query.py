@@ -56,7 +56,8 @@ class QueryClient:
         return reply
 
     def query_value(self, sql: str, snapshot: object = None) -> Any:
-        ((value,),) = self.send(sql, snapshot)["rows"]
+        (row,) = self.send(sql, snapshot)["rows"]
+        (value,) = row.values()
         return value
 
     def connect_flight(self, autocommit: bool = True) -> flight_sql.Connection:

@@ -37,6 +37,7 @@ READER_METHODS = {
     "metadata.list_peers",
     "metadata.list_snapshots",
     "metadata.record_mount_report",
+    "metadata.record_query_service_report",
     "metadata.release_lease",
     "metadata.renew_lease",
     "metadata.report_readiness",

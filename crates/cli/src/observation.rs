@@ -69,8 +69,23 @@ impl DatabaseObservation {
 }
 
 impl Observation {
+    /// Like `list_mounts`.
+    pub fn list_query_services(
+        &self,
+    ) -> impl Iterator<Item = (&String, &QueryActivity, Option<Duration>)> {
+        (self.reports.processes.iter()).filter_map(|(key, report)| {
+            let silence = Some(report.age).filter(|age| *age > SILENCE_TIMEOUT);
+            match &report.activity {
+                Activity::Query(activity) => Some((&key.name, activity, silence)),
+                _ => None,
+            }
+        })
+    }
+
     /// Returns each mount's name and newest report, and the time since then if it is down.
-    pub fn list_mounts(&self) -> impl Iterator<Item = (&String, &MountActivity, Option<Duration>)> {
+    pub fn list_mounts(
+        &self,
+    ) -> impl Iterator<Item = (&String, &MountActivity, QueryActivity, Option<Duration>)> {
         (self.reports.processes.iter()).filter_map(|(key, report)| {
             let silence = Some(report.age).filter(|age| *age > SILENCE_TIMEOUT);
             match &report.activity {

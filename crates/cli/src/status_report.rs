@@ -6,7 +6,8 @@ use pagelayer_client::Cluster;
 use pagelayer_core::{CommitSequence, SnapshotId};
 use pagelayer_rpc::protocol::health::StatementInfo;
 use pagelayer_rpc::protocol::metadata::{
-    Activity, ClusterStatus, MetadataError, MountActivity, SeriesValues, StorageNodeState,
+    Activity, ClusterStatus, MetadataError, MountActivity, QueryActivity, SeriesValues,
+    StorageNodeState,
 };
 use serde::Serialize;
 
@@ -42,7 +43,8 @@ pub struct StatusReport {
     pub metadata_leader: String,
     pub databases: Vec<String>,
     pub nodes: Vec<NodeReport>,
-    pub mounts: Vec<MountReport>,
+    pub mounts: Vec<HostReport<MountActivity>>,
+    pub query_services: Vec<HostReport<QueryActivity>>,
     /// Loads and SQL writes, averaged over 10 s. `None` until the active gateway has reported.
     pub ingested_rows_per_second: Option<f64>,
     pub statement_commits_per_second: Option<f64>,
@@ -94,12 +96,22 @@ pub struct NodeReport {
 }
 
 #[derive(Serialize)]
-pub struct MountReport {
+pub struct HostReport<A> {
     pub name: String,
     /// "up", or "down" with the figures of its last report.
     pub state: &'static str,
     #[serde(flatten)]
-    pub activity: MountActivity,
+    pub activity: A,
+}
+
+impl<A: Clone> HostReport<A> {
+    fn new((name, activity, silence): (&String, &A, Option<Duration>)) -> Self {
+        Self {
+            name: name.clone(),
+            state: if silence.is_some() { "down" } else { "up" },
+            activity: activity.clone(),
+        }
+    }
 }
 
 #[derive(Serialize)]
@@ -139,11 +151,6 @@ pub async fn collect_status(
             _ => None,
         }
     });
-    let mounts = (observation.list_mounts()).map(|(name, activity, silence)| MountReport {
-        name: name.clone(),
-        state: if silence.is_some() { "down" } else { "up" },
-        activity: activity.clone(),
-    });
     let nodes = list_metadata_nodes(status).chain(list_storage_nodes(status));
     let history = (observation.reports.history.0.iter()).map(|(time, values)| HistoryStep {
         age_seconds: now.duration_since(*time).as_secs_f64(),
@@ -168,7 +175,11 @@ pub async fn collect_status(
         metadata_leader: status.leader_name.clone(),
         databases: status.view.databases.keys().cloned().collect(),
         nodes: nodes.chain(list_gateways(observed)).collect(),
-        mounts: mounts.collect(),
+        mounts: observation.list_mounts().map(HostReport::new).collect(),
+        query_services: observation
+            .list_query_services()
+            .map(HostReport::new)
+            .collect(),
         ingested_rows_per_second: gateway_activity.map(|rates| rates.ingested_rows_per_second),
         statement_commits_per_second: gateway_activity
             .map(|rates| rates.statement_commits_per_second),

@@ -21,7 +21,7 @@ const MIN_MEMORY_LIMIT: ByteSize = ByteSize::mb(500);
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct Options {
-    /// Unique among the database's query services.
+    /// Unique among the cluster's query services.
     #[arg(long)]
     pub name: String,
     /// Holds the engines' spill files. Nothing in it is durable state.

@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use anyhow::ensure;
 use bytesize::ByteSize;
-use pagelayer_rpc::protocol::metadata::{ProcessKey, ReportGateway, ReportMount, SeriesValues};
+use pagelayer_rpc::protocol::metadata::{
+    ProcessKey, ReportGateway, ReportMount, ReportQueryService, SeriesValues,
+};
 
 use super::table::{PartitioningHint, create_hints, format_hints, try_list_tables};
 use crate::context::CommandContext;
@@ -65,7 +67,7 @@ async fn wait_for_status(context: &CommandContext) -> anyhow::Result<StatusRepor
     result
 }
 
-/// Reports the shutdown of the mount, or the database's gateway, that is called `name`.
+/// Reports the shutdown of each mount, query service or gateway of the database called `name`.
 pub async fn forget_process(context: &CommandContext, name: &str) -> anyhow::Result<()> {
     let (cluster, name) = (&context.cluster, name.to_owned());
     let (reports, _) = collect_reports(cluster, &context.database_name).await;
@@ -85,6 +87,13 @@ pub async fn forget_process(context: &CommandContext, name: &str) -> anyhow::Res
                 };
                 call_metadata_nodes(cluster, &report).await
             }
+            None if key.is_query_service => {
+                let report = ReportQueryService {
+                    name,
+                    activity: None,
+                };
+                call_metadata_nodes(cluster, &report).await
+            }
             None => {
                 call_metadata_nodes(
                     cluster,
@@ -100,7 +109,7 @@ pub async fn forget_process(context: &CommandContext, name: &str) -> anyhow::Res
     }
     ensure!(
         !replies.is_empty(),
-        "no metadata node knows a mount, or a gateway of database {}, with the name {name:?}",
+        "no metadata node knows a mount, a query service, or a gateway of database {}, with the name {name:?}",
         context.database_name
     );
     let results = replies.into_iter().map(|(_, reply)| anyhow::Ok(reply??));
@@ -125,6 +134,7 @@ fn format_status(report: &StatusReport) -> String {
         .iter()
         .filter(|mount| mount.state == "up")
         .count();
+    let up_services = (report.query_services.iter()).filter(|service| service.state == "up");
     let summary = [
         ["latest snapshot".to_owned(), latest],
         [
@@ -144,6 +154,7 @@ fn format_status(report: &StatusReport) -> String {
             (report.ingested_rows_per_second).map_or("-".to_owned(), |rate| format!("{rate:.0}")),
         ],
         ["mounts".to_owned(), up_mount_count.to_string()],
+        ["query services".to_owned(), up_services.count().to_string()],
         ["layers".to_owned(), report.layer_count.to_string()],
         [
             "active gateway".to_owned(),

@@ -1,4 +1,4 @@
-//! Turns the metrics of a gateway or mount into a report, and sends it to every metadata node.
+//! Turns the metrics of a gateway, mount or query service into a report for every metadata node.
 
 use std::collections::VecDeque;
 use std::convert::Infallible;
@@ -6,8 +6,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use pagelayer_rpc::protocol::metadata::{
-    ACTIVITY_REPORT_INTERVAL, GatewayActivity, MountActivity, ReportGateway, ReportMount, Series,
-    SeriesValues,
+    ACTIVITY_REPORT_INTERVAL, GatewayActivity, MountActivity, QueryActivity, ReportGateway,
+    ReportMount, ReportQueryService, Series, SeriesValues,
 };
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
 
@@ -88,6 +88,23 @@ impl Samples {
         (activity, values)
     }
 
+    fn summarize_query_service(&self, database: &str) -> QueryActivity {
+        let counters = ["query_cache_hits_total", "query_cache_misses_total"];
+        let [hit_count, miss_count] =
+            counters.map(|name| self.get_increase(name, MAX_SAMPLE_COUNT).0);
+        let query_count = hit_count + miss_count;
+        let sizes = ["query_engine_memory_bytes", "query_cache_bytes"];
+        QueryActivity {
+            database: database.to_owned(),
+            queries_per_second: counters.iter().map(|name| self.get_rate(name)).sum(),
+            cache_hit_ratio: (query_count > 0.0).then(|| hit_count / query_count),
+            memory_bytes: sizes
+                .iter()
+                .map(|name| self.0[0].get_value(name) as u64)
+                .sum(),
+        }
+    }
+
     fn summarize_gateway(&self) -> (GatewayActivity, SeriesValues) {
         let newest = &self.0[0];
         let activity = GatewayActivity {
@@ -143,6 +160,10 @@ async fn send_report(monitor: &Monitor, samples: Option<&Samples>) -> bool {
             values: values.unwrap_or_default(),
         };
         call_metadata_nodes(cluster, &report).await
+    } else if let ProcessRole::Query { .. } = monitor.role {
+        let database = monitor.get_database_name();
+        let activity = samples.map(|samples| samples.summarize_query_service(database));
+        call_metadata_nodes(cluster, &ReportQueryService { name, activity }).await
     } else {
         let (activity, values) = samples.map(Samples::summarize_gateway).unzip();
         let report = ReportGateway {

@@ -70,10 +70,7 @@ impl Monitor {
 
     /// Metadata and storage nodes are members of the cluster, and have heartbeats instead.
     fn sends_reports(&self) -> bool {
-        !matches!(
-            self.role,
-            ProcessRole::Metadata | ProcessRole::Storage | ProcessRole::Query { .. }
-        )
+        !matches!(self.role, ProcessRole::Metadata | ProcessRole::Storage)
     }
 
     fn get_database_name(&self) -> &str {

@@ -124,6 +124,15 @@ function renderDatabase(status) {
         formatBytes(mount.cache_memory_bytes), formatBytes(mount.cache_disk_bytes),
       ].map((text) => (mount.state === "down" ? ABSENT : text)),
     ]));
+  renderTable("query-services", ["Name", "State", "Database", "Queries", "Cache hits (1 min)", "Memory"],
+    sortByName(status.query_services).map((service) => [
+      service.name, service.name, createState(service.state), service.database,
+      ...[
+        `${service.queries_per_second.toFixed(1)}/s`,
+        service.cache_hit_ratio == null ? ABSENT : `${(service.cache_hit_ratio * 100).toFixed(1)}%`,
+        formatBytes(service.memory_bytes),
+      ].map((text) => (service.state === "down" ? ABSENT : text)),
+    ]));
   renderPins(status, Date.parse(status.observed_at));
 }
 

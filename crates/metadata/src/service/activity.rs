@@ -77,6 +77,7 @@ impl Service {
         let key = ProcessKey {
             database_name: Some(report.database_name),
             name: report.name,
+            is_query_service: false,
         };
         let activity = report.activity.map_or(Activity::Stopped, Activity::Gateway);
         let now = self.context.environment.wall_time();
@@ -87,10 +88,25 @@ impl Service {
         let key = ProcessKey {
             database_name: None,
             name: report.name,
+            is_query_service: false,
         };
         let activity = report.activity.map_or(Activity::Stopped, Activity::Mount);
         let now = self.context.environment.wall_time();
         (self.reports.lock()).insert_report(key, activity, &report.values, now)
+    }
+
+    pub(super) async fn report_query_service(
+        &self,
+        report: ReportQueryService,
+    ) -> MetadataResult<()> {
+        let key = ProcessKey {
+            database_name: None,
+            name: report.name,
+            is_query_service: true,
+        };
+        let activity = report.activity.map_or(Activity::Stopped, Activity::Query);
+        let now = self.context.environment.wall_time();
+        (self.reports.lock()).insert_report(key, activity, &SeriesValues::new(), now)
     }
 
     pub(super) async fn get_reports(&self, request: GetReports) -> MetadataResult<Reports> {

@@ -57,6 +57,7 @@ pub fn add_routes(router: &mut Router, service: &Arc<Service>) {
         GetStatus => get_status,
         ReportGateway => report_gateway,
         ReportMount => report_mount,
+        ReportQueryService => report_query_service,
         GetReports => get_reports,
         AcquireGateway => acquire_gateway,
         RenewGateway => renew_gateway,

@@ -1,4 +1,4 @@
-//! The reports of gateways and mounts, for `status`. Nothing but the display depends on them.
+//! The reports of gateways, mounts and query services. Only `status` depends on them.
 //!
 //! Each process sends its report to every metadata node, and each node answers from its own memory.
 //! So a process that has stopped reporting stays known after a change of leader.
@@ -68,6 +68,16 @@ pub struct MountActivity {
     pub readers: Vec<ReaderProcess>,
 }
 
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct QueryActivity {
+    pub database: String,
+    pub queries_per_second: f64,
+    /// The share of the last minute's queries that the result cache answered. `None` without any.
+    pub cache_hit_ratio: Option<f64>,
+    /// Of the engines and the result cache.
+    pub memory_bytes: u64,
+}
+
 /// A process that has a snapshot's database file open.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReaderProcess {
@@ -81,9 +91,11 @@ pub struct ReaderProcess {
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct ProcessKey {
-    /// `None` for a mount, which serves every database.
+    /// A gateway's. The names of other processes are unique in the cluster.
     pub database_name: Option<String>,
     pub name: String,
+    /// It may have the name of its host's mount.
+    pub is_query_service: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -92,6 +104,7 @@ pub enum Activity {
     Mount(MountActivity),
     /// The process has shut down on request, so its silence is no problem.
     Stopped,
+    Query(QueryActivity),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -112,6 +125,14 @@ pub struct ReportMount {
     pub values: SeriesValues,
 }
 define_metadata_request!(ReportMount => (), "record_mount_report", Reader);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReportQueryService {
+    pub name: String,
+    /// `None` for [`Activity::Stopped`].
+    pub activity: Option<QueryActivity>,
+}
+define_metadata_request!(ReportQueryService => (), "record_query_service_report", Reader);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ProcessReport {

@@ -1,0 +1,36 @@
+from harness import wait_until
+from harness.query import QueryClient, QueryError
+
+ENDLESS_QUERY = "SELECT sum(hash(range)) FROM range(1000000000000)"
+
+
+def get_metric(cluster, name):
+    return cluster.sum_metric(f"pagelayer_query_{name}", "query-0")
+
+
+def get_error(client, sql, snapshot=None):
+    """Returns the empty string if `sql` succeeds."""
+    try:
+        client.send(sql, snapshot)
+    except QueryError as error:
+        return str(error)
+    return ""
+
+
+def create_client(cluster, token_name, *arguments):
+    """Returns a client with a new reader token."""
+    reply = cluster.run_cli_json("token", "create", token_name, "--role", "reader", *arguments)
+    client = QueryClient(cluster, token=reply["token"])
+    wait_until(lambda: not get_error(client, "SELECT 1"), "the service knows the token")
+    return client
+
+
+def list_engines(cluster):
+    return cluster.get_process_tree("query-0")[1:]
+
+
+def wait_for_engine_load(cluster, is_busy):
+    def has_expected_load():
+        return (sum(engine.cpu_percent(0.3) for engine in list_engines(cluster)) > 5) == is_busy
+
+    wait_until(has_expected_load, f"the engines have is_busy={is_busy}")

@@ -1,0 +1,71 @@
+"""Cancellation, limits and failures of the query service."""
+
+import contextlib
+
+import pyarrow.compute as pc
+
+from harness import wait_until
+from harness.query import QueryClient
+
+from .support import ENDLESS_QUERY, create_client, get_error, list_engines, wait_for_engine_load
+
+
+def test_large_result_streams(client):
+    with client.connect_flight() as connection, connection.cursor() as cursor:
+        cursor.execute("FROM range(3000000)")
+        assert pc.sum(cursor.fetch_arrow_table()[0]).as_py() == sum(range(3_000_000))
+    with contextlib.closing(client.start_request("FROM range(1000000000000)")) as connection:
+        assert b'{"range":100000}' in connection.getresponse().read(4 << 20)
+
+
+def test_disconnect_cancels_a_query_and_frees_its_token(start_cluster):
+    cluster = start_cluster("--query-arg=--max-queries-per-token=1")
+    client = create_client(cluster, "single")
+    with contextlib.closing(client.start_request(ENDLESS_QUERY)):
+        wait_for_engine_load(cluster, is_busy=True)
+        assert "--max-queries-per-token" in get_error(client, "SELECT 1")
+        assert QueryClient(cluster).query_value("SELECT 2") == 2
+    wait_for_engine_load(cluster, is_busy=False)
+    assert client.query_value("SELECT 1") == 1
+
+
+def test_timeout_and_revocation_end_a_query(cluster):
+    client = create_client(cluster, "timed", "--statement-timeout", "1s")
+    assert "statement timeout of 1s" in get_error(client, ENDLESS_QUERY)
+    client = create_client(cluster, "revoked")
+    with contextlib.closing(client.start_request(ENDLESS_QUERY)) as connection:
+        wait_for_engine_load(cluster, is_busy=True)
+        cluster.run_cli("token", "revoke", "revoked")
+        assert connection.getresponse().status == 401
+        wait_for_engine_load(cluster, is_busy=False)
+    assert "is revoked" in get_error(client, "SELECT 1")
+
+
+def test_engine_crash_fails_only_the_running_query(cluster):
+    session = QueryClient(cluster, has_session=True)
+    session.send("SET VARIABLE v = 3; BEGIN; SELECT 1")
+    with contextlib.closing(QueryClient(cluster).start_request(ENDLESS_QUERY)) as connection:
+        wait_for_engine_load(cluster, is_busy=True)
+        list_engines(cluster)[0].kill()
+        assert connection.getresponse().status == 503
+    assert session.query_value("SELECT getvariable('v')") == 3
+
+
+def test_query_beyond_the_memory_limit_fails_and_the_service_continues(start_cluster):
+    cluster = start_cluster("--query-arg=--memory-limit=600MB", "--query-arg=--engine-threads=2")
+    client = QueryClient(cluster)
+    sql = "SELECT max(md5(repeat(range::VARCHAR, 1000000))) FROM range(1000, 2000)"
+    assert "memory" in get_error(client, sql).lower()
+    assert client.query_value("SELECT count(DISTINCT range) FROM range(20000000)") == 20_000_000
+
+
+def test_status_reports_the_service(cluster):
+    def list_states():
+        return [service["state"] for service in cluster.get_status()["query_services"]]
+
+    wait_until(lambda: list_states() == ["up"], "the service is up")
+    cluster.kill_process("query-0")
+    wait_until(lambda: list_states() == ["down"], "the service is down")
+    assert "query_service_down" in [problem["code"] for problem in cluster.get_status()["problems"]]
+    cluster.run_cli("node", "forget", "query-0")
+    assert list_states() == []

@@ -1,0 +1,73 @@
+"""P3, P4 and I12 through the query service."""
+
+from concurrent.futures import ThreadPoolExecutor
+
+from harness import wait_until
+from harness.query import QueryClient
+from tests.mount.support import publish_version, wait_until_deleted
+
+from .support import get_error, get_metric
+
+
+def test_new_snapshot_is_warm_and_visible_once_sealed(cluster):
+    client = QueryClient(cluster)
+    for version in range(5):
+        snapshot_id = publish_version(cluster, "t", version)
+        assert client.query_value("FROM t") == version
+        assert client.send("FROM t")["snapshot_id"] == snapshot_id
+    assert get_metric(cluster, "cache_misses_total") == 1
+
+
+def test_id_tag_and_time_select_a_snapshot(start_cluster):
+    cluster = start_cluster("--query-arg=--max-engines=3")
+    snapshot_ids = [publish_version(cluster, "t", version) for version in range(5)]
+    cluster.run_cli("snapshot", "tag", snapshot_ids[1], "release")
+    sealed_at = {entry["id"]: entry["sealed_at"] for entry in cluster.list_snapshots()}
+    session = QueryClient(cluster, has_session=True)
+    assert [session.query_value("FROM t", item) for item in snapshot_ids] == list(range(5))
+    assert get_metric(cluster, "engines") <= 3
+    assert session.query_value("FROM t", sealed_at[snapshot_ids[2]]) == 2
+    session.send("SET snapshot = 'release'")
+    assert get_error(session, "SET snapshot = 'missing'").startswith("400: ")
+    assert session.query_value("FROM t") == 1
+    assert session.query_value("RESET snapshot; FROM t") == 4
+
+
+def test_warmed_snapshot_is_not_served_before_its_publication(start_cluster):
+    cluster = start_cluster(publication_delay="5s")
+    client = QueryClient(cluster)
+    published_id = client.send("SELECT 1")["snapshot_id"]
+    with ThreadPoolExecutor() as executor:
+        publication = executor.submit(publish_version, cluster, "t", 1)
+        wait_until(lambda: get_metric(cluster, "warm_up_seconds_count"), "the snapshot is warm")
+        assert get_error(client, "SELECT 1", published_id + 1).startswith("400: ")
+        assert client.send("SELECT 1")["snapshot_id"] == published_id
+        assert publication.result() == published_id + 1
+
+
+def test_transaction_pins_its_snapshot(start_cluster):
+    cluster = start_cluster(retention="0s")
+    pinned_id = publish_version(cluster, "t", 1)
+    session = QueryClient(cluster, has_session=True)
+    session.send("BEGIN; SELECT 1")
+    unpinned_id = publish_version(cluster, "t", 2)
+    publish_version(cluster, "t", 3)
+    wait_until_deleted(cluster, unpinned_id)
+    assert session.query_value("FROM t") == 1
+    session.send("COMMIT")
+    wait_until_deleted(cluster, pinned_id)
+    assert "no longer retained" in get_error(session, "FROM t", pinned_id)
+
+
+def test_expired_lease_fails_a_held_snapshot_and_its_cached_results(start_cluster):
+    cluster = start_cluster(lease_duration="4s")
+    publish_version(cluster, "t", 1)
+    session = QueryClient(cluster, has_session=True)
+    assert session.query_value("BEGIN; FROM t") == 1
+    (lease,) = cluster.run_cli_json("lease", "list")
+    cluster.run_cli("lease", "revoke", lease["lease_id"])
+    error = wait_until(lambda: get_error(session, "FROM t"), "the cached query fails")
+    assert "its lease expired" in error
+    assert QueryClient(cluster).query_value("FROM t WHERE true") == 1
+    assert "its lease expired" in get_error(session, "FROM t")
+    assert session.query_value("ROLLBACK; FROM t") == 1
