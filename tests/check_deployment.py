@@ -27,7 +27,7 @@ HOSTS = {
     **{f"node-{index}": (["metadata", "storage"], SERVER_FILES) for index in range(3)},
     **{f"gateway-{index}": (["gateway"], SERVER_FILES) for index in range(2)},
     **{
-        f"query-{index}": (["mount"], "reader.toml ca.pem query-host.pem query-host.key")
+        f"query-{index}": (["mount", "query"], "reader.toml ca.pem query-host.pem query-host.key")
         for index in range(2)
     },
     "freight": ([], "ca.pem"),
@@ -159,7 +159,7 @@ def test_deployment_guide(deployment):
             processes[host, role] = deployment.start_unit(
                 host, role, READER_GROUP=str(READER_GROUP_ID), **name
             )
-    ports = {"metadata": 7401, "storage": 7411, "gateway": 7421, "mount": 7431}
+    ports = {"metadata": 7401, "storage": 7411, "gateway": 7421, "mount": 7431, "query": 7441}
     for host, role in processes:
         wait_until(lambda: deployment.is_ready(host, ports[role]), f"{role} on {host} is ready")  # noqa: B023
     haproxy_config = deployment.write_example("freight", "haproxy.cfg")

@@ -18,11 +18,20 @@ def test_cluster_file_has_the_documented_shape(shared_cluster):
     path = shared_cluster.data_directory / "cluster.json"
     description = json.loads(path.read_text())
     assert stat.S_IMODE(path.stat().st_mode) == 0o600
-    assert list(description) == ["config", "database", "token", "mounts", "gateways", "processes"]
+    assert list(description) == [
+        "config",
+        "database",
+        "token",
+        "reader_token",
+        "mounts",
+        "gateways",
+        "query_services",
+        "processes",
+    ]
     assert list(description["gateways"][0]) == ["name", "flight_uri", "http_uri"]
     processes = description["processes"]
     assert list(processes[0]) == ["name", "role", "pid", "data_dir", "command", "metrics_uri"]
-    expected_roles = ["metadata"] * 3 + ["storage"] * 3 + ["gateway"] * 2 + ["mount"]
+    expected_roles = ["metadata"] * 3 + ["storage"] * 3 + ["gateway"] * 2 + ["mount", "query"]
     assert [process["role"] for process in processes] == expected_roles
 
 
@@ -55,7 +64,7 @@ def test_status_lists_every_server(shared_cluster):
     assert status["latest_snapshot_id"] == snapshot_id
     assert 1 <= status["layer_count"] <= 16
     expected_names = set(shared_cluster.get_process_names())
-    assert {node["name"] for node in status["nodes"]} >= expected_names - {"mount-0"}
+    assert {node["name"] for node in status["nodes"]} >= expected_names - {"mount-0", "query-0"}
     assert status["active_gateway"] in shared_cluster.run_cli("status").stdout
 
 

@@ -122,6 +122,7 @@ class ExampleRunner:
             "no_proxy": "*",
             "TOKEN": description["token"],
             "HTTP_URI": description["gateways"][0]["http_uri"],
+            "QUERY_URI": description["query_services"][0]["http_uri"],
             "FLIGHT_URI": description["gateways"][0]["flight_uri"],
         }
         self.replacements = {

@@ -163,7 +163,8 @@ def credentials():
 
 
 def test_internal_ports_refuse_invalid_tokens(credentials):
-    assert len(credentials.addresses) == len(credentials.cluster.get_process_names())
+    # A query service has no internal port.
+    assert len(credentials.addresses) == len(credentials.cluster.get_process_names()) - 1
     for credential, reason in [
         ("none", b"unknown token"),
         ("unknown", b"unknown token"),

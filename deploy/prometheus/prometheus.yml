@@ -21,6 +21,8 @@ scrape_configs:
         targets: [gateway-0.example.com:7421, gateway-1.example.com:7421]
       - labels: {role: mount}
         targets: [query-0.example.com:7431, query-1.example.com:7431]
+      - labels: {role: query}
+        targets: [query-0.example.com:7441, query-1.example.com:7441]
 
   - job_name: pagelayer-problems
     metrics_path: /metrics/problems

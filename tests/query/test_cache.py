@@ -109,7 +109,7 @@ def test_limited_token_gets_no_result_of_another_token(loaded_cluster, client):
         "SET VARIABLE v = (SELECT max(id) FROM numbers); SELECT 1",
         "BEGIN; CREATE TEMP TABLE copied AS FROM numbers; FROM copied",
         "PIVOT numbers ON kind USING sum(id)",
-        "FROM pragma_storage_info('numbers')",
+        "SELECT count(*) FROM pragma_storage_info('numbers')",
     ]:
         client.send(sql)
         assert "is limited to sales.*" in get_error(limited, sql), sql

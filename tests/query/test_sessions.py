@@ -42,7 +42,7 @@ def test_no_token_writes_reads_a_file_or_changes_the_instance(loaded_cluster, tm
 def test_temporary_objects_belong_to_one_transaction(client, session):
     assert "need a transaction" in get_error(session, "CREATE TEMP TABLE numbers (id INTEGER)")
     session.send("BEGIN; CREATE TEMP TABLE numbers (id INTEGER)")
-    session.send("CREATE TEMP MACRO twice(x) AS setseed(0.5)::INTEGER")
+    session.send("CREATE TEMP MACRO twice(x) AS 0")
     for expected_count in [1, 2]:
         session.send("INSERT INTO numbers VALUES (1)")
         assert session.query_value("SELECT count(*) FROM numbers") == expected_count

@@ -22,7 +22,7 @@ def test_id_tag_and_time_select_a_snapshot(start_cluster):
     cluster = start_cluster("--query-arg=--max-engines=3")
     snapshot_ids = [publish_version(cluster, "t", version) for version in range(5)]
     cluster.run_cli("snapshot", "tag", snapshot_ids[1], "release")
-    sealed_at = {entry["id"]: entry["sealed_at"] for entry in cluster.list_snapshots()}
+    sealed_at = {entry["snapshot_id"]: entry["sealed_at"] for entry in cluster.list_snapshots()}
     session = QueryClient(cluster, has_session=True)
     assert [session.query_value("FROM t", item) for item in snapshot_ids] == list(range(5))
     assert get_metric(cluster, "engines") <= 3

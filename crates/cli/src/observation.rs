@@ -83,9 +83,7 @@ impl Observation {
     }
 
     /// Returns each mount's name and newest report, and the time since then if it is down.
-    pub fn list_mounts(
-        &self,
-    ) -> impl Iterator<Item = (&String, &MountActivity, QueryActivity, Option<Duration>)> {
+    pub fn list_mounts(&self) -> impl Iterator<Item = (&String, &MountActivity, Option<Duration>)> {
         (self.reports.processes.iter()).filter_map(|(key, report)| {
             let silence = Some(report.age).filter(|age| *age > SILENCE_TIMEOUT);
             match &report.activity {

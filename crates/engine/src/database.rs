@@ -215,7 +215,7 @@ fn lock_instance(instance: &Instance, allowed_settings: &[&str]) -> EngineResult
     let allowed_settings =
         Vec::from_iter(allowed_settings.iter().copied().map(quote_string)).join(", ");
     instance.connect()?.run(&format!(
-        "SET allowed_configs = [{allowed_settings}, '{VACUUM_SETTING}', '{THREADS_SETTING}']; SET enable_external_access = false; SET lock_configuration = true"
+        "SET allowed_configs = system.main.list_value({allowed_settings}, '{VACUUM_SETTING}', '{THREADS_SETTING}'); SET enable_external_access = false; SET lock_configuration = true"
     ))?;
     Ok(())
 }

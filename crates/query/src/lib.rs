@@ -10,6 +10,7 @@ mod instance;
 mod instances;
 mod limits;
 mod process;
+mod request;
 mod service;
 mod session;
 mod warming;

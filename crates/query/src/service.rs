@@ -23,7 +23,8 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::Options;
 use crate::database::{Database, convert_client_error};
 use crate::limits::TokenLimits;
-use crate::session::{QuerySession, Request};
+use crate::request::Request;
+use crate::session::QuerySession;
 
 const EXPIRY_INTERVAL: Duration = Duration::from_millis(500);
 

@@ -4,57 +4,53 @@
 //! - A transaction holds the snapshot of its first statement. It takes a connection of its own only
 //!   for temporary objects, and no other session ever gets that connection.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use arrow::array::RecordBatch;
 use pagelayer_core::SnapshotSelector;
-use pagelayer_engine_protocol::frame::Rows;
-use pagelayer_engine_protocol::reader::{ReaderReply, ReaderRequest, ReaderStatementKind as Kind};
-use pagelayer_frontend::{
-    Description, RequestContext, RequestError, Result, Session, SessionScope, TransactionId,
-};
-use pagelayer_gateway::sequencer::Grant;
+use pagelayer_frontend::{RequestError, Result, Session, SessionScope, TransactionId};
 use parking_lot::Mutex;
-use tokio::sync::OwnedMutexGuard;
 use tokio::time::Instant;
 
 use crate::Options;
-use crate::cache::measure_rows;
-use crate::database::{Database, Snapshot};
-use crate::execution::{
-    Attempt, Classification, Output, Query, create_reply_error, describe_statement, request_rows,
-};
+use crate::database::Snapshot;
 use crate::instance::{Connection, Settings};
 
-const MAX_SETTINGS_BYTES: usize = 1 << 20;
 const MAX_TRANSACTION_COUNT: usize = 64;
-/// The next statement needs the transaction's connection, so its results cannot stream.
-const MAX_BUFFERED_BYTES: u64 = 64 << 20;
 
 pub struct QuerySession {
-    scope: SessionScope,
-    state: Mutex<State>,
+    pub scope: SessionScope,
+    pub state: Mutex<State>,
 }
 
 #[derive(Default)]
-struct State {
-    settings: Settings,
-    selector: Option<SnapshotSelector>,
+pub struct State {
+    pub settings: Settings,
+    pub selector: Option<SnapshotSelector>,
     /// `None` is the key of the transaction that SQL's BEGIN opened.
-    transactions: BTreeMap<Option<TransactionId>, Arc<tokio::sync::Mutex<Transaction>>>,
+    pub transactions: BTreeMap<Option<TransactionId>, Arc<tokio::sync::Mutex<Transaction>>>,
     last_use: Option<Instant>,
     is_closed: bool,
 }
 
 #[derive(Default)]
-struct Transaction {
-    snapshot: Option<Arc<Snapshot>>,
+pub struct Transaction {
+    pub snapshot: Option<Arc<Snapshot>>,
     /// Absent while a statement uses it, so a cancelled statement loses it.
-    connection: Option<Connection>,
-    has_temporary_objects: bool,
-    has_expired: bool,
-    last_use: Option<Instant>,
+    pub connection: Option<Connection>,
+    pub has_temporary_objects: bool,
+    /// Why only its end is possible.
+    pub failure: Option<&'static str>,
+    pub last_use: Option<Instant>,
+}
+
+impl Transaction {
+    pub fn fail(&mut self, reason: &'static str) {
+        *self = Self {
+            failure: Some(reason),
+            ..Self::default()
+        };
+    }
 }
 
 impl State {
@@ -93,6 +89,10 @@ impl QuerySession {
         }
     }
 
+    pub fn record_use(&self) {
+        self.state.lock().last_use = Some(Instant::now());
+    }
+
     pub fn begin_transaction(&self, id: Option<TransactionId>) -> Result<()> {
         let transactions = &mut self.state.lock().transactions;
         if transactions.contains_key(&id) {
@@ -119,10 +119,7 @@ impl QuerySession {
         let state = self.state.lock();
         for mut transaction in state.transactions.values().flat_map(|lock| lock.try_lock()) {
             if has_passed(transaction.last_use, options.transaction_idle_timeout) {
-                *transaction = Transaction {
-                    has_expired: true,
-                    ..Transaction::default()
-                };
+                transaction.fail("it was idle for longer than --transaction-idle-timeout");
             }
         }
         if state.has_state() && has_passed(state.last_use, options.session_idle_timeout) {
@@ -130,378 +127,4 @@ impl QuerySession {
             self.close();
         }
     }
-}
-
-/// One request of a session. All statements of a script read one snapshot, unless it selects another.
-pub struct Request<'a> {
-    database: &'a Database,
-    session: &'a QuerySession,
-    grant: Grant,
-    selector: Option<SnapshotSelector>,
-    transaction_id: Option<TransactionId>,
-    transaction: Option<OwnedMutexGuard<Transaction>>,
-    pub snapshot: Option<Arc<Snapshot>>,
-}
-
-impl Drop for Request<'_> {
-    fn drop(&mut self) {
-        if let Some(transaction) = &mut self.transaction {
-            transaction.last_use = Some(Instant::now());
-        }
-    }
-}
-
-fn parse_selector(text: Option<&str>) -> Result<Option<SnapshotSelector>> {
-    text.map(str::parse)
-        .transpose()
-        .map_err(RequestError::Invalid)
-}
-
-impl<'a> Request<'a> {
-    pub async fn start(
-        database: &'a Database,
-        context: &'a RequestContext,
-        grant: Grant,
-    ) -> Result<Self> {
-        let session = context.get_session::<QuerySession>();
-        session.check_usable()?;
-        session.state.lock().last_use = Some(Instant::now());
-        let mut request = Self {
-            database,
-            session,
-            grant,
-            selector: parse_selector(context.snapshot.as_deref())?,
-            transaction_id: context.transaction_id,
-            transaction: None,
-            snapshot: None,
-        };
-        request.lock_transaction().await?;
-        Ok(request)
-    }
-
-    async fn lock_transaction(&mut self) -> Result<()> {
-        let transaction = self
-            .session
-            .state
-            .lock()
-            .transactions
-            .get(&self.transaction_id)
-            .cloned();
-        match transaction {
-            Some(transaction) => self.transaction = Some(transaction.lock_owned().await),
-            None if self.transaction_id.is_none() => {}
-            None => {
-                return Err(RequestError::Conflict(
-                    "the transaction has ended".to_owned(),
-                ));
-            }
-        }
-        Ok(())
-    }
-
-    /// Fails if the transaction has lost its snapshot or its temporary objects.
-    fn check_transaction(&self) -> Result<()> {
-        let Some(transaction) = &self.transaction else {
-            return Ok(());
-        };
-        let reason = if transaction.has_expired {
-            "it was idle for longer than --transaction-idle-timeout"
-        } else if transaction.has_temporary_objects && transaction.connection.is_none() {
-            "a cancellation or an engine failure removed its temporary objects"
-        } else {
-            return transaction
-                .snapshot
-                .iter()
-                .try_for_each(|snapshot| snapshot.check_lease());
-        };
-        Err(RequestError::Conflict(format!(
-            "roll the transaction back, because {reason}"
-        )))
-    }
-
-    async fn get_snapshot(&mut self) -> Result<Arc<Snapshot>> {
-        let held = (self.transaction.as_ref()).and_then(|transaction| transaction.snapshot.clone());
-        let snapshot = match (held.or(self.snapshot.clone()), &self.selector) {
-            (Some(snapshot), Some(selector))
-                if self.snapshot.is_none() && *selector != SnapshotSelector::Latest =>
-            {
-                if self.database.resolve_snapshot(selector).await?.id != snapshot.id {
-                    return Err(create_selector_error(&snapshot));
-                }
-                snapshot
-            }
-            (Some(snapshot), _) => snapshot,
-            (None, selector) => {
-                let selector = selector
-                    .clone()
-                    .or_else(|| self.session.state.lock().selector.clone());
-                self.database
-                    .resolve_snapshot(&selector.unwrap_or(SnapshotSelector::Latest))
-                    .await?
-            }
-        };
-        Ok(self.snapshot.insert(snapshot).clone())
-    }
-
-    fn hold_snapshot(&mut self) {
-        if let Some(transaction) = &mut self.transaction {
-            transaction.snapshot.clone_from(&self.snapshot);
-        }
-    }
-
-    fn create_query(&self, sql: String, parameters: Option<RecordBatch>) -> Result<Query> {
-        let settings = self.session.state.lock().settings.clone();
-        Query::new(self.database, sql, settings, parameters, self.grant.clone())
-    }
-
-    fn take_connection(&mut self) -> Option<Connection> {
-        self.transaction.as_mut()?.connection.take()
-    }
-
-    /// Keeps `connection` if it has the transaction's temporary objects and its engine lives.
-    fn keep_connection<T>(&mut self, connection: Connection, result: &Result<T>) {
-        if let Some(transaction) = &mut self.transaction
-            && transaction.has_temporary_objects
-            && !matches!(result, Err(RequestError::Unavailable(_)))
-        {
-            transaction.connection = Some(connection);
-        }
-    }
-
-    pub async fn describe(&mut self, sql: &str) -> Result<Description> {
-        if self.check_transaction().is_err() {
-            // Its ROLLBACK must be describable. Any other statement fails when it runs.
-            self.transaction = None;
-        }
-        let query = self.create_query(sql.to_owned(), None)?;
-        if let Some(mut connection) = self.take_connection() {
-            let describe = async {
-                describe_statement(
-                    sql,
-                    &query.classify(&mut connection).await?,
-                    &mut connection,
-                )
-                .await
-            };
-            let result = describe.await;
-            self.keep_connection(connection, &result);
-            return result;
-        }
-        let snapshot = self.get_snapshot().await?;
-        if let Some(description) = self.database.cache.get_description(snapshot.id, &query.key) {
-            return Ok(description);
-        }
-        let (classification, mut connection) =
-            query.connect_and_classify(self.database, &snapshot).await?;
-        let description = describe_statement(sql, &classification, &mut connection).await?;
-        if let Classification::Statement(Kind::Query {
-            is_deterministic, ..
-        }) = classification
-        {
-            connection.release();
-            if is_deterministic {
-                self.database
-                    .cache
-                    .insert_description(snapshot.id, query.key, description.clone());
-            }
-        }
-        Ok(description)
-    }
-
-    /// Returns the output of the last statement.
-    pub async fn execute(&mut self, sql: &str, parameters: Option<RecordBatch>) -> Result<Output> {
-        let mut statements = VecDeque::from([sql.to_owned()]);
-        let mut output = Output::default();
-        while let Some(sql) = statements.pop_front() {
-            if let Some(mut connection) = output.connection {
-                // A later row can still fail the script.
-                while !request_rows(&mut connection, ReaderRequest::Fetch, None)
-                    .await?
-                    .1
-                {}
-            }
-            let query = self.create_query(sql, parameters.clone())?;
-            output = self.execute_statement(&query, &mut statements).await?;
-        }
-        Ok(output)
-    }
-
-    async fn execute_statement(
-        &mut self,
-        query: &Query,
-        pending: &mut VecDeque<String>,
-    ) -> Result<Output> {
-        let (classification, mut connection) = if let Err(error) = self.check_transaction() {
-            let latest = self
-                .database
-                .resolve_snapshot(&SnapshotSelector::Latest)
-                .await;
-            let latest = latest.map_err(|_| error.clone())?;
-            match query.connect_and_classify(self.database, &latest).await {
-                Ok((
-                    end @ (Classification::Script(_) | Classification::Statement(Kind::End)),
-                    mut connection,
-                )) => {
-                    return self
-                        .apply_statement(query, end, &mut connection, pending)
-                        .await;
-                }
-                _ => return Err(error),
-            }
-        } else if let Some(mut connection) = self.take_connection() {
-            let classify = async {
-                self.get_snapshot()
-                    .await
-                    .and(query.classify(&mut connection).await)
-            };
-            (classify.await, connection)
-        } else {
-            let snapshot = self.get_snapshot().await?;
-            match query.try_answer(self.database, &snapshot, true).await? {
-                Attempt::Answered(output) => {
-                    self.hold_snapshot();
-                    return Ok(output);
-                }
-                Attempt::Classified(
-                    stateless @ (Classification::Script(_)
-                    | Classification::Statement(
-                        Kind::Begin | Kind::End | Kind::SelectSnapshot(_),
-                    )),
-                    mut connection,
-                ) => {
-                    let result = self
-                        .apply_statement(query, stateless, &mut connection, pending)
-                        .await;
-                    connection.release();
-                    return result;
-                }
-                Attempt::Classified(
-                    Classification::Statement(Kind::ExpandedQuery),
-                    mut connection,
-                ) => {
-                    self.hold_snapshot();
-                    let (rows, is_complete) = query.run(&mut connection, |_| false).await?;
-                    return Ok(Output {
-                        rows,
-                        connection: (!is_complete).then_some(connection),
-                        is_reusable: false,
-                    });
-                }
-                Attempt::Classified(classification, connection) => (Ok(classification), connection),
-            }
-        };
-        let result = async {
-            self.apply_statement(query, classification?, &mut connection, pending)
-                .await
-        }
-        .await;
-        self.keep_connection(connection, &result);
-        result
-    }
-
-    async fn apply_statement(
-        &mut self,
-        query: &Query,
-        classification: Classification,
-        connection: &mut Connection,
-        pending: &mut VecDeque<String>,
-    ) -> Result<Output> {
-        let invalid = |message: &str| Err(RequestError::Invalid(message.to_owned()));
-        let kind = match classification {
-            Classification::Script(_) if !query.key.parameters.is_empty() => {
-                return invalid("parameters need a single statement");
-            }
-            Classification::Script(statements) => {
-                *pending = statements.into_iter().chain(pending.drain(..)).collect();
-                return Ok(Output::default());
-            }
-            Classification::Statement(kind) => kind,
-        };
-        let is_last_of_session = pending.is_empty()
-            && self.session.scope != SessionScope::Persistent
-            && self.transaction_id.is_none();
-        match kind {
-            Kind::Begin | Kind::Setting | Kind::SelectSnapshot(_) if is_last_of_session => {
-                return invalid(
-                    "the request has no session, so this statement would have no effect: open a session, or send it in one script with its queries",
-                );
-            }
-            Kind::Begin | Kind::End if self.transaction_id.is_some() => {
-                return invalid(
-                    "the driver has opened this transaction: end it through the driver",
-                );
-            }
-            Kind::Begin => {
-                self.session.begin_transaction(None)?;
-                self.lock_transaction().await?;
-            }
-            Kind::End => {
-                self.session.end_transaction(None);
-                self.transaction = None;
-                self.snapshot.take_if(|_| !pending.is_empty());
-            }
-            Kind::SelectSnapshot(text) => {
-                if let Some(snapshot) = self
-                    .transaction
-                    .as_ref()
-                    .and_then(|held| held.snapshot.as_ref())
-                {
-                    return Err(create_selector_error(snapshot));
-                }
-                let selector = parse_selector(text.as_deref())?.unwrap_or(SnapshotSelector::Latest);
-                self.snapshot = Some(self.database.resolve_snapshot(&selector).await?);
-                self.selector = None;
-                self.session.state.lock().selector =
-                    Some(selector).filter(|selector| *selector != SnapshotSelector::Latest);
-            }
-            Kind::Temporary if self.transaction.is_none() => {
-                return invalid(
-                    "temporary objects and setseed() need a transaction, and end with it: run BEGIN first",
-                );
-            }
-            kind => return self.run_buffered(query, kind, connection).await,
-        }
-        Ok(Output::default())
-    }
-
-    async fn run_buffered(
-        &mut self,
-        query: &Query,
-        kind: Kind,
-        connection: &mut Connection,
-    ) -> Result<Output> {
-        self.hold_snapshot();
-        if let Some(transaction) = &mut self.transaction {
-            transaction.has_temporary_objects |= kind == Kind::Temporary;
-        }
-        let can_buffer = |rows: &Rows| measure_rows(rows) <= MAX_BUFFERED_BYTES;
-        let (rows, true) = query.run(connection, can_buffer).await? else {
-            return Err(RequestError::Invalid(format!(
-                "the result exceeds {MAX_BUFFERED_BYTES} bytes, the limit in a transaction with temporary objects"
-            )));
-        };
-        if kind == Kind::Setting {
-            let settings = match connection.call(ReaderRequest::GetSettings, None).await?.0 {
-                ReaderReply::Settings(settings) => settings,
-                reply => return Err(create_reply_error(reply)),
-            };
-            if settings.iter().map(String::len).sum::<usize>() > MAX_SETTINGS_BYTES {
-                return Err(RequestError::Invalid(format!(
-                    "the session's variables exceed the limit of {MAX_SETTINGS_BYTES} bytes"
-                )));
-            }
-            self.session.state.lock().settings = settings.into();
-        }
-        Ok(Output {
-            rows,
-            ..Output::default()
-        })
-    }
-}
-
-fn create_selector_error(snapshot: &Snapshot) -> RequestError {
-    RequestError::Invalid(format!(
-        "the transaction reads snapshot {}: end it before selecting another",
-        snapshot.id
-    ))
 }

@@ -40,6 +40,7 @@ impl Guard {
     pub fn fork(&self) -> Self {
         Self {
             scanner: self.scanner.clone(),
+            has_bound_views: Default::default(),
             definitions: RwLock::new(self.definitions.read().expect("no holder panics").clone()),
         }
     }
@@ -79,10 +80,7 @@ impl Guard {
             return Ok(None);
         }
         let approved = ApprovedStatement {
-            signature: match statement.get_parameter_names()?.is_empty() {
-                true => None,
-                false => connection.bind(&statement)?,
-            },
+            signature: connection.bind(&statement)?,
             statement,
             analysis: StatementAnalysis {
                 reads_unknown_tables: true,

@@ -43,6 +43,7 @@ impl SnapshotEngine {
             database_file,
             is_read_only: true,
             storage_version: None,
+            row_group_rows: None,
             vacuum_share: 0.0,
             reopen_row_count: u64::MAX,
             settings,

@@ -1,0 +1,409 @@
+//! Runs the statements of one request in its session and its transaction.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use arrow::array::RecordBatch;
+use pagelayer_core::SnapshotSelector;
+use pagelayer_engine_protocol::frame::Rows;
+use pagelayer_engine_protocol::reader::{ReaderReply, ReaderRequest, ReaderStatementKind as Kind};
+use pagelayer_frontend::{
+    Description, RequestContext, RequestError, Result, Session, SessionScope, TransactionId,
+};
+use pagelayer_gateway::sequencer::Grant;
+use tokio::sync::OwnedMutexGuard;
+use tokio::time::Instant;
+
+use crate::cache::measure_rows;
+use crate::database::{Database, Snapshot};
+use crate::execution::{
+    Attempt, Classification, Output, Query, create_reply_error, describe_statement, request_rows,
+};
+use crate::instance::{Connection, Settings};
+use crate::session::{QuerySession, Transaction};
+
+const MAX_SETTINGS_BYTES: usize = 1 << 20;
+/// The next statement needs the transaction's connection, so its results cannot stream.
+const MAX_BUFFERED_BYTES: u64 = 64 << 20;
+
+/// One request of a session. All statements of a script read one snapshot, unless it selects another.
+pub struct Request<'a> {
+    database: &'a Database,
+    session: &'a QuerySession,
+    grant: Grant,
+    selector: Option<SnapshotSelector>,
+    transaction_id: Option<TransactionId>,
+    transaction: Option<OwnedMutexGuard<Transaction>>,
+    pub snapshot: Option<Arc<Snapshot>>,
+}
+
+impl Drop for Request<'_> {
+    fn drop(&mut self) {
+        if let Some(transaction) = &mut self.transaction {
+            transaction.last_use = Some(Instant::now());
+        }
+    }
+}
+
+fn parse_selector(text: Option<&str>) -> Result<Option<SnapshotSelector>> {
+    text.map(str::parse)
+        .transpose()
+        .map_err(RequestError::Invalid)
+}
+
+impl<'a> Request<'a> {
+    pub async fn start(
+        database: &'a Database,
+        context: &'a RequestContext,
+        grant: Grant,
+    ) -> Result<Self> {
+        let session = context.get_session::<QuerySession>();
+        session.check_usable()?;
+        session.record_use();
+        let mut request = Self {
+            database,
+            session,
+            grant,
+            selector: parse_selector(context.snapshot.as_deref())?,
+            transaction_id: context.transaction_id,
+            transaction: None,
+            snapshot: None,
+        };
+        request.lock_transaction().await?;
+        Ok(request)
+    }
+
+    async fn lock_transaction(&mut self) -> Result<()> {
+        let transaction = self
+            .session
+            .state
+            .lock()
+            .transactions
+            .get(&self.transaction_id)
+            .cloned();
+        match transaction {
+            Some(transaction) => self.transaction = Some(transaction.lock_owned().await),
+            None if self.transaction_id.is_none() => {}
+            None => {
+                return Err(RequestError::Conflict(
+                    "the transaction has ended".to_owned(),
+                ));
+            }
+        }
+        Ok(())
+    }
+
+    /// Fails if the transaction has lost its snapshot or its temporary objects.
+    fn check_transaction(&self) -> Result<()> {
+        let Some(transaction) = &self.transaction else {
+            return Ok(());
+        };
+        let reason = if let Some(reason) = transaction.failure {
+            reason
+        } else if transaction.has_temporary_objects && transaction.connection.is_none() {
+            "a cancellation or an engine failure removed its temporary objects"
+        } else {
+            return transaction
+                .snapshot
+                .iter()
+                .try_for_each(|snapshot| snapshot.check_lease());
+        };
+        Err(RequestError::Conflict(format!(
+            "roll the transaction back, because {reason}"
+        )))
+    }
+
+    async fn get_snapshot(&mut self) -> Result<Arc<Snapshot>> {
+        let held = (self.transaction.as_ref()).and_then(|transaction| transaction.snapshot.clone());
+        let snapshot = match (held.or(self.snapshot.clone()), &self.selector) {
+            (Some(snapshot), Some(selector))
+                if self.snapshot.is_none() && *selector != SnapshotSelector::Latest =>
+            {
+                if self.database.resolve_snapshot(selector).await?.id != snapshot.id {
+                    return Err(create_selector_error(&snapshot));
+                }
+                snapshot
+            }
+            (Some(snapshot), _) => snapshot,
+            (None, selector) => {
+                let selector = selector
+                    .clone()
+                    .or_else(|| self.session.state.lock().selector.clone());
+                self.database
+                    .resolve_snapshot(&selector.unwrap_or(SnapshotSelector::Latest))
+                    .await?
+            }
+        };
+        Ok(self.snapshot.insert(snapshot).clone())
+    }
+
+    fn hold_snapshot(&mut self) {
+        if let Some(transaction) = &mut self.transaction {
+            transaction.snapshot.clone_from(&self.snapshot);
+        }
+    }
+
+    fn create_query(&self, sql: String, parameters: Option<RecordBatch>) -> Result<Query> {
+        let settings = self.session.state.lock().settings.clone();
+        Query::new(self.database, sql, settings, parameters, self.grant.clone())
+    }
+
+    fn take_connection(&mut self) -> Option<Connection> {
+        self.transaction.as_mut()?.connection.take()
+    }
+
+    /// Keeps `connection` if it has the transaction's temporary objects and its engine lives.
+    fn keep_connection<T>(&mut self, connection: Connection, result: &Result<T>) {
+        if let Some(transaction) = &mut self.transaction
+            && transaction.has_temporary_objects
+            && !matches!(result, Err(RequestError::Unavailable(_)))
+        {
+            transaction.connection = Some(connection);
+        }
+    }
+
+    pub async fn describe(&mut self, sql: &str) -> Result<Description> {
+        if self.check_transaction().is_err() {
+            // Its ROLLBACK must be describable. Any other statement fails when it runs.
+            self.transaction = None;
+        }
+        let query = self.create_query(sql.to_owned(), None)?;
+        if let Some(mut connection) = self.take_connection() {
+            let describe = async {
+                describe_statement(
+                    sql,
+                    &query.classify(&mut connection).await?,
+                    &mut connection,
+                )
+                .await
+            };
+            let result = describe.await;
+            self.keep_connection(connection, &result);
+            return result;
+        }
+        let snapshot = self.get_snapshot().await?;
+        if let Some(description) = self.database.cache.get_description(snapshot.id, &query.key) {
+            return Ok(description);
+        }
+        let (classification, mut connection) =
+            query.connect_and_classify(self.database, &snapshot).await?;
+        let description = describe_statement(sql, &classification, &mut connection).await?;
+        if let Classification::Statement(Kind::Query {
+            is_deterministic, ..
+        }) = classification
+        {
+            connection.release();
+            if is_deterministic {
+                self.database
+                    .cache
+                    .insert_description(snapshot.id, query.key, description.clone());
+            }
+        }
+        Ok(description)
+    }
+
+    /// Returns the output of the last statement.
+    pub async fn execute(&mut self, sql: &str, parameters: Option<RecordBatch>) -> Result<Output> {
+        let mut statements = VecDeque::from([sql.to_owned()]);
+        let mut output = Output::default();
+        while let Some(sql) = statements.pop_front() {
+            if let Some(mut connection) = output.connection {
+                // A later row can still fail the script.
+                while !request_rows(&mut connection, ReaderRequest::Fetch, None)
+                    .await?
+                    .1
+                {}
+            }
+            let query = self.create_query(sql, parameters.clone())?;
+            output = self.execute_statement(&query, &mut statements).await?;
+        }
+        Ok(output)
+    }
+
+    async fn execute_statement(
+        &mut self,
+        query: &Query,
+        pending: &mut VecDeque<String>,
+    ) -> Result<Output> {
+        let (classification, mut connection) = if let Err(error) = self.check_transaction() {
+            let latest = self
+                .database
+                .resolve_snapshot(&SnapshotSelector::Latest)
+                .await;
+            let latest = latest.map_err(|_| error.clone())?;
+            match query.connect_and_classify(self.database, &latest).await {
+                Ok((
+                    end @ (Classification::Script(_) | Classification::Statement(Kind::End)),
+                    mut connection,
+                )) => {
+                    return self
+                        .apply_statement(query, end, &mut connection, pending)
+                        .await;
+                }
+                _ => return Err(error),
+            }
+        } else if let Some(mut connection) = self.take_connection() {
+            let classify = async {
+                self.get_snapshot()
+                    .await
+                    .and(query.classify(&mut connection).await)
+            };
+            (classify.await, connection)
+        } else {
+            let snapshot = self.get_snapshot().await?;
+            match query.try_answer(self.database, &snapshot, true).await? {
+                Attempt::Answered(output) => {
+                    self.hold_snapshot();
+                    return Ok(output);
+                }
+                Attempt::Classified(
+                    stateless @ (Classification::Script(_)
+                    | Classification::Statement(
+                        Kind::Begin | Kind::End | Kind::SelectSnapshot(_),
+                    )),
+                    mut connection,
+                ) => {
+                    let result = self
+                        .apply_statement(query, stateless, &mut connection, pending)
+                        .await;
+                    connection.release();
+                    return result;
+                }
+                Attempt::Classified(
+                    Classification::Statement(Kind::ExpandedQuery),
+                    mut connection,
+                ) => {
+                    self.hold_snapshot();
+                    let (rows, is_complete) = query.run(&mut connection, |_| false).await?;
+                    return Ok(Output {
+                        rows,
+                        connection: (!is_complete).then_some(connection),
+                        is_reusable: false,
+                    });
+                }
+                Attempt::Classified(classification, connection) => (Ok(classification), connection),
+            }
+        };
+        let result = async {
+            self.apply_statement(query, classification?, &mut connection, pending)
+                .await
+        }
+        .await;
+        self.keep_connection(connection, &result);
+        result
+    }
+
+    async fn apply_statement(
+        &mut self,
+        query: &Query,
+        classification: Classification,
+        connection: &mut Connection,
+        pending: &mut VecDeque<String>,
+    ) -> Result<Output> {
+        let invalid = |message: &str| Err(RequestError::Invalid(message.to_owned()));
+        let kind = match classification {
+            Classification::Script(_) if !query.key.parameters.is_empty() => {
+                return invalid("parameters need a single statement");
+            }
+            Classification::Script(statements) => {
+                *pending = statements.into_iter().chain(pending.drain(..)).collect();
+                return Ok(Output::default());
+            }
+            Classification::Statement(kind) => kind,
+        };
+        let is_last_of_session = pending.is_empty()
+            && self.session.scope != SessionScope::Persistent
+            && self.transaction_id.is_none();
+        match kind {
+            Kind::Begin | Kind::Setting | Kind::SelectSnapshot(_) if is_last_of_session => {
+                return invalid(
+                    "the request has no session, so this statement would have no effect: open a session, or send it in one script with its queries",
+                );
+            }
+            Kind::Begin | Kind::End if self.transaction_id.is_some() => {
+                return invalid(
+                    "the driver has opened this transaction: end it through the driver",
+                );
+            }
+            Kind::Begin => {
+                self.session.begin_transaction(None)?;
+                self.lock_transaction().await?;
+            }
+            Kind::End => {
+                self.session.end_transaction(None);
+                self.transaction = None;
+                self.snapshot.take_if(|_| !pending.is_empty());
+            }
+            Kind::SelectSnapshot(text) => {
+                if let Some(snapshot) = self
+                    .transaction
+                    .as_ref()
+                    .and_then(|held| held.snapshot.as_ref())
+                {
+                    return Err(create_selector_error(snapshot));
+                }
+                let selector = parse_selector(text.as_deref())?.unwrap_or(SnapshotSelector::Latest);
+                self.snapshot = Some(self.database.resolve_snapshot(&selector).await?);
+                self.selector = None;
+                self.session.state.lock().selector =
+                    Some(selector).filter(|selector| *selector != SnapshotSelector::Latest);
+            }
+            Kind::Temporary if self.transaction.is_none() => {
+                return invalid(
+                    "temporary objects and setseed() need a transaction, and end with it: run BEGIN first",
+                );
+            }
+            kind => return self.run_buffered(query, kind, connection).await,
+        }
+        Ok(Output::default())
+    }
+
+    async fn run_buffered(
+        &mut self,
+        query: &Query,
+        kind: Kind,
+        connection: &mut Connection,
+    ) -> Result<Output> {
+        self.hold_snapshot();
+        if let Some(transaction) = &mut self.transaction {
+            transaction.has_temporary_objects |= kind == Kind::Temporary;
+        }
+        let can_buffer = |rows: &Rows| measure_rows(rows) <= MAX_BUFFERED_BYTES;
+        let (rows, true) = query.run(connection, can_buffer).await? else {
+            return Err(RequestError::Invalid(format!(
+                "the result exceeds {MAX_BUFFERED_BYTES} bytes, the limit in a transaction with temporary objects"
+            )));
+        };
+        if kind == Kind::Setting {
+            let settings = capture_settings(connection).await;
+            if let (Err(_), Some(transaction)) = (&settings, &mut self.transaction) {
+                transaction.fail("one of its variables could not be kept");
+            }
+            self.session.state.lock().settings = settings?;
+        }
+        Ok(Output {
+            rows,
+            ..Output::default()
+        })
+    }
+}
+
+fn create_selector_error(snapshot: &Snapshot) -> RequestError {
+    RequestError::Invalid(format!(
+        "the transaction reads snapshot {}: end it before selecting another",
+        snapshot.id
+    ))
+}
+
+async fn capture_settings(connection: &mut Connection) -> Result<Settings> {
+    let settings = match connection.call(ReaderRequest::GetSettings, None).await?.0 {
+        ReaderReply::Settings(settings) => settings,
+        reply => return Err(create_reply_error(reply)),
+    };
+    if settings.iter().map(String::len).sum::<usize>() > MAX_SETTINGS_BYTES {
+        return Err(RequestError::Invalid(format!(
+            "the session's variables exceed the limit of {MAX_SETTINGS_BYTES} bytes"
+        )));
+    }
+    Ok(settings.into())
+}
