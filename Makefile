@@ -17,7 +17,7 @@ CLIENTS := dbt dlt sqlmesh streamlit
 # Each test worker runs a cluster of ten processes.
 TEST_WORKERS ?= $(shell n=$$(nproc); echo $$((n < 3 ? 3 : n > 8 ? 8 : n)))
 
-.PHONY: build dist fixtures test-browser test-deployment test test-rust test-python demo bench history differential simulate fuzz lint tools libduckdb check-prerequisites
+.PHONY: build dist fixtures test-browser test-deployment test-superset test test-rust test-python demo bench history differential simulate fuzz lint tools libduckdb check-prerequisites
 
 build: libduckdb
 	cargo build --release --locked
@@ -40,6 +40,9 @@ test-browser: build .venv/installed
 # Needs root, iproute2, HAProxy, Prometheus and systemd-analyze.
 test-deployment: dist tools
 	unshare --mount --net $(VENV)/pytest tests/check_deployment.py $(ARGS)
+
+test-superset: build .venv/installed .tools/superset/installed
+	$(VENV)/pytest tests/postgres/check_superset.py $(ARGS)
 
 # Run it once for each release. Later releases must open the result.
 fixtures: build .venv/installed
@@ -97,6 +100,11 @@ check-prerequisites:
 .tools/client-%/installed: | .venv/installed
 	$(VENV)/pip install --quiet --disable-pip-version-check --upgrade --target $(@D) \
 		--constraint requirements-dev.txt $(CLIENT_$*)
+	touch $@
+
+.tools/superset/installed:
+	$(PYTHON) -m venv $(@D)
+	$(@D)/bin/pip install --quiet --disable-pip-version-check apache-superset==6.1.0 psycopg2-binary==2.9.13 rich cachetools
 	touch $@
 
 # Third-party repackagings of DuckDB's signed extensions, used only by tests and the benchmark.

@@ -15,6 +15,7 @@ PROGRAMS = {
     "isolation": ("bench.isolation.commands", "the freight load beside one careless job"),
     "loading": ("bench.loading", "file loads against embedded DuckDB"),
     "partitions": ("bench.partitions", "a table of 300,000 row groups"),
+    "results": ("bench.results", "large results and cached answers on each protocol"),
     "scans": ("bench.reads.scans", "cold and cached scans over a slow link"),
     "seals": ("bench.reads.seals", "bytes and time that each seal costs a dashboard host"),
     "transfers": ("bench.transfers", "import, export, backup, clone and restore"),

@@ -62,3 +62,7 @@ class QueryClient:
 
     def connect_flight(self, autocommit: bool = True) -> flight_sql.Connection:
         return connect_flight(self.service["flight_uri"], self.token, autocommit)
+
+    def get_postgres_uri(self) -> str:
+        """Returns the URI with the token as its password."""
+        return str(self.service["postgres_uri"]).replace("@", f":{self.token}@", 1)

@@ -37,6 +37,7 @@ CASES = [
         ["partitions {directory} prepare --row-groups=1700", "partitions {directory} scan"],
         "scan_seconds",
     ),
+    (["results --rows=1000 --requests=10 --repeats=1"], "cached_ms"),
     (["scans --rows=200000 --cores 1 --queries one_column --repetitions=1"], "cold_ms"),
     (
         [f"seals {SMALL} --state-rows=9000 --seal-interval=1 --duration=4 --readers=1"],

@@ -5,6 +5,7 @@ mod backend;
 mod error;
 pub mod flight;
 pub mod http;
+pub mod postgres;
 mod protocol;
 mod server;
 mod session;

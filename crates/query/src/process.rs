@@ -10,6 +10,7 @@ use bytesize::ByteSize;
 use pagelayer_client::Cluster;
 use pagelayer_core::disk::LocalDisk;
 use pagelayer_core::{validate_database_name, validate_name};
+use pagelayer_frontend::postgres;
 use pagelayer_gateway::engine::{ProcessLauncher, get_memory_bytes};
 use pagelayer_rpc::ProcessContext;
 use pagelayer_rpc::http::HTTP_ALPN_PROTOCOLS;
@@ -36,6 +37,9 @@ pub struct Options {
     /// Address of the HTTP port.
     #[arg(long, value_name = "HOST:PORT", default_value = "127.0.0.1:0")]
     pub http_listen: String,
+    /// Address of the PostgreSQL port.
+    #[arg(long, value_name = "HOST:PORT", default_value = "127.0.0.1:0")]
+    pub postgres_listen: String,
     /// Memory for all engines and the result cache [default: half of the memory].
     #[arg(long, value_name = "SIZE")]
     pub memory_limit: Option<ByteSize>,
@@ -102,7 +106,14 @@ pub async fn run(context: ProcessContext, mut options: Options) -> anyhow::Resul
     let flight_listener = Listener::bind(&options.flight_listen, &context.tls, &["h2"]).await?;
     let http_listener =
         Listener::bind(&options.http_listen, &context.tls, HTTP_ALPN_PROTOCOLS).await?;
+    let postgres_listener = Listener::bind(
+        &options.postgres_listen,
+        &context.tls,
+        postgres::ALPN_PROTOCOLS,
+    )
+    .await?;
     tracing::info!(
+        postgres_address = %postgres_listener.local_address(),
         flight_address = %flight_listener.local_address(),
         http_address = %http_listener.local_address(),
         database_name,
@@ -110,7 +121,7 @@ pub async fn run(context: ProcessContext, mut options: Options) -> anyhow::Resul
     );
     let service = Arc::new(QueryService::new(
         Cluster::connect(&context),
-        database_name,
+        database_name.clone(),
         options,
     ));
     let front_ends = pagelayer_frontend::serve(
@@ -119,7 +130,14 @@ pub async fn run(context: ProcessContext, mut options: Options) -> anyhow::Resul
         flight_listener,
         http_listener,
     );
+    let postgres_port = postgres::serve(
+        context.authenticator.clone(),
+        service.clone(),
+        database_name,
+        postgres_listener,
+    );
     tokio::select! {
+        never = postgres_port => match never {},
         () = context.shutdown.cancelled() => Ok(()),
         never = service.expire_idle_state() => match never {},
         _ = front_ends => Err(anyhow!("the client ports have stopped")),

@@ -31,8 +31,8 @@ pub struct Listener {
     socket: TcpListener,
     local_address: SocketAddr,
     acceptor: Option<TlsAcceptor>,
-    /// Only the HTTP ports have ALPN protocols.
-    is_http: bool,
+    /// Only the ports for users' clients have ALPN protocols.
+    is_client_port: bool,
 }
 
 impl Listener {
@@ -48,7 +48,7 @@ impl Listener {
             socket,
             local_address,
             acceptor,
-            is_http: !alpn_protocols.is_empty(),
+            is_client_port: !alpn_protocols.is_empty(),
         })
     }
 
@@ -68,6 +68,25 @@ impl Listener {
         F: Future<Output = io::Result<()>> + Send + 'static,
     {
         let handle_connection = Arc::new(handle_connection);
+        self.serve_sockets(move |socket| {
+            let handle_connection = handle_connection.clone();
+            async move {
+                let stream = tokio::time::timeout(HANDSHAKE_TIMEOUT, socket.negotiate()).await??;
+                handle_connection(stream).await
+            }
+        })
+        .await
+    }
+
+    /// Like `serve`, for a protocol that starts TLS itself.
+    pub async fn serve_sockets<F>(
+        self,
+        handle_socket: impl Fn(AcceptedSocket) -> F + Send + Sync + 'static,
+    ) -> std::convert::Infallible
+    where
+        F: Future<Output = io::Result<()>> + Send + 'static,
+    {
+        let handle_socket = Arc::new(handle_socket);
         let permits = Arc::new(Semaphore::new(MAX_CONNECTION_COUNT));
         let mut connections = JoinSet::new();
         loop {
@@ -85,19 +104,19 @@ impl Listener {
                 tracing::warn!(%peer_address, limit = MAX_CONNECTION_COUNT, "connection refused at the connection limit");
                 continue;
             };
-            let (acceptor, handle_connection) = (self.acceptor.clone(), handle_connection.clone());
+            let (acceptor, handle_socket) = (self.acceptor.clone(), handle_socket.clone());
             connections.spawn(async move {
                 let connection = async {
                     configure_socket(&socket)?;
-                    if self.is_http {
+                    if self.is_client_port {
                         allow_paused_peer(&socket)?;
                     }
-                    let stream = tokio::time::timeout(
-                        HANDSHAKE_TIMEOUT,
-                        negotiate(socket, peer_address, acceptor),
-                    )
-                    .await??;
-                    handle_connection(stream).await
+                    handle_socket(AcceptedSocket {
+                        socket,
+                        peer_address,
+                        acceptor,
+                    })
+                    .await
                 };
                 if let Err(error) = connection.await {
                     tracing::debug!(%error, %peer_address, "connection closed");
@@ -108,25 +127,43 @@ impl Listener {
     }
 }
 
-async fn negotiate(
-    socket: TcpStream,
+/// A connection before its TLS handshake.
+pub struct AcceptedSocket {
+    pub socket: TcpStream,
     peer_address: SocketAddr,
     acceptor: Option<TlsAcceptor>,
-) -> io::Result<Box<dyn Stream>> {
-    const TLS_HANDSHAKE_RECORD_TYPE: u8 = 22;
-    let Some(acceptor) = acceptor else {
-        return Ok(Box::new(socket));
-    };
-    if peer_address.ip().to_canonical().is_loopback() {
-        let mut first_byte = [0];
-        socket.peek(&mut first_byte).await?;
-        if first_byte[0] != TLS_HANDSHAKE_RECORD_TYPE {
-            return Ok(Box::new(socket));
-        }
+}
+
+impl AcceptedSocket {
+    pub fn supports_tls(&self) -> bool {
+        self.acceptor.is_some()
     }
-    let mut stream = acceptor.accept(socket).await?;
-    (stream.get_mut().1).set_buffer_limit(Some(TLS_SEND_BUFFER_BYTES));
-    Ok(Box::new(stream))
+
+    pub fn allows_plaintext(&self) -> bool {
+        !self.supports_tls() || self.peer_address.ip().to_canonical().is_loopback()
+    }
+
+    /// Whether the next byte starts a TLS handshake.
+    pub async fn is_tls_next(&self) -> io::Result<bool> {
+        const TLS_HANDSHAKE_RECORD_TYPE: u8 = 22;
+        let mut first_byte = [0];
+        self.socket.peek(&mut first_byte).await?;
+        Ok(first_byte[0] == TLS_HANDSHAKE_RECORD_TYPE)
+    }
+
+    pub async fn start_tls(self) -> io::Result<Box<dyn Stream>> {
+        let acceptor = (self.acceptor).ok_or_else(|| io::Error::other("the port has no TLS"))?;
+        let mut stream = acceptor.accept(self.socket).await?;
+        (stream.get_mut().1).set_buffer_limit(Some(TLS_SEND_BUFFER_BYTES));
+        Ok(Box::new(stream))
+    }
+
+    async fn negotiate(self) -> io::Result<Box<dyn Stream>> {
+        if self.allows_plaintext() && !(self.supports_tls() && self.is_tls_next().await?) {
+            return Ok(Box::new(self.socket));
+        }
+        self.start_tls().await
+    }
 }
 
 /// `TCP_USER_TIMEOUT` also closes a connection whose live peer has stopped reading, as a user's

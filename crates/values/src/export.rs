@@ -18,7 +18,7 @@ use crate::{create_column_error, map_child_arrays, map_child_fields};
 const MAX_OFFSET_SECONDS: i64 = 16 * 3600 - 1;
 
 /// The field metadata from which the Python package restores a converted type.
-const TYPE_KEY: &str = "pagelayer:duckdb_type";
+pub const TYPE_KEY: &str = "pagelayer:duckdb_type";
 
 /// The DuckDB types that the lossless export marks as extension types.
 #[derive(Clone, Copy)]

@@ -44,11 +44,8 @@ pub fn format_rows(batch: &RecordBatch) -> Result<String, ArrowError> {
     Ok(output)
 }
 
-pub(crate) fn write_value(
-    output: &mut String,
-    array: &dyn Array,
-    index: usize,
-) -> Result<(), ArrowError> {
+/// Appends one value as JSON.
+pub fn write_value(output: &mut String, array: &dyn Array, index: usize) -> Result<(), ArrowError> {
     let mut write_list = |items: ArrayRef| {
         write_items(output, ["[", "]"], 0..items.len(), |output, item_index| {
             write_value(output, &items, item_index)

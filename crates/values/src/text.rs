@@ -99,17 +99,21 @@ fn format_infinity(sign: i64) -> String {
     if sign < 0 { "-infinity" } else { "infinity" }.to_owned()
 }
 
-/// DuckDB's dates exceed chrono's range.
-fn format_date(days: i64) -> String {
+/// The year, month and day. DuckDB's dates exceed chrono's range.
+pub fn split_date(days: i64) -> (i64, u32, u32) {
     let date = NaiveDate::from_epoch_days(days.rem_euclid(DAYS_PER_CYCLE) as i32)
         .expect("the first cycle is in chrono's range");
     let year = i64::from(date.year()) + days.div_euclid(DAYS_PER_CYCLE) * 400;
+    (year, date.month(), date.day())
+}
+
+fn format_date(days: i64) -> String {
+    let (year, month, day) = split_date(days);
     let sign = if year < 0 { "-" } else { "" };
-    let (month, day) = (date.month(), date.day());
     format!("{sign}{:04}-{month:02}-{day:02}", year.abs())
 }
 
-fn get_ticks_per_second(unit: TimeUnit) -> i64 {
+pub fn get_ticks_per_second(unit: TimeUnit) -> i64 {
     match unit {
         TimeUnit::Second => 1,
         TimeUnit::Millisecond => 1_000,

@@ -38,6 +38,8 @@ pub struct QueryServiceLayout {
     pub name: String,
     pub flight_uri: String,
     pub http_uri: String,
+    /// Without the password, which is a token.
+    pub postgres_uri: String,
 }
 
 #[derive(Serialize)]
@@ -160,6 +162,11 @@ pub fn prepare_layout(
                     name: name.clone(),
                     flight_uri: format!("grpc://{}", add_port("--flight-listen", "flight")?),
                     http_uri: format!("http://{}", add_port("--http-listen", "http")?),
+                    postgres_uri: format!(
+                        "postgresql://reader@{}/{}",
+                        add_port("--postgres-listen", "postgres")?,
+                        layout.database
+                    ),
                 });
                 command.push(get_path_text(&layout.mounts[index % layout.mounts.len()])?);
             }

@@ -1,0 +1,104 @@
+"""Times a large result and a cached answer on each protocol, beside embedded DuckDB."""
+
+import argparse
+import contextlib
+import http.client
+import json
+import statistics
+import time
+import urllib.parse
+from collections.abc import Callable
+from functools import partial
+from typing import Any
+
+import adbc_driver_postgresql.dbapi as adbc_postgres
+import psycopg
+import pyarrow as pa
+
+from harness import Cluster
+from harness.query import QueryClient
+
+CREATE_TABLE = """CREATE TABLE events AS SELECT range AS id, (hash(range) % 1000)::INTEGER AS depot,
+    TIMESTAMP '2026-01-01' + to_seconds(range) AS event_time, hash(range) % 100000 / 100 AS weight,
+    'status-' || hash(range) % 8 AS status FROM range({row_count})"""
+LARGE_QUERY = "SELECT * FROM events"
+CACHED_QUERY = "SELECT status, count(*), max(weight) FROM events GROUP BY status"
+
+# Runs a query and returns its row count.
+Fetcher = Callable[[str], int]
+
+
+def fetch_arrow(cursor: Any, sql: str) -> int:
+    cursor.execute(sql)
+    return int(cursor.fetch_arrow_table().num_rows)
+
+
+def fetch_http(connection: http.client.HTTPConnection, token: str, is_json: bool, sql: str) -> int:
+    media_type = "application/json" if is_json else "application/vnd.apache.arrow.stream"
+    headers = {"authorization": f"Bearer {token}", "accept": media_type}
+    connection.request("POST", "/v1/sql", sql.encode(), headers)
+    response = connection.getresponse()
+    if is_json:
+        return sum(chunk.count(b"{") for chunk in iter(partial(response.read, 1 << 20), b"")) - 1
+    row_count: int = pa.ipc.open_stream(response).read_all().num_rows
+    response.read()
+    return row_count
+
+
+def create_fetchers(cluster: Cluster, stack: contextlib.ExitStack) -> dict[str, Fetcher]:
+    client = QueryClient(cluster)
+    postgres = psycopg.connect(client.get_postgres_uri(), autocommit=True)
+    fetchers: dict[str, Fetcher] = {
+        "service_postgres_text": lambda sql: postgres.execute(sql).rowcount,
+        "service_postgres_binary": lambda sql: postgres.execute(sql, binary=True).rowcount,
+    }
+    for name, connection in [
+        ("service_postgres_adbc", adbc_postgres.connect(client.get_postgres_uri())),
+        ("service_flight", client.connect_flight()),
+        ("gateway_flight", cluster.connect_writer(cluster.get_active_gateway_index())),
+    ]:
+        stack.enter_context(connection)
+        fetchers[name] = partial(fetch_arrow, stack.enter_context(connection.cursor()))
+    gateway = cluster.description["gateways"][cluster.get_active_gateway_index()]
+    for role, description in [("service", client.service), ("gateway", gateway)]:
+        for encoding in ("arrow", "json"):
+            address = urllib.parse.urlsplit(description["http_uri"]).netloc
+            fetchers[f"{role}_http_{encoding}"] = partial(
+                fetch_http,
+                http.client.HTTPConnection(address),
+                cluster.endpoints.token,
+                encoding == "json",
+            )
+    return fetchers
+
+
+def measure_milliseconds(fetch: Fetcher, sql: str, expected_row_count: int) -> float:
+    started_at = time.perf_counter()
+    if (row_count := fetch(sql)) != expected_row_count:
+        raise RuntimeError(f"{sql!r} returned {row_count} rows, expected {expected_row_count}")
+    return round((time.perf_counter() - started_at) * 1000, 2)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--rows", type=int, default=5_000_000)
+    parser.add_argument("--requests", type=int, default=1000)
+    parser.add_argument("--repeats", type=int, default=3)
+    arguments = parser.parse_args()
+    with Cluster() as cluster, contextlib.ExitStack() as stack:
+        cluster.execute(CREATE_TABLE.format(row_count=arguments.rows))
+        cluster.seal()
+        reader, fetchers = cluster.connect_reader(), create_fetchers(cluster, stack)
+        fetchers["embedded"] = lambda sql: reader.sql(sql).to_arrow_table().num_rows
+        large_ms: dict[str, list[int]] = {name: [] for name in fetchers}
+        cached_ms: dict[str, list[float]] = {}
+        fetchers["embedded"](LARGE_QUERY)
+        for _ in range(arguments.repeats):
+            for name, fetch in fetchers.items():
+                if name.startswith("service"):
+                    measure = partial(measure_milliseconds, fetch, CACHED_QUERY, 8)
+                    median = statistics.median_high(measure() for _ in range(arguments.requests))
+                    cached_ms.setdefault(name, []).append(median)
+                duration = measure_milliseconds(fetch, LARGE_QUERY, arguments.rows)
+                large_ms[name].append(round(duration))
+        print(json.dumps({"large_ms": large_ms, "cached_ms": cached_ms}))

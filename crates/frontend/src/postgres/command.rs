@@ -1,0 +1,163 @@
+//! Recognizes the PostgreSQL statements that DuckDB lacks, or that change the protocol's state.
+
+use super::error::{Error, FEATURE_NOT_SUPPORTED, Result};
+use super::tokens::{Token, find_symbol, join_tokens, strip_phrase};
+
+#[derive(Clone, Debug)]
+pub enum Command {
+    Empty,
+    /// The backend runs it.
+    Sql(String),
+    /// `COPY (query) TO STDOUT (FORMAT binary)`.
+    Copy(String),
+    Begin,
+    Commit,
+    Rollback,
+    /// `SAVEPOINT` or `RELEASE`, with its command tag.
+    Savepoint(&'static str),
+    RollbackToSavepoint,
+    /// Without a value, it resets.
+    Set {
+        name: String,
+        value: Option<String>,
+        is_local: bool,
+    },
+    Show(String),
+    ResetAll,
+    DiscardAll,
+    /// `None` means all, here and in `Close`.
+    Deallocate(Option<String>),
+    Declare {
+        cursor: String,
+        sql: String,
+    },
+    Fetch {
+        cursor: String,
+        row_count: usize,
+    },
+    Close(Option<String>),
+}
+
+impl Command {
+    pub fn parse(tokens: &[Token]) -> Result<Self> {
+        let Some((first, rest)) = tokens.split_first() else {
+            return Ok(Self::Empty);
+        };
+        let has_only = |words: &str| {
+            rest.iter()
+                .all(|token| words.split(' ').any(|word| token.is(word)))
+        };
+        let has_word = |word| rest.iter().any(|token| token.is(word));
+        let get_name = |token: &Token| (!token.is("all")).then(|| token.to_value());
+        let command = match (&*first.text.to_ascii_lowercase(), rest) {
+            ("begin" | "start", _)
+                if has_only(
+                    "work transaction isolation level serializable repeatable read committed uncommitted write only not deferrable ,",
+                ) =>
+            {
+                Some(Self::Begin)
+            }
+            ("commit" | "end", _) if has_only("work transaction") => Some(Self::Commit),
+            ("rollback" | "abort", _) if has_only("work transaction") => Some(Self::Rollback),
+            ("rollback", _) if has_word("to") => Some(Self::RollbackToSavepoint),
+            ("savepoint", [_]) => Some(Self::Savepoint("SAVEPOINT")),
+            ("release", [_] | [_, _]) => Some(Self::Savepoint("RELEASE")),
+            ("set", _) => parse_set(rest),
+            ("reset", [name]) if name.is("all") => Some(Self::ResetAll),
+            ("reset", _) => parse_setting_name(rest).map(|name| Self::Set {
+                name,
+                value: None,
+                is_local: false,
+            }),
+            ("show", _) => parse_setting_name(rest).map(Self::Show),
+            ("discard", [name]) if name.is("all") => Some(Self::DiscardAll),
+            ("deallocate", [name] | [_, name]) => Some(Self::Deallocate(get_name(name))),
+            ("close", [name]) => Some(Self::Close(get_name(name))),
+            ("declare", [name, options @ ..])
+                if !options.first().is_some_and(|option| option.is("binary")) =>
+            {
+                find_symbol(options, "for").map(|index| Self::Declare {
+                    cursor: name.to_value(),
+                    sql: join_tokens(&options[index + 1..]),
+                })
+            }
+            ("fetch", [options @ .., name]) => Some(Self::Fetch {
+                cursor: name.to_value(),
+                row_count: parse_fetch_count(options)?,
+            }),
+            ("copy", _) if has_word("stdout") => Some(parse_copy(rest).ok_or_else(|| {
+                Error::new(
+                    FEATURE_NOT_SUPPORTED,
+                    "the only supported COPY is COPY (query) TO STDOUT (FORMAT binary)",
+                )
+            })?),
+            _ => None,
+        };
+        Ok(command.unwrap_or_else(|| Self::Sql(join_tokens(tokens))))
+    }
+}
+
+/// `None` unless the session keeps the setting.
+fn parse_setting_name(tokens: &[Token]) -> Option<String> {
+    let name = String::from_iter(
+        tokens
+            .iter()
+            .map(|token| token.to_value().to_ascii_lowercase()),
+    );
+    let name = name.replace("transactionisolationlevel", "transaction_isolation");
+    super::settings::is_known(&name).then_some(name)
+}
+
+fn parse_set(tokens: &[Token]) -> Option<Command> {
+    let local_tokens = strip_phrase(tokens, "local");
+    let tokens = local_tokens
+        .or(strip_phrase(tokens, "session"))
+        .unwrap_or(tokens);
+    let (name, values) = if let Some(values) = strip_phrase(tokens, "time zone") {
+        ("timezone".to_owned(), values)
+    } else if tokens.first()?.is("transaction") || tokens[0].is("characteristics") {
+        // Every transaction reads one snapshot, which satisfies every isolation level.
+        ("transaction_isolation".to_owned(), &[][..])
+    } else {
+        let index = tokens
+            .iter()
+            .position(|token| token.is("=") || token.is("to"))?;
+        (parse_setting_name(&tokens[..index])?, &tokens[index + 1..])
+    };
+    let is_default = values
+        .iter()
+        .all(|value| value.is("default") || value.is("local"));
+    let value = (!is_default).then(|| values.iter().map(|token| token.to_value()).collect());
+    Some(Command::Set {
+        name,
+        value,
+        is_local: local_tokens.is_some(),
+    })
+}
+
+fn parse_fetch_count(options: &[Token]) -> Result<usize> {
+    options
+        .iter()
+        .try_fold(1, |row_count, option| match &*option.to_value() {
+            "forward" | "next" | "from" | "in" => Ok(row_count),
+            "all" => Ok(usize::MAX),
+            text => text.parse().map_err(|_| {
+                Error::new(
+                    FEATURE_NOT_SUPPORTED,
+                    format!("a cursor only moves forward, but FETCH has {text:?}"),
+                )
+            }),
+        })
+}
+
+fn parse_copy(tokens: &[Token]) -> Option<Command> {
+    let tokens = strip_phrase(tokens, "(")?;
+    let (query, rest) = tokens.split_at(find_symbol(tokens, ")")?);
+    let options = strip_phrase(rest, ") to stdout")?
+        .iter()
+        .map(|token| token.to_value());
+    let options = options.filter(|option| !["with", "(", "format", ")"].contains(&&**option));
+    options
+        .eq(["binary"])
+        .then(|| Command::Copy(join_tokens(query)))
+}

@@ -1,0 +1,515 @@
+//! The simple and the extended query protocol.
+//!
+//! A portal runs when it is first described or executed, so a query takes one backend call and its
+//! description always matches its rows.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use arrow::datatypes::{Schema, SchemaRef};
+use parking_lot::Mutex;
+use pgwire::messages::PgWireFrontendMessage as Frontend;
+use pgwire::messages::data::ParameterDescription;
+use pgwire::messages::extendedquery::{
+    Bind, BindComplete, CloseComplete, Parse, ParseComplete, PortalSuspended,
+    TARGET_TYPE_BYTE_STATEMENT,
+};
+use pgwire::messages::response::{
+    CommandComplete, EmptyQueryResponse, ReadyForQuery, TransactionStatus,
+};
+use pgwire::messages::startup::ParameterStatus;
+
+use super::command::Command;
+use super::error::*;
+use super::parameters::{Parameter, list_types};
+use super::portal::{OpenResult, queue_description};
+use super::session::Session;
+use super::tokens::tokenize_sql;
+use super::types::{Formats, Type};
+use super::wire::{MAX_MESSAGE_BYTES, Wire};
+
+const MAX_STATEMENT_COUNT: usize = 4096;
+const MAX_STATEMENT_BYTES: usize = 64 << 20;
+const MAX_PORTAL_COUNT: usize = 64;
+
+struct Statement {
+    command: Command,
+    size_bytes: usize,
+    parameter_types: Mutex<Vec<Option<Type>>>,
+    /// The result types that the client was last told.
+    described_types: Mutex<Option<Vec<Type>>>,
+}
+
+struct Portal {
+    statement: Arc<Statement>,
+    parameters: Vec<Parameter>,
+    formats: Formats,
+    has_run: bool,
+    result: Option<OpenResult>,
+}
+
+impl Portal {
+    fn from_command(command: Command) -> Self {
+        let statement = Statement {
+            command,
+            size_bytes: 0,
+            parameter_types: Mutex::default(),
+            described_types: Mutex::default(),
+        };
+        Self::new(Arc::new(statement), Vec::new(), Formats::default())
+    }
+
+    fn new(statement: Arc<Statement>, parameters: Vec<Parameter>, formats: Formats) -> Self {
+        Self {
+            statement,
+            parameters,
+            formats,
+            has_run: false,
+            result: None,
+        }
+    }
+}
+
+pub struct Connection<'a> {
+    wire: &'a mut Wire,
+    session: Session,
+    statements: BTreeMap<String, Arc<Statement>>,
+    /// Also holds the cursors. A portal that fails is removed.
+    portals: BTreeMap<String, Portal>,
+}
+
+fn list_column_types(schema: &Schema) -> Vec<Type> {
+    schema
+        .fields()
+        .iter()
+        .map(|field| Type::from_field(field))
+        .collect()
+}
+
+fn create_missing_portal_error(name: &str) -> Error {
+    Error::new(
+        INVALID_CURSOR_NAME,
+        format!("the portal or cursor {name:?} does not exist; each ends with its transaction"),
+    )
+}
+
+impl<'a> Connection<'a> {
+    pub fn new(wire: &'a mut Wire, session: Session) -> Self {
+        Self {
+            wire,
+            session,
+            statements: BTreeMap::new(),
+            portals: BTreeMap::new(),
+        }
+    }
+
+    pub async fn serve_messages(mut self) -> Result<()> {
+        loop {
+            self.send_ready().await?;
+            let mut message = self.wire.read_message(MAX_MESSAGE_BYTES).await?;
+            self.wire.is_cancelled.send_replace(false);
+            let mut has_failed = false;
+            loop {
+                let is_simple_query = match message {
+                    Frontend::Terminate(_) => return Ok(()),
+                    Frontend::Sync(_) => break,
+                    Frontend::Query(_) => !has_failed,
+                    _ => false,
+                };
+                if !has_failed && let Err(error) = self.handle_message(message).await {
+                    if error.is_fatal() {
+                        return Err(error);
+                    }
+                    has_failed = true;
+                    self.session.record_failure();
+                    self.wire.queue_message(error.to_response("ERROR"))?;
+                    self.wire.flush().await?;
+                }
+                if is_simple_query {
+                    break;
+                }
+                self.wire.flush_if_full().await?;
+                message = self.wire.read_message(MAX_MESSAGE_BYTES).await?;
+            }
+        }
+    }
+
+    async fn send_ready(&mut self) -> Result<()> {
+        let status = self.session.get_status();
+        if status == TransactionStatus::Idle {
+            self.portals.clear();
+        }
+        for (name, value) in self.session.settings.take_unreported() {
+            self.wire
+                .queue_message(ParameterStatus::new(name.to_owned(), value))?;
+        }
+        self.wire.queue_message(ReadyForQuery::new(status))?;
+        self.wire.flush().await
+    }
+
+    async fn handle_message(&mut self, message: Frontend) -> Result<()> {
+        match message {
+            Frontend::Query(query) => self.run_script(&query.query).await,
+            Frontend::Parse(parse) => self.prepare_statement(parse),
+            Frontend::Bind(bind) => self.bind_portal(bind),
+            Frontend::Describe(describe) if describe.target_type == TARGET_TYPE_BYTE_STATEMENT => {
+                self.describe_statement(describe.name).await
+            }
+            Frontend::Describe(describe) => {
+                let (name, mut portal) = self.take_portal(describe.name)?;
+                let schema = self.describe_portal(&mut portal).await?;
+                queue_description(self.wire, schema.as_deref(), &portal.formats)?;
+                self.insert_portal(name, portal)
+            }
+            Frontend::Execute(execute) => {
+                let (name, mut portal) = self.take_portal(execute.name)?;
+                let max_row_count = if execute.max_rows > 0 {
+                    execute.max_rows as usize
+                } else {
+                    usize::MAX
+                };
+                self.execute_portal(&mut portal, max_row_count).await?;
+                self.insert_portal(name, portal)
+            }
+            Frontend::Close(close) => {
+                let name = close.name.unwrap_or_default();
+                match close.target_type {
+                    TARGET_TYPE_BYTE_STATEMENT => drop(self.statements.remove(&name)),
+                    _ => drop(self.portals.remove(&name)),
+                }
+                self.wire.queue_message(CloseComplete::new())
+            }
+            Frontend::Flush(_) => self.wire.flush().await,
+            _ => Err(Error::new(
+                CONNECTION_FAILURE,
+                "expected a message of the simple or extended query protocol",
+            )),
+        }
+    }
+
+    /// Several statements outside a transaction run in an implicit one, and so read one snapshot.
+    async fn run_script(&mut self, sql: &str) -> Result<()> {
+        let mut commands = Result::<Vec<_>>::from_iter(
+            (tokenize_sql(sql).split(|token| token.is(";")))
+                .filter(|tokens| !tokens.is_empty())
+                .map(Command::parse),
+        )?;
+        if commands.is_empty() {
+            commands.push(Command::Empty);
+        }
+        let (is_script, mut is_implicit) = (commands.len() > 1, false);
+        let run_commands = async {
+            for command in commands {
+                if matches!(command, Command::Begin) {
+                    is_implicit = false;
+                } else if is_script && self.session.get_status() == TransactionStatus::Idle {
+                    self.session.begin_transaction().await?;
+                    is_implicit = true;
+                }
+                let mut portal = Portal::from_command(command);
+                if let Some(schema) = self.describe_portal(&mut portal).await? {
+                    queue_description(self.wire, Some(&schema), &portal.formats)?;
+                }
+                self.execute_portal(&mut portal, usize::MAX).await?;
+                self.wire.flush_if_full().await?;
+            }
+            Ok(())
+        };
+        let result = run_commands.await;
+        if is_implicit {
+            self.session.end_transaction().await?;
+        }
+        result
+    }
+
+    fn prepare_statement(&mut self, parse: Parse) -> Result<()> {
+        let (name, tokens) = (parse.name.unwrap_or_default(), tokenize_sql(&parse.query));
+        self.statements.remove(&name);
+        let sum_bytes = || {
+            self.statements
+                .values()
+                .map(|statement| statement.size_bytes)
+                .sum::<usize>()
+        };
+        if !name.is_empty()
+            && (self.statements.len() >= MAX_STATEMENT_COUNT || sum_bytes() > MAX_STATEMENT_BYTES)
+        {
+            let message = format!(
+                "a connection can have {MAX_STATEMENT_COUNT} prepared statements, of {MAX_STATEMENT_BYTES} bytes in all"
+            );
+            return Err(Error::new(PROGRAM_LIMIT_EXCEEDED, message));
+        }
+        let end = tokens
+            .iter()
+            .rposition(|token| !token.is(";"))
+            .map_or(0, |index| index + 1);
+        if tokens[..end].iter().any(|token| token.is(";")) {
+            return Err(Error::new(
+                FEATURE_NOT_SUPPORTED,
+                "a prepared statement cannot hold several statements",
+            ));
+        }
+        let statement = Statement {
+            command: Command::parse(&tokens[..end])?,
+            size_bytes: name.len() + parse.query.len(),
+            parameter_types: list_types(&tokens, &parse.type_oids).into(),
+            described_types: Mutex::default(),
+        };
+        self.statements.insert(name, Arc::new(statement));
+        self.wire.queue_message(ParseComplete::new())
+    }
+
+    fn get_statement(&self, name: Option<String>) -> Result<Arc<Statement>> {
+        let name = name.unwrap_or_default();
+        let statement = self.statements.get(&name).cloned();
+        statement.ok_or_else(|| {
+            Error::new(
+                INVALID_STATEMENT_NAME,
+                format!("the prepared statement {name:?} does not exist"),
+            )
+        })
+    }
+
+    fn bind_portal(&mut self, bind: Bind) -> Result<()> {
+        let statement = self.get_statement(bind.statement_name)?;
+        let (types, formats) = (
+            statement.parameter_types.lock().clone(),
+            Formats(bind.parameter_format_codes),
+        );
+        if types.len() != bind.parameters.len() {
+            return Err(Error::new(
+                PROTOCOL_VIOLATION,
+                format!(
+                    "Bind has {} parameters, expected {}",
+                    bind.parameters.len(),
+                    types.len()
+                ),
+            ));
+        }
+        let parameters = bind
+            .parameters
+            .iter()
+            .enumerate()
+            .map(|(index, bytes)| match bytes {
+                Some(bytes) => {
+                    Parameter::decode(index, types[index], bytes, formats.is_binary(index))
+                }
+                None => Ok(Parameter::create_null(types[index])),
+            });
+        let portal = Portal::new(
+            statement,
+            parameters.collect::<Result<_>>()?,
+            Formats(bind.result_column_format_codes),
+        );
+        self.insert_portal(bind.portal_name.unwrap_or_default(), portal)?;
+        self.wire.queue_message(BindComplete::new())
+    }
+
+    fn insert_portal(&mut self, name: String, portal: Portal) -> Result<()> {
+        if self.portals.len() >= MAX_PORTAL_COUNT && !name.is_empty() {
+            return Err(Error::new(
+                PROGRAM_LIMIT_EXCEEDED,
+                format!("a connection can have {MAX_PORTAL_COUNT} portals and cursors"),
+            ));
+        }
+        self.portals.insert(name, portal);
+        Ok(())
+    }
+
+    fn take_portal(&mut self, name: Option<String>) -> Result<(String, Portal)> {
+        let name = name.unwrap_or_default();
+        self.portals
+            .remove_entry(&name)
+            .ok_or_else(|| create_missing_portal_error(&name))
+    }
+
+    async fn describe_statement(&mut self, name: Option<String>) -> Result<()> {
+        let statement = self.get_statement(name)?;
+        let mut types = statement.parameter_types.lock().clone();
+        let schema = match &statement.command {
+            Command::Sql(sql) => {
+                self.wire
+                    .run_cancellable(self.session.describe_sql(sql, &mut types))
+                    .await?
+            }
+            command => {
+                self.describe_portal(&mut Portal::from_command(command.clone()))
+                    .await?
+            }
+        };
+        let oids = types
+            .iter()
+            .map(|declared| declared.unwrap_or(Type::TEXT).get_oid());
+        self.wire
+            .queue_message(ParameterDescription::new(oids.collect()))?;
+        *statement.parameter_types.lock() = types;
+        *statement.described_types.lock() = schema.as_deref().map(list_column_types);
+        queue_description(self.wire, schema.as_deref(), &Formats::default())
+    }
+
+    async fn describe_portal(&mut self, portal: &mut Portal) -> Result<Option<SchemaRef>> {
+        self.open_result(portal).await?;
+        let result = match &portal.statement.command {
+            Command::Fetch { cursor, .. } => self
+                .portals
+                .get(cursor)
+                .and_then(|cursor| cursor.result.as_ref()),
+            _ => portal.result.as_ref(),
+        };
+        let schema = result.map(|result| result.schema.clone());
+        *portal.statement.described_types.lock() = schema.as_deref().map(list_column_types);
+        Ok(schema)
+    }
+
+    async fn run_sql(&mut self, sql: &str, parameters: &[Parameter]) -> Result<Option<OpenResult>> {
+        let rows = self
+            .wire
+            .run_cancellable(self.session.execute_sql(sql, parameters))
+            .await?;
+        rows.map(OpenResult::new).transpose()
+    }
+
+    async fn open_result(&mut self, portal: &mut Portal) -> Result<()> {
+        let command = &portal.statement.command;
+        if !matches!(
+            command,
+            Command::Commit | Command::Rollback | Command::RollbackToSavepoint | Command::Empty
+        ) {
+            self.session.check_not_failed()?;
+        }
+        if !std::mem::replace(&mut portal.has_run, true) {
+            portal.result = match command {
+                Command::Sql(sql) => self.run_sql(sql, &portal.parameters).await?,
+                Command::Show(name) => Some(OpenResult::from_text(
+                    name,
+                    self.session.settings.get_value(name),
+                )?),
+                _ => None,
+            };
+        }
+        Ok(())
+    }
+
+    async fn execute_portal(&mut self, portal: &mut Portal, max_row_count: usize) -> Result<()> {
+        let is_undescribed = !portal.has_run;
+        self.open_result(portal).await?;
+        let tag = match (&mut portal.result, &portal.statement.command) {
+            (Some(result), _) => {
+                if is_undescribed
+                    && (portal.statement.described_types.lock().as_ref())
+                        .is_some_and(|types| *types != list_column_types(&result.schema))
+                {
+                    // With this code, drivers prepare the statement again.
+                    return Err(Error::new(
+                        INVALID_STATEMENT_NAME,
+                        "the result types of the prepared statement have changed: prepare it again",
+                    ));
+                }
+                match result
+                    .send_rows(self.wire, &portal.formats, max_row_count)
+                    .await?
+                {
+                    row_count if row_count == max_row_count => {
+                        return self.wire.queue_message(PortalSuspended::new());
+                    }
+                    row_count => format!("SELECT {row_count}"),
+                }
+            }
+            (None, Command::Empty) => return self.wire.queue_message(EmptyQueryResponse::new()),
+            (None, command) => {
+                self.run_command(command, &portal.parameters, &portal.formats)
+                    .await?
+            }
+        };
+        self.wire.queue_message(CommandComplete::new(tag))
+    }
+
+    /// Finishes a command that has no result of its own, and returns its tag.
+    async fn run_command(
+        &mut self,
+        command: &Command,
+        parameters: &[Parameter],
+        formats: &Formats,
+    ) -> Result<String> {
+        let create_rowless_error = || {
+            Error::new(
+                FEATURE_NOT_SUPPORTED,
+                "COPY needs a statement that returns rows",
+            )
+        };
+        let tag = match command {
+            Command::Empty | Command::Sql(_) => "OK",
+            Command::Copy(sql) => {
+                let mut result = self
+                    .run_sql(sql, parameters)
+                    .await?
+                    .ok_or_else(create_rowless_error)?;
+                return Ok(format!("COPY {}", result.copy_rows(self.wire).await?));
+            }
+            Command::Begin => self.session.begin_transaction().await.and(Ok("BEGIN"))?,
+            Command::Commit | Command::Rollback => {
+                let is_commit =
+                    matches!(command, Command::Commit) && self.session.check_not_failed().is_ok();
+                self.portals.clear();
+                self.session.end_transaction().await?;
+                if is_commit { "COMMIT" } else { "ROLLBACK" }
+            }
+            Command::Savepoint(tag) => {
+                self.session.record_savepoint();
+                tag
+            }
+            Command::RollbackToSavepoint => {
+                self.session.rollback_to_savepoint().and(Ok("ROLLBACK"))?
+            }
+            Command::Set {
+                name,
+                value,
+                is_local,
+            } => {
+                self.session
+                    .change_setting(name, value.as_deref(), *is_local)
+                    .await?;
+                "SET"
+            }
+            Command::Show(_) => "SHOW",
+            Command::ResetAll => self.session.reset_settings().await.and(Ok("RESET"))?,
+            Command::DiscardAll => {
+                self.statements.clear();
+                self.session.reset_settings().await?;
+                "DISCARD ALL"
+            }
+            Command::Deallocate(name) => {
+                self.statements
+                    .retain(|key, _| name.as_ref().is_some_and(|name| name != key));
+                if name.is_some() {
+                    "DEALLOCATE"
+                } else {
+                    "DEALLOCATE ALL"
+                }
+            }
+            Command::Declare { cursor, sql } => {
+                let mut portal = Portal::from_command(Command::Sql(sql.clone()));
+                portal.parameters = parameters.to_vec();
+                self.open_result(&mut portal).await?;
+                self.insert_portal(cursor.clone(), portal)?;
+                "DECLARE CURSOR"
+            }
+            Command::Fetch { cursor, row_count } => {
+                let (name, mut portal) = self.take_portal(Some(cursor.clone()))?;
+                let result = portal
+                    .result
+                    .as_mut()
+                    .ok_or_else(|| create_missing_portal_error(cursor))?;
+                let row_count = result.send_rows(self.wire, formats, *row_count).await?;
+                self.portals.insert(name, portal);
+                return Ok(format!("FETCH {row_count}"));
+            }
+            Command::Close(name) => {
+                self.portals
+                    .retain(|key, _| name.as_ref().is_some_and(|name| name != key));
+                "CLOSE CURSOR"
+            }
+        };
+        Ok(tag.to_owned())
+    }
+}

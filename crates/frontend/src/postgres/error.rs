@@ -1,0 +1,110 @@
+//! Errors with PostgreSQL's SQLSTATE codes.
+
+use std::io;
+
+use arrow::error::ArrowError;
+use pgwire::error::PgWireError;
+use pgwire::messages::response::ErrorResponse;
+
+use crate::RequestError;
+
+pub const CONNECTION_FAILURE: &str = "08006";
+pub const PROTOCOL_VIOLATION: &str = "08P01";
+pub const FEATURE_NOT_SUPPORTED: &str = "0A000";
+pub const DATA_EXCEPTION: &str = "22000";
+pub const INVALID_PARAMETER_VALUE: &str = "22023";
+pub const NO_ACTIVE_TRANSACTION: &str = "25P01";
+pub const IN_FAILED_TRANSACTION: &str = "25P02";
+pub const INVALID_STATEMENT_NAME: &str = "26000";
+pub const INVALID_AUTHORIZATION: &str = "28000";
+pub const INVALID_PASSWORD: &str = "28P01";
+pub const INVALID_CURSOR_NAME: &str = "34000";
+pub const INVALID_CATALOG_NAME: &str = "3D000";
+pub const PROGRAM_LIMIT_EXCEEDED: &str = "54000";
+pub const QUERY_CANCELED: &str = "57014";
+const IDLE_SESSION_TIMEOUT: &str = "57P05";
+
+/// The start of a DuckDB message, and its code. The first match applies.
+const MESSAGE_CODES: [(&str, &str); 15] = [
+    ("Parser Error", "42601"),
+    ("Catalog Error: Table Function", "42883"),
+    ("Catalog Error: Table", "42P01"),
+    ("Catalog Error: Scalar Function", "42883"),
+    ("Catalog Error: Schema", "3F000"),
+    ("Catalog Error", "42704"),
+    ("Binder Error: Referenced column", "42703"),
+    ("Binder Error: No function matches", "42883"),
+    ("Binder Error", "42000"),
+    ("Conversion Error", "22P02"),
+    ("Out of Range Error", "22003"),
+    ("Invalid Input Error: Division by zero", "22012"),
+    ("Constraint Error", "23000"),
+    ("Permission Error", "42501"),
+    ("Not implemented Error", FEATURE_NOT_SUPPORTED),
+];
+
+#[derive(Debug)]
+pub struct Error {
+    pub code: &'static str,
+    pub message: String,
+}
+
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+impl Error {
+    pub fn new(code: &'static str, message: impl ToString) -> Self {
+        let message = message.to_string();
+        Self { code, message }
+    }
+
+    /// Whether the connection must close.
+    pub fn is_fatal(&self) -> bool {
+        [CONNECTION_FAILURE, IDLE_SESSION_TIMEOUT].contains(&self.code)
+    }
+
+    pub fn to_response(&self, severity: &str) -> ErrorResponse {
+        let message = &self.message[..self.message.floor_char_boundary(8000)];
+        ErrorResponse::new(vec![
+            (b'S', severity.to_owned()),
+            (b'V', severity.to_owned()),
+            (b'C', self.code.to_owned()),
+            (b'M', message.replace('\0', "\\0")),
+        ])
+    }
+}
+
+impl From<RequestError> for Error {
+    fn from(error: RequestError) -> Self {
+        let code = match &error {
+            RequestError::OutcomeUnknown(_) | RequestError::Unavailable(_) => "58000",
+            RequestError::Conflict(_) => "40001",
+            RequestError::SessionLost => IDLE_SESSION_TIMEOUT,
+            RequestError::Denied(message) if message.contains("read-only") => "25006",
+            RequestError::Denied(_) => "42501",
+            RequestError::ResourceExhausted(_) => "53000",
+            RequestError::Cancelled(_) => QUERY_CANCELED,
+            RequestError::Invalid(message) => (MESSAGE_CODES.iter())
+                .find(|(prefix, _)| message.starts_with(prefix))
+                .map_or(DATA_EXCEPTION, |(_, code)| code),
+        };
+        Self::new(code, error)
+    }
+}
+
+impl From<ArrowError> for Error {
+    fn from(error: ArrowError) -> Self {
+        Self::new(DATA_EXCEPTION, error)
+    }
+}
+
+impl From<io::Error> for Error {
+    fn from(error: io::Error) -> Self {
+        Self::new(CONNECTION_FAILURE, error)
+    }
+}
+
+impl From<PgWireError> for Error {
+    fn from(error: PgWireError) -> Self {
+        Self::new(CONNECTION_FAILURE, error)
+    }
+}

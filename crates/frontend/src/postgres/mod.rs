@@ -1,0 +1,23 @@
+//! The PostgreSQL wire protocol for a read-only backend. See journal/postgres-protocol.md.
+//!
+//! - A client's SQL always runs with its own token, so the backend's guard judges the final text.
+//!   No check of access depends on the tokenizer or on a rewrite in this module.
+//! - A value arrives exactly, or the statement fails with an error that names its column.
+
+mod catalog;
+mod command;
+mod connection;
+mod datetime;
+mod encode;
+mod error;
+mod numeric;
+mod parameters;
+mod portal;
+mod session;
+mod settings;
+mod startup;
+mod tokens;
+mod types;
+mod wire;
+
+pub use self::startup::{ALPN_PROTOCOLS, serve};

@@ -1,0 +1,161 @@
+//! A result that a client reads in parts.
+
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, RecordBatch, StringArray};
+use arrow::datatypes::{Schema, SchemaRef};
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use pgwire::messages::copy::{CopyData, CopyDone, CopyOutResponse};
+use pgwire::messages::data::{FieldDescription, NoData, RowDescription};
+
+use super::encode::{COPY_DATA, DATA_ROW, write_rows};
+use super::error::{Error, PROGRAM_LIMIT_EXCEEDED, Result};
+use super::types::{Formats, Type, get_type_modifier};
+use super::wire::Wire;
+use crate::{BatchStream, Rows};
+
+const COPY_HEADER: &[u8] = b"PGCOPY\n\xff\r\n\0\0\0\0\0\0\0\0\0";
+const COPY_TRAILER: &[u8] = b"\xff\xff";
+
+pub struct OpenResult {
+    pub schema: SchemaRef,
+    batches: BatchStream,
+    unsent_rows: Option<RecordBatch>,
+}
+
+impl OpenResult {
+    pub fn new(rows: Rows) -> Result<Self> {
+        pagelayer_values::text::check_schema(&rows.schema)?;
+        if i16::try_from(rows.schema.fields().len()).is_err() {
+            return Err(Error::new(
+                PROGRAM_LIMIT_EXCEEDED,
+                format!("a result can have at most {} columns", i16::MAX),
+            ));
+        }
+        Ok(Self {
+            schema: rows.schema,
+            batches: rows.batches.fuse().boxed(),
+            unsent_rows: None,
+        })
+    }
+
+    pub fn from_text(column_name: &str, text: &str) -> Result<Self> {
+        let batch = RecordBatch::try_from_iter([(
+            column_name,
+            Arc::new(StringArray::from(vec![text])) as ArrayRef,
+        )])?;
+        Self::new(Rows {
+            schema: batch.schema(),
+            batches: stream::iter([Ok(batch)]).boxed(),
+        })
+    }
+
+    async fn take_rows(
+        &mut self,
+        wire: &mut Wire,
+        max_row_count: usize,
+    ) -> Result<Option<RecordBatch>> {
+        while max_row_count > 0 && self.unsent_rows.is_none() {
+            let Some(batch) = wire
+                .run_cancellable(async { Ok(self.batches.try_next().await?) })
+                .await?
+            else {
+                break;
+            };
+            self.unsent_rows = (batch.num_rows() > 0).then_some(batch);
+        }
+        Ok(self
+            .unsent_rows
+            .take_if(|_| max_row_count > 0)
+            .map(|batch| {
+                if batch.num_rows() <= max_row_count {
+                    return batch;
+                }
+                self.unsent_rows =
+                    Some(batch.slice(max_row_count, batch.num_rows() - max_row_count));
+                batch.slice(0, max_row_count)
+            }))
+    }
+
+    /// Returns the number of rows sent.
+    pub async fn send_rows(
+        &mut self,
+        wire: &mut Wire,
+        formats: &Formats,
+        max_row_count: usize,
+    ) -> Result<usize> {
+        self.send_messages(wire, DATA_ROW, formats, max_row_count)
+            .await
+    }
+
+    async fn send_messages(
+        &mut self,
+        wire: &mut Wire,
+        message_type: u8,
+        formats: &Formats,
+        max_row_count: usize,
+    ) -> Result<usize> {
+        let mut row_count = 0;
+        while let Some(batch) = self.take_rows(wire, max_row_count - row_count).await? {
+            write_rows(
+                &mut wire.output,
+                message_type,
+                &self.schema,
+                &batch,
+                formats,
+            )?;
+            row_count += batch.num_rows();
+            wire.flush_if_full().await?;
+        }
+        Ok(row_count)
+    }
+
+    /// Sends all rows as a binary COPY, and returns their number.
+    pub async fn copy_rows(&mut self, wire: &mut Wire) -> Result<usize> {
+        let (column_count, formats) = (self.schema.fields().len(), Formats(vec![1]));
+        let first_row = self.take_rows(wire, 1).await?;
+        wire.queue_message(CopyOutResponse::new(
+            1,
+            column_count as i16,
+            vec![1; column_count],
+        ))?;
+        // ADBC expects the header and the first row, or the trailer, in one message.
+        let (mut data, mut row_count) = (COPY_HEADER.to_vec(), 0);
+        if let Some(first_row) = first_row {
+            write_rows(&mut data, COPY_DATA, &self.schema, &first_row, &formats)?;
+            data.drain(COPY_HEADER.len()..COPY_HEADER.len() + 5);
+            wire.queue_message(CopyData::new(std::mem::take(&mut data).into()))?;
+            row_count = 1 + self
+                .send_messages(wire, COPY_DATA, &formats, usize::MAX)
+                .await?;
+        }
+        data.extend_from_slice(COPY_TRAILER);
+        wire.queue_message(CopyData::new(Bytes::from(data)))?;
+        wire.queue_message(CopyDone::new())?;
+        Ok(row_count)
+    }
+}
+
+pub fn queue_description(
+    wire: &mut Wire,
+    schema: Option<&Schema>,
+    formats: &Formats,
+) -> Result<()> {
+    let Some(schema) = schema else {
+        return wire.queue_message(NoData::new());
+    };
+    let fields = schema.fields().iter().enumerate().map(|(index, field)| {
+        let (name, column_type) = (field.name().replace('\0', "\\0"), Type::from_field(field));
+        FieldDescription::new(
+            name,
+            0,
+            0,
+            column_type.get_oid(),
+            column_type.get_size_bytes(),
+            get_type_modifier(field),
+            formats.is_binary(index).into(),
+        )
+    });
+    wire.queue_message(RowDescription::new(fields.collect()))
+}

@@ -1,0 +1,301 @@
+//! A connection's settings and transaction, and its calls to the backend.
+
+use std::sync::Arc;
+
+use arrow::datatypes::{DataType, SchemaRef};
+use pagelayer_engine_protocol::types::quote_string;
+use pagelayer_rpc::Principal;
+use pgwire::messages::response::TransactionStatus;
+
+use super::catalog::Catalog;
+use super::error::*;
+use super::parameters::{BoundSql, Parameter};
+use super::settings::{SNAPSHOT_ID, Settings, parse_timeout};
+use super::types::{Scalar, Type};
+use crate::{Backend, RequestContext, Rows, SessionScope};
+
+#[derive(Default)]
+struct Transaction {
+    has_failed: bool,
+    /// A statement may have changed a temporary object after a savepoint.
+    has_changes: bool,
+    has_savepoint: bool,
+    /// The values that `SET LOCAL` replaced.
+    replaced_settings: std::collections::BTreeMap<String, String>,
+}
+
+pub struct Session {
+    backend: Arc<dyn Backend>,
+    principal: Principal,
+    catalog: Catalog,
+    context: RequestContext,
+    pub settings: Settings,
+    default_settings: Settings,
+    transaction: Transaction,
+}
+
+impl Session {
+    pub fn new(backend: Arc<dyn Backend>, principal: Principal, database_name: String) -> Self {
+        let context = RequestContext {
+            principal: Some(principal.clone()),
+            session: backend.create_session(SessionScope::Persistent),
+            transaction_id: None,
+            idempotency_key: None,
+            snapshot: None,
+        };
+        Self {
+            backend,
+            principal,
+            catalog: Catalog::new(database_name),
+            context,
+            settings: Settings::new(),
+            default_settings: Settings::new(),
+            transaction: Transaction::default(),
+        }
+    }
+
+    pub async fn set_defaults(&mut self, settings: Vec<(String, String)>) -> Result<()> {
+        for (name, value) in settings {
+            self.change_setting(&name, Some(&value), false).await?;
+        }
+        self.default_settings = self.settings.clone();
+        Ok(())
+    }
+
+    /// `name` is in lowercase. Without a value, it restores the value of the connection's start.
+    pub async fn change_setting(
+        &mut self,
+        name: &str,
+        value: Option<&str>,
+        is_local: bool,
+    ) -> Result<()> {
+        let value = value
+            .unwrap_or(self.default_settings.get_value(name))
+            .to_owned();
+        if !self.settings.check_change(name, &value)?
+            || (is_local && self.context.transaction_id.is_none())
+        {
+            return Ok(());
+        }
+        match name {
+            "statement_timeout" => {
+                let timeouts = parse_timeout(&value)?
+                    .into_iter()
+                    .chain(self.principal.statement_timeout);
+                self.context.principal = Some(Principal {
+                    statement_timeout: timeouts.min(),
+                    ..self.principal.clone()
+                });
+            }
+            "timezone" => self.forward_setting(name, &convert_zone(&value)).await?,
+            "snapshot" => self.forward_setting(name, &value).await?,
+            // Tools name PostgreSQL's default schemas, which usually do not exist.
+            "search_path" if self.forward_setting(name, &value).await.is_err() => {
+                let is_default = |schema: &str| {
+                    ["$user", "public", "pg_catalog"].contains(&schema.trim().trim_matches('"'))
+                };
+                let schemas =
+                    Vec::from_iter(value.split(',').filter(|schema| !is_default(schema))).join(",");
+                self.forward_setting(name, &schemas).await?;
+            }
+            _ => {}
+        }
+        if is_local {
+            let entry = self.transaction.replaced_settings.entry(name.to_owned());
+            entry.or_insert(self.settings.get_value(name).to_owned());
+        }
+        self.settings.set_value(name, value);
+        Ok(())
+    }
+
+    async fn forward_setting(&self, name: &str, value: &str) -> Result<()> {
+        let sql = format!("SET {name} = {}", quote_string(value));
+        self.backend
+            .execute(&self.context, &sql, Vec::new())
+            .await?;
+        Ok(())
+    }
+
+    pub async fn reset_settings(&mut self) -> Result<()> {
+        for name in Settings::list_changeable_names() {
+            self.change_setting(&name, None, false).await?;
+        }
+        Ok(())
+    }
+
+    pub fn get_status(&self) -> TransactionStatus {
+        match self.context.transaction_id {
+            None => TransactionStatus::Idle,
+            Some(_) if self.transaction.has_failed => TransactionStatus::Error,
+            Some(_) => TransactionStatus::Transaction,
+        }
+    }
+
+    pub fn record_failure(&mut self) {
+        self.transaction.has_failed = self.context.transaction_id.is_some();
+    }
+
+    pub fn check_not_failed(&self) -> Result<()> {
+        match self.transaction.has_failed {
+            true => Err(Error::new(
+                IN_FAILED_TRANSACTION,
+                "a statement of this transaction has failed: run ROLLBACK",
+            )),
+            false => Ok(()),
+        }
+    }
+
+    /// Does nothing in a transaction.
+    pub async fn begin_transaction(&mut self) -> Result<()> {
+        if self.context.transaction_id.is_none() {
+            self.context.transaction_id =
+                Some(self.backend.begin_transaction(&self.context).await?);
+        }
+        Ok(())
+    }
+
+    /// A transaction writes nothing, so its commit equals its rollback.
+    pub async fn end_transaction(&mut self) -> Result<()> {
+        let transaction = std::mem::take(&mut self.transaction);
+        if let Some(id) = self.context.transaction_id.take() {
+            self.backend.rollback_transaction(&self.context, id).await?;
+        }
+        for (name, value) in transaction.replaced_settings {
+            self.change_setting(&name, Some(&value), false).await?;
+        }
+        Ok(())
+    }
+
+    pub fn record_savepoint(&mut self) {
+        self.transaction.has_savepoint = self.context.transaction_id.is_some();
+    }
+
+    pub fn rollback_to_savepoint(&mut self) -> Result<()> {
+        if !self.transaction.has_savepoint {
+            return Err(Error::new(
+                NO_ACTIVE_TRANSACTION,
+                "no transaction with a savepoint is open",
+            ));
+        }
+        if self.transaction.has_changes {
+            return Err(Error::new(
+                FEATURE_NOT_SUPPORTED,
+                "a savepoint cannot undo changes to temporary objects: run ROLLBACK",
+            ));
+        }
+        self.transaction.has_failed = false;
+        Ok(())
+    }
+
+    async fn translate_sql(&mut self, sql: &str) -> Result<String> {
+        (self.catalog)
+            .translate_query(&*self.backend, &self.context, &self.settings, sql)
+            .await
+    }
+
+    pub async fn execute_sql(
+        &mut self,
+        sql: &str,
+        parameters: &[Parameter],
+    ) -> Result<Option<Rows>> {
+        let parameters = &mut parameters.to_vec();
+        // PostgreSQL ignores the offset of a value whose type has no time zone.
+        if parameters
+            .iter()
+            .any(|parameter| parameter.strip_offset().is_some())
+        {
+            let mut types =
+                Vec::from_iter(parameters.iter().map(|parameter| parameter.declared_type));
+            self.describe_sql(sql, &mut types).await?;
+            for (parameter, inferred) in parameters.iter_mut().zip(types) {
+                if let Some(Type::Scalar(Scalar::Date | Scalar::Time | Scalar::Timestamp)) =
+                    inferred
+                    && let Some(local) = parameter.strip_offset()
+                {
+                    *parameter = local;
+                }
+            }
+        }
+        let bound = BoundSql::new(&self.translate_sql(sql).await?, parameters, false);
+        let reply = self
+            .backend
+            .execute(&self.context, &bound.sql, bound.create_batches(parameters)?)
+            .await?;
+        if let Some(snapshot_id) = reply.snapshot_id {
+            self.settings
+                .set_value(SNAPSHOT_ID, snapshot_id.0.to_string());
+        }
+        self.transaction.has_changes |= self.transaction.has_savepoint
+            && (reply.outcome.rows.is_none()
+                || super::tokens::tokenize_sql(sql)
+                    .iter()
+                    .any(|token| token.is("returning")));
+        Ok(reply.outcome.rows)
+    }
+
+    /// Fills in the undeclared `types`, and returns the schema of the rows, if there are any.
+    pub async fn describe_sql(
+        &mut self,
+        sql: &str,
+        types: &mut [Option<Type>],
+    ) -> Result<Option<SchemaRef>> {
+        let sql = self.translate_sql(sql).await?;
+        let bind_nulls = |types: &[Option<Type>], inlines_nulls| {
+            BoundSql::new(
+                &sql,
+                &Vec::from_iter(types.iter().copied().map(Parameter::create_null)),
+                inlines_nulls,
+            )
+        };
+        let bound = bind_nulls(types, false);
+        let mut description = self.backend.describe(&self.context, &bound.sql).await?;
+        for (index, field) in bound
+            .indexes
+            .iter()
+            .zip(description.parameter_schema.fields())
+        {
+            types[*index].get_or_insert(Type::from_field(field));
+        }
+        for parameter_type in types.iter_mut() {
+            parameter_type.get_or_insert(Type::TEXT);
+        }
+        // DuckDB gives no result types if it cannot infer the type of one parameter.
+        let fields = description.result_schema.fields();
+        if !types.is_empty()
+            && (fields.is_empty()
+                || fields
+                    .iter()
+                    .any(|field| *field.data_type() == DataType::Null))
+        {
+            description = match self
+                .backend
+                .describe(&self.context, &bind_nulls(types, true).sql)
+                .await
+            {
+                Ok(description) => description,
+                Err(_) => {
+                    let types = Vec::from_iter(
+                        types
+                            .iter()
+                            .map(|declared| declared.filter(|declared| *declared != Type::TEXT)),
+                    );
+                    self.backend
+                        .describe(&self.context, &bind_nulls(&types, true).sql)
+                        .await?
+                }
+            };
+        }
+        Ok(description
+            .returns_rows
+            .then_some(description.result_schema))
+    }
+}
+
+/// To PostgreSQL, `GMT+02:00` is west of Greenwich, and to DuckDB it is east.
+fn convert_zone(name: &str) -> String {
+    match (name.strip_prefix("GMT+"), name.strip_prefix("GMT-")) {
+        (Some(offset), _) => format!("GMT-{offset}"),
+        (_, Some(offset)) => format!("GMT+{offset}"),
+        _ => name.to_owned(),
+    }
+}

@@ -1,0 +1,167 @@
+//! Splits SQL into tokens. DuckDB's tokenizer is in the engine process, a round trip away.
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum TokenKind {
+    /// A keyword, an unquoted identifier or the digits of a number.
+    Word,
+    QuotedIdentifier,
+    String,
+    /// `$1`, with its number.
+    Parameter(u16),
+    Symbol,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Token<'a> {
+    pub kind: TokenKind,
+    pub text: &'a str,
+    /// The spaces and comments before it.
+    pub prefix: &'a str,
+}
+
+impl Token<'_> {
+    pub fn is(&self, text: &str) -> bool {
+        self.text.eq_ignore_ascii_case(text)
+    }
+
+    /// The text within quotes, or else in lowercase.
+    pub fn to_value(self) -> String {
+        for quote in ["'", "\""] {
+            if let Some(text) = self
+                .text
+                .strip_prefix(quote)
+                .and_then(|text| text.strip_suffix(quote))
+            {
+                return text.replace(&quote.repeat(2), quote);
+            }
+        }
+        self.text.to_ascii_lowercase()
+    }
+}
+
+pub fn tokenize_sql(mut sql: &str) -> Vec<Token<'_>> {
+    let mut tokens = Vec::new();
+    loop {
+        let (prefix, rest) = sql.split_at(sql.len() - skip_comments(sql).len());
+        if rest.is_empty() {
+            return tokens;
+        }
+        let (kind, length) = measure_token(rest);
+        let text;
+        (text, sql) = rest.split_at(length);
+        tokens.push(Token { kind, text, prefix });
+    }
+}
+
+pub fn join_tokens(tokens: &[Token]) -> String {
+    let parts = tokens.iter().flat_map(|token| [token.prefix, token.text]);
+    parts.skip(1).collect()
+}
+
+/// The tokens after `phrase`, whose tokens are separated by spaces.
+pub fn strip_phrase<'t, 'a>(mut tokens: &'t [Token<'a>], phrase: &str) -> Option<&'t [Token<'a>]> {
+    for text in phrase.split(' ') {
+        tokens = tokens.split_first().filter(|(first, _)| first.is(text))?.1;
+    }
+    Some(tokens)
+}
+
+/// The index of the first `symbol` outside the brackets that open within `tokens`.
+pub fn find_symbol(tokens: &[Token], symbol: &str) -> Option<usize> {
+    let mut depth = 0_isize;
+    tokens.iter().position(|token| {
+        let is_match = depth == 0 && token.is(symbol);
+        depth += isize::from(matches!(token.text, "(" | "["))
+            - isize::from(matches!(token.text, ")" | "]"));
+        is_match
+    })
+}
+
+/// Stops before a comment that does not end.
+fn skip_comments(mut sql: &str) -> &str {
+    loop {
+        sql = sql.trim_ascii_start();
+        if sql.starts_with("--") {
+            sql = &sql[sql.find(['\n', '\r']).unwrap_or(sql.len())..];
+        } else if sql.starts_with("/*") {
+            let (mut depth, mut index) = (1, 2);
+            while depth > 0 {
+                (depth, index) = match sql.as_bytes().get(index..index + 2) {
+                    Some(b"/*") => (depth + 1, index + 2),
+                    Some(b"*/") => (depth - 1, index + 2),
+                    Some(_) => (depth, index + 1),
+                    None => return sql,
+                };
+            }
+            sql = &sql[index..];
+        } else {
+            return sql;
+        }
+    }
+}
+
+fn measure_token(sql: &str) -> (TokenKind, usize) {
+    let bytes = sql.as_bytes();
+    let is_letter = |byte: &u8| byte.is_ascii_alphanumeric() || *byte == b'_' || !byte.is_ascii();
+    let find_end = |accepts: &dyn Fn(&u8) -> bool| {
+        1 + bytes[1..].iter().take_while(|byte| accepts(byte)).count()
+    };
+    match bytes {
+        [b'\'', ..] => (TokenKind::String, measure_quoted(bytes, 0)),
+        [b'e' | b'E', b'\'', ..] => (TokenKind::String, measure_quoted(bytes, 1)),
+        [b'"', ..] => (TokenKind::QuotedIdentifier, measure_quoted(bytes, 0)),
+        [b'/', b'*', ..] => (TokenKind::Symbol, sql.len()),
+        [b'$', b'0'..=b'9', ..] => {
+            let end = find_end(&u8::is_ascii_digit);
+            match sql[1..end].parse() {
+                Ok(number @ 1..) => (TokenKind::Parameter(number), end),
+                _ => (TokenKind::Symbol, end),
+            }
+        }
+        [b'$', ..] if bytes.get(find_end(&is_letter)) == Some(&b'$') => {
+            let (delimiter, rest) = sql.split_at(find_end(&is_letter) + 1);
+            let length = rest
+                .find(delimiter)
+                .map(|index| index + 2 * delimiter.len());
+            (TokenKind::String, length.unwrap_or(sql.len()))
+        }
+        [first, ..] if is_letter(first) => (
+            TokenKind::Word,
+            find_end(&|byte| is_letter(byte) || *byte == b'$'),
+        ),
+        _ => (TokenKind::Symbol, 1),
+    }
+}
+
+/// A backslash escapes only in an `E'...'` string, whose `quote_index` is 1.
+fn measure_quoted(bytes: &[u8], quote_index: usize) -> usize {
+    let (quote, mut index) = (bytes[quote_index], quote_index + 1);
+    while let Some(&byte) = bytes.get(index) {
+        if byte == quote && bytes.get(index + 1) != Some(&quote) {
+            return index + 1;
+        }
+        index += 1 + usize::from(byte == quote || (byte == b'\\' && quote_index == 1));
+    }
+    bytes.len()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn quotes_and_comments_hide_semicolons_and_parameters() {
+        let sql =
+            "SELECT ';''$1', E'\\';é', \"a;\", $x$ $$; $x$, a$1 /* /* ; */ ; */ -- ;\n, $2; 1";
+        let tokens = tokenize_sql(sql);
+        assert_eq!(join_tokens(&tokens), sql);
+        assert_eq!(tokens.iter().filter(|token| token.is(";")).count(), 1);
+        let parameters = tokens
+            .iter()
+            .filter(|token| matches!(token.kind, TokenKind::Parameter(_)));
+        assert_eq!(Vec::from_iter(parameters.map(|token| token.text)), ["$2"]);
+        for (end, _) in sql.char_indices() {
+            assert!(sql.starts_with(&join_tokens(&tokenize_sql(&sql[..end]))));
+        }
+    }
+}

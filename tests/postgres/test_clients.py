@@ -1,0 +1,106 @@
+"""psql, SQLAlchemy, JDBC and ADBC browse the catalog and run queries."""
+
+import subprocess
+from decimal import Decimal
+from pathlib import Path
+
+import adbc_driver_postgresql.dbapi as adbc_postgres
+import pytest
+import sqlalchemy as sa
+
+from harness.query import QueryClient
+
+
+@pytest.mark.parametrize(
+    ("command", "expected_lines"),
+    [
+        (r"\dt", ["main|carriers|table|pagelayer", "main|events|table|pagelayer"]),
+        (r"\dt+ ship*", ["main|shipments|table|pagelayer|permanent|||It's freight"]),
+        (r"\dt sales.*", ["sales|Order's|table|pagelayer"]),
+        (r"\dv", ["main|prices|view|pagelayer"]),
+        (r"\dn", ["main|pagelayer", "sales|pagelayer"]),
+        (r"\d shipments", ["id|bigint||not null|", "price|numeric(10,2)|||1", "tags|text[]|||"]),
+        (r"\d+ prices", ["id|bigint||||plain|"]),
+        (r"\d+ events", ["id|bigint||||plain|||"]),
+        (r"\l", []),
+        ("SHOW TABLES", ["carriers"]),
+    ],
+)
+def test_psql_describes_the_catalog(postgres_uri, command, expected_lines):
+    arguments = ["psql", "--no-psqlrc", "-At", postgres_uri, "-c", command]
+    output = subprocess.check_output(arguments, text=True)
+    assert output and set(expected_lines) <= set(output.splitlines()), output
+    assert "__pagelayer" not in output or command == "SHOW TABLES"
+
+
+@pytest.mark.filterwarnings("error")
+@pytest.mark.parametrize("driver", ["psycopg", "psycopg2"])
+def test_sqlalchemy_reflects_and_queries(postgres_uri, driver):
+    engine = sa.create_engine(postgres_uri.replace("postgresql", f"postgresql+{driver}", 1))
+    inspector = sa.inspect(engine)
+    assert inspector.get_schema_names() == ["main", "sales"]
+    assert sorted(inspector.get_table_names()) == ["carriers", "events", "shipments"]
+    assert inspector.get_table_names("sales") == ["Order's"]
+    assert inspector.get_view_definition("prices").startswith("SELECT id, price FROM")
+    assert not inspector.has_table("missing")
+    assert inspector.get_unique_constraints("carriers")[0]["column_names"] == ["name"]
+    metadata = sa.MetaData()
+    metadata.reflect(engine, views=True)
+    shipments, carriers = metadata.tables["shipments"], metadata.tables["carriers"]
+    assert [column.type.compile(engine.dialect) for column in shipments.columns] == [
+        *("BIGINT", "SMALLINT", "INTEGER", "NUMERIC(10, 2)", "TEXT[]"),
+        *("TIMESTAMP WITH TIME ZONE", "JSON"),
+    ]
+    assert shipments.primary_key.columns.keys() == ["id", "leg"]
+    assert (shipments.comment, shipments.c.price.comment) == ("It's freight", "In euros")
+    query = sa.select(carriers.c.name, shipments.c.price, shipments.c.size).join(carriers)
+    with engine.connect() as connection:
+        rows = connection.execute(query.where(shipments.c.price > Decimal("12.4999")).limit(1))
+        assert rows.all() == [("North", Decimal("12.50"), {"height": 2})]
+    engine.dispose()
+
+
+def test_jdbc_browses_prepares_and_cancels(connection):
+    info = connection.info
+    arguments = [
+        *("java", "-Duser.timezone=Asia/Tokyo", "-cp", "/usr/share/java/postgresql.jar"),
+        Path(__file__).with_name("JdbcClient.java"),
+        f"jdbc:postgresql://{info.host}:{info.port}/{info.dbname}",
+        info.password,
+    ]
+    assert subprocess.check_output(arguments, text=True).splitlines() == [
+        "schemas=main|pg_catalog|sales",
+        "tables=carriers|events|shipments|prices",
+        "columns=id|int8|19|price|numeric|10",
+        "types=int8|int2|int4|numeric|_text|timestamptz|json",
+        "keys=id|1|leg|2",
+        "references=carriers|carrier_id",
+        "indexes=id|name",
+        "has_type_info=true",
+        *['prepared=7|12.50|2026-01-02 12:04:05.0|{"height":2}'] * 8,
+        "cancelled=57014",
+        "fetched=0|1|2|3|4",
+        "is_valid=true",
+    ]
+
+
+@pytest.mark.parametrize("protocol", ["postgres", "flight"])
+def test_adbc_browses_and_fetches(freight_cluster, postgres_uri, protocol):
+    if protocol == "postgres":
+        connection = adbc_postgres.connect(postgres_uri)
+    else:
+        connection = QueryClient(freight_cluster).connect_flight(autocommit=False)
+    with connection, connection.cursor() as cursor:
+        objects = connection.adbc_get_objects(db_schema_filter="main").read_all().to_pylist()
+        tables = objects[0]["catalog_db_schemas"][0]["db_schema_tables"]
+        column_counts = {table["table_name"]: len(table["table_columns"]) for table in tables}
+        assert column_counts == {"carriers": 2, "events": 1, "prices": 2, "shipments": 7}
+        assert connection.adbc_get_table_schema("carriers").names == ["id", "name"]
+        for row_count in (0, 1, 300_000):
+            cursor.execute(f"SELECT range AS id, [range::VARCHAR] AS ids FROM range({row_count})")
+            assert cursor.fetch_arrow_table().to_pydict() == {
+                "id": list(range(row_count)),
+                "ids": [[str(index)] for index in range(row_count)],
+            }
+        cursor.execute("SELECT name, $2 FROM carriers WHERE id = $1", (2, "text"))
+        assert cursor.fetchall() == [("South", "text")]
