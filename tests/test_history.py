@@ -11,6 +11,7 @@ from bench.freight.records import Write
 from harness import REPOSITORY_ROOT
 from tests.history.checkers import find_violations, get_trusted_seal_times
 from tests.history.clones import CloneDrop, CloneRead
+from tests.history.queries import CLOCK_QUERIES, MountAnswer, ServiceAnswer
 from tests.history.records import (
     Archival,
     FailedOpen,
@@ -20,6 +21,7 @@ from tests.history.records import (
     PinnedRead,
     ProgressRead,
     SnapshotRead,
+    SnapshotWal,
 )
 from tests.history.table_restores import TableWrite
 
@@ -131,7 +133,45 @@ def lose_append_after_table_restore(history):
     return [TableWrite(last.table_name, last.commit_sequence + 1, appended_id=-1)]
 
 
+def create_service_answer(history, **fields):
+    """Returns a correct answer from before the first fault, with `fields` replaced."""
+    answer, time = history.select(MountAnswer)[-1], history.period.start_time - 100
+    fields = answer._asdict() | {"held_id": None, "held_since": None} | fields
+    return ServiceAnswer(0, "http", time - 100, time, time + 1, **fields)
+
+
+def serve_stale_cache_entry(history):
+    return [create_service_answer(history, row=history.select(MountAnswer)[0].row)]
+
+
+def cache_current_time(history):
+    return [
+        create_service_answer(history, sql=CLOCK_QUERIES[0], row=(history.period.start_time - 101,))
+    ]
+
+
+def fail_query_without_fault(history):
+    return [create_service_answer(history, error="503")]
+
+
+def answer_after_lease_expiry(history):
+    time, snapshot_id = history.period.start_time - 150, history.select(MountAnswer)[-1].snapshot_id
+    return [
+        Fault("expire_lease", ("mount-0",), time, time + history.lease_seconds + 3),
+        create_service_answer(history, held_id=snapshot_id, held_since=time - 1),
+    ]
+
+
+def publish_wal(_history):
+    return [SnapshotWal(1, "freight.duckdb.wal")]
+
+
 PLANTED_BUGS = [
+    ("service answers", serve_stale_cache_entry),
+    ("service answers", cache_current_time),
+    ("service errors", fail_query_without_fault),
+    ("service errors", answer_after_lease_expiry),
+    ("I18", publish_wal),
     ("P1", lose_acknowledged_write),
     ("P1", tear_write),
     ("P1", apply_statement_twice),

@@ -45,7 +45,7 @@ class Generator:
             self.generate_crash: 0.8,
             self.generate_failover: 3,
             self.generate_seal: 1.5,
-            self.generate_held_transaction: 0.7,
+            self.generate_held_transaction: 1.5,
             self.generate_large_ingest: 0.12,
             self.generate_typed_ingests: 1.5,
             self.generate_triggered_ingest: 0.7,
@@ -135,8 +135,16 @@ class Generator:
                 yield self.create_step(None if self.random.random() < 0.2 else writes.WEIGHTS)
         if self.random.random() < 0.1:
             yield Step("sql", f"DROP SEQUENCE {sequence}")
-        yield Step("seal", observe=True)
-        yield Step(self.chooser.choose("release", "release", "abandon", "kill_engine"))
+        yield Step("seal", observe=self.random.random() < 0.5)
+        # A second blocked seal continues from the first one's state.
+        if self.random.random() < 0.5:
+            for _ in range(3):
+                with contextlib.suppress(IndexError):
+                    yield self.create_step(writes.WEIGHTS)
+            yield Step("seal", observe=self.random.random() < 0.5)
+        yield Step(self.chooser.choose("release", "abandon", "kill_engine", "kill_gateway"))
+        if self.random.random() < 0.5:
+            yield Step("seal")
 
     def generate_repeated_key(self):
         step = self.create_step({writes.ingest_rows: 3, writes.insert_values: 1}, ["ingest", "sql"])

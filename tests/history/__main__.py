@@ -28,6 +28,7 @@ def parse_arguments():
         action="store_true",
         help="instead of faults: add, drain and replace nodes, and restart every process",
     )
+    add("--upgrade-from", type=Path, help="instead of faults: upgrade from this `pagelayer`")
     add("--output-directory", type=Path, default=Path("target/history"), help="histories and logs")
     return parser.parse_args()
 

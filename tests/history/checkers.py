@@ -13,8 +13,10 @@ from bench.freight.report import (
     split_writes,
 )
 from bench.workers import Failure
-from tests.history import clones, sessions, table_restores, writers
+from tests.history import blocker, clones, queries, sessions, table_restores, writers
 from tests.history.records import (
+    MOUNT_RESTARTS,
+    RESTART_SECONDS,
     Archival,
     Commit,
     ExpectedState,
@@ -26,12 +28,9 @@ from tests.history.records import (
     ProgressRead,
     SnapshotEntry,
     SnapshotRead,
+    SnapshotWal,
 )
 
-# After these faults a mount has lost its open files, along with its supervisor.
-MOUNT_RESTARTS = {"kill", "terminate", "kill_all"}
-# A restarted mount needs this long to replace the mount point of its predecessor.
-RESTART_SECONDS = 5
 # The 15 s of P3 apply during these faults.
 FAULTS_WITHOUT_OUTAGE = {"jump_clock", "slow_checkpoint"}
 
@@ -47,6 +46,7 @@ def resolve_positions(history):
     for index in [
         *writers.get_producer_indexes(history.workload),
         writers.get_mover_index(history.workload),
+        blocker.get_job_index(history.workload),
     ]:
         known_states[index, 0] = 0
     positions, unexplained = {}, []
@@ -264,6 +264,11 @@ def check_read_availability(history):
             yield str(failure)
 
 
+def check_no_wal(history):
+    """I18: a snapshot that a seal makes has no WAL."""
+    yield from map(str, history.select(SnapshotWal))
+
+
 CHECKERS = {
     "P1": check_durability_and_order,
     "P2": check_immutability,
@@ -272,6 +277,9 @@ CHECKERS = {
     "P5": check_fencing,
     "I16": sessions.check_sessions,
     "I15": check_statement_order,
+    "I18": check_no_wal,
+    "service answers": queries.check_answers,
+    "service errors": queries.check_errors,
     "I20": clones.check_clones,
     "table restore": table_restores.check_table_restores,
     "recovery": check_recovery,

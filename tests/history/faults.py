@@ -32,7 +32,7 @@ LONG_OUTAGE_SECONDS = 13
 SLOW_CHECKPOINT_SECONDS = 16
 # A seal starts within this time, unless another fault delays it.
 SEAL_START_SECONDS = 5
-# These run DuckDB. The other mounts only read byte ranges, and are their peers.
+# These run DuckDB and a query service. The other mounts only read byte ranges, and are their peers.
 QUERY_MOUNT_NAMES = ["mount-0", "mount-1"]
 DISK_RECOVERY_SECONDS = 10
 DISK_DAMAGE = {"wipe", "roll_back", "flip_bytes"}
@@ -59,11 +59,29 @@ FAULT_WEIGHTS = {
         "flip_bytes": 1,
         "expire_lease": 2,
     },
+    "query": {**PROCESS_FAULTS, "kill": 2, "kill_children": 5, "pause_children": 1},
     "cluster": {"jump_clock": 6, "kill_all": 1, "fill_all_disks": 1},
 }
-MEAN_GAP_SECONDS = {"gateway": 6, "storage": 3, "metadata": 4, "mount": 4, "cluster": 10}
+MEAN_GAP_SECONDS = {
+    "gateway": 6,
+    "storage": 3,
+    "metadata": 4,
+    "mount": 4,
+    "query": 6,
+    "cluster": 10,
+}
 CRASH_POINT_GROUPS = {
-    "gateway": ["append", "apply", "statement", "commit", "seal", "log", "failover", "staging"],
+    "gateway": [
+        "append",
+        "apply",
+        "statement",
+        "commit",
+        "seal",
+        "log",
+        "failover",
+        "staging",
+        "fork",
+    ],
     "storage": ["storage", "compaction"],
     "metadata": ["metadata"],
     "mount": ["mount"],
@@ -200,7 +218,7 @@ class FaultInjector:
         self.cluster.resume_process(name)
 
     def inject_kill_children(self, name, _generator):
-        """Kills a gateway's engine or a mount's supervisor."""
+        """Kills the engines of a gateway or a query service, or a mount's supervisor."""
         children = self.cluster.get_process_tree(name)[1:]
         signal_processes(children, signal.SIGKILL)
         return None if children else False

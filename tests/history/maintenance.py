@@ -31,8 +31,11 @@ class MaintenanceRunner(FaultInjector):
     def record_step(self, kind, name):
         started_at = time.time()
         yield
-        wait_until(self.is_cluster_healthy, f"the cluster is healthy after {kind} {name}")
+        wait_until(lambda: self.is_step_complete(name), f"{kind} of {name} is complete")
         self.records.append(Fault(kind, (name,), started_at, time.time()))
+
+    def is_step_complete(self, _name):
+        return self.is_cluster_healthy()
 
     def add_storage_nodes(self):
         for index in range(INITIAL_STORAGE_NODE_COUNT, FINAL_STORAGE_NODE_COUNT):

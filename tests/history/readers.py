@@ -22,6 +22,7 @@ from tests.history.records import (
     PinnedRead,
     SnapshotEntry,
     SnapshotRead,
+    SnapshotWal,
 )
 
 READ_BYTES = 300_000
@@ -54,6 +55,18 @@ def poll_mount(emit, period, endpoints, mount_index):
         with contextlib.suppress(OSError):
             read_latest(emit, endpoints, mount_index)
         time.sleep(0.02)
+
+
+def find_wal_files(emit, period, endpoints, mount_index):
+    next_id = 1
+    while time.time() < period.end_time:
+        time.sleep(0.5)
+        with contextlib.suppress(OSError):
+            for snapshot_id in range(next_id, read_latest(emit, endpoints, mount_index) + 1):
+                next_id = snapshot_id + 1
+                directory = endpoints.get_database_path(snapshot_id, mount_index).parent
+                for path in directory.glob("*.wal*"):
+                    emit(SnapshotWal(snapshot_id, path.name))
 
 
 def run_command(emit, config_path, source):
@@ -103,7 +116,8 @@ def read_states(execute, workload, first_event_ids):
     [(position, row_count)] = execute("SELECT coalesce(max(position), 0), count(*) FROM moves")
     if row_count != position:
         defects.append(f"{row_count} moves are recorded, and the last is {position}")
-    return [*states, position], [*defects, *order.find_defects(execute)]
+    [(blocker_position,)] = execute("SELECT position FROM blocker")
+    return [*states, position, blocker_position], [*defects, *order.find_defects(execute)]
 
 
 def read_archivals(execute):

@@ -11,6 +11,11 @@ from typing import NamedTuple
 from bench.freight.workload import Workload
 from bench.workers import Period
 
+# After these faults a mount has lost its open files, along with its supervisor.
+MOUNT_RESTARTS = {"kill", "terminate", "kill_all"}
+# A restarted mount needs this long to replace the mount point of its predecessor.
+RESTART_SECONDS = 5
+
 
 class ExpectedState(NamedTuple):
     """The digest of a job's tables in a local DuckDB that ran the same operations."""
@@ -53,6 +58,13 @@ class SnapshotRead(NamedTuple):
     states: list
     # Rows that no sequence of whole writes explains.
     defects: list[str]
+
+
+class SnapshotWal(NamedTuple):
+    """A WAL file in a snapshot's directory."""
+
+    snapshot_id: int
+    file_name: str
 
 
 class SnapshotEntry(NamedTuple):
@@ -117,6 +129,7 @@ class History:
     mount_names: list[str]
     lease_seconds: float
     records: list
+    is_upgrade: bool = False
 
     def select(self, record_type):
         return [record for record in self.records if isinstance(record, record_type)]

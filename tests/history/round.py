@@ -17,18 +17,22 @@ from bench.freight.workload import Workload
 from bench.workers import Failure, Task, run_tasks
 from harness import Cluster, wait_until
 from tests.history import (
+    blocker,
     clones,
     isolation,
     operations,
     order,
+    queries,
     readers,
     sessions,
     table_restores,
+    upgrade,
     writers,
 )
 from tests.history.checkers import find_violations
 from tests.history.faults import QUERY_MOUNT_NAMES, FaultInjector
 from tests.history.maintenance import INITIAL_STORAGE_NODE_COUNT, MaintenanceRunner
+from tests.history.query_clients import CLIENT_TYPES
 from tests.history.records import Fault, History, PinnedRead, SnapshotRead
 
 LEASE_SECONDS = 20
@@ -49,12 +53,14 @@ UP_ARGUMENTS = [
 # The summary shows that these paths ran. A restart resets a counter, so each is a lower bound.
 PATH_COUNTERS = {
     "mount": ["delta_pages", "peer_pages", "referred_pages", "peer_hedges", "peer_errors"],
-    "gateway": ["repeated_cuts", "staged_loads"],
+    "gateway": ["repeated_cuts", "staged_loads", "forked_seals"],
+    "query": ["cache_hits", "cache_misses"],
 }
 
 
 def list_process_names(storage_node_count, mount_count):
     counts = {"metadata": 3, "storage": storage_node_count, "gateway": 2, "mount": mount_count}
+    counts["query"] = len(QUERY_MOUNT_NAMES)
     return [f"{role}-{index}" for role, count in counts.items() for index in range(count)]
 
 
@@ -64,19 +70,11 @@ def create_tasks(cluster, workload):
     tasks = [
         Task(writers.run_mover, (endpoints, writers.get_mover_index(workload))),
         Task(writers.run_rebuilder, (endpoints,)),
-        Task(sessions.run_session_jobs, (endpoints, workload.seed)),
-        Task(order.run_writer, (endpoints, seed)),
-        Task(order.run_observer, (endpoints,)),
-        Task(clones.run_clone_cycles, (endpoints, config_path, seed)),
         Task(readers.poll_command, (config_path, "status", 0.3)),
         Task(readers.poll_command, (config_path, "list", 1)),
         Task(readers.poll_command, (config_path, "seal", 7)),
         Task(readers.audit_snapshots, (endpoints, workload, 0)),
     ]
-    first_snapshot_id = cluster.get_status()["latest_snapshot_id"]
-    for table_name in table_restores.TABLE_NAMES:
-        arguments = (endpoints, config_path, seed, first_snapshot_id, table_name)
-        tasks.append(Task(table_restores.run_restore_job, arguments))
     for index in range(process_count):
         sink = GatewaySink(endpoints, index // 2 % 2, writers.get_call_timeout_seconds(index))
         tasks.append(Task(clients.run_jobs, (sink, workload, workload.jobs[index::process_count])))
@@ -94,11 +92,38 @@ def create_tasks(cluster, workload):
     return tasks
 
 
+def create_current_release_tasks(cluster, workload):
+    """The clients of features and invariants that release 0.1.0 lacks."""
+    endpoints, config_path, seed = cluster.endpoints, cluster.description["config"], workload.seed
+    tasks = [
+        Task(sessions.run_session_jobs, (endpoints, workload.seed)),
+        Task(order.run_writer, (endpoints, seed)),
+        Task(order.run_observer, (endpoints,)),
+        Task(clones.run_clone_cycles, (endpoints, config_path, seed)),
+        Task(blocker.run_blocker, (endpoints, workload)),
+    ]
+    first_snapshot_id = cluster.get_status()["latest_snapshot_id"]
+    for table_name in table_restores.TABLE_NAMES:
+        arguments = (endpoints, config_path, seed, first_snapshot_id, table_name)
+        tasks.append(Task(table_restores.run_restore_job, arguments))
+    for index, service in enumerate(cluster.description["query_services"]):
+        # Not the service's own mount, if there are enough.
+        mount_index = len(endpoints.mounts) - 1 - index
+        tasks.append(Task(queries.record_mount_answers, (endpoints, workload, mount_index)))
+        tasks.append(Task(readers.find_wal_files, (endpoints, mount_index)))
+        protocols = [protocol for protocol in CLIENT_TYPES if f"{protocol}_uri" in service]
+        for protocol, hold_seconds in itertools.product(protocols, [0, 6 * RETENTION_SECONDS]):
+            arguments = (cluster.description, workload, index, protocol, hold_seconds)
+            tasks.append(Task(queries.query_service, arguments))
+    return tasks
+
+
 def create_tables(cluster, workload):
     clients.create_tables(GatewaySink(cluster.endpoints), workload)
     for index in writers.get_model_job_indexes(workload):
         cluster.execute(*operations.format_setup(f"model_{index}"))
     cluster.execute(*writers.QUEUE_SETUP, *order.SETUP, *sessions.SETUP, *table_restores.SETUP)
+    cluster.execute(*blocker.SETUP, *queries.SETUP)
     model_tables = [f"model_{index}_log" for index in writers.get_model_job_indexes(workload)]
     for table_name in [workload.jobs[1].table_name, "archive", *model_tables[:2]]:
         cluster.run_cli("table", "partition", table_name, "--max-rows", PARTITION_ROW_COUNT)
@@ -133,6 +158,7 @@ def audit_final_state(emit, cluster, injector, workload):
 def record_history(cluster, network, workload, arguments):
     create_tables(cluster, workload)
     injector_type = MaintenanceRunner if arguments.maintenance else FaultInjector
+    injector_type = upgrade.UpgradeRunner if arguments.upgrade_from else injector_type
     injector = injector_type(cluster, network, workload.seed, LEASE_SECONDS, arguments.fault_kind)
     threads = []
 
@@ -146,12 +172,17 @@ def record_history(cluster, network, workload, arguments):
             threads[0].start()
 
     tasks = create_tasks(cluster, workload)
+    if not arguments.upgrade_from:
+        tasks += create_current_release_tasks(cluster, workload)
     period, records = run_tasks(tasks, arguments.duration, None, start_injector)
     threads[0].join()
     with record_exception(records.append, "the final audit"):
         audit_final_state(records.append, cluster, injector, workload)
     mount_names = cluster.get_process_names("mount")
-    return History(workload, period, mount_names, LEASE_SECONDS, records + injector.records)
+    records += injector.records
+    return History(
+        workload, period, mount_names, LEASE_SECONDS, records, bool(arguments.upgrade_from)
+    )
 
 
 @contextlib.contextmanager
@@ -214,8 +245,11 @@ def run_round(arguments, seed):
     output_directory = arguments.output_directory / f"seed-{seed}"
     shutil.rmtree(output_directory, ignore_errors=True)
     with tempfile.TemporaryDirectory() as library_directory:
+        if arguments.upgrade_from:
+            upgrade.install_old_release(arguments.upgrade_from, library_directory)
         cluster = Cluster(
             *UP_ARGUMENTS,
+            *([] if arguments.upgrade_from else [f"--query-services={len(QUERY_MOUNT_NAMES)}"]),
             f"--mounts={arguments.mounts}",
             storage_nodes=storage_node_count,
             environment={"LD_PRELOAD": str(isolation.build_preload_library(library_directory))},

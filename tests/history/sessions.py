@@ -174,7 +174,8 @@ def check_sessions(history):
         if schema != "temp" and SessionRow(schema, *write) not in rows:
             yield f"{write} was acknowledged, but is not in {schema}.session_rows"
     for job_name in JOB_SCHEMAS.keys() - {write.job_name for write in writes}:
-        yield f"no write of the job {job_name} was acknowledged"
+        if not history.is_upgrade:
+            yield f"no write of the job {job_name} was acknowledged"
     for loss in history.select(SessionLoss):
         if loss.job_name in ("stateless", "rollback"):
             yield f"the job {loss.job_name} has no state, but lost its session"
