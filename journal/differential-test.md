@@ -63,3 +63,7 @@ took longer than the apply that they had to fit into. Over HTTP, and with a seco
 
 The simulation reaches the tail rewrite with filler rows that only the sequencer counts. Its first workload failed 1 of 200 seeds, and none for
 row order. With more transactions that insert by SQL, and a longer rewrite, 11 of 600 failed: 9 for row order, and 2 for I15. With the fix, none of 1,500 did.
+
+## After the last fixes
+
+The same seeds, with zero updates and failing type changes added, ran 108,585 statements with 3,656 failovers and 4,269 seals without a difference.

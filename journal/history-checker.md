@@ -73,3 +73,18 @@ of 60 s was reported as P3, "not visible for 16.8 s". A flipped bit in each page
 
 The host had enough threads when 204 and 301 were repeated, so the evidence for the fix is the test in `tests/test_http.py`,
 which covers an idle reader. No test covers the 429 of a new reader that cannot start.
+
+## Query services, blocked checkpoints and upgrades
+
+Each protocol reports the snapshot of its answer, and two other mounts run the same queries on every snapshot. A service's answers also enter the check of
+`latest`, which is what finds an early snapshot. One round of 30 s found each planted bug: 591 violations for a stale cache entry, 1,427 for a cached `now()`,
+and 405 for an early snapshot. Before seals used a second engine, the job with open transactions gave six snapshots with a WAL in 45 s.
+
+The first 31 rounds, with about 1,900 faults, showed two violations:
+
+| Seed | Violation | Cause |
+| --- | --- | --- |
+| 7101 | A transaction that began 7 s after its mount's restart failed | The service reused the dead mount's file, whose attributes the kernel still had. It now compares the mount point's device |
+| 7503 | A clone differed from its source | Probably the test, as the mount was killed during that cycle: it hashed one `pread`, which returns the cached prefix without an error. It now reads to the end |
+
+The first upgrade waited on `status`, which fails unless it has the metadata leader's release. The steps now wait on `/ready`.

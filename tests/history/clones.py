@@ -17,6 +17,7 @@ from harness import wait_until
 from harness.commands import CommandError, run_cli, run_cli_json
 from harness.membership import reserve_address
 from harness.tools import get_binary_path
+from tests.history.readers import read_range
 
 NAME = "scratch"
 KEPT_CHILD_COUNT = 2
@@ -64,7 +65,7 @@ def retry_operation(operation):
 def compute_digest(file):
     size = os.fstat(file.fileno()).st_size
     offsets = [0, max(0, size - SAMPLE_BYTES)]
-    samples = [os.pread(file.fileno(), SAMPLE_BYTES, offset) for offset in offsets]
+    samples = [read_range(file.fileno(), offset, SAMPLE_BYTES) for offset in offsets]
     return hashlib.sha256(b"".join(samples)).hexdigest()
 
 

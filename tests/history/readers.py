@@ -199,12 +199,12 @@ def query_pinned_snapshots(emit, period, endpoints, workload, mount_index, maxim
         )
 
 
-def read_range(file, offset):
+def read_range(file, offset, length=READ_BYTES):
     """If a page fails after cached ones, the kernel returns those, and fails only the next read."""
     data = b""
-    while part := os.pread(file, READ_BYTES - len(data), offset + len(data)):
+    while part := os.pread(file, length - len(data), offset + len(data)):
         data += part
-        if len(data) == READ_BYTES:
+        if len(data) == length:
             break
     return data
 
