@@ -85,6 +85,6 @@ The first 31 rounds, with about 1,900 faults, showed two violations:
 | Seed | Violation | Cause |
 | --- | --- | --- |
 | 7101 | A transaction that began 7 s after its mount's restart failed | The service reused the dead mount's file, whose attributes the kernel still had. It now compares the mount point's device |
-| 7503 | A clone differed from its source | Probably the test, as the mount was killed during that cycle: it hashed one `pread`, which returns the cached prefix without an error. It now reads to the end |
+| 7503 | A clone differed from its source | The mount was killed just after the open, and the test hashed one `pread`, which returns the cached prefix without an error. It now reads to the end |
 
 The first upgrade waited on `status`, which fails unless it has the metadata leader's release. The steps now wait on `/ready`.

@@ -71,3 +71,14 @@ def test_expired_lease_fails_a_held_snapshot_and_its_cached_results(start_cluste
     assert QueryClient(cluster).query_value("FROM t WHERE true") == 1
     assert "its lease expired" in get_error(session, "FROM t")
     assert session.query_value("ROLLBACK; FROM t") == 1
+
+
+def test_restarted_mount_replaces_the_open_files(start_cluster):
+    cluster = start_cluster(lease_duration="10m")
+    publish_version(cluster, "t", 1)
+    session = QueryClient(cluster, has_session=True)
+    assert session.query_value("BEGIN; FROM t") == 1
+    cluster.restart_process("mount-0")
+    error = wait_until(lambda: get_error(session, "FROM t"), "the held snapshot fails")
+    assert "the mount stopped" in error
+    assert session.query_value("ROLLBACK; FROM t WHERE true") == 1

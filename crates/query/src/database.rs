@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::io;
+use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -27,12 +29,19 @@ pub struct Snapshot {
     pub id: SnapshotId,
     pub path: PathBuf,
     file: File,
+    device_id: u64,
+    /// The kernel keeps the attributes of a dead mount's file, so `file` does not show this.
+    is_mount_replaced: AtomicBool,
 }
 
 impl Snapshot {
     /// P4. The kernel answers without a request to the mount while the lease lasts.
     pub fn check_lease(&self) -> Result<()> {
-        self.file.metadata().map(drop).map_err(|error| {
+        let result = match self.is_mount_replaced.load(Ordering::Relaxed) {
+            true => Err(io::ErrorKind::NotConnected.into()),
+            false => self.file.metadata().map(drop),
+        };
+        result.map_err(|error| {
             RequestError::Unavailable(format!(
                 "snapshot {} is no longer held, because its lease expired or the mount stopped: {error}",
                 self.id
@@ -100,7 +109,25 @@ impl Database {
                 }
             }
         };
-        tokio::join!(self.follower.run(prepare), maintain);
+        tokio::join!(self.follower.run(prepare), maintain, self.watch_mount());
+    }
+
+    /// Invalidates the open files when another mount has replaced theirs. Never returns.
+    async fn watch_mount(&self) {
+        loop {
+            tokio::time::sleep(MAINTENANCE_INTERVAL).await;
+            // Listed first, so that none is newer than the mount with which it is compared.
+            let snapshots = Vec::from_iter(self.snapshots.lock().values().cloned());
+            let Ok(mount) = tokio::fs::metadata(self.options.mount_point.join(&self.name)).await
+            else {
+                continue;
+            };
+            for snapshot in snapshots.iter().filter_map(Weak::upgrade) {
+                snapshot
+                    .is_mount_replaced
+                    .fetch_or(snapshot.device_id != mount.dev(), Ordering::Relaxed);
+            }
+        }
     }
 
     /// Returns a published snapshot (I12). `latest` was the latest during the call (P3).
@@ -169,9 +196,16 @@ impl Database {
         let (name, directory) = (&self.name, self.follower.get_private_directory(id));
         let path =
             (self.options.mount_point).join(format!("{name}/snapshots/{directory}/{name}.duckdb"));
-        let file = tokio::fs::File::open(&path).await?.into_std().await;
+        let file = tokio::fs::File::open(&path).await?;
+        let (device_id, file) = (file.metadata().await?.dev(), file.into_std().await);
         Ok(find_open().unwrap_or_else(|| {
-            let snapshot = Arc::new(Snapshot { id, path, file });
+            let snapshot = Arc::new(Snapshot {
+                id,
+                path,
+                file,
+                device_id,
+                is_mount_replaced: false.into(),
+            });
             self.snapshots.lock().insert(id, Arc::downgrade(&snapshot));
             snapshot
         }))
