@@ -80,7 +80,7 @@ Each protocol reports the snapshot of its answer, and two other mounts run the s
 `latest`, which is what finds an early snapshot. One round of 30 s found each planted bug: 591 violations for a stale cache entry, 1,427 for a cached `now()`,
 and 405 for an early snapshot. Before seals used a second engine, the job with open transactions gave six snapshots with a WAL in 45 s.
 
-The first 31 rounds, with about 1,900 faults, showed two violations:
+The first 31 rounds, with about 1,900 faults and without the session jobs, showed two violations:
 
 | Seed | Violation | Cause |
 | --- | --- | --- |
@@ -88,3 +88,6 @@ The first 31 rounds, with about 1,900 faults, showed two violations:
 | 7503 | A clone differed from its source | The mount was killed just after the open, and the test hashed one `pread`, which returns the cached prefix without an error. It now reads to the end |
 
 The first upgrade waited on `status`, which fails unless it has the metadata leader's release. The steps now wait on `/ready`.
+
+After both fixes, 10 rounds with 645 faults and 75,662 requests to the services over HTTP and Flight SQL had no violation. Six ran at the full load on 8 cores,
+where the longest gap between acknowledgments was 33 s.
