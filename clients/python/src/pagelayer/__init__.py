@@ -4,6 +4,7 @@ import importlib
 from typing import TYPE_CHECKING, Any
 
 from pagelayer.reader import Reader, SnapshotNotFoundError
+from pagelayer.shared_reader import SharedReader
 from pagelayer.writer import OutcomeUnknownError, SessionLostError, Writer
 
 if TYPE_CHECKING:
@@ -14,6 +15,7 @@ __all__ = [
     "OutcomeUnknownError",
     "Reader",
     "SessionLostError",
+    "SharedReader",
     "SnapshotNotFoundError",
     "Writer",
     "connect",

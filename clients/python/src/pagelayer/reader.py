@@ -4,7 +4,7 @@ import contextlib
 import datetime
 import os
 import tempfile
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
 from pathlib import Path
 from typing import Any, BinaryIO, Self
 
@@ -13,9 +13,45 @@ import duckdb
 # A snapshot id, "latest", a tag, or a time with a time zone.
 Snapshot = int | str | datetime.datetime
 
+# DuckDB 2.0 starts four asynchronous I/O threads for each core, and reads no mounted database with
+# them. journal/shared-reader.md has their cost.
+DEFAULT_CONFIG = {"async_threads": 0} if int(duckdb.__version__.partition(".")[0]) >= 2 else {}
+
 
 class SnapshotNotFoundError(FileNotFoundError):
     """The snapshot never existed, or is no longer retained."""
+
+
+def resolve_snapshot(directory: Path, snapshot: Snapshot) -> int:
+    if isinstance(snapshot, int):
+        return snapshot
+    if isinstance(snapshot, datetime.datetime):
+        if snapshot.utcoffset() is None:
+            raise ValueError(f"the time {snapshot} has no time zone")
+        link = f"at/{snapshot.isoformat()}"
+    elif snapshot == "latest":
+        link = snapshot
+    elif snapshot.isdecimal():
+        return int(snapshot)
+    elif "/" in snapshot or not snapshot.strip("."):
+        raise ValueError(f"{snapshot!r} is not a snapshot id, a tag or a time")
+    else:
+        # A tag has no colon, and an RFC 3339 time has.
+        link = f"{'at' if ':' in snapshot else 'tags'}/{snapshot}"
+    return int((directory / link).readlink().name.partition("~")[0])
+
+
+@contextlib.contextmanager
+def explain_missing_snapshot(directory: Path, snapshot: Snapshot) -> Iterator[None]:
+    try:
+        yield
+    except FileNotFoundError as error:
+        if not directory.exists():
+            message = f"{directory} does not exist: check the mount and the database name"
+            raise FileNotFoundError(message) from error
+        raise SnapshotNotFoundError(
+            f"snapshot {snapshot!s} of {directory} does not exist or is not retained"
+        ) from error
 
 
 class Reader:
@@ -40,9 +76,8 @@ class Reader:
         with contextlib.ExitStack() as stack:
             # DuckDB 1.5 instances that share a spill directory return wrong results.
             spill_directory = stack.enter_context(tempfile.TemporaryDirectory(prefix="pagelayer-"))
-            self.connection = stack.enter_context(
-                duckdb.connect(config={"temp_directory": spill_directory, **(config or {})})
-            )
+            settings = {**DEFAULT_CONFIG, "temp_directory": spill_directory, **(config or {})}
+            self.connection = stack.enter_context(duckdb.connect(config=settings))
             self.refresh(snapshot)
             self._resources = stack.pop_all()
 
@@ -61,20 +96,13 @@ class Reader:
         If `snapshot` does not exist, the current one stays attached. If it is the current one,
         DuckDB keeps its caches, unless the mount's lease has expired and the file must be reopened.
         """
-        try:
-            snapshot_id = self._resolve_snapshot(snapshot)
-            if snapshot_id == self.snapshot_id and self._is_file_readable():
+        with explain_missing_snapshot(self._directory, snapshot):
+            snapshot_id = resolve_snapshot(self._directory, snapshot)
+            if snapshot_id == self.snapshot_id and self.is_readable():
                 return snapshot_id
             path = self._directory / "snapshots" / str(snapshot_id) / f"{self.database}.duckdb"
             # Pins the new snapshot before the current one is released.
             file = path.open("rb", buffering=0)
-        except FileNotFoundError as error:
-            if not self._directory.exists():
-                message = f"{self._directory} does not exist: check the mount and the database name"
-                raise FileNotFoundError(message) from error
-            raise SnapshotNotFoundError(
-                f"snapshot {snapshot!s} of {self._directory} does not exist or is not retained"
-            ) from error
         self._replace_file(file)
         name = '"' + self.database.replace('"', '""') + '"'
         path_literal = "'" + str(path).replace("'", "''") + "'"
@@ -89,25 +117,8 @@ class Reader:
         self._resources.close()
         self._replace_file(None)
 
-    def _resolve_snapshot(self, snapshot: Snapshot) -> int:
-        if isinstance(snapshot, int):
-            return snapshot
-        if isinstance(snapshot, datetime.datetime):
-            if snapshot.utcoffset() is None:
-                raise ValueError(f"the time {snapshot} has no time zone")
-            link = f"at/{snapshot.isoformat()}"
-        elif snapshot == "latest":
-            link = snapshot
-        elif snapshot.isdecimal():
-            return int(snapshot)
-        elif "/" in snapshot or not snapshot.strip("."):
-            raise ValueError(f"{snapshot!r} is not a snapshot id, a tag or a time")
-        else:
-            # A tag has no colon, and an RFC 3339 time has.
-            link = f"{'at' if ':' in snapshot else 'tags'}/{snapshot}"
-        return int((self._directory / link).readlink().name.partition("~")[0])
-
-    def _is_file_readable(self) -> bool:
+    def is_readable(self) -> bool:
+        """False once the mount has restarted or lost its lease."""
         with contextlib.suppress(OSError):
             return self._file is not None and bool(os.pread(self._file.fileno(), 1, 0))
         return False

@@ -1,4 +1,4 @@
-"""SQLAlchemy engines: one whose connections follow the latest snapshot, and one that writes.
+"""SQLAlchemy engines: two whose connections follow the latest snapshot, and one that writes.
 
 Needs the `sqlalchemy` extra.
 """
@@ -12,10 +12,11 @@ from duckdb_engine import ConnectionWrapper
 
 import pagelayer
 from pagelayer.reader import Reader, Snapshot
+from pagelayer.shared_reader import SharedReader, SnapshotConnection
 
 
 class ReaderConnection(ConnectionWrapper):
-    def __init__(self, reader: Reader) -> None:
+    def __init__(self, reader: Reader | SnapshotConnection) -> None:
         super().__init__(reader.connection)
         self.reader = reader
 
@@ -47,6 +48,18 @@ def create_engine(
         connection.reader.refresh(snapshot)
 
     return engine
+
+
+def create_shared_engine(
+    reader: SharedReader, snapshot: Snapshot = "latest", **engine_options: Any
+) -> sqlalchemy.Engine:
+    """Each checkout is `reader.connect(snapshot)`. Several engines can share one `reader`."""
+    return sqlalchemy.create_engine(
+        "duckdb://",
+        creator=lambda: ReaderConnection(reader.connect(snapshot)),
+        poolclass=sqlalchemy.NullPool,
+        **engine_options,
+    )
 
 
 def create_writer_engine(
