@@ -7,6 +7,7 @@ import sys
 # tests/test_benchmark_programs.py runs each of them.
 PROGRAMS = {
     "connect": ("bench.connect", "pagelayer.connect against embedded DuckDB and ADBC"),
+    "dashboards": ("bench.dashboards.commands", "one host's latency and capacity, by client"),
     "demo": ("bench.demo", "the freight load with live figures"),
     "disturbances": ("bench.reads.disturbances", "refreshes beside storage faults and scans"),
     "failover": ("bench.failover", "write gaps while processes fail"),

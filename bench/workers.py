@@ -1,14 +1,17 @@
 """Runs tasks in processes of their own, and collects their records."""
 
+import contextlib
 import ctypes
+import math
 import multiprocessing
 import multiprocessing.connection
 import os
 import signal
+import sys
 import threading
 import time
 import traceback
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
 from multiprocessing.connection import Connection
 from typing import Any, NamedTuple
@@ -42,9 +45,21 @@ class Task(NamedTuple):
     arguments: tuple[Any, ...]
 
 
-def run_task(task: Task, pipe: Connection) -> None:
+def configure_worker_environment() -> None:
+    # NumPy's BLAS would start one idle thread for each core in every worker.
+    os.environ["OPENBLAS_NUM_THREADS"] = "1"
+    # By default the ADBC driver's Go runtime collects garbage after every 4 MB of batches.
+    os.environ.setdefault("GOGC", "1000")
+
+
+def bind_to_parent() -> None:
+    """Makes this process end with its parent, which also handles SIGINT."""
     ctypes.CDLL(None).prctl(PR_SET_PDEATHSIG, signal.SIGKILL)
     signal.signal(signal.SIGINT, signal.SIG_IGN)
+
+
+def run_task(task: Task, pipe: Connection) -> None:
+    bind_to_parent()
     lock = threading.Lock()
 
     def emit(record: object) -> None:
@@ -65,10 +80,7 @@ def run_tasks(
     on_progress: Callable[[Period, list[Any]], None],
 ) -> tuple[Period, list[Any]]:
     """Calls `on_progress` about once a second. Without `start_time`, starts when all are ready."""
-    # NumPy's BLAS would start one idle thread for each core in every worker.
-    os.environ["OPENBLAS_NUM_THREADS"] = "1"
-    # By default the ADBC driver's Go runtime collects garbage after every 4 MB of batches.
-    os.environ.setdefault("GOGC", "1000")
+    configure_worker_environment()
     context = multiprocessing.get_context("spawn")
     workers = {}
     records: list[Any] = []
@@ -107,3 +119,33 @@ def run_tasks(
             if worker.pid is not None:
                 worker.kill()
     return period, records
+
+
+def run_background_task(task: Task, period: Period, failure_count: Any) -> None:
+    def report_failure(record: object) -> None:
+        if isinstance(record, Failure):
+            failure_count.value += 1
+            print(record.message, file=sys.stderr, flush=True)
+
+    bind_to_parent()
+    task.function(report_failure, period, *task.arguments)
+
+
+@contextlib.contextmanager
+def run_in_background(tasks: Sequence[Task]) -> Iterator[None]:
+    """Runs `tasks` until the block ends. Drops their records, but raises if one was a failure."""
+    configure_worker_environment()
+    context = multiprocessing.get_context("spawn")
+    period, failure_count = Period(time.time() + 2, math.inf), context.RawValue("q", 0)
+    with contextlib.ExitStack() as stack:
+        workers = [
+            context.Process(target=run_background_task, args=(task, period, failure_count))
+            for task in tasks
+        ]
+        for worker in workers:
+            worker.start()
+            stack.callback(worker.join)
+            stack.callback(worker.kill)
+        yield
+        if failure_count.value or not all(worker.is_alive() for worker in workers):
+            raise SystemExit("a background task failed")

@@ -6,12 +6,18 @@ import subprocess
 import sys
 import time
 
+import duckdb
+import numpy as np
 import pytest
 
+from bench.dashboards.commands import read_data_time
+from bench.dashboards.mixes import MIX_NAMES, draw_dashboards
+from bench.dashboards.varied import create_dashboards
 from bench.freight.dashboards import Dashboard, compute_digest, compute_expected_answers
 from bench.freight.records import Publication, Refresh, Result, Snapshot, Write
 from bench.freight.report import find_violations
-from bench.freight.workload import Workload
+from bench.freight.systems import create_execute
+from bench.freight.workload import Workload, create_carriers, create_shipments
 from bench.workers import Period
 from harness import REPOSITORY_ROOT
 
@@ -114,3 +120,32 @@ def test_checks_detect_a_wrong_record(name, changes, expected_message):
     records[name] = records[name]._replace(**changes)
     violations = find_violations(Result(workload, Period(0, 60), list(records.values())))
     assert any(expected_message in violation for violation in violations), violations
+
+
+@pytest.mark.parametrize("mix_name", MIX_NAMES)
+def test_dashboard_checks_accept_only_the_right_answers(mix_name):
+    workload = Workload(job_count=3, rows_per_second=3000, history_seconds=400)
+    connection = duckdb.connect(config={"threads": 2, "async_threads": 0})
+    tables = {job.table_name: workload.stream_history(job).read_all() for job in workload.jobs}
+    tables |= {"carriers": create_carriers(), "shipments": create_shipments()}
+    for name, table in tables.items():
+        connection.from_arrow(table).create(name)
+    execute = create_execute(connection)
+    lag_seconds = int(time.time()) - read_data_time(execute, workload)
+    dashboards = draw_dashboards(mix_name, workload, np.random.default_rng(1), 30)
+    assert all(one.is_correct(one.run(execute, lag_seconds)) for one in dashboards)
+
+    def execute_with_old_time(sql):
+        return execute(sql.replace("now()", "(now() - INTERVAL 30 SECOND)"))
+
+    live_dashboard = create_dashboards(workload)[1]
+    assert not live_dashboard.is_correct(live_dashboard.run(execute_with_old_time, lag_seconds))
+    for job in workload.jobs:
+        execute(f"UPDATE {job.table_name} SET charge_cents = charge_cents + 1")
+    assert sum(one.is_correct(one.run(execute, lag_seconds)) for one in dashboards) < 10
+
+
+def test_varied_mix_has_600_dashboards_of_which_a_third_use_the_time():
+    dashboards = create_dashboards(Workload())
+    assert len(set(dashboards)) == 600
+    assert sum(dashboard.kind == "live" for dashboard in dashboards) == 200

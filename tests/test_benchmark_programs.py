@@ -11,9 +11,14 @@ from bench.__main__ import PROGRAMS
 from harness import REPOSITORY_ROOT
 
 SMALL = "--jobs=4 --rows-per-second=2000 --history-seconds=2"
+SHORT_STEP = "--sessions=2 --refreshes=40 --rates 40 --duration=0 --warm-up=0.1"
 # Commands that run in order, and a text in the last one's output.
 CASES = [
     (["connect load --rows 2000 --repeats=1"], "load_average"),
+    *(
+        ([f"dashboards {SMALL} {SHORT_STEP} --mix={mix} --clients {clients}"], "warm_p50_ms")
+        for mix, clients in [("unique", "shared"), ("varied", "reader-floor stock")]
+    ),
     (["demo --duration=1"], "0 violations"),
     (
         [

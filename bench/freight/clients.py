@@ -13,7 +13,8 @@ import numpy as np
 from bench.freight import workload as data
 from bench.freight.dashboards import Dashboard, compute_digest, draw_dashboard, run_dashboard
 from bench.freight.records import Emit, Overrun, Refresh, Write, report_read_errors
-from bench.freight.systems import FileSource, Sink, Source
+from bench.freight.service import ServiceSource
+from bench.freight.systems import AnySource, FileSource, Sink, Source, run_on_source
 from bench.freight.workload import GOLDEN_RATIO, Job, Workload
 from bench.measure import sleep_until
 from bench.workers import Failure, Period
@@ -74,15 +75,31 @@ def run_jobs(
         list(executor.map(lambda job: run_job(emit, period, copy.copy(sink), workload, job), jobs))
 
 
+def get_client_name(source: AnySource) -> str:
+    if isinstance(source, ServiceSource):
+        return "service"
+    return "long_lived" if getattr(source, "is_long_lived", False) else "stock"
+
+
 def time_refresh(
-    source: Source, workload: Workload, dashboard: Dashboard, category: str, scheduled_at: float
+    source: AnySource, workload: Workload, dashboard: Dashboard, category: str, scheduled_at: float
 ) -> Refresh:
     sleep_until(scheduled_at)
-    with source.open() as (execute, snapshot_id):
-        row_counts, answers = run_dashboard(execute, workload, dashboard)
+    (row_counts, answers), snapshot_id = run_on_source(
+        source, lambda execute: run_dashboard(execute, workload, dashboard)
+    )
     finished_at = time.time()
     digest = compute_digest(answers)
-    return Refresh(category, dashboard, snapshot_id, row_counts, digest, scheduled_at, finished_at)
+    return Refresh(
+        category,
+        dashboard,
+        snapshot_id,
+        row_counts,
+        digest,
+        scheduled_at,
+        finished_at,
+        get_client_name(source),
+    )
 
 
 @dataclass(frozen=True)
@@ -114,7 +131,7 @@ def wait_for_publication(source: FileSource, snapshot_id: int | None, deadline: 
 def run_reader(
     emit: Emit,
     period: Period,
-    source: Source,
+    source: AnySource,
     floor: Source | None,
     workload: Workload,
     options: ReaderOptions,

@@ -21,6 +21,7 @@ from bench.freight.peers.run import measure_peer
 from bench.freight.peers.server import ServerClient
 from bench.freight.records import Result, load_result, merge_results
 from bench.freight.report import create_report, format_report
+from bench.freight.service import ServiceSource
 from bench.freight.systems import GatewaySink, Sink, Source
 from bench.freight.workload import Workload, add_workload_arguments, parse_workload
 from bench.workers import Task
@@ -81,6 +82,7 @@ def create_parser() -> argparse.ArgumentParser:
     add("--host-index", type=int, default=0)
     add("--writer-hosts", type=int, default=1, help="hosts with a lower index share the jobs")
     add("--mount", type=Path, action="append", default=[])
+    add("--service-uri", help="the readers query this query service")
     add("--observer-mount", type=Path, help="for the floor's copy and the snapshot checks")
     add("--config", type=Path, help="check every snapshot; pass it on one host")
     add("--label", help="record this machine's CPU time and counters under this label")
@@ -212,15 +214,16 @@ def create_host_tasks(
 def run_one_host(arguments: argparse.Namespace) -> int:
     if arguments.output is None:
         sys.exit("host requires --output")
+    token, uri = os.environ.get("PAGELAYER_TOKEN", ""), arguments.service_uri
     options = get_host_options(
         arguments,
         start_time=arguments.start_time,
         host_index=arguments.host_index,
         writer_host_count=arguments.writer_hosts,
+        service=ServiceSource(uri, token, arguments.ca_file) if uri else None,
     )
     with create_host_tasks(arguments, options) as tasks:
         if arguments.label:
-            token = os.environ.get("PAGELAYER_TOKEN", "")
             usage_options = usage.UsageOptions(arguments.label, arguments.metrics_uri, token)
             tasks.append(Task(usage.measure_usage, (usage_options,)))
         run_host(options, tasks).save(arguments.output)

@@ -11,6 +11,7 @@ from pathlib import Path
 from bench.freight import clients, floor_copy, observers, scanners, sparse_floor
 from bench.freight.progress import ProgressPrinter
 from bench.freight.records import Record, Result
+from bench.freight.service import ServiceSource
 from bench.freight.systems import FileSource, Sink, Source
 from bench.freight.workload import Workload
 from bench.workers import Period, Task, run_tasks
@@ -34,6 +35,8 @@ class HostOptions:
     writer_host_count: int = 1
     is_floor_sparse: bool = False
     scanner_options: scanners.ScannerOptions = field(default_factory=scanners.ScannerOptions)
+    # The readers query it instead of the mounts.
+    service: ServiceSource | None = None
 
     def create_file_source(self, directory: Path, database: str) -> FileSource:
         return FileSource(directory, database, self.reader_thread_count, self.is_long_lived)
@@ -58,7 +61,7 @@ def create_client_tasks(
     ]
     for index in range(options.reader_count):
         reader_index = options.host_index * options.reader_count + index
-        source = sources[index % len(sources)]
+        source = options.service or sources[index % len(sources)]
         arguments = (source, floor, workload, options.reader_options, reader_index)
         tasks.append(Task(clients.run_reader, arguments))
     return tasks

@@ -37,6 +37,7 @@ class Refresh(NamedTuple):
     answer_digest: str
     scheduled_at: float
     finished_at: float
+    client_name: str = "stock"
 
     @property
     def is_floor(self) -> bool:

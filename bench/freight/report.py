@@ -286,6 +286,10 @@ def create_report(result: Result, clock_error_seconds: float = 0) -> dict[str, A
                 and refresh.scheduled_at >= period.start_time + WARM_UP_SECONDS
             ]
         ),
+        "clients": {
+            name: summarize_refreshes([one for one in refreshes if one.client_name == name])
+            for name in sorted({one.client_name for one in refreshes})
+        },
         "processes": summarize_processes(result),
         "usage": summarize_usage(result),
     }
@@ -306,6 +310,9 @@ def format_report(report: dict[str, Any]) -> str:
     }
     for group in ["refresh", "recent_refresh", "steady_refresh", "scan_refresh"]:
         rows |= {f"{group}: {name}": summary for name, summary in report[group].items()}
+    if len(report["clients"]) > 1:
+        for client_name, summaries in report["clients"].items():
+            rows |= {f"{client_name}: {name}": summary for name, summary in summaries.items()}
     columns = [
         "count",
         "p50_ms",

@@ -5,11 +5,12 @@ The copy has only the blocks that recent-window dashboards read. DuckDB's checks
 
 import os
 import time
+from collections.abc import Callable
 from pathlib import Path
 
 import duckdb
 
-from bench.freight.dashboards import Dashboard, run_dashboard
+from bench.freight.dashboards import Dashboard, Execute, run_dashboard
 from bench.freight.records import Emit, report_read_errors
 from bench.freight.systems import FileSource, create_execute
 from bench.freight.workload import SHIPMENT_COUNT, Workload
@@ -18,23 +19,30 @@ from bench.workers import Period
 # Enough lookups to touch every block of the primary key's index.
 SHIPMENT_LOOKUP_STEP = 1000
 
+RunQueries = Callable[[Execute, Workload], None]
 
-def find_dashboard_reads(path: Path, workload: Workload) -> list[tuple[int, int]]:
-    """Returns the (offset, size) of every read that a recent-window dashboard can make."""
+
+def run_recent_dashboards(execute: Execute, workload: Workload) -> None:
+    """Makes every read that a recent-window dashboard can make."""
+    for job in workload.jobs:
+        [row_count], _ = run_dashboard(execute, workload, Dashboard("recent", job.index, 0))
+        execute(
+            "SELECT sum(hash(event_id, shipment_id, tracking_code, charge_cents)) "
+            f"FROM {job.table_name} WHERE event_id >= {row_count - SHIPMENT_COUNT}"
+        )
+    execute("SELECT sum(hash(shipments)) FROM shipments")
+    for shipment_id in range(0, SHIPMENT_COUNT, SHIPMENT_LOOKUP_STEP):
+        execute(f"SELECT * FROM shipments WHERE shipment_id = {shipment_id}")
+
+
+def find_reads(path: Path, workload: Workload, run_queries: RunQueries) -> list[tuple[int, int]]:
+    """Returns the (offset, size) of every read that `run_queries` makes."""
     with duckdb.connect(config={"threads": 16}) as connection:
         execute = create_execute(connection)
         execute("CALL enable_logging('FileSystem')")
         path_literal = "'" + str(path).replace("'", "''") + "'"
         execute(f"ATTACH {path_literal} AS source (READ_ONLY); USE source")
-        for job in workload.jobs:
-            [row_count], _ = run_dashboard(execute, workload, Dashboard("recent", job.index, 0))
-            execute(
-                "SELECT sum(hash(event_id, shipment_id, tracking_code, charge_cents)) "
-                f"FROM {job.table_name} WHERE event_id >= {row_count - SHIPMENT_COUNT}"
-            )
-        execute("SELECT sum(hash(shipments)) FROM shipments")
-        for shipment_id in range(0, SHIPMENT_COUNT, SHIPMENT_LOOKUP_STEP):
-            execute(f"SELECT * FROM shipments WHERE shipment_id = {shipment_id}")
+        run_queries(execute, workload)
         return connection.execute(
             "SELECT DISTINCT pos, bytes FROM duckdb_logs_parsed('FileSystem') "
             "WHERE op = 'READ' AND path = ? ORDER BY pos",
@@ -42,7 +50,12 @@ def find_dashboard_reads(path: Path, workload: Workload) -> list[tuple[int, int]
         ).fetchall()
 
 
-def create_sparse_copy(source: FileSource, floor: FileSource, workload: Workload) -> None:
+def create_sparse_copy(
+    source: FileSource,
+    floor: FileSource,
+    workload: Workload,
+    run_queries: RunQueries = run_recent_dashboards,
+) -> None:
     """Copies the first snapshot, from the latest on, that has no WAL."""
     while (
         (path := source.get_path(source.read_latest_snapshot_id()))
@@ -54,7 +67,7 @@ def create_sparse_copy(source: FileSource, floor: FileSource, workload: Workload
     copy_path.parent.mkdir(parents=True)
     with path.open("rb", buffering=0) as file, copy_path.open("wb") as copy_file:
         copy_file.truncate(path.stat().st_size)
-        for offset, size in find_dashboard_reads(path, workload):
+        for offset, size in find_reads(path, workload, run_queries):
             os.pwrite(copy_file.fileno(), os.pread(file.fileno(), size, offset), offset)
     floor.publish_snapshot(0)
 

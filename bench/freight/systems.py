@@ -1,8 +1,9 @@
 """How the clients write to and read from a system under test."""
 
 import contextlib
+import functools
 import os
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Protocol
@@ -12,6 +13,7 @@ import pagelayer
 import pyarrow as pa
 
 from bench.freight.dashboards import Execute
+from bench.freight.service import Answer, ServiceSource
 from harness.endpoints import Endpoints, parse_snapshot_id
 
 
@@ -98,6 +100,37 @@ class FileSource:
             execute = create_execute(connection)
             resolved_path = execute("SELECT path FROM duckdb_databases() WHERE NOT internal")[0][0]
             yield execute, parse_snapshot_id(resolved_path)
+
+
+@dataclass
+class SharedSource:
+    """A `pagelayer.SharedReader`, for all threads of one process."""
+
+    mount: Path
+    database: str
+    thread_count: int
+
+    @functools.cached_property
+    def reader(self) -> "pagelayer.SharedReader":
+        return pagelayer.SharedReader(self.mount, self.database, {"threads": self.thread_count})
+
+    @contextlib.contextmanager
+    def open(self) -> Iterator[tuple[Execute, int | None]]:
+        with self.reader.connect() as connection:
+            yield create_execute(connection.connection), connection.snapshot_id
+
+
+AnySource = Source | ServiceSource
+
+
+def run_on_source(
+    source: AnySource, function: Callable[[Execute], Answer]
+) -> tuple[Answer, int | None]:
+    """Runs `function` on one state of the newest data, and also returns that snapshot's id."""
+    if isinstance(source, ServiceSource):
+        return source.run_on_one_snapshot(function)
+    with source.open() as (execute, snapshot_id):
+        return function(execute), snapshot_id
 
 
 def create_execute(connection: duckdb.DuckDBPyConnection) -> Execute:

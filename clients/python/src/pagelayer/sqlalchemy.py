@@ -45,7 +45,7 @@ def create_engine(
 
     @sqlalchemy.event.listens_for(engine, "checkout")
     def refresh_snapshot(connection: ReaderConnection, *_: object) -> None:
-        connection.reader.refresh(snapshot)
+        cast(Reader, connection.reader).refresh(snapshot)
 
     return engine
 
