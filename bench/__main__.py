@@ -11,6 +11,7 @@ PROGRAMS = {
     "demo": ("bench.demo", "the freight load with live figures"),
     "disturbances": ("bench.reads.disturbances", "refreshes beside storage faults and scans"),
     "failover": ("bench.failover", "write gaps while processes fail"),
+    "fetch": ("bench.dashboards.fetch", "a query service's large results and cached answers"),
     "freight": ("bench.freight.commands", "the main benchmark: refreshes while loads run"),
     "herd": ("bench.reads.herd", "storage reads for each new page with many mounts"),
     "isolation": ("bench.isolation.commands", "the freight load beside one careless job"),

@@ -8,12 +8,13 @@ import argparse
 import datetime
 import itertools
 import json
+import os
 import shutil
 import subprocess
 import sys
 import time
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -22,6 +23,7 @@ import duckdb
 from bench import row_groups
 from bench.freight.observers import watch_publications
 from bench.freight.records import Publication
+from bench.freight.service import ServiceSource
 from bench.freight.systems import FileSource
 from bench.measure import sleep_until, summarize_latencies, time_call
 from bench.workers import Failure, Period, Task, run_tasks
@@ -43,6 +45,9 @@ READER_COUNT = 4
 READER_THREAD_COUNT = 4
 REFRESH_INTERVAL_SECONDS = 0.5
 PLAIN_INTERVAL_SECONDS = 20.0
+SERVICE_INTERVAL_SECONDS = 0.3
+# A service opens its first snapshot on demand, and only later ones before their publication.
+SERVICE_WARM_UP_SECONDS = 30
 # DuckDB's vacuum would merge the emulated row groups, which at full size are full.
 NO_VACUUM = "--gateway-arg=--vacuum-percent=0"
 
@@ -106,7 +111,10 @@ def query_file(connection: duckdb.DuckDBPyConnection, path: Path, sql: str) -> l
 
 
 def refresh_last_hour(connection: duckdb.DuckDBPyConnection, path: Path) -> None:
-    rows = query_file(connection, path, LAST_HOUR_SQL)
+    check_last_hour(query_file(connection, path, LAST_HOUR_SQL))
+
+
+def check_last_hour(rows: list[Any]) -> None:
     assert sum(row[3] for row in rows) == HOUR_GROUP_COUNT * row_groups.ROW_GROUP_ROWS, rows
 
 
@@ -136,6 +144,26 @@ def run_reader(
     for due_time in iterate_schedule(period, interval_seconds, phase):
         refresh_last_hour(connection, path)
         emit(Sample("refresh", time.time() - due_time))
+
+
+def run_service_reader(emit: Emit, period: Period, service: ServiceSource, phase: float) -> None:
+    sql = LAST_HOUR_SQL.replace("snapshot.", "")
+    for due_time in iterate_schedule(period, SERVICE_INTERVAL_SECONDS, phase):
+        check_last_hour(service.run_on_one_snapshot(lambda execute: execute(sql))[0])
+        if due_time > period.start_time + SERVICE_WARM_UP_SECONDS:
+            emit(Sample("refresh", time.time() - due_time))
+
+
+def restrict_query_host(cluster: Cluster) -> None:
+    """Gives the mount and the query service four cores, and the servers the others."""
+    cores = sorted(os.sched_getaffinity(0))
+    host_cores, server_cores = cores[:READER_THREAD_COUNT], cores[READER_THREAD_COUNT:] or cores
+    for name in cluster.get_process_names():
+        is_on_host = cluster.get_process(name)["role"] in ("mount", "query")
+        for process in cluster.get_process_tree(name):
+            for thread in process.threads():
+                with suppress(ProcessLookupError):
+                    os.sched_setaffinity(thread.id, host_cores if is_on_host else server_cores)
 
 
 def run_writer(
@@ -208,7 +236,9 @@ def get_mean_step_seconds(metrics: dict[str, float], step: str) -> float:
     return round(total / count, 2)
 
 
-def measure_ingest(cluster: Cluster, layout: str, duration_seconds: float) -> dict[str, Any]:
+def measure_ingest(
+    cluster: Cluster, layout: str, duration_seconds: float, uses_service: bool
+) -> dict[str, Any]:
     endpoints, gateway = cluster.endpoints, cluster.get_active_gateway()
     source = FileSource(endpoints.mounts[0] / endpoints.database, endpoints.database, 1)
     tasks = [Task(watch_publications, (source, "mount"))]
@@ -223,10 +253,18 @@ def measure_ingest(cluster: Cluster, layout: str, duration_seconds: float) -> di
         else (READER_COUNT, REFRESH_INTERVAL_SECONDS)
     )
     path = endpoints.get_database_path()
-    tasks += [
-        Task(run_reader, (path, interval_seconds, index / reader_count))
-        for index in range(reader_count)
-    ]
+    if uses_service:
+        restrict_query_host(cluster)
+        uri = cluster.description["query_services"][0]["http_uri"]
+        tasks += [
+            Task(run_service_reader, (ServiceSource(uri, endpoints.token), index / READER_COUNT))
+            for index in range(READER_COUNT)
+        ]
+    else:
+        tasks += [
+            Task(run_reader, (path, interval_seconds, index / reader_count))
+            for index in range(reader_count)
+        ]
     seal_times: dict[int, float] = {}
     engine_megabytes: list[int] = []
 
@@ -270,6 +308,7 @@ def main() -> None:
     parser.add_argument("--row-groups", type=int, default=300_000)
     parser.add_argument("--duration", type=float, default=300, help="seconds")
     parser.add_argument("--vacuum-percent", default="0")
+    parser.add_argument("--service", action="store_true", help="refresh through the query service")
     parser.add_argument("--merge", action="store_true", help="roll and merge at each seal")
     arguments = parser.parse_args()
     path = get_path(arguments.directory, arguments.layout)
@@ -281,11 +320,17 @@ def main() -> None:
     elif arguments.step == "scan":
         result = measure_scans(arguments.directory)
     else:
-        gateway_arguments = [f"--gateway-arg=--vacuum-percent={arguments.vacuum_percent}"]
-        gateway_arguments += ["--gateway-arg=--max-partitions=4"] * arguments.merge
-        with start_cluster(path, *gateway_arguments) as cluster:
+        up_arguments = [f"--gateway-arg=--vacuum-percent={arguments.vacuum_percent}"]
+        up_arguments += ["--gateway-arg=--max-partitions=4"] * arguments.merge
+        if arguments.service:
+            # The defaults of a four-core host with 16 GiB.
+            limits = [f"--engine-threads={READER_THREAD_COUNT}", "--memory-limit=8GiB"]
+            up_arguments += [f"--query-arg={limit}" for limit in limits]
+        with start_cluster(path, *up_arguments) as cluster:
             if arguments.merge:
                 cluster.execute("CREATE TABLE other_events AS FROM events LIMIT 0")
                 cluster.run_cli("table", "partition", "other_events", "--max-rows", 1_000_000)
-            result = measure_ingest(cluster, arguments.layout, arguments.duration)
+            result = measure_ingest(
+                cluster, arguments.layout, arguments.duration, arguments.service
+            )
     print(json.dumps(result))

@@ -17,7 +17,7 @@ CASES = [
     (["connect load --rows 2000 --repeats=1"], "load_average"),
     *(
         ([f"dashboards {SMALL} {SHORT_STEP} --mix={mix} --clients {clients}"], "warm_p50_ms")
-        for mix, clients in [("unique", "shared"), ("varied", "reader-floor stock")]
+        for mix, clients in [("unique", "shared"), ("varied", "reader-floor stock service")]
     ),
     (["demo --duration=1"], "0 violations"),
     (
@@ -28,6 +28,7 @@ CASES = [
         "scan_count",
     ),
     ([f"failover kill-storage {SMALL} --count=1 --interval=4 --readers=0"], "max_gap_seconds"),
+    (["fetch --rows=1000 --requests=10"], "cached_answer"),
     ([f"freight run {SMALL} --duration=3 --readers=1 --mounts=1"], "p50_floor_ratio"),
     ([f"herd {SMALL} --mounts 2 --strategies peers --duration=24"], "reads_per_new_page"),
     (

@@ -18,8 +18,7 @@ SAMPLE_INTERVAL_SECONDS = 0.5
 class ServiceSampler:
     def __init__(self, metrics_uri: str | None, process_id: int | None) -> None:
         self.metrics_uri = metrics_uri
-        root = psutil.Process(process_id) if process_id else None
-        self.processes = [root, *root.children(recursive=True)] if root else []
+        self.root = psutil.Process(process_id) if process_id else None
         self.peak_bytes = 0
         self.counters: Counter[str] = Counter()
         self.is_stopped = threading.Event()
@@ -31,16 +30,27 @@ class ServiceSampler:
     def __exit__(self, *_: object) -> None:
         self.is_stopped.set()
 
+    def list_processes(self) -> list[psutil.Process]:
+        return [self.root, *self.root.children(recursive=True)] if self.root else []
+
+    def read_cpu_seconds(self) -> float:
+        """Includes the engines that have ended."""
+        seconds = 0.0
+        for process in self.list_processes():
+            with contextlib.suppress(psutil.NoSuchProcess):
+                seconds += sum(process.cpu_times()[:4])
+        return seconds
+
     def sample_memory(self) -> None:
         while not self.is_stopped.wait(SAMPLE_INTERVAL_SECONDS):
             with contextlib.suppress(psutil.NoSuchProcess):
-                resident_bytes = sum(process.memory_info().rss for process in self.processes)
+                resident_bytes = sum(process.memory_info().rss for process in self.list_processes())
                 self.peak_bytes = max(self.peak_bytes, resident_bytes)
 
     def read_counters(self) -> Counter[str]:
         counters = {
             "seconds": time.time(),
-            "cpu_seconds": sum(sum(process.cpu_times()[:2]) for process in self.processes),
+            "cpu_seconds": self.read_cpu_seconds(),
         }
         if self.metrics_uri:
             counters |= fetch_metrics(self.metrics_uri, os.environ["PAGELAYER_TOKEN"])
@@ -52,7 +62,7 @@ class ServiceSampler:
         increases = self.counters - previous
         peak_bytes, self.peak_bytes = self.peak_bytes, 0
         report: dict[str, Any] = {}
-        if self.processes:
+        if self.root:
             report["service_cores"] = compute_ratio(increases["cpu_seconds"], increases["seconds"])
             report["service_peak_mb"] = peak_bytes // 10**6
         if self.metrics_uri:
@@ -60,5 +70,9 @@ class ServiceSampler:
         return report
 
 
-def compute_hit_rate(increases: Counter[str]) -> Any:
-    return {key: value for key, value in increases.items() if "cache" in key and "_total" in key}
+def compute_hit_rate(increases: Counter[str]) -> float:
+    hit_count, miss_count = (
+        sum(value for series, value in increases.items() if series.startswith(name))
+        for name in ["pagelayer_query_cache_hits_total", "pagelayer_query_cache_misses_total"]
+    )
+    return round(hit_count / max(1, hit_count + miss_count), 3)

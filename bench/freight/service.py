@@ -39,7 +39,7 @@ def connect_http(uri: str, token: str, ca_file: Path | None) -> Query:
         if response.status != 200:
             raise OSError(f"{uri} answered {response.status}: {body.decode()}")
         reply = json.loads(body)
-        return list(map(tuple, reply["rows"])), reply["snapshot_id"]
+        return [tuple(row.values()) for row in reply["rows"]], reply["snapshot_id"]
 
     return run_query
 
