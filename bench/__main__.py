@@ -20,6 +20,7 @@ PROGRAMS = {
     "results": ("bench.results", "large results and cached answers on each protocol"),
     "scans": ("bench.reads.scans", "cold and cached scans over a slow link"),
     "seals": ("bench.reads.seals", "bytes and time that each seal costs a dashboard host"),
+    "soak": ("bench.soak", "hours of load and faults, in parts on one data directory"),
     "transfers": ("bench.transfers", "import, export, backup, clone and restore"),
     "writes": ("bench.writes.commands", "appends, upserts and long writes"),
 }

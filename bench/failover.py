@@ -20,6 +20,7 @@ from bench.freight import clients, local
 from bench.freight.host import HostOptions
 from bench.freight.records import Result, Write
 from bench.freight.report import create_report
+from bench.freight.systems import GatewaySink
 from bench.freight.workload import add_workload_arguments, parse_workload
 from bench.measure import sleep_until
 from harness import Cluster
@@ -100,7 +101,7 @@ def run_benchmark(cluster: Cluster, arguments: argparse.Namespace) -> dict[str, 
         is_long_lived=False,
         floor_directory=None,
     )
-    sink = local.load_history(cluster, options)
+    sink = GatewaySink(cluster.endpoints, cluster.get_active_gateway_index())
     start = time.time() + arguments.start_delay
     options = dataclasses.replace(options, start_time=start)
     initial_term_count = count_terms(cluster)
@@ -122,17 +123,25 @@ def run_benchmark(cluster: Cluster, arguments: argparse.Namespace) -> dict[str, 
     }
 
 
+def add_load_arguments(
+    parser: argparse.ArgumentParser, interval_seconds: float, reader_count: int
+) -> None:
+    parser.add_argument("--interval", type=float, default=interval_seconds, help="seconds")
+    add_workload_arguments(parser, history_seconds=1)
+    parser.add_argument("--readers", type=int, default=reader_count, help="reader processes")
+    parser.add_argument("--start-delay", type=float, default=30, help="seconds for the clients")
+
+
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("fault", choices=FAULTS)
     parser.add_argument("--count", type=int, default=20, help="intervals, each with one fault")
-    parser.add_argument("--interval", type=float, default=15, help="seconds")
-    add_workload_arguments(parser, history_seconds=1)
-    parser.add_argument("--readers", type=int, default=4, help="reader processes")
-    parser.add_argument("--start-delay", type=float, default=30, help="seconds for the clients")
+    add_load_arguments(parser, interval_seconds=15, reader_count=4)
     arguments = parser.parse_args()
     with Cluster(database="freight") as cluster, contextlib.ExitStack() as stack:
         stack.callback(lambda: print(cluster.format_logs(), file=sys.stderr))
+        clients.create_tables(GatewaySink(cluster.endpoints), parse_workload(arguments))
+        cluster.seal()
         report = run_benchmark(cluster, arguments)
     print(json.dumps(report))
     return 1 if report["freight"]["violation_count"] else 0

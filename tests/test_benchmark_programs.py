@@ -49,6 +49,10 @@ CASES = [
         [f"seals {SMALL} --state-rows=9000 --seal-interval=1 --duration=4 --readers=1"],
         "received_mb_per_seal",
     ),
+    (
+        [f"soak {{directory}} {SMALL} --rounds=1 --interval=5 --readers=0 --start-delay=15"] * 2,
+        '"round_count": 2',
+    ),
     (["transfers --mebibytes 1 --repeats=1"], "backup_restore"),
     (["writes appends --jobs=4 --rows-per-second=2000 --duration=2"], "seal_steps"),
 ]
