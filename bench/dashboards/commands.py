@@ -88,6 +88,11 @@ def create_floor(source: FileSource, floor: FileSource, workload: Workload, mix_
         data_time = read_data_time(execute, workload) - 2 * FLOOR_CLOCK_STEP_SECONDS
         for dashboard in varied.create_dashboards(workload):
             dashboard.run(execute, int(time.time()) - data_time)
+        # Which blocks a join's filters skip depends on timing.
+        start = f"make_timestamp({(data_time - 3 * varied.RECENT_SECONDS) * 1_000_000})"
+        columns = "event_time, carrier_id, origin_hub, status, charge_cents, tracking_code"
+        for job in workload.jobs:
+            execute(f"SELECT sum(hash({columns})) FROM {job.table_name} WHERE event_time > {start}")
 
     if mix_name == "varied":
         sparse_floor.create_sparse_copy(source, floor, workload, run_varied_dashboards)

@@ -39,7 +39,7 @@ def find_reads(path: Path, workload: Workload, run_queries: RunQueries) -> list[
     """Returns the (offset, size) of every read that `run_queries` makes."""
     with duckdb.connect(config={"threads": 16}) as connection:
         execute = create_execute(connection)
-        execute("CALL enable_logging('FileSystem')")
+        execute("SET enable_progress_bar = false; CALL enable_logging('FileSystem')")
         path_literal = "'" + str(path).replace("'", "''") + "'"
         execute(f"ATTACH {path_literal} AS source (READ_ONLY); USE source")
         run_queries(execute, workload)
