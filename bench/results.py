@@ -11,7 +11,7 @@ from collections.abc import Callable
 from functools import partial
 from typing import Any
 
-import adbc_driver_postgresql.dbapi as adbc_postgres
+import adbc_driver_postgresql.dbapi as adbc_postgres  # type: ignore[import-untyped]
 import psycopg
 import pyarrow as pa
 
@@ -55,7 +55,10 @@ def create_fetchers(cluster: Cluster, stack: contextlib.ExitStack) -> dict[str, 
     for name, connection in [
         ("service_postgres_adbc", adbc_postgres.connect(client.get_postgres_uri())),
         ("service_flight", client.connect_flight()),
-        ("gateway_flight", cluster.connect_writer(cluster.get_active_gateway_index())),
+        (
+            "gateway_flight",
+            cluster.connect_writer(gateway_index=cluster.get_active_gateway_index()),
+        ),
     ]:
         stack.enter_context(connection)
         fetchers[name] = partial(fetch_arrow, stack.enter_context(connection.cursor()))

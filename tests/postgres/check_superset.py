@@ -27,9 +27,9 @@ assert [table["value"] for table in tables] == ["carriers", "events", "prices", 
 table = call_api(f"database/{database_id}/table_metadata/?name=shipments&schema=main")
 assert len(table["columns"]) == 7
 dataset_id = call_api("dataset/", database=database_id, schema="main", table_name="shipments")["id"]
-month = {"columnType": "BASE_AXIS", "label": "month", "sqlExpression": "sent_at", "timeGrain": "P1M"}
+axis = {"columnType": "BASE_AXIS", "label": "month", "sqlExpression": "sent_at", "timeGrain": "P1M"}
 query = {
-    "columns": [month],
+    "columns": [axis],
     "metrics": [{"expressionType": "SQL", "sqlExpression": "sum(price)", "label": "total"}],
     "filters": [{"col": "sent_at", "op": "TEMPORAL_RANGE", "val": "2026-01-01 : 2026-02-01"}],
 }
