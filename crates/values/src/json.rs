@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use arrow::array::{Array, ArrayRef, AsArray, RecordBatch};
 use arrow::datatypes::{DataType, Schema};
 use arrow::error::ArrowError;
+use arrow::util::display::{ArrayFormatter, FormatOptions};
 
 use crate::{create_column_error, text};
 
@@ -23,24 +24,34 @@ pub fn check_schema(schema: &Schema) -> Result<(), ArrowError> {
 
 /// The rows as objects, separated by commas. The schema must have passed [`check_schema`].
 pub fn format_rows(batch: &RecordBatch) -> Result<String, ArrowError> {
+    let mut columns = Vec::new();
+    for (field, array) in batch.schema_ref().fields().iter().zip(batch.columns()) {
+        let mut key = if columns.is_empty() { "" } else { "," }.to_owned();
+        write_string(&mut key, field.name());
+        // Creating a formatter costs more than using it.
+        let is_number = array.data_type().is_integer() || array.data_type().is_floating();
+        let formatter = is_number.then(|| ArrayFormatter::try_new(array, &FormatOptions::new()));
+        columns.push((field, array, key + ":", formatter.transpose()?));
+    }
     let mut output = String::new();
-    let columns = batch.schema_ref().fields().iter().zip(batch.columns());
-    write_items(
-        &mut output,
-        ["", ""],
-        0..batch.num_rows(),
-        |output, row_index| {
-            write_items(
-                output,
-                ["{", "}"],
-                columns.clone(),
-                |output, (field, column)| {
-                    write_member(output, field.name(), column, row_index)
-                        .map_err(|error| create_column_error(field, error))
-                },
-            )
-        },
-    )?;
+    for row_index in 0..batch.num_rows() {
+        output.push_str(if row_index == 0 { "{" } else { ",{" });
+        for (field, array, key, formatter) in &columns {
+            output.push_str(key);
+            if let Some(formatter) = formatter {
+                let start = output.len();
+                formatter.value(row_index).write(&mut output)?;
+                // NULL, NaN and the infinities do not end with a digit.
+                if output.ends_with(|last: char| last.is_ascii_digit()) {
+                    continue;
+                }
+                output.truncate(start);
+            }
+            write_value(&mut output, array, row_index)
+                .map_err(|error| create_column_error(field, error))?;
+        }
+        output.push('}');
+    }
     Ok(output)
 }
 
@@ -53,6 +64,10 @@ pub fn write_value(output: &mut String, array: &dyn Array, index: usize) -> Resu
     };
     let is_valid = array.is_valid(index);
     match array.data_type() {
+        DataType::Utf8 if is_valid => {
+            write_string(output, array.as_string::<i32>().value(index));
+            Ok(())
+        }
         DataType::List(_) if is_valid => write_list(array.as_list::<i32>().value(index)),
         DataType::FixedSizeList(..) if is_valid => {
             write_list(array.as_fixed_size_list().value(index))
@@ -122,5 +137,11 @@ fn write_member(
 }
 
 fn write_string(output: &mut String, text: &str) {
+    if text
+        .bytes()
+        .all(|byte| byte >= b' ' && !matches!(byte, b'"' | b'\\'))
+    {
+        return output.extend(["\"", text, "\""]);
+    }
     output.push_str(&serde_json::to_string(text).expect("every string has a JSON form"));
 }

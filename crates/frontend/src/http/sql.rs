@@ -27,6 +27,9 @@ use crate::{Backend, Outcome, Reply, RequestContext, RequestError, Rows, SNAPSHO
 
 const ARROW_STREAM_TYPE: &str = "application/vnd.apache.arrow.stream";
 const JSON_TYPE: &str = "application/json";
+/// Larger batches are formatted on up to `JSON_THREAD_COUNT` threads, so they delay no other request.
+const MAX_INLINE_JSON_ROWS: usize = 1000;
+const JSON_THREAD_COUNT: usize = 3;
 /// A number with at most this many digits converts between DECIMAL and DOUBLE without loss.
 const MAX_EXACT_DIGIT_COUNT: usize = f64::DIGITS as usize;
 
@@ -209,6 +212,15 @@ fn encode_arrow(rows: Rows) -> Result<Body, ArrowError> {
     )))
 }
 
+async fn format_json_chunk(batch: RecordBatch) -> Result<Vec<u8>, RequestError> {
+    let text = match batch.num_rows() <= MAX_INLINE_JSON_ROWS {
+        true => format_rows(&batch),
+        false => (tokio::task::spawn_blocking(move || format_rows(&batch)).await)
+            .map_err(|error| RequestError::Cancelled(error.to_string()))?,
+    };
+    Ok(text?.into_bytes())
+}
+
 async fn encode_json(outcome: Outcome, snapshot_id: Option<SnapshotId>) -> Result<Body, HttpError> {
     let Outcome {
         rows,
@@ -229,7 +241,8 @@ async fn encode_json(outcome: Outcome, snapshot_id: Option<SnapshotId>) -> Resul
     let mut chunks = rows
         .batches
         .try_filter(|batch| std::future::ready(batch.num_rows() > 0))
-        .map(|batch| Ok::<_, RequestError>(format_rows(&batch?)?.into_bytes()));
+        .map_ok(format_json_chunk)
+        .try_buffered(JSON_THREAD_COUNT);
     // A type that has no JSON form fails here, while the status can still say so.
     let first_chunk = async {
         check_schema(&rows.schema)?;
