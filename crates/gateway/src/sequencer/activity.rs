@@ -7,6 +7,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use pagelayer_core::{Environment, Epoch, Timestamp};
 use pagelayer_rpc::protocol::health::{StatementInfo, StatementState};
@@ -19,6 +20,8 @@ use super::catalog::TableSet;
 use super::error::{Result, SequencerError};
 
 const MAX_SQL_BYTES: usize = 2000;
+const MAX_LOGGED_SQL_BYTES: usize = 200;
+const SLOW_STATEMENT_DURATION: Duration = Duration::from_secs(10);
 const MAX_LISTED_STATEMENT_COUNT: usize = 1000;
 const MAX_LISTED_TABLE_COUNT: usize = 32;
 
@@ -44,6 +47,8 @@ struct Progress {
     /// When its latest request started or ended.
     changed_at: Instant,
     is_committing: bool,
+    /// Whether its latest request creates, alters or drops a stored object.
+    is_definition: bool,
     uncommitted_row_count: u64,
 }
 
@@ -83,6 +88,32 @@ impl Drop for RequestGuard<'_> {
     }
 }
 
+/// Logs a slow, cancelled or DDL request at its end, also if its future is dropped.
+struct LogEntry<'a> {
+    request: &'a RequestGuard<'a>,
+    started_at: Instant,
+    outcome: &'static str,
+}
+
+impl Drop for LogEntry<'_> {
+    fn drop(&mut self) {
+        let RequestGuard(activity, statement) = self.request;
+        let (duration, mut progress) = (self.started_at.elapsed(), statement.progress.lock());
+        let is_ddl = std::mem::take(&mut progress.is_definition);
+        if is_ddl || duration >= SLOW_STATEMENT_DURATION || self.outcome == "cancelled" {
+            tracing::info!(
+                id = activity.format_statement_id(statement.number),
+                token = statement.token_name,
+                outcome = self.outcome,
+                is_ddl,
+                ?duration,
+                sql = &progress.sql[..progress.sql.floor_char_boundary(MAX_LOGGED_SQL_BYTES)],
+                "statement ended"
+            );
+        }
+    }
+}
+
 pub fn get_current_statement() -> Option<Arc<Statement>> {
     CURRENT_STATEMENT.try_with(Clone::clone).ok().flatten()
 }
@@ -107,6 +138,10 @@ fn update_progress(change: impl FnOnce(&mut Progress)) {
 
 pub fn record_tables(tables: &TableSet) {
     update_progress(|progress| progress.tables.extend(tables));
+}
+
+pub fn record_definition() {
+    update_progress(|progress| progress.is_definition = true);
 }
 
 pub fn record_queue(tables: &TableSet) {
@@ -150,7 +185,23 @@ impl Activity {
         request: impl Future<Output = Result<Outcome>>,
     ) -> Result<Outcome> {
         let guard = self.start_request(context, sql);
-        run_as(Some(guard.1.clone()), request).await
+        let mut entry = LogEntry {
+            request: &guard,
+            started_at: Instant::now(),
+            outcome: "cancelled",
+        };
+        let result = run_as(Some(guard.1.clone()), request).await;
+        let timeout =
+            (context.principal.as_ref()).and_then(|principal| principal.statement_timeout);
+        entry.outcome = match &result {
+            Ok(_) => "succeeded",
+            Err(SequencerError::Cancelled(_) | SequencerError::ResourceExhausted(_)) => "cancelled",
+            Err(_) if timeout.is_some_and(|timeout| entry.started_at.elapsed() >= timeout) => {
+                "cancelled"
+            }
+            Err(_) => "failed",
+        };
+        result
     }
 
     fn start_request(&self, context: &RequestContext, sql: &str) -> RequestGuard<'_> {
@@ -185,6 +236,7 @@ impl Activity {
                 request_count: 0,
                 changed_at: Instant::now(),
                 is_committing: false,
+                is_definition: false,
                 uncommitted_row_count: 0,
             }),
         })

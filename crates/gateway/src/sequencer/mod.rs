@@ -22,6 +22,7 @@ mod commit;
 mod components;
 mod connections;
 mod error;
+mod execution;
 mod load;
 mod options;
 mod request;
@@ -34,7 +35,6 @@ mod transaction;
 use std::sync::Arc;
 use std::time::Duration;
 
-use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
 use pagelayer_core::{CommitSequence, Epoch, SnapshotRecord, TableSummary};
 use pagelayer_rpc::protocol::gateway::{RestoreTable, RestoredTable};
@@ -217,25 +217,6 @@ impl Sequencer {
             Ok(description.map(|(description, _)| description))
         })
         .await
-    }
-
-    /// Runs a statement, once for each row of `parameters`, or a script. Outside a transaction its
-    /// writes are durable on return.
-    pub async fn execute(
-        &self,
-        context: &RequestContext,
-        sql: &str,
-        parameters: Vec<RecordBatch>,
-    ) -> Result<Outcome> {
-        let (owned_context, owned_sql) = (context.clone(), sql.to_owned());
-        let execution = self.run_request(async move |parts, cancellation| {
-            parts
-                .requests
-                .execute_in_session(&owned_context, &owned_sql, parameters, &cancellation)
-                .await
-        });
-        let execution = self.run_confirmed("execute", execution);
-        self.0.activity.track_request(context, sql, execution).await
     }
 
     /// Writes all of `batches` or none. Columns are matched by name.

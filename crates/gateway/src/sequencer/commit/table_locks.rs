@@ -3,17 +3,22 @@
 //! - A barrier excludes every other owner's barriers and inserts on its tables.
 //! - An insert lock is held only while an append is validated and logged, or while a transaction
 //!   commits, and its holder never waits for another table lock.
-//! - Requests are granted in arrival order, except that inserts pass a waiting barrier: only a
-//!   barrier that is held delays them.
+//! - Requests are granted in arrival order, except that inserts pass a waiting barrier. Barriers pass
+//!   one that waits for a barrier older than `LONG_LOCK_AGE`, so that a long transaction delays only
+//!   the writers of its own tables (I19).
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::Notify;
+use tokio::time::{Instant, timeout};
 
 use crate::sequencer::activity::{self, TableClaim};
 use crate::sequencer::catalog::TableSet;
+
+const LONG_LOCK_AGE: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum LockMode {
@@ -31,6 +36,7 @@ struct LockRequest {
     mode: LockMode,
     tables: TableSet,
     changed: Arc<Notify>,
+    granted_at: Option<Instant>,
 }
 
 impl LockRequest {
@@ -54,6 +60,12 @@ impl LockState {
         self.next_number
     }
 
+    fn waits_for_long_lock(&self, request: &LockRequest) -> bool {
+        let is_long = |granted_at: Instant| granted_at.elapsed() >= LONG_LOCK_AGE;
+        (self.barriers.values())
+            .any(|held| held.overlaps(request) && held.granted_at.is_some_and(is_long))
+    }
+
     fn try_grant(&mut self, number: u64) {
         let request = &self.waiting[&number];
         if self.barriers.values().any(|held| held.overlaps(request)) {
@@ -67,12 +79,16 @@ impl LockState {
                 .any(|held| held.owner == request.owner);
         let mut earlier_requests = self.waiting.range(..number).map(|(_, earlier)| earlier);
         if must_queue
-            && earlier_requests
-                .any(|earlier| earlier.mode == LockMode::Barrier && earlier.overlaps(request))
+            && earlier_requests.any(|earlier| {
+                earlier.mode == LockMode::Barrier
+                    && earlier.overlaps(request)
+                    && !self.waits_for_long_lock(earlier)
+            })
         {
             return;
         }
-        let request = self.waiting.remove(&number).expect("it was indexed above");
+        let mut request = self.waiting.remove(&number).expect("it was indexed above");
+        request.granted_at = Some(Instant::now());
         request.changed.notify_one();
         match request.mode {
             LockMode::Insert => self.inserts.insert(number, request),
@@ -141,6 +157,7 @@ impl TableLocks {
                     mode,
                     tables,
                     changed,
+                    granted_at: None,
                 },
             );
             state.try_grant(number);
@@ -150,7 +167,12 @@ impl TableLocks {
             }
         };
         while !self.0.lock().is_acquired(lock.number) {
-            changed.notified().await;
+            if timeout(LONG_LOCK_AGE, changed.notified()).await.is_err() {
+                let mut state = self.0.lock();
+                if state.waiting.contains_key(&lock.number) {
+                    state.try_grant(lock.number);
+                }
+            }
         }
         lock
     }

@@ -149,6 +149,7 @@ impl LongQuery {
         let query = format!(" SELECT * FROM {} {clause} ", self.get_result().0);
         sql.replace_range(self.query.range.clone(), &query);
         Operation::Statement(Statement {
+            result_sender: None,
             sql,
             parameters: Vec::new(),
             grant: self.grant.clone(),

@@ -17,7 +17,9 @@ use crate::sequencer::cancellation::Cancellation;
 use crate::sequencer::catalog::Grant;
 use crate::sequencer::commit::{CommitLog, KeyCheck};
 use crate::sequencer::error::{Result, SequencerError};
-use crate::sequencer::rows::{Spool, hash_parameters, prepare_parameters, prepare_rows};
+use crate::sequencer::rows::{
+    ResultSender, Spool, hash_parameters, prepare_parameters, prepare_rows,
+};
 use crate::sequencer::runtime::Runtime;
 use crate::sequencer::session::{ConnectionLease, SessionScope};
 use crate::sequencer::transaction::{Operation, WriteRequest, hash_operation};
@@ -102,6 +104,7 @@ impl Requests {
         context: &RequestContext,
         sql: &str,
         parameters: Vec<RecordBatch>,
+        result_sender: ResultSender,
         cancellation: &Cancellation,
     ) -> Result<Outcome> {
         let (session, script) = (&context.session, sql.to_owned());
@@ -118,7 +121,14 @@ impl Requests {
             });
         }
         let changes_state = (statements.iter()).any(|statement| statement.creates_session_state);
-        let execution = self.execute(context, sql, statements, parameters, cancellation);
+        let execution = self.execute(
+            context,
+            sql,
+            statements,
+            parameters,
+            result_sender,
+            cancellation,
+        );
         if !changes_state || session.get_scope() != SessionScope::Persistent {
             return execution.await;
         }
@@ -188,6 +198,7 @@ impl Requests {
         sql: &str,
         statements: Vec<ScriptStatement>,
         parameters: Vec<RecordBatch>,
+        result_sender: ResultSender,
         cancellation: &Cancellation,
     ) -> Result<Outcome> {
         let parameters = prepare_parameters(parameters)?;
@@ -196,6 +207,12 @@ impl Requests {
         let parameter_row_count: usize = parameters.iter().map(RecordBatch::num_rows).sum();
         let key_request = format!("execute {parameter_row_count} {sql}");
         let mut blocks = create_blocks(&self.get_grant(context), statements, parameters)?;
+        if let [block] = &mut blocks[..]
+            && !block.is_explicit
+            && let [Operation::Statement(statement)] = &mut block.operations[..]
+        {
+            statement.result_sender = Some(result_sender);
+        }
         let session = &context.session;
         if let Some(id) = context.transaction_id {
             if blocks.iter().any(|block| block.is_explicit) {

@@ -32,6 +32,7 @@ pub fn create_blocks(
     }
     let operations = statements.into_iter().map(|statement| {
         let operation = Operation::Statement(Statement {
+            result_sender: None,
             sql: statement.sql,
             parameters: parameters.clone(),
             grant: grant.clone(),

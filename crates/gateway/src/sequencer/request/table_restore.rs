@@ -48,6 +48,7 @@ pub async fn restore_table(
     let statements = format_statements(request, &table, &copy, current_obstacle, &source_sql)?;
     let create_operation = |sql| {
         Operation::Statement(Statement {
+            result_sender: None,
             sql,
             parameters: Vec::new(),
             grant: Grant::default(),

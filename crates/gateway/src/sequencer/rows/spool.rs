@@ -22,7 +22,7 @@ use crate::sequencer::api::{BatchStream, Rows};
 use crate::sequencer::error::{Result, SequencerError};
 
 /// The most that one spool keeps in memory, and so the usual size of a chunk in its file.
-const CHUNK_BYTES: usize = 16 << 20;
+pub(super) const CHUNK_BYTES: usize = 16 << 20;
 /// How many chunks of one spool are compressed or decompressed at once.
 const MAX_CONCURRENT_CHUNKS: usize = 6;
 /// The most that all spools together keep in memory.

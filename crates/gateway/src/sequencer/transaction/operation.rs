@@ -14,7 +14,7 @@ use crate::sequencer::api::{IngestMode, Outcome};
 use crate::sequencer::append::Load;
 use crate::sequencer::catalog::{Catalog, CatalogVersion, Footprint, Grant};
 use crate::sequencer::error::{Result, SequencerError};
-use crate::sequencer::rows::{Spool, SpoolSpace, combine_hashes, hash_parameters};
+use crate::sequencer::rows::{ResultSender, Spool, SpoolSpace, combine_hashes, hash_parameters};
 use crate::sequencer::runtime::Runtime;
 use crate::sequencer::session::ConnectionLease;
 
@@ -32,6 +32,8 @@ pub struct Statement {
     pub sql: String,
     /// The statement runs once for each row.
     pub parameters: Vec<RecordBatch>,
+    /// Set if the request's reply may leave before the statement has ended, provided that it only reads.
+    pub result_sender: Option<ResultSender>,
     pub grant: Grant,
 }
 
@@ -100,6 +102,9 @@ impl Operation {
             }
         };
         activity::record_tables(&plan.footprint.get_used());
+        if plan.footprint.changes_catalog {
+            activity::record_definition();
+        }
         Ok(plan)
     }
 
@@ -130,12 +135,22 @@ impl Statement {
         if parameter_batches.is_empty() {
             parameter_batches.push(None);
         }
+        let is_read_only = plan.get_kind() == Some(StatementKind::Query)
+            && !(plan.footprint.writes_database || plan.footprint.uses_sequences);
+        let sender =
+            (self.result_sender.as_ref()).filter(|_| is_read_only && parameter_batches.len() == 1);
         let mut changed_row_count = 0;
         let mut result: Option<Spool> = None;
         for parameters in parameter_batches {
             let execution = connection.execute(&self.sql, parameters).await?;
             changed_row_count += execution.changed_row_count;
             if let Some(schema) = execution.result_schema {
+                if let Some(sender) = sender {
+                    return Ok(Outcome {
+                        rows: sender.fetch_rows(connection, spool_space, schema).await?,
+                        ..Outcome::default()
+                    });
+                }
                 let spool = result.get_or_insert_with(|| Spool::new(spool_space, schema));
                 while let Some(batch) = connection.fetch_batch().await? {
                     spool.push(batch).await?;
