@@ -34,3 +34,8 @@ An 8-core gateway and 12 storage nodes on separate machines, 0.5 s of publicatio
 
 By itself, applying before the cut takes the first figure of each row out of the time after the cut, and leaves the second: about
 0.6 s less at the target load. No cut was repeated under overload, so there the first two changes suffice. They were not timed apart.
+
+## Fewer repeated cuts
+
+A fixed margin of 2.5 s cut a 13 s checkpoint three times, although it would have been visible after 13.5 s. The margin is now twice the previous commit's
+duration, from 1 to 4 s. An old cut that no write follows is published too, since it holds every acknowledged write.

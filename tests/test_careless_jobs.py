@@ -1,4 +1,4 @@
-"""A slow or careless statement delays only the writers of its own tables (I19), and can be limited."""
+"""A careless statement delays only the writers of its own tables (I19), and can be limited."""
 
 import contextlib
 from concurrent.futures import ThreadPoolExecutor
@@ -10,7 +10,7 @@ from adbc_driver_manager import Error
 from harness import wait_until
 
 RUNAWAY_QUERY = (
-    "SELECT sum(hash(a.range * b.range) % 7) AS total FROM range(9000000) a, range(9000000) b"  # noqa: E501
+    "SELECT sum(hash(a.range * b.range) % 7) AS total FROM range(9000000) a, range(9000000) b"
 )
 LARGE_QUERY = "SELECT range AS id, repeat('x', 100) AS text FROM range({})"
 
@@ -72,15 +72,21 @@ def test_statement_that_waits_for_one_table_does_not_block_its_other_table(clust
 def test_two_runaway_queries_do_not_starve_a_third(start_cluster):
     cluster = start_cluster("--gateway-arg=--engine-threads=1", seal_interval="500ms")
     gateway = cluster.get_active_gateway()
+
+    def count_long_queries():
+        # Only a seal moves a query, and an idle database is not sealed.
+        cluster.ingest("events", pa.table({"id": [1]}), "create_append")
+        return cluster.sum_metric("pagelayer_gateway_long_queries_total", gateway)
+
     with ThreadPoolExecutor() as executor:
         try:
             for name in ["first", "second"]:
                 executor.submit(cluster.execute, f"CREATE TABLE {name} AS {RUNAWAY_QUERY}")
-            wait_until(
-                lambda: cluster.sum_metric("pagelayer_gateway_long_queries_total", gateway) == 2,
-                "both run as long queries",
-            )
-            cluster.run_cli("sql", "CREATE TABLE third AS SELECT count(sleep_ms(3000)) AS zero")
+            wait_until(lambda: count_long_queries() == 2, "both run as long queries")
+            sql = "CREATE TABLE third AS SELECT count(sleep_ms(5000)) AS zero"
+            third = executor.submit(cluster.execute, sql)
+            wait_until(lambda: count_long_queries() == 3, "the third is a long query")
+            third.result(60)
             assert len(list_statements(cluster)) == 2
         finally:
             for entry in list_statements(cluster):
