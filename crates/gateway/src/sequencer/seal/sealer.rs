@@ -48,6 +48,9 @@ const WAL_POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// The time between deletions of obsolete progress rows and keys.
 const CLEANUP_INTERVAL: Duration = Duration::from_secs(60);
 
+/// The longest that a periodic seal waits to give statements their share of the time.
+const MAX_STATEMENT_PERIOD: Duration = Duration::from_secs(5);
+
 type Capture = (SealRequest, Pending<SnapshotRecord>);
 
 pub struct SealContext {
@@ -71,6 +74,8 @@ pub struct Sealer<'a> {
     applied_at: Instant,
     forks: Forks,
     next_cleanup_at: Instant,
+    /// Statements have then run for as long as the last checkpoint has paused them.
+    statement_period_end: Instant,
 }
 
 impl Sealer<'_> {
@@ -88,16 +93,24 @@ impl Sealer<'_> {
             applied_at: Instant::now(),
             forks: Forks::default(),
             next_cleanup_at: Instant::now(),
+            statement_period_end: Instant::now(),
         };
-        let mut served_request_number = 0;
+        let (mut served_request_number, mut admitted_count) = (0, 0);
         loop {
+            let wait_for_interval = async {
+                sleep_until(next_seal_at).await;
+                if context.admission.get_admitted_count() > admitted_count {
+                    sleep_until(sealer.statement_period_end).await;
+                }
+            };
             tokio::select! {
                 biased;
                 _ = requests.wait_for(|number| *number > served_request_number) => {}
-                () = sleep_until(next_seal_at) => {}
+                () = wait_for_interval => {}
                 () = wait_for_large_wal(runtime), if sealer.refused_at.is_none() => {}
             }
             served_request_number = *requests.borrow();
+            admitted_count = context.admission.get_admitted_count();
             next_seal_at = Instant::now() + runtime.seal_interval;
             let is_suspended = sealer.is_seal_needed() && !sealer.seal().await?;
             seals.record_seal(served_request_number, is_suspended);
@@ -130,14 +143,20 @@ impl Sealer<'_> {
             let is_blocker_open = (self.refused_at.zip(context.admission.get_oldest_start()))
                 .is_some_and(|(refused_at, started_at)| started_at <= refused_at);
             let has_blocker_ended = self.refused_at.is_some() && !is_blocker_open;
-            if has_blocker_ended {
+            let is_long = |started_at: Instant| started_at.elapsed() >= MIN_BLOCKER_AGE;
+            let has_large_backlog =
+                context.applier.backlog.get_size_bytes() > MAX_BACKLOG_BYTES_AT_CUT;
+            let may_be_blocked =
+                is_blocker_open || context.admission.get_oldest_start().is_some_and(is_long);
+            // Statements run meanwhile, so they wait for little more than the checkpoint.
+            if has_blocker_ended || (has_large_backlog && !may_be_blocked) {
                 context.applier.apply_pending(&TableSet::all()).await?;
                 timer.record("deferred_apply");
             }
             let pause = context.pause_writes(has_blocker_ended).await;
             timer.record("drain");
+            let paused_at = Instant::now();
             // Appends enter the WAL only if a checkpoint is likely to remove them again.
-            let is_long = |started_at: Instant| started_at.elapsed() >= MIN_BLOCKER_AGE;
             let may_be_refused =
                 is_blocker_open || context.admission.get_oldest_start().is_some_and(is_long);
             let may_defer = may_be_refused && self.applied_at.elapsed() < MAX_DEFERRAL_DURATION;
@@ -151,6 +170,8 @@ impl Sealer<'_> {
                     continue;
                 }
                 if let Some(capture) = self.capture_checkpoint(&pause.guard, &mut timer).await? {
+                    self.statement_period_end =
+                        Instant::now() + paused_at.elapsed().min(MAX_STATEMENT_PERIOD);
                     break capture;
                 }
             }

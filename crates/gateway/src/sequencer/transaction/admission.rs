@@ -155,6 +155,10 @@ impl Admission {
         tokio::time::timeout(EXCLUSION_TIMEOUT, turn).await.ok()
     }
 
+    pub fn get_admitted_count(&self) -> u64 {
+        self.0.borrow().next_number
+    }
+
     pub fn is_idle(&self) -> bool {
         self.0.borrow().open.is_empty()
     }
