@@ -1,10 +1,9 @@
 //! Collects the results of the statements that one request runs to their end.
 
 use pagelayer_engine_protocol::frame::Rows;
-use pagelayer_engine_protocol::types::{EngineError, EngineResult};
+use pagelayer_engine_protocol::types::{EngineError, EngineResult, StatementAnalysis};
 
-use crate::duckdb::{Connection, Instance, Parameters, Statement};
-use crate::guard::ApprovedStatement;
+use crate::duckdb::{Connection, Instance, Parameters, Signature, Statement};
 use crate::interrupt::CallState;
 
 /// The most that a write with RETURNING, or a query with several parameter rows, may return.
@@ -15,7 +14,7 @@ pub struct Output<'a> {
     connection: &'a Connection,
     calls: &'a CallState,
     /// `None` for the gateway's own queries.
-    approved: Option<&'a ApprovedStatement>,
+    approved: Option<(&'a StatementAnalysis, Option<&'a Signature>)>,
     size_bytes: usize,
     /// The rows returned if the statements return rows, and otherwise the rows changed.
     pub row_count: u64,
@@ -27,7 +26,7 @@ impl<'a> Output<'a> {
         instance: &'a Instance,
         connection: &'a Connection,
         calls: &'a CallState,
-        approved: Option<&'a ApprovedStatement>,
+        approved: Option<(&'a StatementAnalysis, Option<&'a Signature>)>,
     ) -> Self {
         Self {
             instance,
@@ -44,9 +43,9 @@ impl<'a> Output<'a> {
     pub fn run(&mut self, statement: &Statement, parameters: &Parameters) -> EngineResult<u64> {
         self.calls.check_interrupt()?;
         let previous_row_count = self.row_count;
-        if (self.approved).is_none_or(|approved| approved.analysis.returns_rows) {
-            let mut result = match self.approved.map(|approved| approved.signature.as_ref()) {
-                Some(signature) => {
+        if (self.approved).is_none_or(|(analysis, _)| analysis.returns_rows) {
+            let mut result = match self.approved {
+                Some((_, signature)) => {
                     (self.connection).start_checked(self.instance, statement, signature, parameters)
                 }
                 None => self.connection.start(statement, parameters),

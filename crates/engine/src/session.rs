@@ -465,7 +465,7 @@ impl Session {
             &self.database.instance,
             &self.connection,
             &self.calls,
-            Some(approved),
+            Some((analysis, approved.signature.as_ref())),
         );
         self.run_atomically(|| {
             if approved.names_sequence_function {

@@ -9,7 +9,7 @@ pub mod sequencer;
 pub mod signal;
 mod snapshot_files;
 mod snapshots;
-pub mod store;
+
 pub mod term;
 pub mod term_signal;
 pub mod volume;

@@ -5,9 +5,13 @@ use std::time::Duration;
 use pagelayer_client::ClientError;
 
 use crate::signal::Signal;
-use crate::store::TermEnded;
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
+
+/// The term is over. The outcome of every write that was not yet durable is unknown.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the gateway term has ended: {0}")]
+pub struct TermEnded(pub String);
 
 pub type TermSignal = Signal<TermEnded>;
 

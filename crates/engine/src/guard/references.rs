@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use pagelayer_engine_protocol::types::*;
 
 use super::builtins::*;
+pub use super::syntax::normalize_name;
 use crate::duckdb::{Connection, Token, TokenType};
 use crate::sql::{TokenCursor, is_string, unquote};
 
@@ -41,12 +42,6 @@ pub struct References(pub BTreeSet<Reference>);
 /// of every connection and transaction.
 #[derive(Clone, Default)]
 pub struct Definitions(BTreeMap<Reference, BTreeSet<Reference>>);
-
-/// Equal for all spellings of a name.
-pub fn normalize_name(text: &str) -> String {
-    let is_ignored = |character: char| character.is_whitespace() || "'\"`".contains(character);
-    text.replace(is_ignored, "").to_ascii_lowercase()
-}
 
 /// The value of a string literal without escapes.
 fn get_plain_string(token: &Token) -> Option<String> {

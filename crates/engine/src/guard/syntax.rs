@@ -4,7 +4,6 @@ use pagelayer_engine_protocol::types::*;
 
 use super::builtins::READ_ONLY_PRAGMAS;
 use super::create_protected_error;
-use super::references::normalize_name;
 use crate::duckdb::StatementType::{self, *};
 use crate::duckdb::{Connection, Token};
 use crate::sql::{TokenCursor, is_string};
@@ -138,4 +137,10 @@ pub fn split_explain(connection: &Connection, cursor: &TokenCursor) -> (usize, b
     }
     let options = normalize_name(cursor.get_text(1..index));
     (index, options.contains("analy") || options.contains('\\'))
+}
+
+/// Equal for all spellings of a name.
+pub fn normalize_name(text: &str) -> String {
+    let is_ignored = |character: char| character.is_whitespace() || "'\"`".contains(character);
+    text.replace(is_ignored, "").to_ascii_lowercase()
 }

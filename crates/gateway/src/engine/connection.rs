@@ -10,7 +10,7 @@ use pagelayer_engine_protocol::messages::{ControlMessage, Reply, Request};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::UnixStream;
 
-use super::process::ControlSocket;
+use super::control::ControlSocket;
 use super::quarantine::{CallGuard, CallKind, Suspect};
 use super::*;
 

@@ -8,6 +8,7 @@
 //!   connection fails. To cancel a call and keep the connection, use its [`Interrupter`].
 
 mod connection;
+mod control;
 mod file_reader;
 mod local_cast;
 mod process;
@@ -27,9 +28,6 @@ pub use pagelayer_engine_protocol::types::*;
 pub use process::{ProcessLauncher, get_memory_bytes};
 pub use quarantine::Quarantine;
 pub use snapshot_engine::{SnapshotConnection, SnapshotEngine};
-
-use crate::sequencer::Grant;
-use crate::volume::Volume;
 
 /// The start of the error of an engine that has been spawned and has not opened its database.
 pub(crate) const OPEN_FAILED: &str = "the engine cannot open the database";
@@ -104,17 +102,6 @@ pub trait EngineLauncher: Send + Sync + 'static {
     ) -> EngineResult<Arc<dyn Engine>>;
 }
 
-#[async_trait]
-pub trait ForkLauncher: Send + Sync + 'static {
-    /// Returns once an engine has replayed the WAL of `volume`, which is a fork. No error affects the
-    /// main engine, and dropping the future kills the new one.
-    async fn launch_engine(
-        &self,
-        volume: &Volume,
-        row_group_rows: Option<u64>,
-    ) -> EngineResult<ForkEngine>;
-}
-
 /// Dropping it kills the engine, and then frees `resources`.
 pub struct ForkEngine {
     pub engine: Arc<dyn Engine>,
@@ -142,21 +129,6 @@ impl Drop for QueryResult {
             std::thread::spawn(move || std::fs::remove_dir_all(directory));
         }
     }
-}
-
-#[async_trait]
-pub trait QueryRunner: Send + Sync + 'static {
-    /// Runs a writer's query on the latest snapshot. `name` is a unique identifier that needs no
-    /// quotes. Dropping the future ends the query. No error is fatal.
-    async fn run_query(&self, name: &str, query: &str, grant: &Grant) -> EngineResult<QueryResult>;
-
-    /// Reads the definition and the stored columns of `table` in a snapshot, as `run_query` does.
-    async fn export_table(
-        &self,
-        name: &str,
-        snapshot_id: pagelayer_core::SnapshotId,
-        table: &TableName,
-    ) -> EngineResult<(table_copy::TableCopy, QueryResult)>;
 }
 
 /// One DuckDB instance. Dropping it kills the process.

@@ -3,9 +3,8 @@
 //! The child gets no environment variables, and no descriptor but its control socket and standard
 //! error. It exits when the control socket closes, so it never outlives the gateway.
 
-use std::io::{self, IoSlice};
-use std::mem::MaybeUninit;
-use std::os::fd::{AsFd, BorrowedFd};
+use std::io::{self};
+use std::os::fd::AsFd;
 use std::path::PathBuf;
 use std::process::Stdio;
 use std::sync::Arc;
@@ -13,21 +12,18 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use arrow::array::RecordBatch;
 use async_trait::async_trait;
-use pagelayer_core::encoding;
 use pagelayer_engine_protocol::messages::{
     ControlMessage, InstanceSettings, PROTOCOL_VERSION, Request,
 };
 use parking_lot::Mutex;
-use rustix::net::{
-    AddressFamily, SendAncillaryBuffer, SendAncillaryMessage, SendFlags, SocketFlags, SocketType,
-};
+use rustix::net::{AddressFamily, SocketFlags, SocketType};
 use rustix::process::Pid;
-use tokio::io::Interest;
 use tokio::net::UnixDatagram;
 use tokio::sync::{Semaphore, watch};
 use tokio_util::sync::CancellationToken;
 
 use super::connection::ProcessConnection;
+use super::control::ControlSocket;
 use super::local_cast::cast_locally;
 use super::*;
 
@@ -201,33 +197,6 @@ impl EngineLauncher for ProcessLauncher {
             return Err(EngineError::new(kind, format!("{OPEN_FAILED}: {error}")));
         }
         Ok(Arc::new(process))
-    }
-}
-
-pub(super) struct ControlSocket(UnixDatagram);
-
-impl ControlSocket {
-    pub(super) async fn send(
-        &self,
-        message: &ControlMessage,
-        descriptor: Option<BorrowedFd<'_>>,
-    ) -> io::Result<()> {
-        let bytes = encoding::encode(message);
-        let send_message = || {
-            let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
-            let mut ancillary = SendAncillaryBuffer::new(&mut space);
-            if descriptor.is_some() {
-                ancillary.push(SendAncillaryMessage::ScmRights(descriptor.as_slice()));
-            }
-            rustix::net::sendmsg(
-                &self.0,
-                &[IoSlice::new(&bytes)],
-                &mut ancillary,
-                SendFlags::DONTWAIT | SendFlags::NOSIGNAL,
-            )?;
-            Ok(())
-        };
-        self.0.async_io(Interest::WRITABLE, send_message).await
     }
 }
 

@@ -18,6 +18,7 @@ use super::api::{Outcome, RequestContext, TransactionId};
 use super::cancellation::Cancellation;
 use super::catalog::TableSet;
 use super::error::{Result, SequencerError};
+use super::runtime::Runtime;
 
 const MAX_SQL_BYTES: usize = 2000;
 const MAX_LOGGED_SQL_BYTES: usize = 200;
@@ -372,4 +373,26 @@ fn list_table_names(tables: &TableSet) -> Vec<String> {
     // The lock that stands for all staging tables has no schema.
     let names = tables.names.iter().filter(|name| !name.schema.is_empty());
     Vec::from_iter((names.take(MAX_LISTED_TABLE_COUNT)).map(ToString::to_string))
+}
+
+impl Runtime {
+    /// Runs a client's request in a task, so that dropping the call cancels it only at safe points.
+    pub async fn run_request<T, F>(
+        &self,
+        create_future: impl FnOnce(Cancellation) -> F,
+    ) -> Result<T>
+    where
+        T: Send + 'static,
+        F: Future<Output = Result<T>> + Send + 'static,
+    {
+        let cancellation = Cancellation::default();
+        let _guard = cancellation.cancel_on_drop();
+        let request = Box::pin(create_future(cancellation.clone()));
+        let request = async move {
+            let source = get_cancellation();
+            cancellation.run_linked(&source, request).await
+        };
+        let statement = get_current_statement();
+        self.run_task(run_as(statement, request)).await
+    }
 }

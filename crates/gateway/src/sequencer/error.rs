@@ -2,7 +2,7 @@
 
 pub use pagelayer_frontend::{RequestError as SequencerError, Result};
 
-use crate::store::TermEnded;
+use crate::term_signal::TermEnded;
 
 impl From<TermEnded> for SequencerError {
     fn from(error: TermEnded) -> Self {

@@ -29,6 +29,7 @@ mod request;
 mod rows;
 mod runtime;
 mod seal;
+mod second_engines;
 mod session;
 mod transaction;
 
@@ -44,12 +45,12 @@ pub use self::api::*;
 use self::cancellation::Cancellation;
 pub use self::catalog::Grant;
 use self::commit::count_user_objects;
-pub(crate) use self::commit::{encode_discard, parse_append};
 use self::components::Components;
 pub use self::error::{Result, SequencerError};
 pub use self::options::Options;
 use self::request::{create_missing_session_error, restore_table};
 pub use self::runtime::{Rejection, SequencerContext};
+pub use self::second_engines::{ForkLauncher, QueryRunner};
 pub use self::session::{Session, SessionScope};
 use crate::engine::{TableDescription, TableReference};
 

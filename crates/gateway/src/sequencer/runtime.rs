@@ -12,14 +12,14 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 use tokio_util::task::TaskTracker;
 
-use super::activity;
 use super::cancellation::Cancellation;
 use super::connections::ConnectionPool;
 use super::error::{Result, SequencerError};
 use super::options::Options;
 use super::rows::{RowGroupWriter, SpoolSpace};
-use crate::engine::{Engine, ForkLauncher, QueryRunner};
-use crate::store::Store;
+use super::second_engines::{ForkLauncher, QueryRunner};
+use crate::engine::Engine;
+use crate::volume::store::Store;
 
 const DISK_FULL_MESSAGE: &str =
     "the storage nodes' disks are full: free space or add a node, then retry";
@@ -150,26 +150,6 @@ impl Runtime {
                 |error| SequencerError::OutcomeUnknown(format!("a task ended: {error}"));
             task.await.map_err(create_error)?
         }
-    }
-
-    /// Runs a client's request in a task, so that dropping the call cancels it only at safe points.
-    pub async fn run_request<T, F>(
-        &self,
-        create_future: impl FnOnce(Cancellation) -> F,
-    ) -> Result<T>
-    where
-        T: Send + 'static,
-        F: Future<Output = Result<T>> + Send + 'static,
-    {
-        let cancellation = Cancellation::default();
-        let _guard = cancellation.cancel_on_drop();
-        let request = Box::pin(create_future(cancellation.clone()));
-        let request = async move {
-            let source = activity::get_cancellation();
-            cancellation.run_linked(&source, request).await
-        };
-        let statement = activity::get_current_statement();
-        self.run_task(activity::run_as(statement, request)).await
     }
 
     pub fn start_engine_step(&self) -> EngineStep<'_> {

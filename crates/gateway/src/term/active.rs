@@ -15,7 +15,7 @@ use pagelayer_core::{DatabaseId, Epoch};
 use pagelayer_rpc::protocol::metadata::{GatewayGrant, ReleaseGateway};
 use tokio::time::{Instant, timeout};
 
-use super::{Gateway, GatewayState, halt, watchdog};
+use super::{Gateway, GatewayState, lost_log, watchdog};
 use crate::engine::Engine;
 use crate::sequencer::{Sequencer, SequencerContext};
 use crate::term_signal::TermSignal;
@@ -151,7 +151,7 @@ impl Gateway {
         let store = tokio::select! {
             biased;
             store = store => Arc::new(store?),
-            error = halt::wait_for_lost_log(self.cluster(), &grant.segments) => return Err(error.into()),
+            error = lost_log::wait_for_lost_log(self.cluster(), &grant.segments) => return Err(error.into()),
         };
         let log_duration = started_at.elapsed();
 

@@ -11,8 +11,9 @@ use pagelayer_core::mount_table::unmount_all_below;
 use pagelayer_core::{Environment, FileId};
 
 use crate::engine::{
-    EngineError, EngineFiles, EngineLauncher, EngineResult, EngineTuning, ForkEngine, ForkLauncher,
+    EngineError, EngineFiles, EngineLauncher, EngineResult, EngineTuning, ForkEngine,
 };
+use crate::sequencer::ForkLauncher;
 use crate::volume::{Volume, VolumeMount};
 
 pub(super) struct ProcessForkLauncher {

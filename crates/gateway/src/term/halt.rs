@@ -13,23 +13,24 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use pagelayer_client::{Cluster, LogWriter, inspect_log, recover_log};
+use pagelayer_client::{LogWriter, inspect_log, recover_log};
 use pagelayer_core::{DatabaseId, Epoch, RecoveryPoint};
 use pagelayer_rpc::protocol::gateway::{GatewayError, Halt, HaltCause};
-use pagelayer_rpc::protocol::metadata::{GatewayGrant, LogSegment};
+use pagelayer_rpc::protocol::metadata::GatewayGrant;
 use tokio::time::{sleep, timeout};
 
 use super::active::{ActiveTerm, START_TIMEOUT_FACTOR, TermOutcome};
+use super::lost_log::{LOG_CHECK_INTERVAL, LostLog, find_lost_log};
 use super::{Gateway, GatewayState, watchdog};
 use crate::engine::{EngineError, OPEN_FAILED, has_reported_failure};
-use crate::sequencer::{Rejection, SequencerError, encode_discard};
+use crate::sequencer::{Rejection, SequencerError};
 use crate::term_signal::TermSignal;
+use crate::volume::sequencer_record::encode_discard;
 
 /// A standby gets a try between these terms, in case the cause lies in this host.
 const MAX_REJECTION_COUNT: u32 = 3;
 /// An engine that exits may have been killed from outside, so it gets more terms.
 const MAX_CRASH_COUNT: u32 = 10;
-const LOG_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 
 /// What this gateway's terms have found at one recovery point. Progress erases it.
 #[derive(Default)]
@@ -101,24 +102,6 @@ impl FailureHistory {
 
     fn clear_rejections(&mut self) {
         (self.rejection_count, self.crash_count, self.last_rejection) = (0, 0, None);
-    }
-}
-
-#[derive(Debug, thiserror::Error)]
-#[error("more than one replica has lost log records from position {0} on")]
-pub(super) struct LostLog(u64);
-
-async fn find_lost_log(cluster: &Cluster, segments: &[LogSegment]) -> Option<LostLog> {
-    let mut segments = (inspect_log(cluster, segments, LOG_CHECK_INTERVAL).await).into_iter();
-    (segments.find(|health| health.is_lost)).map(|health| LostLog(health.readable_end.0))
-}
-
-pub(super) async fn wait_for_lost_log(cluster: &Cluster, segments: &[LogSegment]) -> LostLog {
-    loop {
-        sleep(LOG_CHECK_INTERVAL).await;
-        if let Some(error) = find_lost_log(cluster, segments).await {
-            return error;
-        }
     }
 }
 

@@ -14,7 +14,8 @@ use parking_lot::Mutex;
 use super::active::run_teardown_step;
 use super::fork_launcher::ProcessForkLauncher;
 use super::query_runner::SnapshotQueryRunner;
-use crate::engine::{Engine, EngineFiles, EngineLauncher, ForkLauncher, QueryRunner};
+use crate::engine::{Engine, EngineFiles, EngineLauncher};
+use crate::sequencer::{ForkLauncher, QueryRunner};
 use crate::volume::{Volume, VolumeMount};
 
 /// The simulation implements this with a model engine that calls the volume directly.

@@ -8,6 +8,7 @@ mod crashes;
 mod fork_launcher;
 mod halt;
 mod host;
+mod lost_log;
 mod query_runner;
 mod replacement;
 mod watchdog;

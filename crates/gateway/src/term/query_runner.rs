@@ -11,9 +11,10 @@ use tokio::sync::Semaphore;
 use crate::engine::table_copy::TableCopy;
 use crate::engine::{
     EngineConnection, EngineError, EngineErrorKind, EngineFiles, EngineLauncher, EngineResult,
-    EngineTuning, QueryResult, QueryRunner, RESULT_TABLE, TableName, quote_string,
+    EngineTuning, QueryResult, RESULT_TABLE, TableName, quote_string,
 };
 use crate::sequencer::Grant;
+use crate::sequencer::QueryRunner;
 use crate::volume::Volume;
 
 /// So many queries have the engine's memory limit.

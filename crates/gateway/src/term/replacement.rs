@@ -19,8 +19,8 @@ use super::active::ActiveTerm;
 use super::halt::HaltedTerm;
 use crate::sequencer::SequencerError;
 use crate::snapshots::{commit_layer, wait_until_published};
-use crate::store::{Store, TermEnded};
 use crate::term_signal::TermSignal;
+use crate::volume::store::{Store, TermEnded};
 
 const COMMIT_TIMEOUT: Duration = Duration::from_secs(120);
 

@@ -13,7 +13,7 @@ use tokio::sync::oneshot;
 use super::files::{FileImage, Files};
 use super::upload::Job;
 use super::{Shared, State, Volume};
-use crate::store::TermEnded;
+use crate::term_signal::TermEnded;
 
 /// Dropping it fails every further operation on its files.
 pub struct VolumeFork(Volume);

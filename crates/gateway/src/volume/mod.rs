@@ -18,9 +18,11 @@ mod page;
 pub(crate) mod record;
 mod recovery;
 mod seal;
+pub(crate) mod sequencer_record;
 mod snapshot_files;
 mod standby;
 mod start_pages;
+pub mod store;
 #[cfg(test)]
 mod tests;
 pub mod unsealed;
@@ -44,7 +46,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use upload::{Job, PageUpload};
 pub use volume_store::VolumeStore;
 
-use crate::store::TermEnded;
+use crate::term_signal::TermEnded;
 use crate::term_signal::{TermSignal, retry_operation};
 
 /// Writes wait while this many pages wait for the page writer: 256 MiB.

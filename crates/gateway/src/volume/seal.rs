@@ -14,7 +14,7 @@ use futures::{StreamExt, TryStreamExt, future, stream};
 use pagelayer_client::{ClientError, LogWriter, SnapshotReader, write_layer};
 use pagelayer_core::{
     CommitSequence, FileId, FileSizes, LayerRef, PageKey, PageRef, RecoveryPoint, SnapshotId,
-    SnapshotRecord, SnapshotSelector,
+    SnapshotRecord, SnapshotSelector, Timestamp,
 };
 use pagelayer_index::IndexEntry;
 use pagelayer_rpc::protocol::metadata::{CommitSeal, GetSnapshot, NewSnapshot};
@@ -24,10 +24,19 @@ use tokio::time::Instant;
 use super::Volume;
 use super::files::{FileImage, PageRefs};
 use crate::snapshots::commit_layer;
-use crate::store::SealRequest;
+
 use crate::term_signal::retry_operation;
 
 const LOOKUP_CONCURRENCY: usize = 32;
+
+#[derive(Clone, Copy, Debug)]
+pub struct SealRequest {
+    pub sealed_at: Timestamp,
+    /// The cut. It must be below the log's next position.
+    pub commit_sequence: CommitSequence,
+    /// R: recovery returns the sequencer records from this position on.
+    pub append_position: CommitSequence,
+}
 
 pub(super) struct SealJob {
     pub request: SealRequest,

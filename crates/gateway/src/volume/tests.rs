@@ -19,7 +19,7 @@ use rand::{Rng, RngExt, SeedableRng};
 
 use super::record::SequencerRecord;
 use super::*;
-use crate::store::{Pending, SealRequest, Store};
+use crate::volume::store::{Pending, SealRequest, Store};
 
 const BLOCK_BYTES: usize = 256 * 1024;
 

@@ -18,7 +18,7 @@ use serde::Serialize;
 use tempfile::NamedTempFile;
 
 use super::record::{FileRecord, FragmentAssembler, LogRecord};
-use crate::sequencer::parse_append;
+use crate::volume::sequencer_record::parse_append;
 
 const INSPECTION_TIMEOUT: Duration = Duration::from_secs(10);
 

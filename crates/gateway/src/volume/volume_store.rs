@@ -26,8 +26,8 @@ use super::recovery::RecoveredRecords;
 use super::seal::SealJob;
 use super::upload::Job;
 use super::{MAX_QUEUED_PAGE_COUNT, Shared, State, Volume, VolumeFork};
-use crate::store::{Pending, SealRequest, Store, StoreLoad, TermEnded};
 use crate::term_signal::TermSignal;
+use crate::volume::store::{Pending, SealRequest, Store, StoreLoad, TermEnded};
 
 const MAX_PREPARED_CAPTURE_COUNT: usize = 256;
 const MAX_PENDING_SEAL_COUNT: usize = 16;

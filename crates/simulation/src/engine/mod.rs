@@ -14,8 +14,9 @@ use std::time::Duration;
 use arrow::array::RecordBatch;
 use async_trait::async_trait;
 use pagelayer_gateway::engine::{
-    Engine, EngineConnection, EngineError, EngineResult, ForkEngine, ForkLauncher, TableDescription,
+    Engine, EngineConnection, EngineError, EngineResult, ForkEngine, TableDescription,
 };
+use pagelayer_gateway::sequencer::ForkLauncher;
 use pagelayer_gateway::term::EngineHost;
 use pagelayer_gateway::volume::Volume;
 use parking_lot::Mutex;

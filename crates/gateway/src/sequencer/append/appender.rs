@@ -15,12 +15,13 @@ use crate::engine::{CastSettings, EngineErrorKind, TableDescription, TableRefere
 use crate::sequencer::activity;
 use crate::sequencer::api::{IngestMode, Outcome};
 use crate::sequencer::catalog::{Catalog, Grant, TableSet};
-use crate::sequencer::commit::{CommitLog, KeyClaim, LockMode, RecordHeader, TableLock};
+use crate::sequencer::commit::{CommitLog, KeyClaim, LockMode, TableLock};
 use crate::sequencer::error::Result;
 use crate::sequencer::rows::{Spool, encode_batches, get_decoded_bytes, get_min_cell_bytes};
 use crate::sequencer::runtime::Runtime;
 use crate::sequencer::session::{Session, Sessions};
-use crate::store::{MAX_RECORD_BYTES, SequencerRecord};
+use crate::volume::sequencer_record::RecordHeader;
+use crate::volume::store::{MAX_RECORD_BYTES, SequencerRecord};
 
 /// A larger record is encoded off the async worker threads.
 const MAX_INLINE_ENCODING_BYTES: u64 = 256 << 10;

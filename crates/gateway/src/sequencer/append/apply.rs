@@ -1,7 +1,7 @@
 //! Applies logged appends to the engine.
 //!
 //! Each transaction holds a prefix of each of its tables' queues and the progress rows that say
-//! so, which makes recovery exact (I4). It runs under the commit gate, in a task that no client
+//! so, which makes recovery exact (I4). It runs under the commit lock, in a task that no client
 //! can cancel.
 //!
 //! Appends that fill a row group together with the table's tail take the tail with them. That
@@ -314,7 +314,7 @@ impl Applier {
                 running_tables.insert(table.clone());
                 let applier = self.clone();
                 running.push(self.runtime.run_task(async move {
-                    // A seal may empty the queue while this waits for the gate.
+                    // A seal may empty the queue while this waits for the lock.
                     drop(applier.log.order.lock_shared().await);
                     let tables = TableSet::from_name(&table);
                     let queues = applier.backlog.summarize(&tables, CommitSequence(u64::MAX));

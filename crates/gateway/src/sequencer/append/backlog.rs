@@ -23,7 +23,7 @@ use crate::sequencer::catalog::TableSet;
 use crate::sequencer::commit::KeyRecord;
 use crate::sequencer::error::Result;
 use crate::sequencer::rows::ROW_GROUP_ROWS;
-use crate::store::MAX_RECORD_BYTES;
+use crate::volume::store::MAX_RECORD_BYTES;
 
 #[derive(Clone)]
 pub struct PendingAppend {

@@ -13,11 +13,12 @@ use pagelayer_core::{Checksum, CommitSequence};
 use super::backlog::{Backlog, PendingAppend};
 use crate::engine::TableName;
 use crate::sequencer::commit::{
-    CommitLog, CommittedKey, Keys, ProtectedTables, RecordHeader, Sequences, UNKNOWN_SEQUENCE,
+    CommitLog, CommittedKey, Keys, ProtectedTables, Sequences, UNKNOWN_SEQUENCE,
 };
 use crate::sequencer::error::{Result, SequencerError};
 use crate::sequencer::runtime::Runtime;
-use crate::store::{SequencerRecord, Store};
+use crate::volume::sequencer_record::RecordHeader;
+use crate::volume::store::{SequencerRecord, Store};
 
 /// Queues the pending appends in `backlog`.
 pub async fn recover(runtime: &Arc<Runtime>, backlog: &Backlog) -> Result<Arc<CommitLog>> {

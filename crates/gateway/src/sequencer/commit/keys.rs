@@ -11,7 +11,6 @@ use std::time::Duration;
 
 use pagelayer_core::{Checksum, CommitSequence};
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
@@ -19,20 +18,11 @@ use crate::sequencer::api::Outcome;
 use crate::sequencer::error::{Result, SequencerError};
 use crate::sequencer::options::Options;
 use crate::sequencer::rows::combine_hashes;
+pub use crate::volume::sequencer_record::KeyRecord;
 
 const MAX_KEY_BYTES: usize = 1024;
 /// The commit sequence in a key's row until the number is known.
 pub const UNKNOWN_SEQUENCE: CommitSequence = CommitSequence(0);
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct KeyRecord {
-    pub hash: Checksum,
-    /// Identifies the request, so that a key reused for another one is refused.
-    pub fingerprint: u64,
-    pub row_count: u64,
-    /// The key clock at the commit.
-    pub clock_seconds: u64,
-}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct CommittedKey {

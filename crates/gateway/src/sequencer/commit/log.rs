@@ -17,7 +17,6 @@ use tokio::time::Instant;
 use super::keys::{KeyRecord, Keys};
 use super::order::{CommitGuard, CommitOrder};
 use super::protected::ProtectedTables;
-use super::record::RecordHeader;
 use super::sequences::Sequences;
 use super::table_locks::TableLocks;
 use crate::engine::{CheckpointOutcome, EngineConnection};
@@ -25,8 +24,9 @@ use crate::sequencer::api::Outcome;
 use crate::sequencer::catalog::TableSet;
 use crate::sequencer::error::{Result, SequencerError};
 use crate::sequencer::runtime::Runtime;
-use crate::store::{Pending, SealRequest, SequencerRecord};
 use crate::volume::VolumeFork;
+use crate::volume::sequencer_record::RecordHeader;
+use crate::volume::store::{Pending, SealRequest, SequencerRecord};
 
 const CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(60);
 const CHECKPOINT_RETRY_DELAY: Duration = Duration::from_millis(5);

@@ -4,7 +4,6 @@ mod keys;
 mod log;
 mod order;
 mod protected;
-mod record;
 mod sequences;
 mod table_locks;
 
@@ -12,6 +11,5 @@ pub use self::keys::{CommittedKey, KeyCheck, KeyClaim, KeyRecord, Keys, UNKNOWN_
 pub use self::log::CommitLog;
 pub use self::order::CommitGuard;
 pub use self::protected::{ProtectedTables, count_user_objects, read_integers};
-pub use self::record::{RecordHeader, encode_discard, parse_append};
 pub use self::sequences::Sequences;
 pub use self::table_locks::{LockMode, LockOwner, TableLock};

@@ -1,7 +1,7 @@
 //! Commits a large load without a long transaction, which would block checkpoints
 //! (journal/staged-loads.md).
 //!
-//! - Short steps fill a staging table. Each holds the commit gate, so none spans a checkpoint. They
+//! - Short steps fill a staging table. Each holds the commit lock, so none spans a checkpoint. They
 //!   change no user's table, so recovery may keep or lose them.
 //! - One ordinary transaction, under the target's barrier, attaches the staging table. It has the
 //!   commit sequence and the idempotency key.
@@ -28,7 +28,7 @@ use crate::sequencer::session::ConnectionLease;
 use crate::sequencer::transaction::{
     Operation, Owner, Plan, Transaction, Transactions, WriteRequest, get_loads_of_one_table,
 };
-use crate::store::Pending;
+use crate::volume::store::Pending;
 
 /// The most rows that are copied from a plain table for each row of the load.
 pub const DEFAULT_COPY_RATIO: u64 = 1;

@@ -7,8 +7,8 @@ use futures::{StreamExt, TryStreamExt, stream};
 
 use super::decoded_size::{MAX_MEASURED_BYTES, get_decoded_bytes};
 use crate::engine::{get_batch_bytes, quote_identifier};
-use crate::sequencer::api::BatchStream;
 use crate::sequencer::error::{Result, SequencerError};
+use pagelayer_frontend::BatchStream;
 
 /// The most that a row or a statement's parameters may decode to.
 const MAX_DECODED_BYTES: usize = 256 << 20;

@@ -18,8 +18,8 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use super::decoded_size::get_expanded_bytes;
 use super::fingerprint::RowHasher;
 use super::ipc::{decode_batches, encode_batches};
-use crate::sequencer::api::{BatchStream, Rows};
 use crate::sequencer::error::{Result, SequencerError};
+use pagelayer_frontend::{BatchStream, Rows};
 
 /// The most that one spool keeps in memory, and so the usual size of a chunk in its file.
 pub(super) const CHUNK_BYTES: usize = 16 << 20;

@@ -1,4 +1,4 @@
-//! Sizes the steps of work that holds the commit gate.
+//! Sizes the steps of work that holds the commit lock.
 
 use std::time::Duration;
 

@@ -7,9 +7,12 @@ use pagelayer_core::{CommitSequence, Timestamp};
 use tokio::time::Instant;
 
 use super::deadline::SealDeadline;
-use super::sealer::SealContext;
-use crate::sequencer::commit::CommitGuard;
-use crate::sequencer::transaction::{AdmissionPause, SHORT_TRANSACTION_AGE};
+use super::partitions::Partitions;
+use crate::sequencer::append::Applier;
+use crate::sequencer::catalog::Catalog;
+use crate::sequencer::commit::{CommitGuard, CommitLog};
+use crate::sequencer::runtime::Runtime;
+use crate::sequencer::transaction::{Admission, AdmissionPause, SHORT_TRANSACTION_AGE};
 
 pub const CANCELLATION_TIMEOUT: Duration = Duration::from_secs(2);
 /// Transactions that overlap, or that are slow because there are many, are awaited up to this age.
@@ -17,6 +20,15 @@ const SLOW_TRANSACTION_AGE: Duration = Duration::from_secs(5);
 const OVERLOAD_TRANSACTION_COUNT: usize = 3;
 /// Doubles with each attempt of one seal, so that overlapping long commits cannot starve it.
 const FIRST_LOCK_TIMEOUT: Duration = Duration::from_secs(1);
+
+pub struct SealContext {
+    pub runtime: Arc<Runtime>,
+    pub catalog: Arc<Catalog>,
+    pub log: Arc<CommitLog>,
+    pub applier: Arc<Applier>,
+    pub admission: Arc<Admission>,
+    pub partitions: Arc<Partitions>,
+}
 
 /// No transaction begins or commits while it exists.
 pub struct WritePause {

@@ -14,15 +14,14 @@ use futures::{StreamExt, TryStreamExt, stream};
 use pagelayer_core::{CommitSequence, FileId};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::cut::{Cut, WritePause};
+use super::cut::{Cut, SealContext, WritePause};
 use super::deadline::SealDeadline;
-use super::sealer::SealContext;
 use super::step_timer::StepTimer;
 use crate::engine::{Engine, TableName};
 use crate::sequencer::append::PendingAppend;
 use crate::sequencer::error::{Result, SequencerError};
-use crate::store::SealRequest;
 use crate::volume::VolumeFork;
+use crate::volume::store::SealRequest;
 
 const PARALLELISM: usize = 8;
 /// A checkpoint compresses one table at a time. With this many rows, the inserts compress them in

@@ -9,7 +9,8 @@ mod progress;
 mod sealer;
 mod step_timer;
 
+pub use self::cut::SealContext;
 pub use self::data_age::UnpublishedWrites;
 pub use self::partitions::Partitions;
 pub use self::progress::Seals;
-pub use self::sealer::{SealContext, Sealer};
+pub use self::sealer::Sealer;

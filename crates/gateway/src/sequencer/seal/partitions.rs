@@ -193,7 +193,7 @@ impl Partitions {
         let Ok(_lock) = tokio::time::timeout(TARGET_STEP_DURATION, lock).await else {
             return Ok(None);
         };
-        // It fails once a seal waits for the gate.
+        // It fails once a seal waits for the lock.
         let Some(_guard) = self.log.order.try_lock_shared() else {
             return Ok(None);
         };

@@ -12,21 +12,18 @@ use std::time::Duration;
 use pagelayer_core::{CommitSequence, FileId, SnapshotRecord};
 use tokio::time::{Instant, sleep, sleep_until};
 
-use super::cut::{CANCELLATION_TIMEOUT, Cut};
+use super::cut::{CANCELLATION_TIMEOUT, Cut, SealContext};
 use super::deadline::SealDeadline;
 use super::fork::Forks;
-use super::partitions::Partitions;
 use super::progress::Seals;
 use super::step_timer::StepTimer;
 use crate::engine::CheckpointOutcome;
-use crate::sequencer::append::Applier;
-use crate::sequencer::catalog::{Catalog, TableSet};
-use crate::sequencer::commit::{CommitGuard, CommitLog};
+use crate::sequencer::catalog::TableSet;
+use crate::sequencer::commit::CommitGuard;
 use crate::sequencer::connections::Connection;
 use crate::sequencer::error::{Result, SequencerError};
 use crate::sequencer::runtime::Runtime;
-use crate::sequencer::transaction::Admission;
-use crate::store::{Pending, SealRequest};
+use crate::volume::store::{Pending, SealRequest};
 
 /// A catalog lookup can block a checkpoint for an instant.
 const CHECKPOINT_ATTEMPTS: u32 = 3;
@@ -53,15 +50,6 @@ const MAX_STATEMENT_PERIOD: Duration = Duration::from_secs(5);
 
 type Capture = (SealRequest, Pending<SnapshotRecord>);
 
-pub struct SealContext {
-    pub runtime: Arc<Runtime>,
-    pub catalog: Arc<Catalog>,
-    pub log: Arc<CommitLog>,
-    pub applier: Arc<Applier>,
-    pub admission: Arc<Admission>,
-    pub partitions: Arc<Partitions>,
-}
-
 pub struct Sealer<'a> {
     context: &'a SealContext,
     deadline: SealDeadline,
@@ -74,7 +62,7 @@ pub struct Sealer<'a> {
     applied_at: Instant,
     forks: Forks,
     next_cleanup_at: Instant,
-    /// Statements have then run for as long as the last checkpoint has paused them.
+    /// Statements have then run for half as long as the last checkpoint has paused them.
     statement_period_end: Instant,
 }
 
@@ -143,13 +131,7 @@ impl Sealer<'_> {
             let is_blocker_open = (self.refused_at.zip(context.admission.get_oldest_start()))
                 .is_some_and(|(refused_at, started_at)| started_at <= refused_at);
             let has_blocker_ended = self.refused_at.is_some() && !is_blocker_open;
-            let is_long = |started_at: Instant| started_at.elapsed() >= MIN_BLOCKER_AGE;
-            let has_large_backlog =
-                context.applier.backlog.get_size_bytes() > MAX_BACKLOG_BYTES_AT_CUT;
-            let may_be_blocked =
-                is_blocker_open || context.admission.get_oldest_start().is_some_and(is_long);
-            // Statements run meanwhile, so they wait for little more than the checkpoint.
-            if has_blocker_ended || (has_large_backlog && !may_be_blocked) {
+            if has_blocker_ended {
                 context.applier.apply_pending(&TableSet::all()).await?;
                 timer.record("deferred_apply");
             }
@@ -157,6 +139,7 @@ impl Sealer<'_> {
             timer.record("drain");
             let paused_at = Instant::now();
             // Appends enter the WAL only if a checkpoint is likely to remove them again.
+            let is_long = |started_at: Instant| started_at.elapsed() >= MIN_BLOCKER_AGE;
             let may_be_refused =
                 is_blocker_open || context.admission.get_oldest_start().is_some_and(is_long);
             let may_defer = may_be_refused && self.applied_at.elapsed() < MAX_DEFERRAL_DURATION;
@@ -171,7 +154,7 @@ impl Sealer<'_> {
                 }
                 if let Some(capture) = self.capture_checkpoint(&pause.guard, &mut timer).await? {
                     self.statement_period_end =
-                        Instant::now() + paused_at.elapsed().min(MAX_STATEMENT_PERIOD);
+                        Instant::now() + (paused_at.elapsed() / 2).min(MAX_STATEMENT_PERIOD);
                     break capture;
                 }
             }

@@ -10,27 +10,15 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::stream::BoxStream;
-use pagelayer_core::{CommitSequence, Epoch, SnapshotId, SnapshotRecord, Timestamp};
+use pagelayer_core::{CommitSequence, Epoch, SnapshotId, SnapshotRecord};
 
-use crate::volume::VolumeFork;
-pub use crate::volume::record::SequencerRecord;
+use super::fork::VolumeFork;
+pub use super::record::SequencerRecord;
+pub use super::seal::SealRequest;
+pub use crate::term_signal::TermEnded;
 
 /// The largest plain size of a sequencer record.
 pub const MAX_RECORD_BYTES: usize = 16 * 1024 * 1024;
-
-/// The term is over. The outcome of every write that was not yet durable is unknown.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("the gateway term has ended: {0}")]
-pub struct TermEnded(pub String);
-
-#[derive(Clone, Copy, Debug)]
-pub struct SealRequest {
-    pub sealed_at: Timestamp,
-    /// The cut. It must be below [`Store::get_next_position`].
-    pub commit_sequence: CommitSequence,
-    /// R: recovery returns the sequencer records from this position on.
-    pub append_position: CommitSequence,
-}
 
 /// The inputs of backpressure.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

@@ -2,14 +2,13 @@
 //! multiple of 64 bytes, and for an append an Arrow IPC stream.
 
 use bytes::Bytes;
+use pagelayer_core::Checksum;
 use pagelayer_core::encoding::{DecodeError, StoredFormat};
 use pagelayer_rpc::protocol::gateway::AppendRange;
 use serde::{Deserialize, Serialize};
 
-use super::keys::KeyRecord;
+use super::record::SequencerRecord;
 use crate::engine::TableName;
-use crate::sequencer::error::Result;
-use crate::store::SequencerRecord;
 
 const FORMAT: StoredFormat = StoredFormat {
     name: "sequencer record",
@@ -29,6 +28,16 @@ pub enum RecordHeader {
     Commit { keys: Vec<KeyRecord> },
     /// Recovery leaves out the earlier appends in `ranges`, which an administrator has saved.
     Discard { ranges: Vec<AppendRange> },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KeyRecord {
+    pub hash: Checksum,
+    /// Identifies the request, so that a key reused for another one is refused.
+    pub fingerprint: u64,
+    pub row_count: u64,
+    /// The key clock at the commit.
+    pub clock_seconds: u64,
 }
 
 impl RecordHeader {

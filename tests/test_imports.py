@@ -1,0 +1,56 @@
+"""No two modules with the same parent import each other, directly or through their siblings."""
+
+import graphlib
+import re
+from collections import defaultdict
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+
+CRATES = Path(__file__).parent.parent / "crates"
+Module = tuple[str, ...]
+
+
+def list_imported_paths(module: Module, source: str) -> Iterator[Module]:
+    code = re.sub(r"//.*", "", source.split("#[cfg(test)]\nmod tests {")[0])
+    for prefix, names in re.findall(r"\b((?:crate|super)::(?:\w+::)*)(\{[^;]*|\w+)", code):
+        path = module
+        for part in prefix.split("::")[:-1]:
+            path = {"crate": (), "super": path[:-1]}.get(part, (*path, part))
+        yield from ((*path, name) for name in re.findall(r"(?<![:\w])\w+", names))
+
+
+def find_cycle(directory: Path) -> list[Module] | None:
+    files = {
+        tuple(
+            part for part in path.relative_to(directory).with_suffix("").parts if part != "mod"
+        ): path
+        for path in directory.rglob("*.rs")
+        if path.stem != "tests"
+    }
+    graph = defaultdict(set)
+    for module, file in files.items():
+        for path in list_imported_paths(module, file.read_text()):
+            lengths = range(1, min(len(module), len(path)) + 1)
+            length = next((length for length in lengths if module[:length] != path[:length]), 0)
+            if path[:length] in files:
+                graph[module[:length]].add(path[:length])
+    try:
+        graphlib.TopologicalSorter(graph).prepare()
+    except graphlib.CycleError as error:
+        return error.args[1]
+    return None
+
+
+@pytest.mark.parametrize("crate", ["gateway", "engine"])
+def test_crate_has_no_import_cycle(crate: str) -> None:
+    assert find_cycle(CRATES / crate / "src") is None
+
+
+def test_cycle_through_a_submodule_is_found(tmp_path: Path) -> None:
+    (tmp_path / "first").mkdir()
+    (tmp_path / "first/mod.rs").write_text("mod child;")
+    (tmp_path / "first/child.rs").write_text("use crate::{second, third};")
+    (tmp_path / "second.rs").write_text("use super::first::Item;")
+    assert set(find_cycle(tmp_path) or []) == {("first",), ("second",)}
