@@ -16,6 +16,8 @@ about 2 s of a 10 s interval, and 0.6 s of a 1 s interval. When a seal outlasts 
 | 10 s | Apply the backlog before the pause | 5,017; 5,019 | 2.7; 2.6 | 12.9; 12.8 | 70 |
 | 1 s | None | 4,445; 3,460 | 1.9; 4.8 | 2.2; 2.4 | |
 | 1 s | Statements get half of the time | 4,820; 4,977 | 0.9; 1.1 | 2.8; 3.0 | |
+| 0.5 s | None | 3,867; 4,230 | 3.7; 2.6 | 1.8; 1.5 | |
+| 0.5 s | A third of the time, on a later build that also publishes earlier | 4,990; 4,315 | 0.9; 2.3 | 1.6; 1.9 | |
 
 **Applying first failed.** It took 0.8 s out of the pause, but the slowest upsert gained only 0.2 s. A statement that commits meanwhile must log
 the WAL, which then holds the applied rows; otherwise the checkpoint removes them before they are sent. The gateway sent 42% more bytes.
