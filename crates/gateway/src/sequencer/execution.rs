@@ -43,6 +43,11 @@ impl Sequencer {
         let execution = AbortOnDropHandle::new(tokio::spawn(execution));
         self.run_call(self.0.log.confirm_visible_state()).await?;
         let error = stream::once(execution).filter_map(async |result| match result {
+            // A later attempt returned these rows, so the stream holds only a part of an earlier one's.
+            Ok(Ok(Outcome { rows: Some(_), .. })) => Some(Err(SequencerError::Invalid(
+                "the query was restarted after the client had received rows; run it again"
+                    .to_owned(),
+            ))),
             Ok(result) => result.err().map(Err),
             Err(error) => Some(Err(SequencerError::OutcomeUnknown(error.to_string()))),
         });
