@@ -162,7 +162,7 @@ def measure_strategy(strategy: str, mount_count: int, options: argparse.Namespac
     change = Counters(*np.subtract(samples[-1], samples[0]).tolist())
     refreshes = [one for one in result.select(Refresh) if one.scheduled_at > samples[0].time]
     # Release 0.1.0 has no counter of these bytes, and relays plain blocks.
-    peer_bytes = increases["mount_peer_bytes_total"] or increases["mount_peer_pages_total"] << 18
+    peer_bytes = increases["mount_peer_bytes_total"] or increases["mount_peer_pages_total"] * 2**18
     received_bytes = peer_bytes + increases["client_read_bytes_total"]
     print_figures(
         result,
