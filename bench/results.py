@@ -55,10 +55,7 @@ def create_fetchers(cluster: Cluster, stack: contextlib.ExitStack) -> dict[str, 
     for name, connection in [
         ("service_postgres_adbc", adbc_postgres.connect(client.get_postgres_uri())),
         ("service_flight", client.connect_flight()),
-        (
-            "gateway_flight",
-            cluster.connect_writer(gateway_index=cluster.get_active_gateway_index()),
-        ),
+        ("gateway_flight", cluster.connect_writer()),
     ]:
         stack.enter_context(connection)
         fetchers[name] = partial(fetch_arrow, stack.enter_context(connection.cursor()))
