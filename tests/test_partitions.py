@@ -117,7 +117,7 @@ def fill_partitions(cluster, partition_count, row_count):
 def test_a_crash_in_the_middle_of_a_merge_keeps_each_row_once(start_cluster):
     cluster = start_cluster(FEW_PARTITIONS)
     name = cluster.get_active_gateway()
-    cluster.arm_crash_point(name, "partition.after_merge_step", "kill")
+    cluster.arm_crash_point(name, "partition.after_compaction_step", "kill")
     fill_partitions(cluster, 3, 500_000)
     cluster.wait_for_process_state(name, "exited")
     cluster.ingest("t", pa.table({"id": [1_500_000]}))

@@ -328,7 +328,7 @@ def test_revocation_cancels_statements_loads_and_transactions(start_cluster):
         assert statement.result()[0] == 401
         with pytest.raises(Error, match="revoked"):
             load.result()
-    # Each waits for the barrier that the revoked token held.
+    # Each waits for the exclusive lock that the revoked token held.
     cluster.execute("UPDATE events SET id = id + 1", "UPDATE orders SET id = id + 1")
     assert cluster.execute("FROM events UNION ALL FROM orders") == [(2,), (2,)]
 

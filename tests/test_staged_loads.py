@@ -73,7 +73,7 @@ def run_load(cluster, mode="append"):
 
 @contextlib.contextmanager
 def block_attach(cluster):
-    """Yields the cursor and future of a load that replaces `events`, whose barrier is held."""
+    """Yields the cursor and future of a load that replaces `events`, whose lock is held."""
     cluster.execute(CREATE_EVENTS)
     with (
         cluster.connect_writer() as connection,
@@ -297,7 +297,7 @@ def test_load_into_a_larger_table_is_staged_after_the_wal_limit_cancels_it(start
     cluster.execute("CREATE TABLE totals AS SELECT 0 AS total")
 
     def run_cancelled_load():
-        """Barriers are granted in arrival order. If the load's request is the second, the load is
+        """Locks are granted in arrival order. If the load's request is the second, the load is
         not staged, and its commit waits for the third. Any order must give the same rows."""
         cluster.execute(f"CREATE OR REPLACE TABLE events (id) AS FROM range({-2 * ROW_COUNT}, 0)")
         with (

@@ -95,7 +95,7 @@ fn get_range_in_block(number: u64, start: u64, end: u64) -> std::ops::Range<usiz
 }
 
 #[derive(Clone, Default)]
-struct State {
+struct DiskState {
     inodes: BTreeMap<InodeNumber, Inode>,
     names: BTreeMap<String, InodeNumber>,
     durable_names: BTreeMap<String, InodeNumber>,
@@ -107,7 +107,7 @@ struct State {
     is_detached: bool,
 }
 
-impl State {
+impl DiskState {
     fn check_attached(&self) -> io::Result<()> {
         if self.is_detached {
             return Err(io::Error::other("the disk is detached"));
@@ -157,13 +157,13 @@ impl State {
 
 /// Clones share the files.
 #[derive(Clone, Default)]
-pub struct MemoryDisk(Arc<Mutex<State>>);
+pub struct MemoryDisk(Arc<Mutex<DiskState>>);
 
 impl MemoryDisk {
     /// Returns an independent copy, unsynced writes included: an image for a later rollback.
     #[must_use]
     pub fn fork(&self) -> Self {
-        let mut state = State {
+        let mut state = DiskState {
             is_detached: false,
             remaining_change_count: None,
             ..self.0.lock().clone()

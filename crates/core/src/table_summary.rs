@@ -15,13 +15,14 @@ pub struct TableSummary {
     pub partition_count: u64,
     pub partition_max_rows: Option<u64>,
     /// It has a key, an index or a trigger, so it cannot be partitioned.
-    pub has_partitioning_obstacle: bool,
+    #[serde(rename = "has_partitioning_obstacle")] // The name in `table list --json`.
+    pub is_partitioning_unsupported: bool,
 }
 
 impl TableSummary {
     pub fn gains_from_partitioning(&self) -> bool {
         self.partition_count == 0
-            && !self.has_partitioning_obstacle
+            && !self.is_partitioning_unsupported
             && self.estimated_row_count >= PARTITIONING_THRESHOLD_ROWS
     }
 }

@@ -70,7 +70,7 @@ pub enum Request {
     Checkpoint,
     CheckFile,
     RollPartitions,
-    MergePartitions {
+    CompactPartitions {
         table: TableName,
         max_partition_count: u64,
         row_count: u64,

@@ -12,10 +12,10 @@ use crate::duckdb::InterruptHandle;
 const REPEAT_INTERVAL: Duration = Duration::from_millis(5);
 
 #[derive(Default)]
-pub struct CallState(Mutex<State>);
+pub struct CallState(Mutex<InterruptState>);
 
 #[derive(Default)]
-struct State {
+struct InterruptState {
     /// The number of the call in progress, if it may be interrupted.
     running_call: Option<u64>,
     last_interrupted_call: u64,
@@ -23,7 +23,7 @@ struct State {
     handle: Option<InterruptHandle>,
 }
 
-impl State {
+impl InterruptState {
     fn is_interrupted(&self) -> bool {
         self.running_call
             .is_some_and(|call_number| call_number <= self.last_interrupted_call)

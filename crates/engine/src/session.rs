@@ -251,13 +251,18 @@ impl Session {
                     ));
                 Reply::RowCount(results.into_iter().collect::<EngineResult<Vec<_>>>()?.len() as u64)
             }
-            Request::MergePartitions {
+            Request::CompactPartitions {
                 table,
                 max_partition_count,
                 row_count,
             } => self
                 .run_atomically(|| {
-                    partition::merge_partitions(connection, &table, max_partition_count, row_count)
+                    partition::compact_partitions(
+                        connection,
+                        &table,
+                        max_partition_count,
+                        row_count,
+                    )
                 })?
                 .map_or(Reply::Done, Reply::RowCount),
             Request::ListTables => Reply::Tables(partition::summarize_tables(connection)?),

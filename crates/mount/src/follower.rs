@@ -1,5 +1,5 @@
-//! Follows a database under one lease: prepares each staged snapshot before it is published, moves
-//! the lease's `min_pinned_id`, and unloads idle snapshots.
+//! Follows a database under one lease: prepares each unpublished snapshot before it is published,
+//! moves the lease's `min_pinned_id`, and unloads idle snapshots.
 
 use std::collections::VecDeque;
 use std::sync::Arc;

@@ -20,7 +20,7 @@ pub fn convert_table(
 ) -> EngineResult<PartitionedTable> {
     let [catalog, schema, name] = [0, 1, 2].map(|index| path[index].clone());
     let definition = read_definition(connection, path)?;
-    let obstacles = [
+    let unsupported_reasons = [
         (definition.name.is_temporary(), "is temporary"),
         (
             definition.has_keys,
@@ -41,7 +41,7 @@ pub fn convert_table(
             "table {name} cannot be partitioned: it {reason}"
         )))
     };
-    if let Some((_, reason)) = obstacles.iter().find(|(applies, _)| *applies) {
+    if let Some((_, reason)) = unsupported_reasons.iter().find(|(applies, _)| *applies) {
         return refuse(reason);
     }
     let type_names = list_type_names(connection, path)?;

@@ -9,16 +9,16 @@
 //! - A statement that cannot give the result that it has on a plain table is refused.
 
 mod clauses;
+mod compaction;
 mod execution;
 mod layout;
-mod merge;
 mod registry;
 mod sizes;
 mod statement;
 
+pub use compaction::compact_partitions;
 pub use execution::execute;
 pub use layout::{attach_partition, create_empty_copy, drop_table, list_full_tables, roll_table};
-pub use merge::merge_partitions;
 pub use registry::{find_partitioned_table, find_table, replace_partition_names};
 pub use sizes::summarize_tables;
 pub use statement::{Action, PartitionStatement, Rewrite, find_statement};

@@ -19,7 +19,7 @@ impl TableSizes {
             FROM system.main.duckdb_tables() WHERE database_name = $1 AND schema_name <> $2";
         let rows = connection.query_text(sql, &[connection.get_catalog(), PROTECTED_SCHEMA])?;
         let entries = rows.into_iter().map(|row| {
-            let [schema, name, row_count, has_obstacle] =
+            let [schema, name, row_count, is_unsupported] =
                 std::array::from_fn(|index| row[index].clone().unwrap_or_default());
             let summary = TableSummary {
                 schema: schema.clone(),
@@ -27,7 +27,7 @@ impl TableSizes {
                 estimated_row_count: row_count.parse().unwrap_or(0),
                 partition_count: 0,
                 partition_max_rows: None,
-                has_partitioning_obstacle: has_obstacle == "true",
+                is_partitioning_unsupported: is_unsupported == "true",
             };
             ((schema, name), summary)
         });
@@ -58,7 +58,7 @@ pub fn summarize_tables(connection: &Connection) -> EngineResult<Vec<TableSummar
             .sum(),
         partition_count: table.numbers.len() as u64,
         partition_max_rows: Some(table.max_row_count),
-        has_partitioning_obstacle: false,
+        is_partitioning_unsupported: false,
         schema: table.schema,
         name: table.name,
     };

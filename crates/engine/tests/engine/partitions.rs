@@ -55,10 +55,14 @@ impl Fixture {
         result
     }
 
-    async fn merge_partitions(&mut self, max_partition_count: u64, row_count: u64) -> Option<u64> {
+    async fn compact_partitions(
+        &mut self,
+        max_partition_count: u64,
+        row_count: u64,
+    ) -> Option<u64> {
         let name = TableName::new("freight", "main", "t");
         self.connection
-            .merge_partitions(&name, max_partition_count, row_count)
+            .compact_partitions(&name, max_partition_count, row_count)
             .await
             .unwrap()
     }
@@ -89,7 +93,7 @@ async fn compare_with_plain_table(seed: u64) -> usize {
                     .await
                     .unwrap(),
             ),
-            6..12 => drop(partitioned.merge_partitions(3, 3).await),
+            6..12 => drop(partitioned.compact_partitions(3, 3).await),
             _ => drop(partitioned.connection.roll_partitions().await.unwrap()),
         }
         let template = match random.draw(100) {
@@ -228,7 +232,7 @@ async fn merges_keep_the_order_and_move_few_rows() {
             .await
             .unwrap();
         assert_eq!(fixture.connection.roll_partitions().await, Ok(1));
-        while let Some(row_count) = fixture.merge_partitions(16, 6).await {
+        while let Some(row_count) = fixture.compact_partitions(16, 6).await {
             moved_count += row_count;
         }
     }

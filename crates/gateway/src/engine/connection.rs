@@ -337,13 +337,13 @@ impl EngineConnection for ProcessConnection {
         self.call_for_count(Request::RollPartitions, &[]).await
     }
 
-    async fn merge_partitions(
+    async fn compact_partitions(
         &mut self,
         table: &TableName,
         max_partition_count: u64,
         row_count: u64,
     ) -> EngineResult<Option<u64>> {
-        let request = Request::MergePartitions {
+        let request = Request::CompactPartitions {
             table: table.clone(),
             max_partition_count,
             row_count,

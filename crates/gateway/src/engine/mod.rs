@@ -257,7 +257,7 @@ pub trait EngineConnection: Send + 'static {
 
     /// If `table` has more than `max_partition_count` partitions, moves up to `row_count` rows
     /// between two of them in one transaction, and returns the number moved.
-    async fn merge_partitions(
+    async fn compact_partitions(
         &mut self,
         _table: &TableName,
         _max_partition_count: u64,

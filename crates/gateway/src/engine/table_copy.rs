@@ -12,7 +12,7 @@ pub struct TableCopy {
     /// The quoted names of the stored columns.
     pub column_list: String,
     /// Why a copy cannot replace the table.
-    pub replacement_obstacle: Option<&'static str>,
+    pub unsupported_reason: Option<&'static str>,
     pub references_itself: bool,
     /// The CREATE statement from its first parenthesis on.
     column_definitions: String,
@@ -100,7 +100,7 @@ impl TableCopy {
             .any(|[other]| other.eq_ignore_ascii_case(&summary.name));
         Ok(Self {
             column_list: columns.join(", "),
-            replacement_obstacle: find_replacement_obstacle(connection, table).await?,
+            unsupported_reason: find_unsupported_reason(connection, table).await?,
             references_itself,
             column_definitions: strip_to_parenthesis(&statement),
             comments: comments.collect(),
@@ -159,7 +159,7 @@ impl TableCopy {
 }
 
 /// What would be lost if `table` were dropped and created again. `None` also if it is missing.
-pub async fn find_replacement_obstacle(
+pub async fn find_unsupported_reason(
     connection: &mut dyn EngineConnection,
     table: &TableName,
 ) -> EngineResult<Option<&'static str>> {

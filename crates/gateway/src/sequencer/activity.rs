@@ -282,7 +282,7 @@ impl Activity {
     /// Returns the oldest statements first.
     pub fn list_statements(
         &self,
-        barriers: &[TableClaim],
+        exclusive_locks: &[TableClaim],
         waits: &[TableClaim],
     ) -> Vec<StatementInfo> {
         let registry = self.registry.lock();
@@ -290,14 +290,14 @@ impl Activity {
         let statements = Vec::from_iter(statements.take(MAX_LISTED_STATEMENT_COUNT).cloned());
         drop(registry);
         let describe =
-            |statement: &Arc<Statement>| self.describe_statement(statement, barriers, waits);
+            |statement: &Arc<Statement>| self.describe_statement(statement, exclusive_locks, waits);
         statements.iter().map(describe).collect()
     }
 
     fn describe_statement(
         &self,
         statement: &Statement,
-        barriers: &[TableClaim],
+        exclusive_locks: &[TableClaim],
         waits: &[TableClaim],
     ) -> StatementInfo {
         let progress = statement.progress.lock();
@@ -311,7 +311,7 @@ impl Activity {
         };
         let mut awaited_tables = collect_own_tables(waits);
         awaited_tables.extend(&progress.queued_tables);
-        let blockers = barriers.iter().filter(|(number, tables)| {
+        let blockers = exclusive_locks.iter().filter(|(number, tables)| {
             *number != statement.number && tables.intersects(&awaited_tables)
         });
         let blockers = BTreeSet::from_iter(blockers.map(|(number, _)| *number));
@@ -331,7 +331,7 @@ impl Activity {
             },
             is_transaction: statement.transaction_id.is_some(),
             tables: list_table_names(&progress.tables),
-            locked_tables: list_table_names(&collect_own_tables(barriers)),
+            locked_tables: list_table_names(&collect_own_tables(exclusive_locks)),
             blocked_by: Vec::from_iter(
                 (blockers.into_iter()).map(|number| self.format_statement_id(number)),
             ),

@@ -93,7 +93,7 @@ impl Components {
         drop(runtime.run_task(unpublished_writes.clone().follow_publication(seals.clone())));
         start_service(&runtime, "seal", Sealer::run(seal_context, seals.clone()));
         start_service(&runtime, "apply", applier.run());
-        start_service(&runtime, "merge", partitions.clone().run_merger());
+        start_service(&runtime, "compaction", partitions.clone().run_compaction());
         start_service(&runtime, "staging", staging.run_cleanup());
         let components = Arc::new(Self {
             requests: Requests::new(&runtime, &log, &writer, &explicit),

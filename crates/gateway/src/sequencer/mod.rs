@@ -95,8 +95,8 @@ impl Sequencer {
 
     pub fn list_statements(&self) -> Vec<StatementInfo> {
         self.0.remove_ended_transactions();
-        let (barriers, waits) = self.0.log.table_locks.list_claims();
-        self.0.activity.list_statements(&barriers, &waits)
+        let (exclusive_locks, waits) = self.0.log.table_locks.list_claims();
+        self.0.activity.list_statements(&exclusive_locks, &waits)
     }
 
     /// Returns before the statement has ended.

@@ -90,7 +90,7 @@ pub struct GatewayContext {
     pub sequencer_options: sequencer::Options,
 }
 
-struct Shared {
+struct GatewayInner {
     context: GatewayContext,
     cache: PageCache,
     state: watch::Sender<GatewayState>,
@@ -101,11 +101,11 @@ struct Shared {
 }
 
 #[derive(Clone)]
-pub struct Gateway(Arc<Shared>);
+pub struct Gateway(Arc<GatewayInner>);
 
 impl Gateway {
     pub fn new(context: GatewayContext) -> Self {
-        Self(Arc::new(Shared {
+        Self(Arc::new(GatewayInner {
             cache: PageCache::new(context.term_options.cache_size.as_u64() as _),
             context,
             state: watch::Sender::new(GatewayState::Starting),

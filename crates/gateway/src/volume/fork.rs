@@ -12,7 +12,7 @@ use tokio::sync::oneshot;
 
 use super::files::{FileImage, Files};
 use super::upload::Job;
-use super::{Shared, State, Volume};
+use super::{SharedVolume, Volume, VolumeState};
 use crate::term_signal::TermEnded;
 
 /// Dropping it fails every further operation on its files.
@@ -51,14 +51,14 @@ impl Volume {
     /// Copies only page references. No seal may be in progress.
     pub fn fork(&self) -> VolumeFork {
         let (shared, state) = (&self.0, self.0.state.lock());
-        VolumeFork(Self(Arc::new(Shared {
+        VolumeFork(Self(Arc::new(SharedVolume {
             cluster: shared.cluster.clone(),
             database_id: shared.database_id,
             epoch: shared.epoch,
             geometry: shared.geometry,
             signal: shared.signal.create_child(),
             page_writer: shared.page_writer.clone(),
-            state: Mutex::new(State {
+            state: Mutex::new(VolumeState {
                 files: Files::from_image(state.files.get_image()),
                 snapshot: state.snapshot.clone(),
             }),
@@ -67,7 +67,7 @@ impl Volume {
             upload_permits: shared.upload_permits.clone(),
             is_sealing: Default::default(),
             cache: shared.cache.clone(),
-            snapshot_views: Default::default(),
+            mounted_snapshots: Default::default(),
         })))
     }
 }

@@ -64,20 +64,20 @@ pub enum FileError {
     TermEnded(#[from] TermEnded),
 }
 
-struct State {
+struct VolumeState {
     files: Files,
     /// `None` until the first seal of a new database.
     snapshot: Option<SnapshotReader>,
 }
 
-struct Shared {
+struct SharedVolume {
     cluster: Cluster,
     database_id: DatabaseId,
     epoch: Epoch,
     geometry: Geometry,
     signal: TermSignal,
     page_writer: PageWriter,
-    state: Mutex<State>,
+    state: Mutex<VolumeState>,
     /// One for the database file and one for the WAL files, held across a read-modify-write.
     write_locks: [tokio::sync::Mutex<()>; 2],
     /// Sent to under `state`, so jobs are in the order of the operations that caused them. Each
@@ -87,12 +87,12 @@ struct Shared {
     /// Held while a seal commits. Once false, seals no longer reach Raft.
     is_sealing: tokio::sync::Mutex<bool>,
     cache: PageCache,
-    snapshot_views: Mutex<snapshot_files::SnapshotViews>,
+    mounted_snapshots: Mutex<snapshot_files::MountedSnapshots>,
 }
 
 /// The file operations that the engine needs.
 #[derive(Clone)]
-pub struct Volume(Arc<Shared>);
+pub struct Volume(Arc<SharedVolume>);
 
 impl Volume {
     pub fn find_file(&self, name: FileId) -> Option<Inode> {

@@ -16,28 +16,28 @@ const FIRST_INODE: u64 = 1 << 62;
 const FILE_COUNT: u64 = FileId::ALL.len() as u64;
 
 #[derive(Default)]
-pub(super) struct SnapshotViews {
+pub(super) struct MountedSnapshots {
     next_number: u64,
     readers: BTreeMap<u64, SnapshotReader>,
 }
 
 /// Its files exist until it is dropped.
-pub struct SnapshotView {
+pub struct MountedSnapshot {
     volume: Volume,
     number: u64,
     _pin: SnapshotPin,
 }
 
-impl SnapshotView {
+impl MountedSnapshot {
     pub fn get_file_name(&self, database_name: &str) -> String {
         let name = FileId::Database.file_name(database_name);
         format!("{}{CATALOG_NAME_SEPARATOR}{name}", self.number)
     }
 }
 
-impl Drop for SnapshotView {
+impl Drop for MountedSnapshot {
     fn drop(&mut self) {
-        let mut views = self.volume.0.snapshot_views.lock();
+        let mut views = self.volume.0.mounted_snapshots.lock();
         views.readers.remove(&self.number);
     }
 }
@@ -52,17 +52,17 @@ impl Volume {
     pub async fn pin_snapshot(
         &self,
         selector: SnapshotSelector,
-    ) -> Result<SnapshotView, ClientError> {
+    ) -> Result<MountedSnapshot, ClientError> {
         let (cluster, database_id) = (&self.0.cluster, self.0.database_id);
         let holder = format!("long query in gateway epoch {}", self.0.epoch);
         let pin_snapshot = || Lease::pin_snapshot(cluster, database_id, &holder, selector.clone());
         let (pin, view) = retry_operation("pin a snapshot", pin_snapshot).await?;
-        let mut views = self.0.snapshot_views.lock();
+        let mut views = self.0.mounted_snapshots.lock();
         views.next_number += 1;
         let number = views.next_number;
         let reader = SnapshotReader::new(cluster, database_id, view);
         views.readers.insert(number, reader);
-        Ok(SnapshotView {
+        Ok(MountedSnapshot {
             volume: self.clone(),
             number,
             _pin: pin,
@@ -85,7 +85,7 @@ impl Volume {
         self.0.signal.check()?;
         let index = inode.0 - FIRST_INODE;
         let file = FileId::ALL[(index % FILE_COUNT) as usize];
-        let views = self.0.snapshot_views.lock();
+        let views = self.0.mounted_snapshots.lock();
         let reader = views
             .readers
             .get(&(index / FILE_COUNT))

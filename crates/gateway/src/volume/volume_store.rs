@@ -25,7 +25,7 @@ use super::record::{LogRecord, SequencerRecord};
 use super::recovery::RecoveredRecords;
 use super::seal::SealJob;
 use super::upload::Job;
-use super::{MAX_QUEUED_PAGE_COUNT, Shared, State, Volume, VolumeFork};
+use super::{MAX_QUEUED_PAGE_COUNT, SharedVolume, Volume, VolumeFork, VolumeState};
 use crate::term_signal::TermSignal;
 use crate::volume::store::{Pending, SealRequest, Store, StoreLoad, TermEnded};
 
@@ -70,7 +70,7 @@ impl VolumeStore {
             SnapshotReader::new(cluster, database_id, view)
         });
         let (jobs, job_receiver) = mpsc::unbounded_channel();
-        let volume = Volume(Arc::new(Shared {
+        let volume = Volume(Arc::new(SharedVolume {
             cluster: cluster.clone(),
             database_id,
             epoch: grant.epoch,
@@ -80,13 +80,13 @@ impl VolumeStore {
                 .unwrap_or_default(),
             signal: signal.clone(),
             page_writer: PageWriter::new(cluster, grant.epoch),
-            state: Mutex::new(State {
+            state: Mutex::new(VolumeState {
                 files: Files::default(),
                 snapshot,
             }),
             is_sealing: tokio::sync::Mutex::new(true),
             cache,
-            snapshot_views: Default::default(),
+            mounted_snapshots: Default::default(),
             write_locks: Default::default(),
             jobs,
             upload_permits: Arc::new(Semaphore::new(MAX_QUEUED_PAGE_COUNT)),

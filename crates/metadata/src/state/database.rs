@@ -2,7 +2,7 @@
 //!
 //! Invariants:
 //! - Snapshots are published in order, and `latest_id` never decreases (P3).
-//! - A staged snapshot is visible only to a caller that asks for staged snapshots (I12).
+//! - An unpublished snapshot is visible only to a caller that asks for unpublished snapshots (I12).
 //! - The manifest has at most `Manifest::MAX_DEPTH` layers (I10).
 
 use std::collections::BTreeMap;

@@ -11,7 +11,7 @@ use tokio::time::Instant;
 use crate::fixtures::*;
 
 #[tokio::test(start_paused = true)]
-async fn a_staged_snapshot_is_visible_only_to_watchers() {
+async fn an_unpublished_snapshot_is_visible_only_to_watchers() {
     let (cluster, _) = start_with_snapshots(Settings::default(), 1).await;
     let watch = |known_version| WatchDatabase {
         database_id: DATABASE_ID,

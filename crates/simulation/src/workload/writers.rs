@@ -168,7 +168,7 @@ async fn send_operation(
         }
         tokio::time::sleep(Duration::from_millis(client.random.draw_in(1..200))).await;
         if let Operation::Transaction { duration, .. } = &mut operation {
-            // Otherwise the writers that wait for its barrier could time out forever.
+            // Otherwise the writers that wait for its exclusive lock could time out forever.
             *duration /= 2;
         }
         *gateway_name = client.random.choose(&client.scenario.gateway_names);

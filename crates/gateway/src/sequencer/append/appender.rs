@@ -1,7 +1,7 @@
 //! Casts and logs appends.
 //!
-//! An append is cast and logged under its table's insert lock, so no barrier separates the table
-//! that it was checked against from the table that it is applied to (I5). The log holds final
+//! An append is cast and logged under its table's insert lock, so no exclusive lock separates the
+//! table that it was checked against from the table that it is applied to (I5). The log holds final
 //! values, cast with the session's settings, and only those that the engine can apply (I14).
 
 use std::sync::Arc;
@@ -214,7 +214,7 @@ impl Appender {
         let mut size_bytes = loads.iter().map(|load| load.rows.size_bytes()).sum::<u64>();
         let mut awaited_reservation = None;
         loop {
-            // A writer that waits for a barrier holds no space that other tables need.
+            // A writer that waits for an exclusive lock holds no space that other tables need.
             let Some((description, lock)) = self.lock_appendable_table(&table).await? else {
                 return Ok(None);
             };
@@ -222,7 +222,8 @@ impl Appender {
             let Some(mut reservation) =
                 reservation.or_else(|| self.backlog.try_reserve(size_bytes as usize))
             else {
-                // A barrier waits for the insert lock, so its holder must not wait for space.
+                // An exclusive lock waits for the insert lock, so its holder must not wait for
+                // space.
                 drop(lock);
                 let reservation = self.backlog.reserve(size_bytes as usize);
                 awaited_reservation = Some(activity::get_cancellation().run(reservation).await?);

@@ -6,7 +6,7 @@
 //!
 //! Appends that fill a row group together with the table's tail take the tail with them. That
 //! changes row ids, but only along with an append, so a transaction that has seen the old ones
-//! conflicts when it takes the table's barrier.
+//! conflicts when it takes the table's exclusive lock.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -69,13 +69,22 @@ impl Applier {
             return Ok(());
         }
         let tables = TableSet::new(queues.iter().map(|queue| &queue.table), false);
-        let guard = self.log.order.lock_tables(LockMode::Barrier, tables).await;
+        let guard = self
+            .log
+            .order
+            .lock_tables(LockMode::Exclusive, tables)
+            .await;
         self.apply(&Arc::new(guard), last).await
     }
 
     /// Makes the engine's state of `tables` a prefix of the commit sequence while the guard is held.
     pub async fn lock_prefix(self: &Arc<Self>, tables: TableSet) -> Result<Arc<CommitGuard>> {
-        let guard = Arc::new(self.log.order.lock_tables(LockMode::Barrier, tables).await);
+        let guard = Arc::new(
+            self.log
+                .order
+                .lock_tables(LockMode::Exclusive, tables)
+                .await,
+        );
         let position = self.log.order.get_newest_position(&guard);
         self.apply(&guard, position).await?;
         Ok(guard)

@@ -71,10 +71,11 @@ pub struct Footprint {
     /// Only gain rows, so other writers continue.
     pub inserted: TableSet,
     /// Other writes to them wait from the start of the operation until its commit.
-    pub barrier: TableSet,
-    /// The part of `barrier` that is created, altered or dropped.
+    pub exclusive: TableSet,
+    /// The part of `exclusive` that is created, altered or dropped.
     pub redefined: TableSet,
-    /// The part of `barrier` that keeps its definition, but whose inserts go to another DuckDB table.
+    /// The part of `exclusive` that keeps its definition, but whose inserts go to another DuckDB
+    /// table.
     pub swapped: TableSet,
     pub changes_catalog: bool,
     pub writes_database: bool,
@@ -114,7 +115,7 @@ impl Footprint {
         if analysis.kind == StatementKind::Insert && !written.is_all {
             footprint.inserted = written;
         } else {
-            footprint.barrier = written;
+            footprint.exclusive = written;
         }
         footprint
     }
@@ -128,7 +129,7 @@ impl Footprint {
             ..Self::default()
         };
         if creates_table {
-            footprint.barrier = TableSet::from_name(table);
+            footprint.exclusive = TableSet::from_name(table);
             footprint.redefined = TableSet::from_name(table);
         } else {
             footprint.inserted = TableSet::from_name(table);
@@ -138,7 +139,7 @@ impl Footprint {
 
     pub fn get_written(&self) -> TableSet {
         let mut written = self.inserted.clone();
-        written.extend(&self.barrier);
+        written.extend(&self.exclusive);
         written
     }
 
@@ -151,7 +152,7 @@ impl Footprint {
     pub fn extend(&mut self, other: &Self) {
         self.read.extend(&other.read);
         self.inserted.extend(&other.inserted);
-        self.barrier.extend(&other.barrier);
+        self.exclusive.extend(&other.exclusive);
         self.redefined.extend(&other.redefined);
         self.swapped.extend(&other.swapped);
         self.changes_catalog |= other.changes_catalog;

@@ -125,7 +125,7 @@ impl Catalog {
         state.time.0 += 1;
         let time = state.time;
         state.writes.record(&footprint.get_written(), time);
-        state.modifications.record(&footprint.barrier, time);
+        state.modifications.record(&footprint.exclusive, time);
         state.swaps.record(&footprint.swapped, time);
         if footprint.changes_catalog {
             state.committing_change_count -= 1;

@@ -92,7 +92,7 @@ impl CommitOrder {
     /// Also takes the order locks of `tables`.
     pub async fn lock_tables(&self, mode: LockMode, tables: TableSet) -> CommitGuard {
         let mut guard = self.lock_shared().await;
-        if mode == LockMode::Barrier {
+        if mode == LockMode::Exclusive {
             guard.exclusive_tables = tables.clone();
         }
         let owner = self.order_locks.create_owner();

@@ -1,11 +1,11 @@
 //! Table locks.
 //!
-//! - A barrier excludes every other owner's barriers and inserts on its tables.
+//! - An exclusive lock excludes every other owner's exclusive locks and inserts on its tables.
 //! - An insert lock is held only while an append is validated and logged, or while a transaction
 //!   commits, and its holder never waits for another table lock.
-//! - Requests are granted in arrival order, except that inserts pass a waiting barrier. Barriers pass
-//!   one that waits for a barrier older than `LONG_LOCK_AGE`, so that a long transaction delays only
-//!   the writers of its own tables (I19).
+//! - Requests are granted in arrival order, except that inserts pass a waiting exclusive lock.
+//!   Exclusive locks pass one that waits for an exclusive lock older than `LONG_LOCK_AGE`, so that
+//!   a long transaction delays only the writers of its own tables (I19).
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -23,7 +23,7 @@ const LONG_LOCK_AGE: Duration = Duration::from_millis(500);
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum LockMode {
     Insert,
-    Barrier,
+    Exclusive,
 }
 
 /// Locks of one owner never exclude each other.
@@ -51,7 +51,7 @@ struct LockState {
     next_number: u64,
     waiting: BTreeMap<u64, LockRequest>,
     inserts: BTreeMap<u64, LockRequest>,
-    barriers: BTreeMap<u64, LockRequest>,
+    exclusive_locks: BTreeMap<u64, LockRequest>,
 }
 
 impl LockState {
@@ -62,25 +62,30 @@ impl LockState {
 
     fn waits_for_long_lock(&self, request: &LockRequest) -> bool {
         let is_long = |granted_at: Instant| granted_at.elapsed() >= LONG_LOCK_AGE;
-        (self.barriers.values())
+        (self.exclusive_locks.values())
             .any(|held| held.overlaps(request) && held.granted_at.is_some_and(is_long))
     }
 
     fn try_grant(&mut self, number: u64) {
         let request = &self.waiting[&number];
-        if self.barriers.values().any(|held| held.overlaps(request)) {
+        if self
+            .exclusive_locks
+            .values()
+            .any(|held| held.overlaps(request))
+        {
             return;
         }
-        // An earlier request may be waiting for this owner, so an owner with a barrier passes it.
-        let must_queue = request.mode == LockMode::Barrier
+        // An earlier request may be waiting for this owner, so an owner with an exclusive lock
+        // passes it.
+        let must_queue = request.mode == LockMode::Exclusive
             && !self
-                .barriers
+                .exclusive_locks
                 .values()
                 .any(|held| held.owner == request.owner);
         let mut earlier_requests = self.waiting.range(..number).map(|(_, earlier)| earlier);
         if must_queue
             && earlier_requests.any(|earlier| {
-                earlier.mode == LockMode::Barrier
+                earlier.mode == LockMode::Exclusive
                     && earlier.overlaps(request)
                     && !self.waits_for_long_lock(earlier)
             })
@@ -92,29 +97,32 @@ impl LockState {
         request.changed.notify_one();
         match request.mode {
             LockMode::Insert => self.inserts.insert(number, request),
-            LockMode::Barrier => self.barriers.insert(number, request),
+            LockMode::Exclusive => self.exclusive_locks.insert(number, request),
         };
     }
 
     fn is_acquired(&self, number: u64) -> bool {
-        match self.barriers.get(&number) {
-            Some(barrier) => !self.inserts.values().any(|insert| insert.overlaps(barrier)),
+        match self.exclusive_locks.get(&number) {
+            Some(exclusive_lock) => !self
+                .inserts
+                .values()
+                .any(|insert| insert.overlaps(exclusive_lock)),
             None => self.inserts.contains_key(&number),
         }
     }
 
     fn release(&mut self, number: u64) {
         if let Some(insert) = self.inserts.remove(&number) {
-            for barrier in self
-                .barriers
+            for exclusive_lock in self
+                .exclusive_locks
                 .values()
-                .filter(|barrier| barrier.overlaps(&insert))
+                .filter(|exclusive_lock| exclusive_lock.overlaps(&insert))
             {
-                barrier.changed.notify_one();
+                exclusive_lock.changed.notify_one();
             }
             return;
         }
-        self.barriers.remove(&number);
+        self.exclusive_locks.remove(&number);
         self.waiting.remove(&number);
         for number in self.waiting.keys().copied().collect::<Vec<_>>() {
             self.try_grant(number);
@@ -130,7 +138,7 @@ impl TableLocks {
         LockOwner(self.0.lock().allocate_number())
     }
 
-    /// Returns the barriers that statements hold, and the locks that they wait for.
+    /// Returns the exclusive locks that statements hold, and the locks that they wait for.
     pub fn list_claims(&self) -> (Vec<TableClaim>, Vec<TableClaim>) {
         let list = |requests: &BTreeMap<u64, LockRequest>| {
             let requests = requests.values();
@@ -139,7 +147,7 @@ impl TableLocks {
             claims.collect()
         };
         let state = self.0.lock();
-        (list(&state.barriers), list(&state.waiting))
+        (list(&state.exclusive_locks), list(&state.waiting))
     }
 
     /// Locks all of `tables` at once.
@@ -211,30 +219,30 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn barrier_waits_for_inserts_and_then_holds_new_ones() {
+    async fn exclusive_lock_waits_for_inserts_and_then_holds_new_ones() {
         let locks = TableLocks::default();
         let insert = acquire(&locks, LockMode::Insert, &["a"]).await;
-        let mut barrier = pin!(acquire(&locks, LockMode::Barrier, &["a"]));
-        assert!(poll!(&mut barrier).is_pending());
+        let mut exclusive_lock = pin!(acquire(&locks, LockMode::Exclusive, &["a"]));
+        assert!(poll!(&mut exclusive_lock).is_pending());
         let mut later_insert = pin!(acquire(&locks, LockMode::Insert, &["a"]));
         assert!(poll!(&mut later_insert).is_pending());
-        let mut later_barrier = pin!(acquire(&locks, LockMode::Barrier, &["a"]));
-        assert!(poll!(&mut later_barrier).is_pending());
+        let mut later_exclusive_lock = pin!(acquire(&locks, LockMode::Exclusive, &["a"]));
+        assert!(poll!(&mut later_exclusive_lock).is_pending());
         drop(insert);
-        drop(barrier.await);
-        assert!(poll!(&mut later_barrier).is_pending());
+        drop(exclusive_lock.await);
+        assert!(poll!(&mut later_exclusive_lock).is_pending());
         drop(later_insert.await);
-        later_barrier.await;
+        later_exclusive_lock.await;
     }
 
     #[tokio::test]
-    async fn waiting_barrier_delays_barriers_but_not_inserts() {
+    async fn waiting_exclusive_lock_delays_exclusive_locks_but_not_inserts() {
         let locks = TableLocks::default();
-        let _held = acquire(&locks, LockMode::Barrier, &["a"]).await;
-        let mut waiting = Box::pin(acquire(&locks, LockMode::Barrier, &["a", "b"]));
+        let _held = acquire(&locks, LockMode::Exclusive, &["a"]).await;
+        let mut waiting = Box::pin(acquire(&locks, LockMode::Exclusive, &["a", "b"]));
         assert!(poll!(&mut waiting).is_pending());
         assert!(poll!(pin!(acquire(&locks, LockMode::Insert, &["b"]))).is_ready());
-        let mut queued = pin!(acquire(&locks, LockMode::Barrier, &["b"]));
+        let mut queued = pin!(acquire(&locks, LockMode::Exclusive, &["b"]));
         assert!(poll!(&mut queued).is_pending());
         drop(waiting);
         assert!(poll!(&mut queued).is_ready());

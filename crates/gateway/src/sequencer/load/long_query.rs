@@ -6,8 +6,8 @@
 //! runs once more, and reads the stored result instead.
 //!
 //! - The snapshot holds every write that was acknowledged before the statement began.
-//! - If the query reads a table whose barrier the statement holds, the barrier is never released
-//!   in between.
+//! - If the query reads a table whose exclusive lock the statement holds, that lock is never
+//!   released in between.
 
 use std::path::Path;
 use std::sync::Arc;
@@ -35,7 +35,7 @@ pub struct LongQuery {
     used_tables: TableSet,
     began_at: WriteTime,
     last_commit_sequence: CommitSequence,
-    barriers: Vec<TableLock>,
+    exclusive_locks: Vec<TableLock>,
     /// The catalog name under which the engine has attached the result.
     result: Option<(String, QueryResult)>,
     _retention: ChangeTimeRetention,
@@ -78,7 +78,7 @@ impl LongQuery {
             used_tables,
             began_at: transaction.snapshot_time,
             last_commit_sequence,
-            barriers: Vec::new(),
+            exclusive_locks: Vec::new(),
             result: None,
             _retention: catalog.retain_change_times(),
         })
@@ -93,8 +93,8 @@ impl LongQuery {
         lease: &mut ConnectionLease,
         cancellation: &Cancellation,
     ) -> Result<Option<Operation>> {
-        let barrier_tables = transaction.footprint.barrier.clone();
-        let barriers = std::mem::take(&mut transaction.barriers);
+        let exclusive_tables = transaction.footprint.exclusive.clone();
+        let exclusive_locks = std::mem::take(&mut transaction.exclusive_locks);
         transaction.rollback(&mut **lease).await?;
         let analysis = lease
             .analyze(&self.query.sql)
@@ -107,10 +107,10 @@ impl LongQuery {
             return Ok(None);
         }
         let read_tables = TableSet::new(&analysis.read_tables, analysis.reads_unknown_tables);
-        self.barriers = Vec::from_iter(
-            barriers
+        self.exclusive_locks = Vec::from_iter(
+            exclusive_locks
                 .into_iter()
-                .filter(|_| read_tables.intersects(&barrier_tables)),
+                .filter(|_| read_tables.intersects(&exclusive_tables)),
         );
 
         metrics::counter!("pagelayer_gateway_long_queries_total").increment(1);
@@ -160,8 +160,8 @@ impl LongQuery {
         self.result.is_some()
     }
 
-    pub fn holds_barrier(&self) -> bool {
-        !self.barriers.is_empty()
+    pub fn holds_exclusive_lock(&self) -> bool {
+        !self.exclusive_locks.is_empty()
     }
 
     /// Call it once the transaction that writes the result has begun.

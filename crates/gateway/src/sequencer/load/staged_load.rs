@@ -3,8 +3,8 @@
 //!
 //! - Short steps fill a staging table. Each holds the commit lock, so none spans a checkpoint. They
 //!   change no user's table, so recovery may keep or lose them.
-//! - One ordinary transaction, under the target's barrier, attaches the staging table. It has the
-//!   commit sequence and the idempotency key.
+//! - One ordinary transaction, under the target's exclusive lock, attaches the staging table. It
+//!   has the commit sequence and the idempotency key.
 //! - A plain table is replaced, so the staging table gets its rows too. The copied rows are a prefix
 //!   of the table for as long as it only gains rows: any other write starts the load again.
 
@@ -35,7 +35,8 @@ pub const DEFAULT_COPY_RATIO: u64 = 1;
 /// The same, once the WAL limit has cancelled the load's single transaction.
 pub const MAX_COPY_RATIO: u64 = 10;
 const MAX_ATTEMPTS: usize = 3;
-/// The most rounds in which the rows that a plain table gained are copied outside its barrier.
+/// The most rounds in which the rows that a plain table gained are copied outside its exclusive
+/// lock.
 const MAX_CATCH_UP_ROUNDS: usize = 4;
 
 pub struct Loader {
@@ -111,8 +112,8 @@ impl Loader {
                 return Ok(None);
             };
             // Concurrent loads into a plain table would make each other start again. The holder
-            // of a barrier must not wait for a load that needs it.
-            let is_exclusive = !long_query.is_some_and(LongQuery::holds_barrier);
+            // of an exclusive lock must not wait for a load that needs it.
+            let is_exclusive = !long_query.is_some_and(LongQuery::holds_exclusive_lock);
             let staging = self.staging_tables.reserve(&table, is_exclusive);
             let staging = request.cancellation.run(staging).await?;
             // The previous load may have created the table.
@@ -414,11 +415,11 @@ impl StagedLoad<'_> {
         Ok(())
     }
 
-    /// Takes the target's barrier, and applies its pending appends.
+    /// Takes the target's exclusive lock, and applies its pending appends.
     async fn begin_transaction(&mut self, lease: &mut ConnectionLease) -> Result<Transaction> {
         let footprint = Footprint {
             read: self.target.read_tables.clone(),
-            barrier: self.tables.clone(),
+            exclusive: self.tables.clone(),
             swapped: self.tables.clone(),
             changes_catalog: true,
             writes_database: true,

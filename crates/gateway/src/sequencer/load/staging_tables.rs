@@ -73,7 +73,7 @@ impl StagingTables {
     }
 
     /// One lock stands for all staging tables. A step takes it as an insert. The cleanup takes it as
-    /// a barrier, and so does a statement that may drop any table.
+    /// an exclusive lock, and so does a statement that may drop any table.
     pub(super) async fn lock_all(&self, owner: LockOwner, mode: LockMode) -> TableLock {
         let tables = TableSet::from_name(&TableName::new("", "", STAGING_PREFIX));
         self.log.table_locks.acquire(owner, mode, tables).await
@@ -94,7 +94,7 @@ impl StagingTables {
 
     async fn drop_unused_staging_tables(&self) -> Result<()> {
         let owner = self.log.table_locks.create_owner();
-        let lock = self.lock_all(owner, LockMode::Barrier).await;
+        let lock = self.lock_all(owner, LockMode::Exclusive).await;
         let guard = self.log.order.lock_shared().await;
         if self.runtime.refusal.check().is_err() {
             return Ok(());

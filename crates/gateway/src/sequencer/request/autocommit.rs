@@ -169,7 +169,7 @@ impl Write<'_> {
                 return Ok(ControlFlow::Continue(WritePath::StagedLoad));
             }
         }
-        // A retry takes all the barriers that this attempt found before its snapshot.
+        // A retry takes all the exclusive locks that this attempt found before its snapshot.
         self.expected.extend(&transaction.footprint);
         let committed_at = Instant::now();
         let result = match result {
@@ -193,7 +193,7 @@ impl Write<'_> {
         }
         metrics::counter!("pagelayer_gateway_conflict_retries_total").increment(1);
         if self.attempts_left < MAX_ATTEMPTS {
-            self.expected.barrier = self.expected.get_written();
+            self.expected.exclusive = self.expected.get_written();
         }
         Ok(ControlFlow::Continue(WritePath::Transaction))
     }

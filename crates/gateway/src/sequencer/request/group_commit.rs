@@ -27,7 +27,7 @@ const MAX_QUEUED_WRITES: usize = 4096;
 /// A larger load has a transaction of its own.
 const MAX_GROUP_LOAD_BYTES: u64 = 16 << 20;
 
-/// A table, and whether the writes take its barrier.
+/// A table, and whether the writes take its exclusive lock.
 type QueueKey = (TableSet, bool);
 
 struct QueuedWrite {
@@ -91,7 +91,7 @@ impl GroupCommit {
     ) -> Result<Outcome> {
         let queue_key = (
             plan.footprint.get_written(),
-            !plan.footprint.barrier.is_empty(),
+            !plan.footprint.exclusive.is_empty(),
         );
         let (reply, receiver) = oneshot::channel();
         {

@@ -7,7 +7,7 @@
 use pagelayer_rpc::protocol::gateway::RestoreTable;
 
 use super::writer::Writer;
-use crate::engine::table_copy::{TableCopy, find_replacement_obstacle};
+use crate::engine::table_copy::{TableCopy, find_unsupported_reason};
 use crate::engine::{RESULT_TABLE, TableName, TableReference, quote_string};
 use crate::sequencer::api::Outcome;
 use crate::sequencer::cancellation::Cancellation;
@@ -43,9 +43,15 @@ pub async fn restore_table(
     runtime.crash_point("table_restore.after_export").await;
 
     let mut connection = runtime.connections.acquire().await?;
-    let current_obstacle = find_replacement_obstacle(&mut *connection, &table).await?;
+    let current_unsupported_reason = find_unsupported_reason(&mut *connection, &table).await?;
     let source_sql = format!("{name}.main.{RESULT_TABLE}");
-    let statements = format_statements(request, &table, &copy, current_obstacle, &source_sql)?;
+    let statements = format_statements(
+        request,
+        &table,
+        &copy,
+        current_unsupported_reason,
+        &source_sql,
+    )?;
     let create_operation = |sql| {
         Operation::Statement(Statement {
             result_sender: None,
@@ -77,7 +83,7 @@ fn format_statements(
     request: &RestoreTable,
     table: &TableName,
     copy: &TableCopy,
-    current_obstacle: Option<&str>,
+    current_unsupported_reason: Option<&str>,
     source_sql: &str,
 ) -> Result<Vec<String>> {
     let target = TableReference {
@@ -92,9 +98,9 @@ fn format_statements(
         }
         return Ok(copy.format_statements(&target, source_sql, &format!("{new_name}_")));
     }
-    if let Some(obstacle) = current_obstacle.or(copy.replacement_obstacle) {
+    if let Some(reason) = current_unsupported_reason.or(copy.unsupported_reason) {
         return Err(SequencerError::Invalid(format!(
-            "it {obstacle}, now or in the snapshot, and a restore would lose that: restore it with --as NAME, and copy the rows"
+            "it {reason}, now or in the snapshot, and a restore would lose that: restore it with --as NAME, and copy the rows"
         )));
     }
     let mut statements = vec![format!("DROP TABLE IF EXISTS {}", table.to_sql())];

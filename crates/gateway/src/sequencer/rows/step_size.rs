@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use super::row_groups::ROW_GROUP_ROWS;
 
-/// A barrier or a seal waits for the step in progress.
+/// An exclusive lock or a seal waits for the step in progress.
 pub const TARGET_STEP_DURATION: Duration = Duration::from_millis(250);
 const MAX_STEP_ROWS: u64 = 32 * ROW_GROUP_ROWS;
 

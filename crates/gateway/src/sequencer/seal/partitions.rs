@@ -1,10 +1,11 @@
-//! Rolls and merges the partitions of partitioned tables (docs/guide/partitions.md).
+//! Rolls and compacts the partitions of partitioned tables (docs/guide/partitions.md).
 //!
 //! Neither changes a table's rows, so neither has a log record: recovery may keep or lose it.
 //!
 //! - A roll runs inside a seal, while no client has an engine transaction open.
-//! - A merge step holds the table's insert lock, so appends continue and barriers wait. It counts as
-//!   a write, so a transaction with an older snapshot cannot update the rows that it moved.
+//! - A compaction step holds the table's insert lock, so appends continue and exclusive locks wait.
+//!   It counts as a write, so a transaction with an older snapshot cannot update the rows that it
+//!   moved.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -23,9 +24,9 @@ use crate::sequencer::error::{Result, SequencerError};
 use crate::sequencer::rows::{ROW_GROUP_ROWS, TARGET_STEP_DURATION, compute_step_rows};
 use crate::sequencer::runtime::Runtime;
 
-/// Merge steps start only in this share of the seal interval, right after a checkpoint.
-const MERGE_TIME_SHARE: f64 = 0.2;
-const MAX_MERGE_DURATION: Duration = Duration::from_secs(10);
+/// Compaction steps start only in this share of the seal interval, right after a checkpoint.
+const COMPACTION_TIME_SHARE: f64 = 0.2;
+const MAX_COMPACTION_DURATION: Duration = Duration::from_secs(10);
 const MIN_PRELOADED_DATABASE_ROWS: u64 = 1000 * ROW_GROUP_ROWS;
 const MIN_PRELOADED_TABLE_ROWS: u64 = 100 * ROW_GROUP_ROWS;
 const CONCURRENT_PRELOAD_COUNT: usize = 4;
@@ -34,7 +35,7 @@ pub struct Partitions {
     runtime: Arc<Runtime>,
     catalog: Arc<Catalog>,
     log: Arc<CommitLog>,
-    merge_allowed: Notify,
+    compaction_allowed: Notify,
     /// For requests that arrive during a seal.
     last_summaries: Mutex<Option<Vec<TableSummary>>>,
 }
@@ -45,7 +46,7 @@ impl Partitions {
             runtime: runtime.clone(),
             catalog: catalog.clone(),
             log: log.clone(),
-            merge_allowed: Default::default(),
+            compaction_allowed: Default::default(),
             last_summaries: Default::default(),
         })
     }
@@ -108,7 +109,7 @@ impl Partitions {
     /// `is_idle` means that no client has an engine transaction open, or can begin one.
     pub async fn roll(&self, guard: &CommitGuard, is_idle: bool) -> Result<()> {
         assert!(guard.is_exclusive());
-        self.merge_allowed.notify_one();
+        self.compaction_allowed.notify_one();
         if !is_idle {
             return Ok(());
         }
@@ -134,15 +135,15 @@ impl Partitions {
         self.catalog.finish_commit(&footprint);
     }
 
-    /// Merges after each seal that holds new writes.
-    pub async fn run_merger(self: Arc<Self>) -> Result<()> {
+    /// Compacts after each seal that holds new writes.
+    pub async fn run_compaction(self: Arc<Self>) -> Result<()> {
         let time_budget = self
             .runtime
             .seal_interval
-            .mul_f64(MERGE_TIME_SHARE)
-            .min(MAX_MERGE_DURATION);
+            .mul_f64(COMPACTION_TIME_SHARE)
+            .min(MAX_COMPACTION_DURATION);
         loop {
-            self.merge_allowed.notified().await;
+            self.compaction_allowed.notified().await;
             drop(self.log.order.lock_shared().await);
             let deadline = Instant::now() + time_budget;
             let mut tables = ignore_recoverable_error(self.list_tables().await, "list tables")?;
@@ -150,8 +151,8 @@ impl Partitions {
             tables.sort_by_key(|table| std::cmp::Reverse(table.partition_count));
             for table in tables {
                 ignore_recoverable_error(
-                    self.merge_table(table, deadline).await,
-                    "merge partitions",
+                    self.compact_table(table, deadline).await,
+                    "compact partitions",
                 )?;
                 if Instant::now() >= deadline {
                     break;
@@ -161,13 +162,13 @@ impl Partitions {
     }
 
     /// Runs at least one step.
-    async fn merge_table(&self, table: TableSummary, deadline: Instant) -> Result<()> {
+    async fn compact_table(&self, table: TableSummary, deadline: Instant) -> Result<()> {
         let mut connection = self.runtime.connections.acquire().await?;
         let name = connection.resolve_table(&create_reference(table)).await?;
         let mut row_count = ROW_GROUP_ROWS;
-        // A table whose barrier is held for long is skipped until the next seal.
+        // A table whose exclusive lock is held for long is skipped until the next seal.
         while let Some(duration) = self
-            .run_merge_step(&mut *connection, &name, row_count)
+            .run_compaction_step(&mut *connection, &name, row_count)
             .await?
             && Instant::now() < deadline
         {
@@ -178,7 +179,7 @@ impl Partitions {
     }
 
     /// Returns the step's duration, or `None` if there was none.
-    async fn run_merge_step(
+    async fn run_compaction_step(
         &self,
         connection: &mut dyn EngineConnection,
         table: &TableName,
@@ -203,13 +204,15 @@ impl Partitions {
         let (_step, started_at) = (self.runtime.start_engine_step(), Instant::now());
         let max_partition_count = self.runtime.options.max_partitions;
         let Some(moved_count) = connection
-            .merge_partitions(table, max_partition_count, row_count)
+            .compact_partitions(table, max_partition_count, row_count)
             .await?
         else {
             return Ok(None);
         };
         self.record_layout_change(tables);
-        self.runtime.crash_point("partition.after_merge_step").await;
+        self.runtime
+            .crash_point("partition.after_compaction_step")
+            .await;
         metrics::counter!("pagelayer_gateway_merged_partition_rows_total").increment(moved_count);
         Ok(Some(started_at.elapsed()))
     }
@@ -223,7 +226,7 @@ fn create_reference(table: TableSummary) -> TableReference {
     }
 }
 
-/// A failed action has changed nothing. A roll or merge is tried again after the next write.
+/// A failed action has changed nothing. A roll or compaction is tried again after the next write.
 fn ignore_recoverable_error<T: Default>(result: Result<T>, action: &str) -> Result<T> {
     match result {
         Err(error) if !matches!(error, SequencerError::OutcomeUnknown(_)) => {

@@ -62,7 +62,7 @@ struct OpenTransaction {
     /// It waits for all others to end.
     awaits_exclusion: bool,
     started_at: Instant,
-    has_barrier: bool,
+    has_exclusive_lock: bool,
     /// Its statement can start again outside the engine.
     is_restartable: bool,
     cancellation: Cancellation,
@@ -126,7 +126,7 @@ impl Admission {
                     awaited_tables: TableSet::default(),
                     awaits_exclusion: false,
                     started_at: Instant::now(),
-                    has_barrier: false,
+                    has_exclusive_lock: false,
                     is_restartable: false,
                     cancellation: cancellation.clone(),
                     owner: owner.clone(),
@@ -205,7 +205,7 @@ impl Admission {
             let min_age = oldest.map_or(Duration::ZERO, |open| open.started_at.elapsed() / 2);
             let candidates =
                 (state.open.iter()).filter(|(_, open)| open.started_at.elapsed() >= min_age);
-            let blocker = candidates.min_by_key(|(_, open)| !open.has_barrier);
+            let blocker = candidates.min_by_key(|(_, open)| !open.has_exclusive_lock);
             let Some((&number, blocker)) =
                 blocker.filter(|(_, open)| open.cancellation.check().is_ok())
             else {
@@ -281,8 +281,8 @@ pub struct AdmissionTicket {
 }
 
 impl AdmissionTicket {
-    pub fn record_barrier(&self) {
-        self.update(|open| open.has_barrier = true);
+    pub fn record_exclusive_lock(&self) {
+        self.update(|open| open.has_exclusive_lock = true);
     }
 
     pub fn record_operation(&self, description: String) {
@@ -295,8 +295,8 @@ impl AdmissionTicket {
     }
 
     /// Returns once no other transaction is open. Admission pauses only while all of them are short.
-    /// Those that wait for `barrier_tables` are cancelled, since they would wait for this one.
-    pub async fn wait_until_alone(&self, barrier_tables: &TableSet) -> Result<AdmissionPause> {
+    /// Those that wait for `exclusive_tables` are cancelled, since they would wait for this one.
+    pub async fn wait_until_alone(&self, exclusive_tables: &TableSet) -> Result<AdmissionPause> {
         const POLL_INTERVAL: Duration = Duration::from_millis(20);
         self.update(|open| open.awaits_exclusion = true);
         let deadline = Instant::now() + EXCLUSION_TIMEOUT;
@@ -314,9 +314,9 @@ impl AdmissionTicket {
                     if other.awaits_exclusion && *number < self.number {
                         return Err(create_exclusion_error(other));
                     }
-                    if other.awaited_tables.intersects(barrier_tables) {
+                    if other.awaited_tables.intersects(exclusive_tables) {
                         other.cancellation.cancel(SequencerError::Conflict(format!(
-                            "another transaction is changing the definition of {barrier_tables}"
+                            "another transaction is changing the definition of {exclusive_tables}"
                         )));
                     } else if other.is_restartable && other.is_long() {
                         other.restart();

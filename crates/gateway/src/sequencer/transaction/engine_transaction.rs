@@ -2,8 +2,8 @@
 //!
 //! - On the tables that it uses, its snapshot is a prefix of the commit sequence with every append
 //!   that was logged before it began (I15). An operation that uses another table conflicts.
-//! - It takes a barrier only on tables that nobody wrote since its snapshot, and holds it until
-//!   its commit record is logged. So no logged append meets a table that has changed (I5).
+//! - It takes an exclusive lock only on tables that nobody wrote since its snapshot, and holds it
+//!   until its commit record is logged. So no logged append meets a table that has changed (I5).
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -24,7 +24,7 @@ use crate::sequencer::error::{Result, SequencerError};
 use crate::sequencer::runtime::Runtime;
 use crate::sequencer::session::ConnectionLease;
 
-/// How long a transaction that holds a barrier waits for another lock. It ends deadlocks.
+/// How long a transaction that holds an exclusive lock waits for another lock. It ends deadlocks.
 const DEADLOCK_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub struct Transactions {
@@ -52,7 +52,7 @@ impl Transactions {
         })
     }
 
-    /// Takes the barriers of `expected`, applies the appends to its tables, and begins.
+    /// Takes the exclusive locks of `expected`, applies the appends to its tables, and begins.
     pub async fn begin(
         self: &Arc<Self>,
         connection: &mut dyn EngineConnection,
@@ -71,19 +71,19 @@ impl Transactions {
                 .await?;
         }
         let mut transaction = cancellation
-            .run(self.admit(owner, &expected.barrier))
+            .run(self.admit(owner, &expected.exclusive))
             .await?;
         transaction.checkpoint_turn = checkpoint_turn;
         transaction.applied_tables = expected.get_used();
         transaction.readable_tables = expected.read.clone();
-        transaction.readable_tables.extend(&expected.barrier);
+        transaction.readable_tables.extend(&expected.exclusive);
         transaction.snapshot_time = self.catalog.get_time();
         let apply = async {
             self.applier
                 .apply_pending(&transaction.applied_tables)
                 .await?;
-            // Nothing else commits to a table under its barrier.
-            if expected.read.is_subset(&expected.barrier) {
+            // Nothing else commits to a table under its exclusive lock.
+            if expected.read.is_subset(&expected.exclusive) {
                 return Ok(None);
             }
             self.applier
@@ -98,36 +98,40 @@ impl Transactions {
         Ok(transaction)
     }
 
-    /// Never holds a barrier while a seal delays admission, because appends would wait too.
-    async fn admit(self: &Arc<Self>, owner: &Owner, barrier_tables: &TableSet) -> Transaction {
+    /// Never holds an exclusive lock while a seal delays admission, because appends would wait too.
+    async fn admit(self: &Arc<Self>, owner: &Owner, exclusive_tables: &TableSet) -> Transaction {
         loop {
             self.admission.wait_until_available().await;
-            let mut barriers = Vec::new();
-            if !barrier_tables.is_empty() {
-                barriers.push(
+            let mut exclusive_locks = Vec::new();
+            if !exclusive_tables.is_empty() {
+                exclusive_locks.push(
                     self.log
                         .table_locks
-                        .acquire(owner.lock_owner, LockMode::Barrier, barrier_tables.clone())
+                        .acquire(
+                            owner.lock_owner,
+                            LockMode::Exclusive,
+                            exclusive_tables.clone(),
+                        )
                         .await,
                 );
             }
             let Some(ticket) = self.admission.try_admit(owner) else {
                 continue;
             };
-            if !barriers.is_empty() {
-                ticket.record_barrier();
+            if !exclusive_locks.is_empty() {
+                ticket.record_exclusive_lock();
             }
             return Transaction {
                 manager: self.clone(),
                 owner: owner.lock_owner,
                 snapshot_time: WriteTime::default(),
                 footprint: Footprint::default(),
-                barrier_tables: barrier_tables.clone(),
+                exclusive_tables: exclusive_tables.clone(),
                 readable_tables: TableSet::default(),
                 applied_tables: TableSet::default(),
                 catalog_version: None,
                 checkpoint_turn: None,
-                barriers,
+                exclusive_locks,
                 ticket,
             };
         }
@@ -141,7 +145,7 @@ pub struct Transaction {
     pub snapshot_time: WriteTime,
     /// What its operations have done or tried.
     pub footprint: Footprint,
-    barrier_tables: TableSet,
+    exclusive_tables: TableSet,
     /// The tables on which its snapshot is a prefix of the commit sequence.
     readable_tables: TableSet,
     /// The tables whose earlier appends its snapshot holds.
@@ -149,7 +153,7 @@ pub struct Transaction {
     /// The catalog of its snapshot, if that is known.
     catalog_version: Option<CatalogVersion>,
     checkpoint_turn: Option<tokio::sync::OwnedMutexGuard<()>>,
-    pub barriers: Vec<TableLock>,
+    pub exclusive_locks: Vec<TableLock>,
     pub ticket: AdmissionTicket,
 }
 
@@ -203,13 +207,13 @@ impl Transaction {
                 .table_locks
                 .acquire(self.owner, mode, tables.clone()),
         );
-        if self.barriers.is_empty() {
+        if self.exclusive_locks.is_empty() {
             return lock.await;
         }
         tokio::time::timeout(DEADLOCK_TIMEOUT, lock).await.unwrap_or_else(|_| {
             Err(SequencerError::Conflict(format!(
                 "another transaction has held {tables} for {DEADLOCK_TIMEOUT:?} while this one holds {}",
-                self.barrier_tables
+                self.exclusive_tables
             )))
         })
     }
@@ -232,12 +236,12 @@ impl Transaction {
                 plan.footprint.get_used()
             )));
         }
-        let tables = &plan.footprint.barrier;
-        if !tables.is_subset(&self.barrier_tables) {
-            let barrier = self.lock(LockMode::Barrier, tables, cancellation).await?;
-            self.barriers.push(barrier);
-            self.barrier_tables.extend(tables);
-            self.ticket.record_barrier();
+        let tables = &plan.footprint.exclusive;
+        if !tables.is_subset(&self.exclusive_tables) {
+            let exclusive_lock = self.lock(LockMode::Exclusive, tables, cancellation).await?;
+            self.exclusive_locks.push(exclusive_lock);
+            self.exclusive_tables.extend(tables);
+            self.ticket.record_exclusive_lock();
             if self
                 .manager
                 .catalog
@@ -328,7 +332,7 @@ impl Transaction {
                     None,
                 ));
             }
-            let pause = self.ticket.wait_until_alone(&self.barrier_tables).await?;
+            let pause = self.ticket.wait_until_alone(&self.exclusive_tables).await?;
             Result::<_>::Ok((log.order.lock_exclusively().await, Some(pause)))
         };
         let (guard, _pause) = self.wait(cancellation, lock).await??;

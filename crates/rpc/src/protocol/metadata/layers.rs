@@ -48,7 +48,7 @@ pub struct DatabaseRoots {
     pub database_id: DatabaseId,
     pub manifest: Manifest,
     pub recovery_overlay: Option<LayerRef>,
-    /// Ascending; includes staged snapshots.
+    /// Ascending; includes unpublished snapshots.
     pub retained_snapshot_ids: Vec<SnapshotId>,
     pub segments: Vec<LogSegment>,
 }

@@ -22,7 +22,7 @@ pub struct SnapshotView {
 pub struct GetSnapshot {
     pub database_id: DatabaseId,
     pub selector: SnapshotSelector,
-    /// Whether an id may name a staged snapshot. User interfaces pass `false` (I12).
+    /// Whether an id may name an unpublished snapshot. User interfaces pass `false` (I12).
     pub allow_staged: bool,
 }
 define_metadata_request!(GetSnapshot => SnapshotView, "get_snapshot", Reader);

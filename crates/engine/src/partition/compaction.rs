@@ -17,7 +17,7 @@ const MAX_SHARE_FACTOR: u64 = 4;
 
 /// Runs one step in the caller's transaction. Returns `None` if the table needs no merge, and
 /// otherwise the number of rows moved, at most `row_count`.
-pub fn merge_partitions(
+pub fn compact_partitions(
     connection: &Connection,
     name: &TableName,
     max_partition_count: u64,
