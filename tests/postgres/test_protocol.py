@@ -120,11 +120,57 @@ def test_settings_apply_and_local_ones_end_with_the_transaction(connection):
     connection.execute('SET search_path TO sales, "$user", public')
     assert connection.execute('FROM "Order\'s"').fetchall() == []
     sql = "SELECT hour(TIMESTAMPTZ '2026-01-01 00:00:00Z')"
-    for zone, hour in [("Asia/Tokyo", 9), ("GMT-02:00", 2)]:
+    for zone, hour in [("Asia/Tokyo", 9), ("GMT-02:00", 2), ("utc-3", 3), ("UTC+1", 23)]:
         with connection.transaction():
             connection.execute(f"SET LOCAL TimeZone = '{zone}'")
             assert connection.execute(sql).fetchone() == (hour,)
         assert connection.execute(sql).fetchone() == (0,)
+
+
+@pytest.mark.parametrize("local_zone", ["Asia/Tokyo", "Europe/Paris"])
+def test_setting_outlasts_an_earlier_local_one(connection, local_zone):
+    with connection.transaction():
+        connection.execute(f"SET LOCAL TimeZone = '{local_zone}'")
+        connection.execute("SET TimeZone = 'Asia/Tokyo'")
+    assert connection.execute("SELECT current_setting('TimeZone')").fetchone() == ("Asia/Tokyo",)
+
+
+@pytest.mark.parametrize("sql", ["USE sales", "SET schema = 'sales'"])
+def test_search_path_follows_the_statements_of_duckdb(connection, sql):
+    def get_schema():
+        return connection.execute("SELECT current_schema()").fetchone()[0]
+
+    for reset_sql in ["SET search_path = main", "RESET search_path", "RESET ALL", "DISCARD ALL"]:
+        connection.execute(sql)
+        connection.execute("BEGIN; SET LOCAL search_path = main; COMMIT")
+        assert get_schema() == "sales"
+        connection.execute(reset_sql)
+        assert get_schema() == "main"
+
+
+def test_discard_all_leaves_only_the_settings_of_the_startup(postgres_uri):
+    options = "-c TimeZone=Asia/Tokyo -c search_path=sales"
+    with psycopg.connect(postgres_uri, autocommit=True, options=options) as connection:
+        connection.execute("SET VARIABLE tenant = 7; SET Calendar = 'japanese'")
+        connection.execute("DISCARD ALL")
+        sql = """SELECT getvariable('tenant'), current_setting('Calendar'),
+            current_setting('TimeZone'), current_schema()"""
+        assert connection.execute(sql).fetchone() == (None, "gregorian", "Asia/Tokyo", "sales")
+
+
+def test_undeclared_parameter_is_not_rounded_to_the_type_of_its_column(connection):
+    def count_rows(condition, text):
+        # psycopg declares no type for a string, and node-postgres none for any value.
+        sql = f"SELECT count(*) FROM shipments WHERE {condition}"
+        return connection.execute(sql, [text]).fetchone()[0]
+
+    assert count_rows("price = %s", "12.501") == 0
+    assert count_rows("price < %s", "1.2501e1") == 1
+    assert count_rows("price = %s", "12.5") == 1
+    assert count_rows("price::VARCHAR = %s", "12.50") == 1
+    assert count_rows("encode(tags[1]) = %s", r"\x612062") == 1
+    with pytest.raises(errors.InvalidParameterValue):
+        count_rows("id = %s", "7.4")
 
 
 def test_cursor_fetches_an_endless_result_in_parts(connection):

@@ -474,8 +474,8 @@ impl<'a> Connection<'a> {
             Command::Show(_) => "SHOW",
             Command::ResetAll => self.session.reset_settings().await.and(Ok("RESET"))?,
             Command::DiscardAll => {
+                self.session.discard_state().await?;
                 self.statements.clear();
-                self.session.reset_settings().await?;
                 "DISCARD ALL"
             }
             Command::Deallocate(name) => {

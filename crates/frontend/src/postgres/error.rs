@@ -13,6 +13,7 @@ pub const PROTOCOL_VIOLATION: &str = "08P01";
 pub const FEATURE_NOT_SUPPORTED: &str = "0A000";
 pub const DATA_EXCEPTION: &str = "22000";
 pub const INVALID_PARAMETER_VALUE: &str = "22023";
+pub const ACTIVE_TRANSACTION: &str = "25001";
 pub const NO_ACTIVE_TRANSACTION: &str = "25P01";
 pub const IN_FAILED_TRANSACTION: &str = "25P02";
 pub const INVALID_STATEMENT_NAME: &str = "26000";

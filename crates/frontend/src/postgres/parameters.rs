@@ -73,15 +73,29 @@ impl Parameter {
         })
     }
 
-    /// For an undeclared date or time with a UTC offset, as JDBC sends it, the value without the offset.
-    pub fn strip_offset(&self) -> Option<Self> {
+    /// The text of an undeclared value that DuckDB's cast could read differently from PostgreSQL:
+    /// one with a UTC offset, a fraction that the cast would round, or hexadecimal bytes.
+    pub fn get_ambiguous_text(&self) -> Option<&str> {
         let (None, Value::Scalar(Some(text))) = (self.declared_type, &self.value) else {
             return None;
         };
-        Some(Self {
-            declared_type: None,
-            value: Value::Scalar(Some(strip_utc_offset(text)?.to_owned())),
-        })
+        let is_fraction = text.contains(['.', 'e', 'E']) && text.trim().parse::<f64>().is_ok();
+        (is_fraction || text.starts_with("\\x") || strip_utc_offset(text).is_some()).then_some(text)
+    }
+
+    /// Reads an ambiguous text as a value of the type that DuckDB expects at `index`.
+    pub fn apply_inferred_type(&mut self, index: usize, inferred: Option<Type>) -> Result<()> {
+        use Scalar::*;
+        if let Some(text) = self.get_ambiguous_text()
+            && let Some(Type::Scalar(
+                scalar @ (Date | Time | Timestamp | Bytea | Int2 | Int4 | Int8 | Numeric),
+            )) = inferred
+        {
+            *self = Self::decode(index, inferred, text.as_bytes(), false)?;
+            // A cast to TIMESTAMP or TIME would remove nanoseconds.
+            self.declared_type.take_if(|_| scalar != Numeric);
+        }
+        Ok(())
     }
 
     fn get_duckdb_type(&self) -> Option<String> {
@@ -243,6 +257,8 @@ fn convert_text(scalar: Scalar, text: &str) -> Option<String> {
         Scalar::Date | Scalar::Time | Scalar::Timestamp => {
             strip_utc_offset(text).unwrap_or(text).to_owned()
         }
+        // DuckDB would round a fraction.
+        Scalar::Int2 | Scalar::Int4 | Scalar::Int8 => text.trim().parse::<i64>().ok()?.to_string(),
         Scalar::Interval => text.replace('+', ""),
         _ => text.to_owned(),
     })

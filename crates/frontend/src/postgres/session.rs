@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
+use arrow::array::AsArray;
 use arrow::datatypes::{DataType, SchemaRef};
+use futures::TryStreamExt;
 use pagelayer_engine_protocol::types::quote_string;
 use pagelayer_rpc::Principal;
 use pgwire::messages::response::TransactionStatus;
@@ -11,7 +13,8 @@ use super::catalog::Catalog;
 use super::error::*;
 use super::parameters::{BoundSql, Parameter};
 use super::settings::{SNAPSHOT_ID, Settings, parse_timeout};
-use super::types::{Scalar, Type};
+use super::tokens::tokenize_sql;
+use super::types::Type;
 use crate::{Backend, RequestContext, Rows, SessionScope};
 
 #[derive(Default)]
@@ -72,9 +75,11 @@ impl Session {
         let value = value
             .unwrap_or(self.default_settings.get_value(name))
             .to_owned();
-        if !self.settings.check_change(name, &value)?
-            || (is_local && self.context.transaction_id.is_none())
-        {
+        let is_changed = self.settings.check_change(name, &value)?;
+        if !is_local {
+            self.transaction.replaced_settings.remove(name);
+        }
+        if !is_changed || (is_local && self.context.transaction_id.is_none()) {
             return Ok(());
         }
         match name {
@@ -121,6 +126,23 @@ impl Session {
             self.change_setting(&name, None, false).await?;
         }
         Ok(())
+    }
+
+    /// Also removes the state that only the backend has, such as variables.
+    pub async fn discard_state(&mut self) -> Result<()> {
+        if self.context.transaction_id.is_some() {
+            return Err(Error::new(
+                ACTIVE_TRANSACTION,
+                "DISCARD ALL cannot run inside a transaction",
+            ));
+        }
+        self.context.session = self.backend.create_session(SessionScope::Persistent);
+        let initial_settings = Settings::new();
+        for name in ["timezone", "snapshot", "search_path"] {
+            let value = initial_settings.get_value(name).to_owned();
+            self.settings.set_value(name, value);
+        }
+        self.reset_settings().await
     }
 
     pub fn get_status(&self) -> TransactionStatus {
@@ -199,21 +221,12 @@ impl Session {
         parameters: &[Parameter],
     ) -> Result<Option<Rows>> {
         let parameters = &mut parameters.to_vec();
-        // PostgreSQL ignores the offset of a value whose type has no time zone.
-        if parameters
-            .iter()
-            .any(|parameter| parameter.strip_offset().is_some())
-        {
+        if (parameters.iter()).any(|parameter| parameter.get_ambiguous_text().is_some()) {
             let mut types =
                 Vec::from_iter(parameters.iter().map(|parameter| parameter.declared_type));
             self.describe_sql(sql, &mut types).await?;
-            for (parameter, inferred) in parameters.iter_mut().zip(types) {
-                if let Some(Type::Scalar(Scalar::Date | Scalar::Time | Scalar::Timestamp)) =
-                    inferred
-                    && let Some(local) = parameter.strip_offset()
-                {
-                    *parameter = local;
-                }
+            for (index, parameter) in parameters.iter_mut().enumerate() {
+                parameter.apply_inferred_type(index, types[index])?;
             }
         }
         let bound = BoundSql::new(&self.translate_sql(sql).await?, parameters, false);
@@ -225,12 +238,27 @@ impl Session {
             self.settings
                 .set_value(SNAPSHOT_ID, snapshot_id.0.to_string());
         }
+        let has_word = |word| tokenize_sql(sql).iter().any(|token| token.is(word));
         self.transaction.has_changes |= self.transaction.has_savepoint
-            && (reply.outcome.rows.is_none()
-                || super::tokens::tokenize_sql(sql)
-                    .iter()
-                    .any(|token| token.is("returning")));
+            && (reply.outcome.rows.is_none() || has_word("returning"));
+        if reply.outcome.rows.is_none() && (has_word("use") || has_word("schema")) {
+            self.reload_search_path().await?;
+        }
         Ok(reply.outcome.rows)
+    }
+
+    /// DuckDB's `USE`, `SET schema` and `RESET schema` change it too.
+    async fn reload_search_path(&mut self) -> Result<()> {
+        let sql = "SELECT system.main.current_setting('search_path')";
+        let reply = self.backend.execute(&self.context, sql, Vec::new()).await?;
+        if let Some(mut rows) = reply.outcome.rows
+            && let Some(batch) = rows.batches.try_next().await?
+        {
+            let value = batch.column(0).as_string::<i32>().value(0);
+            self.transaction.replaced_settings.remove("search_path");
+            self.settings.set_value("search_path", value.to_owned());
+        }
+        Ok(())
     }
 
     /// Fills in the undeclared `types`, and returns the schema of the rows, if there are any.
@@ -291,11 +319,13 @@ impl Session {
     }
 }
 
-/// To PostgreSQL, `GMT+02:00` is west of Greenwich, and to DuckDB it is east.
+/// To PostgreSQL, `GMT+02:00` and `UTC+2` are west of Greenwich, and to DuckDB they are east.
 fn convert_zone(name: &str) -> String {
-    match (name.strip_prefix("GMT+"), name.strip_prefix("GMT-")) {
-        (Some(offset), _) => format!("GMT-{offset}"),
-        (_, Some(offset)) => format!("GMT+{offset}"),
+    let upper = name.to_ascii_uppercase();
+    let offset = upper.strip_prefix("GMT").or(upper.strip_prefix("UTC"));
+    match offset.and_then(|offset| offset.split_at_checked(1)) {
+        Some(("+", offset)) => format!("GMT-{offset}"),
+        Some(("-", offset)) => format!("GMT+{offset}"),
         _ => name.to_owned(),
     }
 }
