@@ -105,6 +105,24 @@ def test_update_from_null_survives_a_failover(start_cluster, storage_version, de
     assert cluster.query("SELECT DISTINCT note FROM notes") == [("x",)]
 
 
+# DuckDB serializes no plan for a PIVOT without an IN list.
+@pytest.mark.parametrize("condition", ["true", "EXISTS (PIVOT (SELECT 1 AS id) ON id)"])
+@pytest.mark.parametrize(("duckdb_type", "template"), [("span", "{}"), ("terms", "row({})")])
+def test_update_to_an_equal_interval_survives_a_failover(cluster, duckdb_type, template, condition):
+    old, other, new = (template.format(f"'{text}'") for text in ["1 month", "1 day", "30 days"])
+    cluster.execute(
+        "CREATE TYPE span AS INTERVAL; CREATE TYPE terms AS STRUCT(length INTERVAL)",
+        f"CREATE TABLE loans (value {duckdb_type}); INSERT INTO loans VALUES ({old})",
+    )
+    cluster.seal()
+    query = "SELECT contains(value::VARCHAR, '30 days') FROM loans"
+    # DuckDB stores an equal value only after another update of its vector, which a replay lacks.
+    cluster.execute(f"BEGIN; UPDATE loans SET value = {other}; ROLLBACK")
+    assert cluster.execute(f"UPDATE loans SET value = {new} WHERE {condition}", query) == [(True,)]
+    fail_over(cluster)
+    assert cluster.query(query) == [(True,)]
+
+
 def test_unlisted_change_names_its_blocker_and_delays_no_other_table(cluster):
     cluster.execute("CREATE TABLE held (id INT); CREATE TABLE other (id INT PRIMARY KEY)")
     with (
