@@ -16,3 +16,28 @@ the read that finds it starts the repair, and a retry would hide a failing disk 
 
 **Bytes that a pin holds** use the same ranges. `status` is polled, so that scan reads only the layers with changes after the oldest
 pin and looks up the replaced versions in the rest. With the usual pins, a mount's floor, that is the newest layer or nothing.
+
+# Checking the promises by reading
+
+**Problem.** In 0.1.0, reading found nearly all defects and random faults almost none. So a model that had written none of the code listed P1 to P5 and
+I13 to I20, read the new code for what each assumes, and tried each doubt as a client of a local cluster, with embedded DuckDB as the reference.
+
+| Area | Tried | Found |
+| --- | --- | --- |
+| PostgreSQL sessions | Mixes of `USE`, `SET`, `SET LOCAL`, `RESET` and `DISCARD ALL`; cursors, savepoints, 10 spellings of a zone | Four wrong answers. `SET search_path` and `RESET ALL` did nothing after `USE`. `DISCARD ALL` kept variables for a pool's next client. A commit undid a `SET` that followed `SET LOCAL`. `UTC+2` had the opposite sign |
+| PostgreSQL parameters | Undeclared and declared values of each kind | `price = $1` with an undeclared `1.54` matched 1.5, `id = $1` with `1.4` matched 1, and hexadecimal bytes matched nothing |
+| Result cache | About 25 ways to reach a clock or a random number; sliced and dictionary parameters; a restore; a view replaced under a limited token | Nothing, except that `list_aggregate` with a computed `'reservoir_quantile'` is cached |
+| Limited tokens on the query service | About 35 statements that reach another table, and `pg_catalog` | Nothing |
+| Query service faults | A paused mount, a paused engine, a restart with open sessions, 300 abandoned cursors | A paused mount blocked every worker thread in the lease check's `fstat`: no statement timeout fired, and `/health` did not answer |
+| Streamed results | A second cursor, an update, a seal and a failover beside a stream | Nothing |
+| Python connection | 51 scripts of `CREATE TABLE AS`, frames and parameters | Only `typeof(?)` differs, in an `executemany` that mixes 32-bit and 64-bit integers |
+| Forked seals | Two random runs of 300 s without retention: 147 forks, 44 failovers, 19 restores and 12 table restores, every snapshot compared, then `verify` | Nothing |
+| Page deltas and prefetch | Read only: every path ends in the page's checksum | Nothing |
+
+The session defects have one cause: the front end and DuckDB each held a copy of a setting. The front end now reads the search path back, and `DISCARD ALL` replaces the session.
+
+**Wrong guesses.** A macro's default `now()` seemed to escape the determinism check, but DuckDB folds it when the macro is created. `recover` after a fork seemed to save
+appends that the snapshot holds, but it starts above the cut. The first test of an INTERVAL update failed without a defect: plain DuckDB also skips
+`'1 month'` to `'30 days'`, unless the vector has had another update. A rolled-back update gives it one that a replay lacks.
+
+**Open.** `integer = ANY($1)` with an undeclared array is an error, because the array is bound as text. A limited token's call of a sequence through a macro is refused only after binding.
