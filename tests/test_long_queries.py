@@ -143,3 +143,32 @@ def test_killed_second_engine_fails_only_its_statement(cluster):
         cluster.sum_metric("pagelayer_gateway_terms_total", *cluster.get_process_names("gateway"))
         == 1
     )
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "INSERT INTO events SELECT 2",
+        "INSERT INTO ticks VALUES (1); " * 20 + "INSERT INTO events VALUES (2)",
+        "INSERT INTO ticks VALUES (1); DELETE FROM events; INSERT INTO events VALUES (1), (2)",
+    ],
+)
+def test_write_that_waits_for_a_long_query_has_no_open_transaction(start_cluster, statement):
+    cluster = start_cluster(seal_interval="500ms")
+    cluster.execute("CREATE TABLE events AS SELECT 1::BIGINT AS id; CREATE TABLE ticks (id BIGINT)")
+    rebuild = f"CREATE OR REPLACE TABLE events AS SELECT id FROM events, {DELAY} WHERE zero = 0"
+
+    def is_waiting():
+        entries = cluster.run_cli_json("statement", "list")
+        return any(entry["sql"].startswith("INSERT") and entry["blocked_by"] for entry in entries)
+
+    with ThreadPoolExecutor() as executor:
+        with pause_in_second_engine(cluster, rebuild) as (rebuild_future, _):
+            future = executor.submit(cluster.execute, statement)
+            wait_until(is_waiting, "the write waits for the rebuild's lock")
+            # This commits only while no other transaction is open.
+            cluster.execute("CREATE SEQUENCE numbers")
+            assert not future.done()
+        rebuild_future.result()
+        future.result()
+    assert cluster.execute("FROM events") == [(1,), (2,)]

@@ -16,7 +16,8 @@ use crate::sequencer::error::{Result, SequencerError};
 use crate::sequencer::load::{DEFAULT_COPY_RATIO, Loader, LongQuery, MAX_COPY_RATIO};
 use crate::sequencer::session::{ConnectionLease, Sessions};
 use crate::sequencer::transaction::{
-    AbortReason, EXCLUSION_TIMEOUT, Operation, Owner, Plan, Transaction, Transactions, WriteRequest,
+    AbortReason, EXCLUSION_TIMEOUT, Operation, Owner, Plan, SHORT_TRANSACTION_AGE, Transaction,
+    Transactions, WriteRequest,
 };
 
 const MAX_ATTEMPTS: usize = 16;
@@ -192,7 +193,8 @@ impl Write<'_> {
             return result.map(ControlFlow::Break);
         }
         metrics::counter!("pagelayer_gateway_conflict_retries_total").increment(1);
-        if self.attempts_left < MAX_ATTEMPTS {
+        // After repeated conflicts, or a commit that timed out on a lock, the locks come first.
+        if self.attempts_left < MAX_ATTEMPTS || committed_at.elapsed() >= SHORT_TRANSACTION_AGE {
             self.expected.exclusive = self.expected.get_written();
         }
         Ok(ControlFlow::Continue(WritePath::Transaction))
@@ -218,7 +220,8 @@ impl Write<'_> {
         };
         self.expected.extend(&plan.footprint);
         let begin = transactions.begin(&mut **lease, &self.owner, &self.expected, cancellation);
-        let transaction = begin.await?;
+        let mut transaction = begin.await?;
+        transaction.set_retryable();
         let plan = transaction
             .plan(lease, &self.operations[0], Some(plan))
             .await;

@@ -208,6 +208,7 @@ impl GroupCommit {
             .transactions
             .begin(&mut **lease, &owner, &expected, &uncancelled);
         let mut transaction = transaction.await?;
+        transaction.set_retryable();
         let mut outcomes = Vec::new();
         let mut keys = Vec::new();
         for QueuedWrite { request, plan, .. } in writes {

@@ -9,8 +9,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use pagelayer_core::CommitSequence;
+use tokio::time::Instant;
 
-use super::admission::{Admission, AdmissionTicket, Owner};
+use super::admission::{Admission, AdmissionTicket, Owner, SHORT_TRANSACTION_AGE};
 use super::operation::{Operation, Plan};
 use crate::engine::EngineConnection;
 use crate::sequencer::api::Outcome;
@@ -131,6 +132,7 @@ impl Transactions {
                 applied_tables: TableSet::default(),
                 catalog_version: None,
                 checkpoint_turn: None,
+                retryable_since: None,
                 exclusive_locks,
                 ticket,
             };
@@ -153,6 +155,7 @@ pub struct Transaction {
     /// The catalog of its snapshot, if that is known.
     catalog_version: Option<CatalogVersion>,
     checkpoint_turn: Option<tokio::sync::OwnedMutexGuard<()>>,
+    retryable_since: Option<Instant>,
     pub exclusive_locks: Vec<TableLock>,
     pub ticket: AdmissionTicket,
 }
@@ -176,6 +179,12 @@ impl Transaction {
     /// Lets other transactions that need a checkpoint begin while this one waits for its client.
     pub fn release_checkpoint_turn(&mut self) {
         self.checkpoint_turn = None;
+    }
+
+    /// Declares that the caller retries a conflict, with the table locks taken before it begins. An open
+    /// transaction blocks checkpoints, so this one then waits for a lock no longer than it has run.
+    pub fn set_retryable(&mut self) {
+        self.retryable_since = Some(Instant::now());
     }
 
     /// Set when the gateway cancels the transaction.
@@ -207,15 +216,19 @@ impl Transaction {
                 .table_locks
                 .acquire(self.owner, mode, tables.clone()),
         );
-        if self.exclusive_locks.is_empty() {
-            return lock.await;
-        }
-        tokio::time::timeout(DEADLOCK_TIMEOUT, lock).await.unwrap_or_else(|_| {
-            Err(SequencerError::Conflict(format!(
-                "another transaction has held {tables} for {DEADLOCK_TIMEOUT:?} while this one holds {}",
-                self.exclusive_tables
-            )))
-        })
+        let timeout = match (self.exclusive_locks.is_empty(), self.retryable_since) {
+            (false, _) => DEADLOCK_TIMEOUT,
+            (true, Some(started_at)) => started_at.elapsed().max(SHORT_TRANSACTION_AGE),
+            (true, None) => return lock.await,
+        };
+        tokio::time::timeout(timeout, lock)
+            .await
+            .unwrap_or_else(|_| {
+                Err(SequencerError::Conflict(format!(
+                    "another transaction has held {tables} for {timeout:?} while this one holds {}",
+                    self.exclusive_tables
+                )))
+            })
     }
 
     /// After an error, roll the transaction back.
