@@ -1,9 +1,20 @@
 """A statement that has killed the engine is refused, so that it causes one failover."""
 
+import itertools
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import pagelayer
+import pyarrow as pa
 import pytest
 from adbc_driver_manager import ProgrammingError
 
+from harness import wait_until
 from harness.crashing_statement import CRASHING_STATEMENT, import_crashing_value
+
+WRITER_COUNT = 4
+# More than the rejections after which two gateways halt.
+CRASH_COUNT = 8
 
 
 def count_terms(cluster):
@@ -32,3 +43,43 @@ def test_crashing_statement_gets_a_final_error_from_every_gateway(cluster):
     assert "has crashed" in cluster.run_cli("sql", CRASHING_STATEMENT, check=False).stderr
     query = "SELECT (SELECT count(*) FROM pings), (SELECT count(*) FROM events)"
     assert cluster.query(query, cluster.seal()) == [(1, 1)]
+
+
+def test_crashes_beside_other_writers_blame_only_their_statements(start_cluster):
+    """No seal moves the recovery point, so applies that counted as rejections would halt."""
+    cluster = start_cluster(mounts=0)
+    import_crashing_value(cluster)
+    cluster.run_cli("sql", "CREATE TABLE events (id BIGINT); CREATE TABLE counts (total BIGINT)")
+    is_done, rows = threading.Event(), pa.table({"id": pa.arange(0, 1000)})
+
+    def run_writer():
+        """Returns the number of its appends. Each statement applies the pending ones first."""
+        with pagelayer.Writer(cluster.endpoints.flight_uris, cluster.endpoints.token) as writer:
+            for append_count in itertools.count(1):
+                writer.ingest("events", rows)
+                writer.execute("INSERT INTO counts SELECT count(*) FROM events")
+                progress[threading.get_ident()] = append_count
+                if is_done.is_set():
+                    return append_count
+
+    def wait_for_every_writer():
+        progress.clear()
+        wait_until(
+            lambda: len(progress) == len(writers) or any(writer.done() for writer in writers),
+            "every writer has written",
+        )
+
+    progress, term_count = {}, count_terms(cluster)
+    with ThreadPoolExecutor(WRITER_COUNT) as executor:
+        writers = [executor.submit(run_writer) for _ in range(WRITER_COUNT)]
+        try:
+            for index in range(CRASH_COUNT):
+                wait_for_every_writer()
+                sql = f"{CRASHING_STATEMENT} - INTERVAL {index} SECOND"
+                message = cluster.run_cli("sql", sql, check=False).stderr
+                assert "has crashed the engine" in message and "INTERNAL Error" in message
+        finally:
+            is_done.set()
+    row_count = sum(writer.result() for writer in writers) * len(rows)
+    assert cluster.execute("SELECT count(*) FROM events") == [(row_count,)]
+    assert count_terms(cluster) == term_count + CRASH_COUNT

@@ -3,6 +3,7 @@
 import contextlib
 import json
 import shutil
+import sys
 
 import adbc_driver_manager
 import pyarrow as pa
@@ -14,6 +15,24 @@ from harness.tools import get_binary_path
 from tests.conftest import running_clusters
 from tests.format_fixture import extract_archive
 from tests.halted_fixture import HALTED_DIRECTORY, HEALTHY_TABLES
+
+# The engine exits after which a gateway halts.
+MAX_CRASH_COUNT = 10
+# Relays the gateway's first call to a real engine, and is killed during the second, `Open`.
+KILLED_ENGINE = """
+import os, signal, socket, subprocess, sys
+
+message, [descriptor], *_ = socket.recv_fds(socket.socket(fileno=0), 64, 1)
+gateway = socket.socket(fileno=descriptor)
+control, child_control = socket.socketpair(type=socket.SOCK_SEQPACKET)
+engine, child_socket = socket.socketpair()
+subprocess.Popen([ENGINE, *sys.argv[1:]], stdin=child_control)
+socket.send_fds(control, [message], [child_socket.fileno()])
+engine.sendall(gateway.recv(4096))
+gateway.sendall(engine.recv(4096))
+gateway.recv(1)
+os.kill(os.getpid(), signal.SIGKILL)
+"""
 
 
 @contextlib.contextmanager
@@ -128,19 +147,51 @@ def test_restore_of_a_halted_database_saves_the_unsealed_writes(tmp_path):
         assert cluster.execute("FROM events") == [(1,)]
 
 
+def restart_with_engine(cluster, engine_path):
+    """Leaves gateway-0 as the only gateway, with the engine at `engine_path`."""
+    stop_gateways(cluster)
+    engine_path.chmod(0o755)
+    binary_path = shutil.copy(get_binary_path(), engine_path.parent)
+    cluster.get_process("gateway-0")["command"][0] = binary_path
+    cluster.restart_process("gateway-0")
+
+
+@pytest.mark.parametrize("cause", ["libduckdb.so: cannot open", "uses protocol version 0"])
+def test_engine_that_cannot_start_leaves_the_database_to_another_gateway(
+    start_cluster, tmp_path, cause
+):
+    cluster = start_cluster(mounts=0)
+    write_unsealed_row(cluster)
+    engine_path = tmp_path / "pagelayer-engine"
+    installed_path = get_binary_path().with_name(engine_path.name)
+    if "libduckdb" in cause:
+        shutil.copy(installed_path, engine_path)
+    else:
+        engine_path.write_text(f"#!/bin/sh\nexec {installed_path} 0\n")
+    restart_with_engine(cluster, engine_path)
+
+    def count_failed_starts():
+        return cluster.read_log("gateway-0").count("pagelayer-engine cannot start on this host")
+
+    wait_until(lambda: count_failed_starts() > MAX_CRASH_COUNT, "the gateway keeps trying", 120)
+    assert cause in cluster.read_log("gateway-0")
+    assert "replay_rejected" not in get_problems(cluster)
+    cluster.restart_process("gateway-1")
+    wait_until(lambda: cluster.run_cli("seal", check=False).returncode == 0, "seals resume")
+    assert cluster.execute("FROM events") == [(1,), (2,)]
+
+
 def test_halt_after_engine_exits_ends_without_recover(start_cluster, tmp_path):
     cluster = start_cluster(mounts=0)
     write_unsealed_row(cluster)
-    stop_gateways(cluster)
     engine_path = tmp_path / "pagelayer-engine"
-    engine_path.write_text("#!/bin/sh\nkill -KILL $$\n")
-    engine_path.chmod(0o755)
-    cluster.get_process("gateway-0")["command"][0] = shutil.copy(get_binary_path(), tmp_path)
-    cluster.restart_process("gateway-0")
+    installed_path = get_binary_path().with_name(engine_path.name)
+    engine_path.write_text(f"#!{sys.executable}\nENGINE = '{installed_path}'\n{KILLED_ENGINE}")
+    restart_with_engine(cluster, engine_path)
     wait_until(lambda: "replay_rejected" in get_problems(cluster), "the gateway halts", 120)
 
     engine_path.unlink()
-    engine_path.symlink_to(get_binary_path().with_name(engine_path.name))
+    engine_path.symlink_to(installed_path)
     wait_until(lambda: cluster.run_cli("seal", check=False).returncode == 0, "seals resume", 120)
     assert cluster.execute("FROM events") == [(1,), (2,)]
 

@@ -71,6 +71,17 @@ impl EngineError {
         Self::new(EngineErrorKind::Fatal, message)
     }
 
+    /// Whether the call has failed only because another one has invalidated DuckDB.
+    pub fn is_crash_effect(&self) -> bool {
+        self.message.starts_with("FATAL Error") && self.message.contains("has been invalidated")
+    }
+
+    /// Whether DuckDB blames this call for an error that can invalidate it.
+    pub fn is_crash_cause(&self) -> bool {
+        self.message.starts_with("INTERNAL Error")
+            || (self.message.starts_with("FATAL Error") && !self.is_crash_effect())
+    }
+
     pub fn is_fatal(&self) -> bool {
         self.kind == EngineErrorKind::Fatal
     }

@@ -6,6 +6,7 @@ use std::mem::MaybeUninit;
 use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::net::UnixStream;
 use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant};
 
 use pagelayer_core::encoding;
 use pagelayer_engine_protocol::frame::{Frame, Rows, decode_frame};
@@ -23,7 +24,12 @@ use crate::session::Session;
 
 /// DuckDB's parser and binder recurse. Only the pages that are touched take memory.
 const STACK_BYTES: usize = 256 << 20;
+/// How long the other calls wait for the reply of the call that has invalidated DuckDB.
+const CRASH_CAUSE_TIMEOUT: Duration = Duration::from_secs(1);
+/// The time that the gateway gets to read that reply first.
+const CRASH_CAUSE_LEAD: Duration = Duration::from_millis(20);
 
+static CRASH_CAUSE_SENT_AT: Mutex<Option<Instant>> = Mutex::new(None);
 static DATABASE: OnceLock<Database> = OnceLock::new();
 static SEGMENT_POOL: SegmentPool = SegmentPool::new();
 static CONNECTIONS: Mutex<BTreeMap<u64, Arc<CallState>>> = Mutex::new(BTreeMap::new());
@@ -117,22 +123,43 @@ fn serve_connection(mut socket: &UnixStream, calls: &Arc<CallState>) -> io::Resu
         let result = handle_request(&mut state, calls, request, streams.pop());
         calls.set_running_call(None);
 
-        let fatal_error = result
-            .as_ref()
-            .err()
-            .filter(|error| error.is_fatal())
-            .cloned();
+        let error = result.as_ref().err().cloned();
+        if error.as_ref().is_some_and(EngineError::is_crash_effect) {
+            wait_for_crash_cause();
+        }
         let frame = result
             .and_then(|(reply, streams)| Ok(Frame::encode(&EngineResult::Ok(reply), &streams)?))
             .or_else(|error| Frame::encode(&EngineResult::<Reply>::Err(error), &[]))
             .map_err(io::Error::other)?;
         let write_result = write_slices(&mut socket, &mut frame.as_slices());
-        if let Some(error) = fatal_error {
+        if error.as_ref().is_some_and(EngineError::is_crash_cause) {
+            *CRASH_CAUSE_SENT_AT.lock() = Some(read_clock());
+        }
+        if let Some(error) = error.filter(EngineError::is_fatal) {
             crate::exit_with_error(&error);
         }
         write_result?;
     }
     Ok(())
+}
+
+#[expect(clippy::disallowed_methods, reason = "the engine is not simulated")]
+fn read_clock() -> Instant {
+    Instant::now()
+}
+
+/// DuckDB fails other calls before it returns the error of the one that has invalidated it. Their
+/// replies end the term, and without that error the gateway would suspect every running statement.
+fn wait_for_crash_cause() {
+    let started_at = read_clock();
+    let is_recent = |sent_at: Instant| started_at.duration_since(sent_at) < CRASH_CAUSE_TIMEOUT;
+    while read_clock() - started_at < CRASH_CAUSE_TIMEOUT {
+        let is_sent = CRASH_CAUSE_SENT_AT.lock().is_some_and(is_recent);
+        std::thread::sleep(CRASH_CAUSE_LEAD);
+        if is_sent {
+            return;
+        }
+    }
 }
 
 fn handle_request(

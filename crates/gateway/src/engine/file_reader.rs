@@ -187,21 +187,14 @@ impl FileReaders {
         let idle_process = self.idle_processes.lock().pop();
         // An idle process may have been killed meanwhile.
         if let Some(process) = idle_process
-            && let Ok(connection) = open_checked_connection(&process).await
+            && let Ok(connection) = process.open_first_connection().await
         {
             return Ok((process, connection));
         }
         let process = self.launcher.spawn()?;
-        let connection = open_checked_connection(&process).await;
+        let connection = process.open_first_connection().await;
         Ok((process, connection.map_err(|_| create_host_error())?))
     }
-}
-
-/// A process that fails before it has received the file was not crashed by it.
-async fn open_checked_connection(process: &EngineProcess) -> EngineResult<ProcessConnection> {
-    let mut connection = process.open_connection().await?;
-    connection.call(Request::Ping, &[]).await?;
-    Ok(connection)
 }
 
 fn create_host_error() -> EngineError {

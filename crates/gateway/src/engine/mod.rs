@@ -29,7 +29,7 @@ pub use process::{ProcessLauncher, get_memory_bytes};
 pub use quarantine::Quarantine;
 pub use snapshot_engine::{SnapshotConnection, SnapshotEngine};
 
-/// The start of the error of an engine that has been spawned and has not opened its database.
+/// The start of the error of an engine that has started and has not opened its database.
 pub(crate) const OPEN_FAILED: &str = "the engine cannot open the database";
 
 /// Whether a failed engine has reported its own error, as opposed to being killed or stalled.

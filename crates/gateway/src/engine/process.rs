@@ -37,6 +37,7 @@ const LOWEST_PRIORITY: i32 = 19;
 const DEFAULT_REOPEN_ROWS: u64 = 2_000_000_000;
 const MIN_REDUCED_MEMORY_BYTES: u64 = 512 << 20;
 const MAX_CONCURRENT_CASTS: usize = 16;
+const EXIT_TIMEOUT: std::time::Duration = std::time::Duration::from_millis(500);
 
 #[derive(Clone, Debug)]
 pub struct ProcessLauncher {
@@ -185,8 +186,8 @@ impl EngineLauncher for ProcessLauncher {
         if files.is_read_only {
             process.lower_priority();
         }
-        let open = async { process.open_connection().await?.call(request, &[]).await };
-        if let Err(error) = open.await {
+        let mut connection = process.open_first_connection().await?;
+        if let Err(error) = connection.call(request, &[]).await {
             // A read-only engine runs one long query, whose runner makes a fatal error retryable.
             let is_fatal =
                 error.is_fatal() && (files.is_read_only || !has_reported_failure(&process).await);
@@ -316,6 +317,24 @@ impl EngineProcess {
             self.control.clone(),
             self.quarantine.get().cloned(),
         ))
+    }
+
+    /// Returns once the process has answered. If it fails before that, its input is not the cause.
+    pub(super) async fn open_first_connection(&self) -> EngineResult<ProcessConnection> {
+        let open = async {
+            let mut connection = self.open_connection().await?;
+            connection.call(Request::Ping, &[]).await?;
+            Ok(connection)
+        };
+        let error = match open.await {
+            Ok(connection) => return Ok(connection),
+            Err(error) => error,
+        };
+        let exit = tokio::time::timeout(EXIT_TIMEOUT, self.wait_for_exit()).await;
+        Err(EngineError::fatal(format!(
+            "{BINARY_NAME} cannot start on this host: {}; its own error precedes this one in the log. It needs {LIBRARY_NAME}, and both must be of the release of the running pagelayer",
+            exit.unwrap_or(error)
+        )))
     }
 
     async fn call_on_idle_connection(

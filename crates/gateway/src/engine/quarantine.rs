@@ -91,13 +91,8 @@ pub(super) struct CallGuard(Arc<Quarantine>, u64);
 impl CallGuard {
     pub fn finish(self, error: Option<&EngineError>) {
         let calls = &mut self.0.calls.lock().by_number;
-        let is_own = |error: &EngineError| {
-            let message = &error.message;
-            message.starts_with("INTERNAL Error")
-                || (message.starts_with("FATAL Error") && !message.contains("has been invalidated"))
-        };
         match (error, calls.get_mut(&self.1)) {
-            (Some(error), Some(call)) if is_own(error) => {
+            (Some(error), Some(call)) if error.is_crash_cause() => {
                 call.own_error = Some(error.message.clone())
             }
             (Some(error), _) if error.is_fatal() => {}
@@ -169,14 +164,16 @@ impl Quarantine {
         self.calls.lock().by_number.clear();
     }
 
-    /// Records the calls that were in progress when the engine ended with `exit`.
-    pub fn record_crash(&self, epoch: Epoch, exit: &EngineError) {
+    /// Records the calls that were in progress when the engine ended with `exit`. Returns whether
+    /// DuckDB has blamed one of them.
+    pub fn record_crash(&self, epoch: Epoch, exit: &EngineError) -> bool {
         let mut calls = {
             let mut calls = self.calls.lock();
             calls.remove_expired();
             Vec::from_iter(std::mem::take(&mut calls.by_number).into_values())
         };
-        if calls.iter().any(|call| call.own_error.is_some()) {
+        let is_statement_blamed = calls.iter().any(|call| call.own_error.is_some());
+        if is_statement_blamed {
             calls.retain(|call| call.own_error.is_some());
         }
         // A statement is in several calls if its rollback has failed too.
@@ -197,6 +194,7 @@ impl Quarantine {
                 remaining: QUARANTINE_DURATION,
             }
         })));
+        is_statement_blamed
     }
 
     pub fn merge_records(&self, new_records: Vec<CrashRecord>) {

@@ -20,6 +20,7 @@ use crate::engine::Engine;
 use crate::sequencer::{Sequencer, SequencerContext};
 use crate::term_signal::TermSignal;
 use crate::volume::VolumeStore;
+use crate::volume::store::Store;
 
 /// A start may take this many stall timeouts. It doubles after each failed start, so that a long
 /// replay completes in the end, while a gateway without a route to storage still gives way.
@@ -85,7 +86,10 @@ impl Gateway {
             tracing::info!(%epoch, start_duration = ?started_at.elapsed(), "active");
             metrics::histogram!("pagelayer_gateway_recovery_seconds").record(started_at.elapsed());
             self.serve_term(term).await;
-            tokio::join!(biased; self.record_crash(term), self.record_rejection(term));
+            // A statement's crash also fails the applies and the seal in progress.
+            if !self.record_crash(term).await {
+                self.record_rejection(term).await;
+            }
         }
 
         let reason = signal.end("the gateway is shutting down");
@@ -153,7 +157,7 @@ impl Gateway {
             store = store => Arc::new(store?),
             error = lost_log::wait_for_lost_log(self.cluster(), &grant.segments) => return Err(error.into()),
         };
-        let log_duration = started_at.elapsed();
+        let (log_duration, wal_bytes) = (started_at.elapsed(), store.get_load().wal_bytes);
 
         let engine = context
             .host
@@ -189,7 +193,7 @@ impl Gateway {
             options: context.sequencer_options.clone(),
         });
         let sequencer = sequencer.await.context("sequencer start")?;
-        tracing::info!(?log_duration, ?engine_duration, sequencer_duration = ?started_at.elapsed() - log_duration - engine_duration, "recovered");
+        tracing::info!(wal_bytes, ?log_duration, ?engine_duration, sequencer_duration = ?started_at.elapsed() - log_duration - engine_duration, "recovered");
         signal.spawn(watchdog::watch_sequencer(sequencer.clone(), stall_timeout));
         Ok(Arc::new(ActiveTerm {
             database_id,

@@ -15,15 +15,15 @@ const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 const EXIT_TIMEOUT: Duration = Duration::from_millis(500);
 
 impl Gateway {
-    /// Call it after the term's end, and before its lease is released.
-    pub(super) async fn record_crash(&self, term: &ActiveTerm) {
+    /// Call it after the term's end, and before its lease is released. Returns whether DuckDB has
+    /// blamed a writer's statement.
+    pub(super) async fn record_crash(&self, term: &ActiveTerm) -> bool {
         if (term.signal.check()).is_err_and(|reason| watchdog::may_be_engine_crash(&reason))
             && let Ok(exit) = timeout(EXIT_TIMEOUT, term.engine.wait_for_exit()).await
         {
-            self.0
-                .quarantine
-                .record_crash(term.sequencer.get_epoch(), &exit);
+            return (self.0.quarantine).record_crash(term.sequencer.get_epoch(), &exit);
         }
+        false
     }
 
     pub(super) async fn watch_crashes(&self, request: WatchCrashes) -> Vec<CrashRecord> {

@@ -4,7 +4,8 @@
 //! It refuses every request with the cause, and waits for `pagelayer recover`, a restore or a restart.
 //!
 //! Invariants:
-//! - An outage of other nodes is no rejection.
+//! - An outage of other nodes is no rejection. Neither is an engine that cannot start on this host,
+//!   or a crash that DuckDB blames on a writer's statement.
 //! - A killed engine proves no rejection, so a halt that rests on kills ends after a delay.
 //! - A halted term has fenced the log, so no write is acknowledged beyond its `end_position`.
 //! - No record is left out unless an operator has asked for it under the halted term's epoch.
