@@ -23,7 +23,9 @@ from tests.history.records import (
     SnapshotRead,
     SnapshotWal,
 )
+from tests.history.streams import StreamedResult
 from tests.history.table_restores import TableWrite
+from tests.history.timeouts import TimedRow, TimedWrite
 
 
 def get_final_read(history):
@@ -166,7 +168,18 @@ def publish_wal(_history):
     return [SnapshotWal(1, "freight.duckdb.wal")]
 
 
+def commit_after_timeout(_history):
+    return [TimedWrite(-1, "timed out"), TimedRow(-1), TimedRow(-1)]
+
+
+def truncate_result_without_error(history):
+    result = next(result for result in history.select(StreamedResult) if not result.error)
+    return [result._replace(row_count=result.row_count - 1)]
+
+
 PLANTED_BUGS = [
+    ("timeouts", commit_after_timeout),
+    ("streams", truncate_result_without_error),
     ("service answers", serve_stale_cache_entry),
     ("service answers", cache_current_time),
     ("service errors", fail_query_without_fault),

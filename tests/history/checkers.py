@@ -13,7 +13,16 @@ from bench.freight.report import (
     split_writes,
 )
 from bench.workers import Failure
-from tests.history import blocker, clones, queries, sessions, table_restores, writers
+from tests.history import (
+    blocker,
+    clones,
+    queries,
+    sessions,
+    streams,
+    table_restores,
+    timeouts,
+    writers,
+)
 from tests.history.records import (
     MOUNT_RESTARTS,
     RESTART_SECONDS,
@@ -282,6 +291,8 @@ CHECKERS = {
     "service errors": queries.check_errors,
     "I20": clones.check_clones,
     "table restore": table_restores.check_table_restores,
+    "timeouts": timeouts.check_timed_writes,
+    "streams": streams.check_streams,
     "recovery": check_recovery,
     "availability": check_read_availability,
 }

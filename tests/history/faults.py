@@ -7,10 +7,12 @@ disk, the role's next such fault waits until `status` reports that the role has 
 """
 
 import contextlib
+import functools
 import os
 import random
 import shutil
 import signal
+import subprocess
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -20,6 +22,7 @@ import psutil
 from bench.measure import sleep_until
 from bench.workers import Failure
 from harness import CommandError, wait_until
+from harness.crashing_statement import CRASHING_STATEMENT
 from tests.crash_points import find_crash_points
 from tests.history import isolation
 from tests.history.records import Fault
@@ -44,6 +47,7 @@ FAULT_WEIGHTS = {
         "crash_point": 6,
         "kill_children": 2,
         "pause_children": 1,
+        "crashing_statement": 2,
         "slow_checkpoint": 1,
         "isolate_long": 1,
         "wipe": 1,
@@ -81,6 +85,9 @@ CRASH_POINT_GROUPS = {
         "failover",
         "staging",
         "fork",
+        "checkpointed_commit",
+        "partition",
+        "table_restore",
     ],
     "storage": ["storage", "compaction"],
     "metadata": ["metadata"],
@@ -266,6 +273,19 @@ class FaultInjector:
         if triggered_names:
             return {"targets": tuple(triggered_names), "detail": f"{action} at {crash_point}"}
         return {"kind": "kill"} if role == "gateway" else False
+
+    def inject_crashing_statement(self, _name, generator):
+        """Sends statements that crash DuckDB. Each has a new text, so each ends a term."""
+        statement_count = generator.choice([1, 1, 3])
+        for _ in range(statement_count):
+            sql = f"{CRASHING_STATEMENT} - INTERVAL {generator.randrange(10**9)} MICROSECOND"
+            wait_until(functools.partial(self.is_quarantined, sql), f"{sql} is refused", 120)
+        names = tuple(self.cluster.get_process_names("gateway"))
+        return {"targets": names, "detail": f"{statement_count} statements"}
+
+    def is_quarantined(self, sql):
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            return "has crashed the engine" in self.cluster.run_cli("sql", sql, check=False).stderr
 
     def inject_slow_checkpoint(self, _name, generator):
         """Delays up to three cuts of a seal. The next fault may hit the last of them."""

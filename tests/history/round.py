@@ -16,6 +16,7 @@ from bench.freight.systems import GatewaySink, create_execute
 from bench.freight.workload import Workload
 from bench.workers import Failure, Task, run_tasks
 from harness import Cluster, wait_until
+from harness.crashing_statement import import_crashing_value
 from tests.history import (
     blocker,
     clones,
@@ -25,7 +26,9 @@ from tests.history import (
     queries,
     readers,
     sessions,
+    streams,
     table_restores,
+    timeouts,
     upgrade,
     writers,
 )
@@ -101,18 +104,20 @@ def create_current_release_tasks(cluster, workload):
         Task(order.run_observer, (endpoints,)),
         Task(clones.run_clone_cycles, (endpoints, config_path, seed)),
         Task(blocker.run_blocker, (endpoints, workload)),
+        Task(timeouts.run_timed_writes, (endpoints, seed)),
+        Task(streams.read_gateway_streams, (endpoints, seed)),
     ]
     first_snapshot_id = cluster.get_status()["latest_snapshot_id"]
     for table_name in table_restores.TABLE_NAMES:
         arguments = (endpoints, config_path, seed, first_snapshot_id, table_name)
         tasks.append(Task(table_restores.run_restore_job, arguments))
-    for index, service in enumerate(cluster.description["query_services"]):
+    for index in range(len(QUERY_MOUNT_NAMES)):
         # Not the service's own mount, if there are enough.
         mount_index = len(endpoints.mounts) - 1 - index
         tasks.append(Task(queries.record_mount_answers, (endpoints, workload, mount_index)))
         tasks.append(Task(readers.find_wal_files, (endpoints, mount_index)))
-        protocols = [protocol for protocol in CLIENT_TYPES if f"{protocol}_uri" in service]
-        for protocol, hold_seconds in itertools.product(protocols, [0, 6 * RETENTION_SECONDS]):
+        tasks.append(Task(streams.read_service_streams, (cluster.description, seed, index)))
+        for protocol, hold_seconds in itertools.product(CLIENT_TYPES, [0, 6 * RETENTION_SECONDS]):
             arguments = (cluster.description, workload, index, protocol, hold_seconds)
             tasks.append(Task(queries.query_service, arguments))
     return tasks
@@ -123,7 +128,7 @@ def create_tables(cluster, workload):
     for index in writers.get_model_job_indexes(workload):
         cluster.execute(*operations.format_setup(f"model_{index}"))
     cluster.execute(*writers.QUEUE_SETUP, *order.SETUP, *sessions.SETUP, *table_restores.SETUP)
-    cluster.execute(*blocker.SETUP, *queries.SETUP)
+    cluster.execute(*blocker.SETUP, *queries.SETUP, *timeouts.SETUP)
     model_tables = [f"model_{index}_log" for index in writers.get_model_job_indexes(workload)]
     for table_name in [workload.jobs[1].table_name, "archive", *model_tables[:2]]:
         cluster.run_cli("table", "partition", table_name, "--max-rows", PARTITION_ROW_COUNT)
@@ -142,7 +147,7 @@ def audit_final_state(emit, cluster, injector, workload):
         emit(SnapshotRead(snapshot_id, QUERY_MOUNT_NAMES[mount_index], states, defects))
         for archival in readers.read_archivals(execute):
             emit(archival)
-        for row in sessions.read_session_rows(execute):
+        for row in [*sessions.read_session_rows(execute), *timeouts.read_timed_rows(execute)]:
             emit(row)
 
     wait_until(injector.is_cluster_healthy, "`status` reports every node healthy", 90, 0.5)
@@ -156,6 +161,8 @@ def audit_final_state(emit, cluster, injector, workload):
 
 
 def record_history(cluster, network, workload, arguments):
+    if not arguments.upgrade_from:
+        import_crashing_value(cluster)
     create_tables(cluster, workload)
     injector_type = MaintenanceRunner if arguments.maintenance else FaultInjector
     injector_type = upgrade.UpgradeRunner if arguments.upgrade_from else injector_type
@@ -194,7 +201,8 @@ def record_exception(emit, description):
 
 
 def read_path_counters(cluster):
-    counts = Counter()
+    gateway_logs = map(cluster.read_log, cluster.get_process_names("gateway"))
+    counts = Counter(terms=sum(log.count("acquired the gateway lease") for log in gateway_logs))
     for role, counter_names in PATH_COUNTERS.items():
         for name, counter_name in itertools.product(cluster.get_process_names(role), counter_names):
             # `check_recovery` reports a process that is down.
@@ -228,6 +236,13 @@ def summarize_history(history, violations, path_counts):
             "reads_past_retention": sum(
                 not read.error and read.started_at > read.opened_at + 2 * RETENTION_SECONDS
                 for read in pinned_reads
+            ),
+            "timed_out_writes": sum(
+                write.outcome == "timed out" for write in history.select(timeouts.TimedWrite)
+            ),
+            "interrupted_streams": sum(
+                bool(result.error) and 0 < result.row_count < result.expected_row_count
+                for result in history.select(streams.StreamedResult)
             ),
             "faults_after_load": sum(f.started_at > history.period.end_time for f in faults),
         },
