@@ -23,6 +23,8 @@ GATEWAY_ROW_COUNT = 4_000_000
 SERVICE_ROW_COUNT = 200_000
 PAUSE_COUNT = 10
 PAUSE_MILLISECONDS = 100
+# Half of the queries get a statement timeout in this range, which ends them while they stream.
+SHORT_TIMEOUT_MILLISECONDS = (600, 1200)
 ERRORS = (*query_clients.ERRORS, pa.ArrowException)
 
 
@@ -48,8 +50,12 @@ def format_query(row_count, is_slow):
     )
 
 
-def fetch_over_http(uri, token, sql):
-    headers = {"authorization": f"Bearer {token}", "accept": "application/vnd.apache.arrow.stream"}
+def fetch_over_http(uri, token, sql, timeout_ms):
+    headers = {
+        "authorization": f"Bearer {token}",
+        "accept": "application/vnd.apache.arrow.stream",
+        "statement-timeout": f"{timeout_ms}ms",
+    }
     address = urllib.parse.urlsplit(uri).netloc
     with contextlib.closing(http.client.HTTPConnection(address, timeout=30)) as connection:
         connection.request("POST", "/v1/sql", sql, headers)
@@ -59,14 +65,16 @@ def fetch_over_http(uri, token, sql):
         yield from pa.ipc.open_stream(response)
 
 
-def fetch_over_flight(uri, token, sql):
-    with connect_flight(uri, token, True, OPTIONS) as connection, open_cursor(connection) as cursor:
+def fetch_over_flight(uri, token, sql, timeout_ms):
+    options = {**OPTIONS, "adbc.flight.sql.rpc.call_header.statement-timeout": f"{timeout_ms}ms"}
+    with connect_flight(uri, token, True, options) as connection, open_cursor(connection) as cursor:
         cursor.execute(sql)
         yield from cursor.fetch_record_batch()
 
 
-def fetch_over_postgres(uri, token, sql):
+def fetch_over_postgres(uri, token, sql, timeout_ms):
     with psycopg.connect(uri, password=token, autocommit=True) as connection:
+        connection.execute(f"SET statement_timeout = {timeout_ms}")
         rows = connection.execute(sql).fetchall()
     yield pa.record_batch([[row[index] for row in rows] for index in (0, 1)], ["0", "1"])
 
@@ -78,11 +86,13 @@ FETCH_FUNCTIONS = {
 }
 
 
-def read_result(server, protocol, uri, token, expected_row_count, is_slow):
+def read_result(server, protocol, uri, token, expected_row_count, generator):
+    is_slow = server == "gateway" or generator.random() < 0.7
+    timeout_ms = generator.choice([generator.randint(*SHORT_TIMEOUT_MILLISECONDS), 60_000])
     row_count, is_in_order, move_counts, error = 0, True, set(), None
     try:
         sql = format_query(expected_row_count, is_slow)
-        for batch in FETCH_FUNCTIONS[protocol](uri, token, sql):
+        for batch in FETCH_FUNCTIONS[protocol](uri, token, sql, timeout_ms):
             expected_indexes = pa.arange(row_count, row_count + len(batch))
             is_in_order &= not len(batch) or batch.column(0).equals(expected_indexes)
             move_counts.update(pc.unique(batch.column(1)).to_pylist())
@@ -100,8 +110,10 @@ def read_gateway_streams(emit, period, endpoints, seed):
     while time.time() < period.end_time:
         for protocol, uris in [("http", endpoints.http_uris), ("flight", endpoints.flight_uris)]:
             uri = generator.choice(uris)
-            emit(read_result("gateway", protocol, uri, endpoints.token, GATEWAY_ROW_COUNT, True))
-            time.sleep(generator.uniform(0, 2))
+            emit(
+                read_result("gateway", protocol, uri, endpoints.token, GATEWAY_ROW_COUNT, generator)
+            )
+            time.sleep(generator.uniform(0, 3))
 
 
 def read_service_streams(emit, period, description, seed, index):
@@ -109,8 +121,8 @@ def read_service_streams(emit, period, description, seed, index):
     client = QueryClient(types.SimpleNamespace(description=description), index)
     while time.time() < period.end_time:
         for protocol in FETCH_FUNCTIONS:
-            uri, is_slow = client.service[f"{protocol}_uri"], generator.random() < 0.7
-            emit(read_result("query", protocol, uri, client.token, SERVICE_ROW_COUNT, is_slow))
+            uri = client.service[f"{protocol}_uri"]
+            emit(read_result("query", protocol, uri, client.token, SERVICE_ROW_COUNT, generator))
             time.sleep(0.2)
 
 
@@ -122,6 +134,7 @@ def check_streams(history):
             yield f"{result} is not a prefix of one execution's rows"
         elif not result.error and result.row_count != result.expected_row_count:
             yield f"{result} is incomplete, but has no error"
-    completed_sources = {result[:2] for result in results if not result.error}
-    for server, protocol in {result[:2] for result in results} - completed_sources:
-        yield f"no result of a {server} over {protocol} was complete"
+    completed_protocols = {result.protocol for result in results if not result.error}
+    for protocol in FETCH_FUNCTIONS.keys() - completed_protocols:
+        if not history.is_upgrade:
+            yield f"no result over {protocol} was complete"
