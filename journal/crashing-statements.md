@@ -16,3 +16,12 @@ A crash gives "outcome unknown", which clients retry. One `DELETE` caused 209 fa
 A statement is refused at once if DuckDB blamed it, or if it was the only one in the engine at a fault signal. Otherwise it takes three crashes, because
 SIGKILL may come from an operator. The parameters are part of its identity, so a busy job's prepared upsert is not refused for another's crashes.
 Ingests are not tracked: they share their engine call with acknowledged appends, which must never be refused.
+
+## Under load
+
+The first test had no other writer. With the history checker's jobs beside them, 8 crashing statements ended 20 terms, and two innocent statements were refused for 10 minutes.
+DuckDB marks the instance invalid before it returns the culprit's error, so another call failed first and ended the term, and every running statement became a suspect.
+The applies that failed also counted as rejections, of which three at one recovery point halt a gateway.
+
+A call that fails only because of the invalidation now waits up to 1 s in the engine for the culprit's reply, and a crash that DuckDB blames on a statement is no rejection.
+Beside four writers, 8 crashing statements now end 8 terms. After a fault signal there is no reply, so the suspects are still all running statements.

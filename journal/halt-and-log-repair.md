@@ -51,6 +51,8 @@ Wrong guesses:
   internal error invalidates the engine. The term after a rejection applies the recovered appends one table at a time instead.
 - An engine that was killed while it opened the files counted as a rejection. Killing each new engine within 150 ms halted a healthy database for good after six kills.
   Such an exit now counts as a crash, and a halt that rests only on crashes tries another term after `--stall-timeout`, doubling each time.
+- An engine that could not start at all counted too: as a crash without `libduckdb.so`, and as a rejection with the wrong protocol version, whose exit status is that of a fatal error.
+  A new, empty database then asked for `recover`. The gateway now pings the engine before it sends `Open`; a failure of that ping names the host and releases the lease.
 
 ## Data of 0.1.0
 
