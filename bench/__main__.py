@@ -21,6 +21,7 @@ PROGRAMS = {
     "scans": ("bench.reads.scans", "cold and cached scans over a slow link"),
     "seals": ("bench.reads.seals", "bytes and time that each seal costs a dashboard host"),
     "soak": ("bench.soak", "hours of load and faults, in parts on one data directory"),
+    "statements": ("bench.statements", "single-row statements against embedded DuckDB"),
     "transfers": ("bench.transfers", "import, export, backup, clone and restore"),
     "writes": ("bench.writes.commands", "appends, upserts and long writes"),
 }

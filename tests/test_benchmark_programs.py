@@ -53,6 +53,7 @@ CASES = [
         [f"soak {{directory}} {SMALL} --rounds=1 --interval=5 --readers=0 --start-delay=15"] * 2,
         '"round_count": 2',
     ),
+    (["statements --rows=5"], "upsert_parameters"),
     (["transfers --mebibytes 1 --repeats=1"], "backup_restore"),
     (["writes appends --jobs=4 --rows-per-second=2000 --duration=2"], "seal_steps"),
 ]

@@ -100,7 +100,7 @@ def test_update_from_null_survives_a_failover(start_cluster, storage_version, de
     cluster.execute(f"CREATE TABLE notes {definition}")
     cluster.execute("INSERT INTO notes VALUES (1, 'a'), (2, 'b'), (3, NULL)")
     cluster.seal()
-    cluster.execute("INSERT INTO notes VALUES (4, 'c')", "UPDATE notes SET note = 'x'")
+    cluster.execute("INSERT INTO notes SELECT 4, 'c'", "UPDATE notes SET note = 'x'")
     fail_over(cluster)
     assert cluster.query("SELECT DISTINCT note FROM notes") == [("x",)]
 
@@ -135,7 +135,7 @@ def test_unlisted_change_names_its_blocker_and_delays_no_other_table(cluster):
         write_count = 0
         while not change.done():
             write_count += 1
-            run(writer, f"INSERT INTO other VALUES ({write_count})")
+            run(writer, f"INSERT INTO other SELECT {write_count}")
         with pytest.raises(adbc_driver_manager.Error, match=r"count\(\*\) FROM held.*Aborted"):
             change.result()
         assert write_count > 1

@@ -216,7 +216,7 @@ def test_valid_rows_equal_embedded_duckdb(staging_cluster, classified_cases, pat
         if path == "staged":
             assert count == 1, columns
         elif has_listed_types and rows.nbytes < STAGING_THRESHOLD_BYTES // 2:
-            is_appended = path in ["append", "deferred"]
+            is_appended = path in ["append", "deferred"] or (path == "executemany" and not settings)
             assert count == row_count * is_appended, columns
         expected_tables[name] = (cases, settings, read_texts(embedded, "expected"))
     differences = []

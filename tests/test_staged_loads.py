@@ -144,7 +144,7 @@ def test_append_keeps_the_definition_and_concurrent_rows(cluster, layout):
     with run_load(cluster) as load:
         while not load.done():
             cluster.ingest("events", pa.table({"id": [last_id - 1]}))
-            cluster.execute(f"INSERT INTO events (id) VALUES ({last_id - 2})")
+            cluster.execute(f"INSERT INTO events (id) SELECT {last_id - 2}")
             last_id -= 2
     assert (load.result(), count_staged_loads(cluster)) == (ROW_COUNT, 1)
     # The next gateway replays the attachment from the WAL.

@@ -38,7 +38,7 @@ def generate_statement(generator):
     return generator.choice(
         [
             f"INSERT INTO {table} (a) SELECT range + {first_key} FROM range({row_count})",
-            f"INSERT INTO {table} (a) VALUES ({number})",
+            f"INSERT INTO {table} (a) SELECT {number}",
             f"INSERT OR REPLACE INTO {table} (a, b) VALUES ({number % 25}, '{number}')",
             f"UPDATE {table} SET {column} = nullif({number % 3}, 0) WHERE a % 2 = {number % 2}",
             f"UPDATE {table} SET a = a + 1000 WHERE a % 5 = {number % 5}",

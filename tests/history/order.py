@@ -37,7 +37,7 @@ def run_writer(_emit, period, endpoints, seed):
             # The rewrite of the tail must not move earlier rows behind this uncommitted one.
             script = f"INSERT INTO ordered_events (number) VALUES ({number}); SELECT sleep_ms(30)"
             event = "/v1/sql", "text/plain", script
-        progress = "/v1/sql", "text/plain", f"INSERT INTO ordered_progress VALUES ({number})"
+        progress = "/v1/sql", "text/plain", f"INSERT INTO ordered_progress SELECT {number}"
         post_with_retries(endpoints, 0, *event, f"event-{number}")
         post_with_retries(endpoints, 0, *progress, f"progress-{number}")
 

@@ -213,6 +213,39 @@ pub struct ScriptStatement {
     pub control_kind: Option<StatementKind>,
     /// It changes a setting or a variable, or creates a temporary object.
     pub creates_session_state: bool,
+    pub row_insert: Option<RowInsert>,
+}
+
+/// `INSERT INTO table [(column, ...)] VALUES (...)` with one row, and no other clause.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RowInsert {
+    pub table: TableReference,
+    /// Empty without a column list. Otherwise there is one for each value.
+    pub columns: Vec<String>,
+    pub values: RowValues,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RowValues {
+    /// The statement's parameters, each once and in order.
+    Parameters {
+        count: usize,
+    },
+    Literals(Vec<Literal>),
+}
+
+/// A constant with the type that DuckDB's parser gives it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Literal {
+    Null,
+    Boolean(bool),
+    Integer(i64),
+    Decimal {
+        value: i64,
+        precision: u8,
+        scale: i8,
+    },
+    Text(String),
 }
 
 /// What one statement would do on the connection that analyzed it.

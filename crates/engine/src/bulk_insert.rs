@@ -196,18 +196,10 @@ fn split_at_values<'a>(
     let start = tokens.find_clause(0, &["values", "("])?;
     let end = tokens.skip_group(start + 1) - 1;
     let (head, tail) = (&tokens[..start], &tokens[end + 1..]);
-    let row: String = tokens[start + 1..=end]
-        .iter()
-        .map(|token| token.text)
-        .collect();
-    let numbered = Vec::from_iter((1..=parameter_count).map(|number| format!("${number}")));
-    let is_parameter_list = [vec!["?"; parameter_count].join(","), numbered.join(",")]
-        .iter()
-        .any(|list| row == format!("({list})"));
     let is_simple = |token: &Token| {
         !token.text.starts_with(['?', '$']) && !token.is_any(&["select", "from", "by"])
     };
-    (is_parameter_list
+    (tokens.count_row_parameters(start + 1) == Some(parameter_count)
         && head.first()?.is("insert")
         && tail
             .first()

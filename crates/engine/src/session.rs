@@ -17,7 +17,7 @@ use crate::database::Database;
 use crate::duckdb::StatementType::*;
 use crate::duckdb::{Connection, Parameters, QueryResult, TypedName};
 use crate::guard::{
-    ApprovedStatement, Guard, check_table_is_writable, get_control_kind,
+    ApprovedStatement, Guard, check_spelling, check_table_is_writable, get_control_kind,
     mark_transaction_as_writing,
 };
 use crate::interrupt::CallState;
@@ -33,7 +33,7 @@ enum OpenResult {
 }
 
 /// A longer INSERT spends its time on its rows, not on its analysis.
-const MAX_TEMPLATED_SQL_BYTES: usize = 4096;
+const MAX_SHORT_INSERT_BYTES: usize = 4096;
 
 struct CachedStatement {
     approved: ApprovedStatement,
@@ -301,19 +301,17 @@ impl Session {
     fn split_script(&self, sql: &str) -> EngineResult<Vec<ScriptStatement>> {
         let statements = self.connection.parse(sql)?.into_iter().map(|statement| {
             let sql = statement.get_text()?;
-            // An INSERT can be long, and its tokens decide nothing.
             let statement_type = statement.get_type()?;
-            let cursor = TokenCursor::new(
-                &self.connection,
-                if statement_type == DUCKDB_V2_STATEMENT_TYPE_INSERT {
-                    ""
-                } else {
-                    &sql
-                },
-            )?;
+            let is_insert = statement_type == DUCKDB_V2_STATEMENT_TYPE_INSERT;
+            let is_long_insert = is_insert && sql.len() > MAX_SHORT_INSERT_BYTES;
+            let cursor =
+                TokenCursor::new(&self.connection, if is_long_insert { "" } else { &sql })?;
+            let is_plain_insert =
+                is_insert && cursor.iter().all(|token| check_spelling(token).is_ok());
             Ok(ScriptStatement {
                 control_kind: get_control_kind(statement_type, &cursor),
                 creates_session_state: cursor.creates_session_state(),
+                row_insert: is_plain_insert.then(|| cursor.find_row_insert()).flatten(),
                 sql,
             })
         });
@@ -322,7 +320,7 @@ impl Session {
 
     /// Approves an INSERT of literal rows by its cached template, which needs no plan.
     fn approve_by_template(&mut self, sql: &str) -> Option<ApprovedStatement> {
-        let sql = Some(sql).filter(|sql| sql.len() <= MAX_TEMPLATED_SQL_BYTES)?;
+        let sql = Some(sql).filter(|sql| sql.len() <= MAX_SHORT_INSERT_BYTES)?;
         let template = TokenCursor::new(&self.connection, sql)
             .ok()?
             .get_literal_insert_template()?;

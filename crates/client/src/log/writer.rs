@@ -80,12 +80,20 @@ impl LogWriter {
     /// Assigns `record` the next position and starts sending it. Works on any thread. The caller
     /// bounds the pending bytes, for example with [`Self::wait_for_capacity`].
     pub fn append(&self, record: Bytes) -> CommitSequence {
+        let position = self.append_deferred(record);
+        self.shared.has_input.notify_one();
+        position
+    }
+
+    /// Like [`Self::append`], but the record may wait up to `TICK_INTERVAL` for the next record or
+    /// confirmation. Both then share one request, and one sync on each replica.
+    pub fn append_deferred(&self, record: Bytes) -> CommitSequence {
         assert!(
             record.len() <= Self::MAX_RECORD_BYTES,
             "a log record of {} bytes exceeds MAX_RECORD_BYTES",
             record.len()
         );
-        self.update_machine(|machine| machine.append(record))
+        self.shared.machine.lock().append(record)
     }
 
     /// Waits until few enough bytes are pending, or the writer is fenced.

@@ -30,7 +30,7 @@ use self::builtins::*;
 use self::plan::Inspector;
 pub use self::reader::VolatileTables;
 use self::references::{Definitions, Reference, References, Scanner};
-pub use self::syntax::get_control_kind;
+pub use self::syntax::{check_spelling, get_control_kind};
 use crate::duckdb::StatementType::*;
 use crate::duckdb::{Connection, Signature, Statement};
 use crate::partition::{self, PartitionStatement, Rewrite};

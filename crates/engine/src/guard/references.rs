@@ -9,8 +9,8 @@ use pagelayer_engine_protocol::types::*;
 
 use super::builtins::*;
 pub use super::syntax::normalize_name;
-use crate::duckdb::{Connection, Token, TokenType};
-use crate::sql::{TokenCursor, is_string, unquote};
+use crate::duckdb::Connection;
+use crate::sql::{TokenCursor, get_plain_string, is_number, is_string};
 
 /// Each ambiguous name costs one more parse of the statement.
 const MAX_PROBE_COUNT: usize = 64;
@@ -42,14 +42,6 @@ pub struct References(pub BTreeSet<Reference>);
 /// of every connection and transaction.
 #[derive(Clone, Default)]
 pub struct Definitions(BTreeMap<Reference, BTreeSet<Reference>>);
-
-/// The value of a string literal without escapes.
-fn get_plain_string(token: &Token) -> Option<String> {
-    match token.text.strip_prefix("$$") {
-        Some(text) => text.strip_suffix("$$").map(str::to_owned),
-        None => Some(unquote(token)).filter(|text| quote_string(text) == token.text),
-    }
-}
 
 impl References {
     pub fn has(&self, reference: &Reference) -> bool {
@@ -123,9 +115,7 @@ impl Scanner {
         let target_range = target.map_or(0..0, |target| target.name_range);
         for (index, token) in cursor.iter().enumerate() {
             super::syntax::check_spelling(token)?;
-            if token.token_type == TokenType::DUCKDB_V2_TOKEN_TYPE_NUMBER_LITERAL
-                || target_range.contains(&index)
-            {
+            if is_number(token) || target_range.contains(&index) {
                 continue;
             }
             if (cursor.is_write_verb(index) || cursor.is_at(index, &["alter", "table"]))

@@ -2,8 +2,7 @@
 
 use pagelayer_engine_protocol::types::*;
 
-use crate::duckdb::TokenType;
-use crate::sql::{Target, TokenCursor, unquote};
+use crate::sql::{Target, TokenCursor, is_number, unquote};
 
 /// UPDATE, DELETE, TRUNCATE or MERGE.
 pub struct Modification {
@@ -107,8 +106,7 @@ pub fn number_parameters(cursor: &TokenCursor) -> String {
     let (mut numbered_sql, mut copied_end, mut last_number) = (String::new(), 0, 0);
     for (index, token) in (cursor.iter().enumerate()).filter(|(_, token)| token.is_any(&["?", "$"]))
     {
-        let digits = (cursor.get(index + 1))
-            .filter(|next| next.token_type == TokenType::DUCKDB_V2_TOKEN_TYPE_NUMBER_LITERAL);
+        let digits = (cursor.get(index + 1)).filter(|next| is_number(next));
         numbered_sql.push_str(&cursor.sql[copied_end..token.range.start]);
         numbered_sql.push_str(" $");
         match digits.and_then(|digits| digits.text.parse().ok()) {

@@ -17,6 +17,18 @@ pub fn is_string(token: &Token) -> bool {
     token.token_type == TokenType::DUCKDB_V2_TOKEN_TYPE_STRING_LITERAL
 }
 
+pub fn is_number(token: &Token) -> bool {
+    token.token_type == TokenType::DUCKDB_V2_TOKEN_TYPE_NUMBER_LITERAL
+}
+
+/// The value of a string literal without escapes.
+pub fn get_plain_string(token: &Token) -> Option<String> {
+    match token.text.strip_prefix("$$") {
+        Some(text) => text.strip_suffix("$$").map(str::to_owned),
+        None => Some(unquote(token)).filter(|text| quote_string(text) == token.text),
+    }
+}
+
 pub fn unquote(token: &Token) -> String {
     match token.text.chars().next() {
         Some(quote @ ('"' | '`' | '\'')) if token.text.len() >= 2 => token.text

@@ -6,6 +6,7 @@
 mod cursor;
 mod source_query;
 mod statement;
+mod values;
 
-pub use cursor::{TokenCursor, is_string, unquote};
+pub use cursor::{TokenCursor, get_plain_string, is_number, is_string, unquote};
 pub use statement::Target;

@@ -2,8 +2,8 @@
 
 use pagelayer_engine_protocol::types::TableReference;
 
-use super::{TokenCursor, is_string};
-use crate::duckdb::{Token, TokenType};
+use super::TokenCursor;
+use crate::duckdb::Token;
 
 /// The object that a statement writes to.
 pub struct Target {
@@ -100,73 +100,6 @@ impl TokenCursor<'_> {
     pub fn find_returning_clause(&self) -> Option<usize> {
         let verb_index = Some(self.find_verb(0)).filter(|&index| self.is_write_verb(index))?;
         self.find_clause(verb_index, &["returning"])
-    }
-
-    /// An `INSERT ... VALUES` without the rows after the first that consist of literals only.
-    pub fn remove_literal_rows(&self) -> Option<String> {
-        let first_row = self.find_clause(0, &["values", "("])? + 1;
-        let first_row_end = self.skip_group(first_row);
-        let end = self.skip_literal_rows(first_row_end);
-        (end > first_row_end).then(|| {
-            format!(
-                "{} {}",
-                self.get_text(0..first_row_end),
-                self.get_suffix(end)
-            )
-        })
-    }
-
-    /// The index after each `, (literal, ...)` from `index` on.
-    fn skip_literal_rows(&self, mut index: usize) -> usize {
-        while self.is_at(index, &[","]) && self.is_literal_row(index + 1) {
-            index = self.skip_group(index + 1);
-        }
-        index
-    }
-
-    /// For an INSERT of literal rows and nothing else, a statement with the same tables and effects.
-    pub fn get_literal_insert_template(&self) -> Option<String> {
-        let target = self
-            .find_target(0)
-            .filter(|_| self.is_at(0, &["insert", "into"]))?;
-        let name_end = target.name_range.end;
-        let has_columns = self.is_at(name_end, &["("]);
-        let values = if has_columns {
-            self.skip_group(name_end)
-        } else {
-            name_end
-        };
-        (self.is_at(values, &["values"])
-            && self.is_literal_row(values + 1)
-            && self.skip_literal_rows(self.skip_group(values + 1)) == self.len())
-        .then(|| format!("{} DEFAULT VALUES", self.get_text(0..name_end)))
-    }
-
-    /// Operators are no literals, since a macro can shadow them.
-    fn is_literal_row(&self, start: usize) -> bool {
-        const WORDS: &[&str] = &[
-            ",",
-            "::",
-            "null",
-            "true",
-            "false",
-            "date",
-            "time",
-            "timestamp",
-            "timestamptz",
-        ];
-        let is_number =
-            |index: usize| self[index].token_type == TokenType::DUCKDB_V2_TOKEN_TYPE_NUMBER_LITERAL;
-        let is_literal = |index: usize| {
-            is_number(index)
-                || is_string(&self[index])
-                || self[index].is_any(WORDS)
-                || (self[index].is("-")
-                    && self[index - 1].is_any(&["(", ","])
-                    && is_number(index + 1)
-                    && self.is_any_at(index + 2, &[",", ")"]))
-        };
-        self.is_at(start, &["("]) && (start + 1..self.skip_group(start) - 1).all(is_literal)
     }
 
     /// Whether the statement changes a setting or a variable, or creates a temporary object.

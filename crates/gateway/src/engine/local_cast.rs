@@ -22,16 +22,19 @@ pub(super) fn cast_locally(
         .zip(table.schema.fields())
         .zip(sources)
     {
+        let create_nulls = || {
+            let data_type = target.data_type();
+            (!data_type.is_nested()).then(|| new_null_array(data_type, batch.num_rows()))
+        };
         let array = match source {
             _ if !target.metadata().is_empty() => None,
+            Some(index) if batch.column(index).data_type().is_null() => create_nulls(),
             Some(index) => cast_column(
                 batch.schema_ref().field(index),
                 batch.column(index),
                 target.data_type(),
             ),
-            None if column.default_expression.is_none() && !target.data_type().is_nested() => {
-                Some(new_null_array(target.data_type(), batch.num_rows()))
-            }
+            None if column.default_expression.is_none() => create_nulls(),
             None => None,
         };
         let Some(array) = array else { return Ok(None) };
@@ -45,32 +48,30 @@ fn cast_column(field: &Field, array: &ArrayRef, target: &DataType) -> Option<Arr
     if field.extension_type_name().is_some() || !preserves_values(field.data_type(), target) {
         return None;
     }
-    let array = cast_with_options(
-        array,
-        target,
-        &CastOptions {
-            safe: false,
-            ..CastOptions::default()
-        },
-    )
-    .ok()?;
-    if let DataType::Decimal128(precision, _) = target {
-        array
-            .as_primitive::<Decimal128Type>()
-            .validate_decimal_precision(*precision)
-            .ok()?;
+    if let DataType::Decimal128(precision, _) = array.data_type() {
+        let decimals = array.as_primitive::<Decimal128Type>();
+        decimals.validate_decimal_precision(*precision).ok()?;
     }
-    Some(array)
+    let options = CastOptions {
+        safe: false,
+        ..CastOptions::default()
+    };
+    cast_with_options(array, target, &options).ok()
 }
 
 fn preserves_values(source: &DataType, target: &DataType) -> bool {
     use DataType::*;
     match (source, target) {
-        (Dictionary(_, value_type), _) => preserves_values(value_type, target),
+        // The engine checks the precision of a dictionary's decimals.
+        (Dictionary(_, value_type), _) => {
+            !value_type.is_decimal() && preserves_values(value_type, target)
+        }
         (Utf8 | LargeUtf8 | Utf8View, Utf8) | (Binary | LargeBinary | BinaryView, Binary) => true,
         (Timestamp(unit, zone), Timestamp(target_unit, target_zone)) => {
             unit == target_unit && zone.is_some() == target_zone.is_some()
         }
+        // The digits and the power of ten are exact as doubles, so one division rounds correctly.
+        (Decimal128(..=15, 0..), Float64) => true,
         (_, Boolean | Float32 | Float64 | Date32 | Decimal128(..)) => source == target,
         // An integer that is out of range fails the cast.
         _ => source.is_integer() && target.is_integer(),

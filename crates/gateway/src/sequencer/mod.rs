@@ -200,11 +200,9 @@ impl Sequencer {
     /// Binds `sql` without running it. A script of several statements has empty schemas.
     pub async fn describe(&self, context: &RequestContext, sql: &str) -> Result<Description> {
         let (context, sql) = (context.clone(), sql.to_owned());
-        let description = self
-            .run_request(async move |parts, _| parts.requests.describe(&context, sql).await)
-            .await;
-        self.run_call(self.0.log.confirm_visible_state()).await?;
-        description
+        let describe =
+            self.run_request(async move |parts, _| parts.requests.describe(&context, &sql).await);
+        self.run_call(describe).await
     }
 
     /// `None` if no stored table has that name. The table may change right afterwards.

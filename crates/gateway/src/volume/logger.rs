@@ -27,7 +27,8 @@ impl Volume {
     ) -> Result<(), ClientError> {
         while let Some(capture) = captures.recv().await {
             if let Some(record) = capture.record {
-                self.append_file_record(&log, record).await?;
+                self.append_file_record(&log, record, &capture.next_step)
+                    .await?;
             }
             // A failed send means that the caller has left or the term has ended.
             match capture.next_step {
@@ -45,6 +46,7 @@ impl Volume {
         &self,
         log: &LogWriter,
         record: FileRecord,
+        next_step: &AfterLogging,
     ) -> Result<(), ClientError> {
         let environment = &self.0.cluster.context().environment;
         let last_sequence = (record.0.iter().flat_map(|file| &file.pages))
@@ -57,11 +59,16 @@ impl Volume {
             self.0.page_writer.wait_durable(sequence + 1).await?;
         }
         environment.crash_point("commit.before_file_record").await;
-        for fragment in fragments {
+        let mut fragments = fragments.into_iter().peekable();
+        while let Some(fragment) = fragments.next() {
             log.wait_for_capacity().await;
             metrics::counter!("pagelayer_gateway_logged_bytes_total", "kind" => "files")
                 .increment(fragment.len() as u64);
-            log.append(fragment);
+            match (fragments.peek(), next_step) {
+                // A commit record or a confirmation usually follows at once.
+                (None, AfterLogging::Reply(_)) => log.append_deferred(fragment),
+                _ => log.append(fragment),
+            };
         }
         environment.crash_point("commit.after_file_record").await;
         Ok(())

@@ -203,6 +203,7 @@ impl EngineConnection for ModelConnection {
     async fn split(&mut self, sql: &str) -> EngineResult<Vec<ScriptStatement>> {
         self.database.begin_call().await?;
         let create_statement = |sql: &str| ScriptStatement {
+            row_insert: None,
             sql: sql.trim().to_owned(),
             control_kind: Statement::parse(sql.trim())
                 .map(|statement| statement.analyze().kind)

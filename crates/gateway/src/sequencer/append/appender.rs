@@ -7,6 +7,7 @@
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
+use arrow::datatypes::Schema;
 use bytes::Bytes;
 use futures::{StreamExt, stream};
 
@@ -16,7 +17,7 @@ use crate::sequencer::activity;
 use crate::sequencer::api::{IngestMode, Outcome};
 use crate::sequencer::catalog::{Catalog, Grant, TableSet};
 use crate::sequencer::commit::{CommitLog, KeyClaim, LockMode, TableLock};
-use crate::sequencer::error::Result;
+use crate::sequencer::error::{Result, SequencerError};
 use crate::sequencer::rows::{Spool, encode_batches, get_decoded_bytes, get_min_cell_bytes};
 use crate::sequencer::runtime::Runtime;
 use crate::sequencer::session::{Session, Sessions};
@@ -30,6 +31,8 @@ const MAX_INLINE_ENCODING_BYTES: u64 = 256 << 10;
 pub struct Load {
     pub table: TableReference,
     pub mode: IngestMode,
+    /// Its columns are all of the table's, in order. Only the append path takes such a load.
+    pub is_positional: bool,
     pub rows: Arc<Spool>,
     pub grant: Grant,
 }
@@ -180,7 +183,11 @@ impl Appender {
             if batches.is_empty() {
                 batches.push(RecordBatch::new_empty(load.rows.schema().clone()));
             }
-            for batch in batches {
+            for mut batch in batches {
+                if load.is_positional {
+                    let columns = &description.definition.columns;
+                    batch = rename_columns(&batch, columns.iter().map(|column| &column.name))?;
+                }
                 match self
                     .runtime
                     .engine
@@ -293,6 +300,24 @@ impl Appender {
             }));
         }
     }
+}
+
+/// Fails unless there is one name for each column.
+pub fn rename_columns<'a>(
+    batch: &RecordBatch,
+    names: impl ExactSizeIterator<Item = &'a String>,
+) -> Result<RecordBatch> {
+    if names.len() != batch.num_columns() {
+        return Err(SequencerError::Invalid(format!(
+            "the rows have {} columns: expected {}",
+            batch.num_columns(),
+            names.len()
+        )));
+    }
+    let fields = batch.schema_ref().fields().iter().zip(names);
+    let fields = fields.map(|(field, name)| field.as_ref().clone().with_name(name));
+    let schema = Arc::new(Schema::new(Vec::from_iter(fields)));
+    Ok(RecordBatch::try_new(schema, batch.columns().to_vec())?)
 }
 
 /// Missing columns, NULLs and defaults can make the cast rows any number of times larger.

@@ -5,7 +5,7 @@ mod apply;
 mod backlog;
 mod recovery;
 
-pub use self::appender::{Appender, Load};
+pub use self::appender::{Appender, Load, rename_columns};
 pub use self::apply::Applier;
 pub use self::backlog::{Backlog, PendingAppend};
 pub use self::recovery::recover;

@@ -148,12 +148,7 @@ impl LongQuery {
         let mut sql = self.statement.clone();
         let query = format!(" SELECT * FROM {} {clause} ", self.get_result().0);
         sql.replace_range(self.query.range.clone(), &query);
-        Operation::Statement(Statement {
-            result_sender: None,
-            sql,
-            parameters: Vec::new(),
-            grant: self.grant.clone(),
-        })
+        Operation::Statement(Statement::new(sql, self.grant.clone()))
     }
 
     pub fn has_result(&self) -> bool {

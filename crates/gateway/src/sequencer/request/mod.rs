@@ -4,6 +4,7 @@ mod autocommit;
 mod explicit;
 mod group_commit;
 mod requests;
+mod row_insert;
 mod script;
 mod session_scope;
 mod settings;

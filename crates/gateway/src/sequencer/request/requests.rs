@@ -1,15 +1,17 @@
 //! Checks a client's request, and runs it in its explicit transaction or as writes of its own.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::{Schema, SchemaRef};
+use parking_lot::Mutex;
 
 use super::explicit::ExplicitTransactions;
 use super::script::{Block, create_blocks};
 use super::session_scope::{create_missing_session_error, find_unkept_state};
 use super::writer::Writer;
-use crate::engine::{ScriptStatement, StatementKind, TableReference};
+use crate::engine::{AnalyzedStatement, RowValues, ScriptStatement, StatementKind, TableReference};
 use crate::sequencer::activity;
 use crate::sequencer::api::{BatchStream, Description, IngestTarget, Outcome, RequestContext};
 use crate::sequencer::append::Load;
@@ -24,11 +26,16 @@ use crate::sequencer::runtime::Runtime;
 use crate::sequencer::session::{ConnectionLease, SessionScope};
 use crate::sequencer::transaction::{Operation, WriteRequest, hash_operation};
 
+const MAX_CACHED_SCRIPT_COUNT: usize = 1024;
+const MAX_CACHED_SCRIPT_BYTES: usize = 4096;
+
 pub struct Requests {
     runtime: Arc<Runtime>,
     log: Arc<CommitLog>,
     writer: Arc<Writer>,
     explicit: Arc<ExplicitTransactions>,
+    /// The statements of recent scripts. A driver sends each twice: to prepare it, and to run it.
+    scripts: Mutex<BTreeMap<String, Vec<ScriptStatement>>>,
 }
 
 impl Requests {
@@ -43,6 +50,7 @@ impl Requests {
             log: log.clone(),
             writer: writer.clone(),
             explicit: explicit.clone(),
+            scripts: Mutex::default(),
         })
     }
 
@@ -69,6 +77,7 @@ impl Requests {
         let load = Load {
             table,
             mode: target.mode,
+            is_positional: false,
             rows: Arc::new(spool),
             grant: self.get_grant(context),
         };
@@ -99,6 +108,30 @@ impl Requests {
         }
     }
 
+    async fn split_script(
+        &self,
+        context: &RequestContext,
+        sql: &str,
+    ) -> Result<Vec<ScriptStatement>> {
+        if let Some(statements) = self.scripts.lock().get(sql) {
+            return Ok(statements.clone());
+        }
+        let script = sql.to_owned();
+        let split = async move |lease: &mut ConnectionLease| Ok(lease.split(&script).await?);
+        let statements = self
+            .explicit
+            .use_connection(context.transaction_id, &context.session, split)
+            .await?;
+        if sql.len() <= MAX_CACHED_SCRIPT_BYTES {
+            let mut scripts = self.scripts.lock();
+            if scripts.len() >= MAX_CACHED_SCRIPT_COUNT {
+                scripts.clear();
+            }
+            scripts.insert(sql.to_owned(), statements.clone());
+        }
+        Ok(statements)
+    }
+
     pub async fn execute_in_session(
         &self,
         context: &RequestContext,
@@ -107,15 +140,10 @@ impl Requests {
         result_sender: ResultSender,
         cancellation: &Cancellation,
     ) -> Result<Outcome> {
-        let (session, script) = (&context.session, sql.to_owned());
-        let split = async move |lease: &mut ConnectionLease| Ok(lease.split(&script).await?);
-        let statements = self
-            .explicit
-            .use_connection(context.transaction_id, session, split)
-            .await?;
+        let (session, statements) = (&context.session, self.split_script(context, sql).await?);
         if let Some(statement) = find_unkept_state(session.get_scope(), &statements) {
             // A session would not help a statement that writers may not run.
-            return Err(match self.describe(context, statement.sql.clone()).await {
+            return Err(match self.describe(context, &statement.sql).await {
                 Err(error @ SequencerError::Denied(_)) => error,
                 _ => create_missing_session_error(),
             });
@@ -144,50 +172,57 @@ impl Requests {
         result
     }
 
-    pub async fn describe(&self, context: &RequestContext, sql: String) -> Result<Description> {
+    pub async fn describe(&self, context: &RequestContext, sql: &str) -> Result<Description> {
         let grant = self.get_grant(context);
-        grant.check_text(&sql)?;
+        grant.check_text(sql)?;
+        let empty_schema = Arc::new(Schema::empty());
+        let unbound = Description {
+            parameter_schema: empty_schema.clone(),
+            result_schema: empty_schema,
+            is_query: false,
+            may_write: true,
+            returns_rows: false,
+        };
+        let Ok([statement]) = <[_; 1]>::try_from(self.split_script(context, sql).await?) else {
+            return Ok(unbound);
+        };
+        // Binding would add only errors, which the execution reports. There they fail a transaction.
+        let values = statement.row_insert.map(|insert| insert.values);
+        if let (Some(RowValues::Literals(_)), None) = (values, context.transaction_id) {
+            return Ok(unbound);
+        }
         let analyze = async move |lease: &mut ConnectionLease| {
-            let [statement] = &lease.split(&sql).await?[..] else {
-                return Ok(None);
-            };
             let statement = lease.analyze(&statement.sql).await?;
             grant.check_analysis(&statement.analysis)?;
-            Ok(Some(statement))
+            Ok(statement)
         };
         let result = self
             .explicit
             .use_connection(context.transaction_id, &context.session, analyze)
             .await;
+        self.log.confirm_visible_state().await?;
         let key = context.idempotency_key.as_deref();
-        let statement = match result {
+        let AnalyzedStatement {
+            analysis,
+            parameter_schema,
+            result_schema,
+        } = match result {
             // The first attempt may have dropped or created what the statement names.
             Err(SequencerError::Invalid(_))
                 if key.is_some_and(|key| self.log.keys.is_committed(key)) =>
             {
-                None
+                return Ok(unbound);
             }
             result => result?,
         };
-        let empty_schema = Arc::new(Schema::empty());
-        Ok(match statement {
-            Some(statement) => Description {
-                parameter_schema: statement.parameter_schema,
-                result_schema: statement.result_schema,
-                may_write: statement.analysis.writes_unknown_tables
-                    || !statement.analysis.written_tables.is_empty()
-                    || statement.analysis.kind == StatementKind::Definition,
-                returns_rows: statement.analysis.returns_rows,
-                is_query: statement.analysis.kind == StatementKind::Query
-                    && !statement.analysis.writes_database,
-            },
-            None => Description {
-                parameter_schema: empty_schema.clone(),
-                result_schema: empty_schema,
-                is_query: false,
-                may_write: true,
-                returns_rows: false,
-            },
+        Ok(Description {
+            parameter_schema,
+            result_schema,
+            may_write: analysis.writes_unknown_tables
+                || !analysis.written_tables.is_empty()
+                || analysis.kind == StatementKind::Definition,
+            returns_rows: analysis.returns_rows,
+            is_query: analysis.kind == StatementKind::Query && !analysis.writes_database,
         })
     }
 
@@ -263,7 +298,7 @@ impl Requests {
                 claim,
                 cancellation: cancellation.clone(),
             };
-            total.append(self.writer.commit_in_engine(session, request).await?);
+            total.append(self.writer.commit_statements(session, request).await?);
         }
         Ok(total)
     }

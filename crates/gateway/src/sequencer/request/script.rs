@@ -32,10 +32,9 @@ pub fn create_blocks(
     }
     let operations = statements.into_iter().map(|statement| {
         let operation = Operation::Statement(Statement {
-            result_sender: None,
-            sql: statement.sql,
+            row_insert: statement.row_insert,
             parameters: parameters.clone(),
-            grant: grant.clone(),
+            ..Statement::new(statement.sql, grant.clone())
         });
         (statement.control_kind, operation)
     });

@@ -52,14 +52,7 @@ pub async fn restore_table(
         current_unsupported_reason,
         &source_sql,
     )?;
-    let create_operation = |sql| {
-        Operation::Statement(Statement {
-            result_sender: None,
-            sql,
-            parameters: Vec::new(),
-            grant: Grant::default(),
-        })
-    };
+    let create_operation = |sql| Operation::Statement(Statement::new(sql, Grant::default()));
     let write = WriteRequest {
         operations: statements.into_iter().map(create_operation).collect(),
         claim: Ok(claim),

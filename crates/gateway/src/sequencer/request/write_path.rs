@@ -1,6 +1,7 @@
 //! The choice among the ways to commit a write.
 
 use crate::sequencer::options::Options;
+use crate::sequencer::rows::get_decoded_bytes;
 use crate::sequencer::transaction::{Operation, get_loads_of_one_table};
 
 /// A larger ingest takes the statement path, where it does not delay the log's other records.
@@ -19,16 +20,26 @@ pub enum WritePath {
 }
 
 pub fn choose_write_path(operations: &[Operation], options: &Options) -> WritePath {
+    let may_append = |size_bytes| size_bytes <= MAX_APPEND_BYTES && !options.force_statement_path;
+    if let [Operation::Statement(statement)] = operations
+        && statement.row_insert.is_some()
+        && may_append(
+            statement
+                .parameters
+                .iter()
+                .map(get_decoded_bytes)
+                .sum::<usize>() as u64,
+        )
+    {
+        return WritePath::Append;
+    }
     let Some(loads) = get_loads_of_one_table(operations) else {
         return WritePath::Transaction;
     };
     let size_bytes: u64 = loads.iter().map(|load| load.rows.size_bytes()).sum();
     if size_bytes > options.staging_threshold.as_u64() {
         WritePath::StagedLoad
-    } else if size_bytes <= MAX_APPEND_BYTES
-        && loads[0].is_append()
-        && !options.force_statement_path
-    {
+    } else if loads[0].is_append() && may_append(size_bytes) {
         WritePath::Append
     } else {
         WritePath::Transaction

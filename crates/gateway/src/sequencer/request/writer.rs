@@ -4,12 +4,13 @@ use std::sync::Arc;
 
 use super::autocommit::Autocommit;
 use super::group_commit::{GroupCommit, can_share_transaction};
+use super::row_insert::create_load;
 use super::write_path::{WritePath, choose_write_path};
 use crate::sequencer::api::Outcome;
 use crate::sequencer::append::{Appender, Load};
 use crate::sequencer::catalog::Catalog;
 use crate::sequencer::commit::KeyClaim;
-use crate::sequencer::error::Result;
+use crate::sequencer::error::{Result, SequencerError};
 use crate::sequencer::runtime::Runtime;
 use crate::sequencer::session::{Session, Sessions};
 use crate::sequencer::transaction::{Operation, WriteRequest};
@@ -67,6 +68,47 @@ impl Writer {
             writer.commit_in_engine(&session, request).await
         };
         self.runtime.run_request(write).await
+    }
+
+    /// Commits the statements of `request` atomically. The outcome is not yet confirmed.
+    pub async fn commit_statements(
+        &self,
+        session: &Session,
+        request: WriteRequest,
+    ) -> Result<Outcome> {
+        // A session's temporary objects and settings can give the statement another meaning.
+        if choose_write_path(&request.operations, &self.runtime.options) == WritePath::Append
+            && !session.has_state()
+        {
+            match request
+                .cancellation
+                .run(self.try_append_row(&request))
+                .await?
+            {
+                Ok(Some(outcome)) => return Ok(outcome),
+                // Nothing is logged, and DuckDB reports the statement's error in its own words.
+                Ok(None) | Err(SequencerError::Invalid(_) | SequencerError::Denied(_)) => {}
+                Err(error) => return Err(error),
+            }
+        }
+        self.commit_in_engine(session, request).await
+    }
+
+    async fn try_append_row(&self, request: &WriteRequest) -> Result<Option<Outcome>> {
+        let ([Operation::Statement(statement)], Ok(claim)) =
+            (&request.operations[..], &request.claim)
+        else {
+            return Ok(None);
+        };
+        self.runtime.check_writable()?;
+        statement.grant.check_text(&statement.sql)?;
+        let Some(load) = create_load(&self.runtime.spool_space, statement).await? else {
+            return Ok(None);
+        };
+        (self
+            .appender
+            .try_append(&Session::default(), &[load], claim.as_ref()))
+        .await
     }
 
     /// Returns the last operation's rows and the sum of the row counts, not yet confirmed.

@@ -13,8 +13,8 @@ use tokio::sync::{mpsc, oneshot};
 
 use super::spool::{CHUNK_BYTES, Spool, SpoolSpace};
 use crate::engine::EngineConnection;
-use crate::sequencer::api::Rows;
 use crate::sequencer::error::{Result, SequencerError};
+use pagelayer_frontend::Rows;
 
 /// With segments of `CHUNK_BYTES`, the buffer holds 1 GiB before compression.
 const MAX_SEGMENT_COUNT: usize = 64;

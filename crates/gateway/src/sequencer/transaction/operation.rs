@@ -6,8 +6,8 @@ use arrow::array::RecordBatch;
 use futures::{StreamExt, stream};
 
 use crate::engine::{
-    CreateMode, EngineConnection, StatementAnalysis, StatementKind, TableDescription, TableName,
-    TableReference,
+    CreateMode, EngineConnection, RowInsert, StatementAnalysis, StatementKind, TableDescription,
+    TableName, TableReference,
 };
 use crate::sequencer::activity;
 use crate::sequencer::api::{IngestMode, Outcome};
@@ -35,6 +35,20 @@ pub struct Statement {
     /// Set if the request's reply may leave before the statement has ended, provided that it only reads.
     pub result_sender: Option<ResultSender>,
     pub grant: Grant,
+    /// Set if its syntax allows the append path.
+    pub row_insert: Option<RowInsert>,
+}
+
+impl Statement {
+    pub fn new(sql: String, grant: Grant) -> Self {
+        Self {
+            sql,
+            parameters: Vec::new(),
+            result_sender: None,
+            grant,
+            row_insert: None,
+        }
+    }
 }
 
 /// What an operation will do, as of the catalog that its connection saw.
