@@ -39,16 +39,16 @@ impl Caster {
         let sql = format!("SELECT {}", create_cast(default, column));
         let syntax_tree = self
             .0
-            .query_text("SELECT json_serialize_sql(?::VARCHAR)", &[&sql])
+            .query_value("SELECT json_serialize_sql(?::VARCHAR)", &[&sql])
             .ok()
-            .and_then(|rows| serde_json::from_str::<Value>(rows[0][0].as_deref()?).ok());
+            .and_then(|text| serde_json::from_str::<Value>(&text?).ok());
         syntax_tree.is_some_and(|tree| tree["error"] == false && is_literal(&tree))
             && self.0.run(&sql).is_ok()
     }
 
     pub fn get_memory_limit_bytes(&self) -> EngineResult<u64> {
         let sql = "SELECT parse_formatted_bytes(current_setting('memory_limit'))";
-        let text = self.0.query_text(sql, &[])?.concat().pop().flatten();
+        let text = self.0.query_value(sql, &[])?;
         text.unwrap_or_default()
             .parse()
             .map_err(EngineError::invalid)

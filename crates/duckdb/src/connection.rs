@@ -105,7 +105,7 @@ impl Connection {
         }
         // The exported types name the time zone.
         let sql = "SELECT system.main.current_setting('TimeZone')";
-        let time_zone = quote_string(&self.query_strings::<1>(sql, &[])?.concat().concat());
+        let time_zone = quote_string(&self.query_value(sql, &[])?.unwrap_or_default());
         let context_connection = instance.connect()?;
         context_connection.run(&format!("SET SESSION TimeZone = {time_zone}"))?;
         self.execute(statement, parameters, Some(context_connection))
@@ -236,6 +236,20 @@ impl Connection {
         Ok(Vec::from_iter(
             self.query_text(sql, parameters)?.into_iter().map(convert),
         ))
+    }
+
+    /// The first value of a query's first row, as text. `None` if it is NULL or there is no row.
+    pub fn query_value(&self, sql: &str, parameters: &[&str]) -> EngineResult<Option<String>> {
+        Ok(self
+            .query_text(sql, parameters)?
+            .into_iter()
+            .flatten()
+            .next()
+            .flatten())
+    }
+
+    pub fn has_rows(&self, sql: &str, parameters: &[&str]) -> EngineResult<bool> {
+        Ok(!self.query_text(sql, parameters)?.is_empty())
     }
 
     /// Converts each row of `batch` to the parameters of `statement`, by position. Without a batch

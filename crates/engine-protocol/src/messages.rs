@@ -12,7 +12,6 @@ use crate::types::*;
 
 /// The gateway passes this as the engine's only argument.
 pub const PROTOCOL_VERSION: u32 = 1;
-/// The engine exits with this status when its host, and no request's content, is the cause.
 pub const HOST_FAILURE_EXIT_STATUS: i32 = 75;
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -11,7 +11,7 @@ use arrow::datatypes::{DataType, Field, Int64Type, Schema};
 use pagelayer_engine_protocol::types::*;
 
 use crate::cast::Caster;
-use crate::catalog::read_definition;
+use crate::catalog::{CATALOG_FILTER, read_definition};
 use crate::duckdb::map_extensions::{has_map, restore_map_extensions};
 use crate::duckdb::{Connection, Input, Token};
 use crate::guard::ApprovedStatement;
@@ -239,15 +239,13 @@ fn read_keys(
     connection: &Connection,
     path: &[String],
 ) -> EngineResult<Option<Vec<(String, String)>>> {
-    let filter = "WHERE database_name = $1 AND schema_name = $2 AND table_name = $3";
     let sql = format!(
-        "SELECT constraint_type, constraint_index, unnest(constraint_column_names) FROM system.main.duckdb_constraints() {filter}
-         UNION ALL SELECT 'COLLATE', 0, NULL FROM system.main.duckdb_tables() {filter} AND sql ILIKE '%collate%'"
+        "SELECT constraint_type, constraint_index, unnest(constraint_column_names) FROM system.main.duckdb_constraints() {CATALOG_FILTER}
+         UNION ALL SELECT 'COLLATE', 0, NULL FROM system.main.duckdb_tables() {CATALOG_FILTER} AND sql ILIKE '%collate%'"
     );
     let mut keys = Vec::new();
-    for row in connection.query_text(&sql, &Vec::from_iter(path.iter().map(String::as_str)))? {
-        let [kind, number, name] =
-            std::array::from_fn(|index| row[index].clone().unwrap_or_default());
+    let parameters = Vec::from_iter(path.iter().map(String::as_str));
+    for [kind, number, name] in connection.query_strings(&sql, &parameters)? {
         match kind.as_str() {
             "NOT NULL" | "CHECK" => {}
             "PRIMARY KEY" | "UNIQUE" => keys.push((number, name)),

@@ -18,12 +18,8 @@ pub fn resolve_new_table(
         let schema = table.schema.as_deref().unwrap_or("main");
         return Ok(TableName::new(catalog, schema, &table.name));
     }
-    let defaults = connection.query_text(
-        "SELECT system.main.current_database(), system.main.current_schema()",
-        &[],
-    )?;
-    let [default_catalog, default_schema] =
-        [0, 1].map(|index| defaults[0][index].as_deref().unwrap_or_default());
+    let sql = "SELECT system.main.current_database(), system.main.current_schema()";
+    let [default_catalog, default_schema] = &connection.query_strings(sql, &[])?[0];
     let (catalog, schema) = match table.schema.as_deref() {
         // As in SQL, a single qualifier may name a catalog.
         Some(name)
@@ -31,7 +27,7 @@ pub fn resolve_new_table(
         {
             (name, "main")
         }
-        schema => (default_catalog, schema.unwrap_or(default_schema)),
+        schema => (default_catalog.as_str(), schema.unwrap_or(default_schema)),
     };
     Ok(TableName::new(catalog, schema, &table.name))
 }
@@ -71,7 +67,7 @@ pub fn read_definition(connection: &Connection, path: &[String]) -> EngineResult
 
 /// 0 if the query has no row.
 pub fn query_number(connection: &Connection, sql: &str) -> EngineResult<u64> {
-    let text = connection.query_text(sql, &[])?.concat().pop().flatten();
+    let text = connection.query_value(sql, &[])?;
     text.map_or(Ok(0), |text| {
         text.parse().map_err(|error| {
             EngineError::invalid(format!(
@@ -142,13 +138,7 @@ pub fn serialize_expression(connection: &Connection, expression: &str) -> Engine
 
 /// `None` if the result of `query` for the parameter `sql` is not JSON.
 fn query_json(connection: &Connection, query: &str, sql: &str) -> EngineResult<Option<Value>> {
-    let text = connection
-        .query_text(query, &[sql])?
-        .into_iter()
-        .flatten()
-        .flatten()
-        .next()
-        .unwrap_or_default();
+    let text = connection.query_value(query, &[sql])?.unwrap_or_default();
     let mut deserializer = serde_json::Deserializer::from_str(&text);
     // DuckDB bounds the depth, and connection threads have a large stack.
     deserializer.disable_recursion_limit();

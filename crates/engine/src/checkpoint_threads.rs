@@ -8,6 +8,7 @@ use std::time::Duration;
 use pagelayer_engine_protocol::types::EngineResult;
 use parking_lot::{RwLock, RwLockReadGuard};
 
+use crate::catalog::query_number;
 use crate::duckdb::Connection;
 
 pub const THREADS_SETTING: &str = "threads";
@@ -46,7 +47,7 @@ impl CheckpointThreads {
         let sql = format!(
             "SELECT 1 FROM system.main.pragma_metadata_info() HAVING count(*) >= {MIN_METADATA_BLOCK_COUNT}"
         );
-        if !connection.query_text(&sql, &[])?.is_empty() {
+        if connection.has_rows(&sql, &[])? {
             self.try_set_count(connection, CHECKPOINT_THREAD_COUNT)?;
         }
         let result = checkpoint();
@@ -69,6 +70,5 @@ impl CheckpointThreads {
 
 fn get_thread_count(connection: &Connection) -> EngineResult<usize> {
     let sql = format!("SELECT system.main.current_setting('{THREADS_SETTING}')");
-    let text = connection.query_text(&sql, &[])?.concat().pop().flatten();
-    Ok(text.and_then(|text| text.parse().ok()).unwrap_or(1))
+    Ok(query_number(connection, &sql)? as usize)
 }

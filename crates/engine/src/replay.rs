@@ -53,7 +53,7 @@ fn may_call_functions(connection: &Connection, path: &[&str]) -> EngineResult<bo
                 WHERE constraint_type = 'CHECK'
         ) WHERE database_name = $1 AND system.main.lower(schema_name) = system.main.lower($2)
             AND system.main.lower(table_name) = system.main.lower($3)";
-    Ok(path.len() == 3 && !connection.query_text(sql, path)?.is_empty())
+    Ok(path.len() == 3 && connection.has_rows(sql, path)?)
 }
 
 /// None of these evaluates an expression.
@@ -79,7 +79,7 @@ fn exists(connection: &Connection, info: &Value, path: &[&str]) -> EngineResult<
     let sql = format!(
         "SELECT 1 FROM system.main.{function}() WHERE database_name = $1 AND schema_name = $2 AND {column} = $3"
     );
-    Ok(path.len() == 3 && !connection.query_text(&sql, path)?.is_empty())
+    Ok(path.len() == 3 && connection.has_rows(&sql, path)?)
 }
 
 /// Whether the table or view at `path` has or uses an index, a trigger, a foreign key, a sequence,
@@ -90,7 +90,7 @@ fn has_dependencies(connection: &Connection, path: &[&str]) -> EngineResult<bool
         return Ok(false);
     };
     let sql = "SELECT 1 FROM system.main.duckdb_dependencies() LIMIT 1";
-    if connection.query_text(sql, &[])?.is_empty() {
+    if !connection.has_rows(sql, &[])? {
         return Ok(false);
     }
     let sql = "SELECT 1 FROM (
@@ -99,8 +99,7 @@ fn has_dependencies(connection: &Connection, path: &[&str]) -> EngineResult<bool
         ) JOIN system.main.duckdb_dependencies() ON table_oid IN (objid, refobjid)
         WHERE database_name = $1 AND system.main.lower(schema_name) = system.main.lower($2)
             AND system.main.lower(table_name) = system.main.lower($3)";
-    let rows = connection.query_text(sql, &[catalog, schema, name])?;
-    Ok(!rows.is_empty())
+    connection.has_rows(sql, &[catalog, schema, name])
 }
 
 /// The types that DuckDB may store with `DICT_FSST`, which keeps NULL among the values.
@@ -140,10 +139,7 @@ pub fn all_updates_replay_exactly(connection: &Connection, path: &[&str]) -> Eng
         AND system.main.lower(schema_name) = system.main.lower($2)
         AND system.main.lower(table_name) = system.main.lower($3)
         AND system.main.contains(data_type, 'INTERVAL')";
-    Ok(
-        connection.query_text(sql, path)?.is_empty()
-            && !extends_row_groups(connection, path, true)?,
-    )
+    Ok(!connection.has_rows(sql, path)? && !extends_row_groups(connection, path, true)?)
 }
 
 /// Whether a replay adds rows to a checkpointed row group of the table at `path`. It then loses an
@@ -161,5 +157,5 @@ fn extends_row_groups(
         UNION ALL SELECT 1 FROM system.main.duckdb_databases() WHERE database_name = $1
             AND {has_keys} AND tags['storage_version'] BETWEEN 'v1.3' AND 'v2'"
     );
-    Ok(path.len() != 3 || !connection.query_text(&sql, path)?.is_empty())
+    Ok(path.len() != 3 || connection.has_rows(&sql, path)?)
 }

@@ -206,9 +206,8 @@ fn drop_unused(connection: &Connection, used_tables: &[TableName]) -> EngineResu
     let sql = "SELECT schema_name, table_name FROM system.main.duckdb_tables()
         WHERE database_name = $1 AND system.main.starts_with(table_name, $2)";
     let mut dropped_count = 0;
-    for row in connection.query_text(sql, &[catalog, STAGING_PREFIX])? {
-        let [schema, name] = [0, 1].map(|index| row[index].as_deref().unwrap_or_default());
-        let table = TableName::new(catalog, schema, name);
+    for [schema, name] in connection.query_strings(sql, &[catalog, STAGING_PREFIX])? {
+        let table = TableName::new(catalog, &schema, &name);
         if !used_tables.contains(&table) {
             connection.run(&format!("DROP TABLE {} CASCADE", table.to_sql()))?;
             dropped_count += 1;

@@ -153,7 +153,7 @@ fn find_last_row_id(
 ) -> EngineResult<Option<u64>> {
     let query_row_id = |expression: &str, first_row_id: u64| {
         let sql = format!("SELECT {expression} FROM {table} WHERE rowid >= {first_row_id} LIMIT 1");
-        let text = connection.query_text(&sql, &[])?.concat().pop().flatten();
+        let text = connection.query_value(&sql, &[])?;
         EngineResult::Ok(text.and_then(|text| text.parse::<u64>().ok()))
     };
     let mut step = MAX_SCANNED_ROW_IDS;

@@ -148,10 +148,6 @@ impl Cluster {
         self.0.source.view.borrow().clone()
     }
 
-    pub fn watch_view(&self) -> watch::Receiver<Arc<ClusterView>> {
-        self.0.source.view.subscribe()
-    }
-
     /// Returns a view that is at least as new as the leader's at the time of the call.
     pub async fn refresh_view(&self) -> Result<Arc<ClusterView>> {
         let view = self.view();

@@ -220,16 +220,9 @@ impl BoundModification<'_> {
             "CREATE TABLE {row_ids} AS SELECT DISTINCT number, id FROM ({row_query})"
         ))?;
         connection.start(&statement, self.parameters)?.drain()?;
-        let numbers = connection.query_text(
-            &format!("SELECT DISTINCT number FROM {row_ids} ORDER BY number"),
-            &[],
-        )?;
-        let numbers: Vec<u64> = numbers
-            .into_iter()
-            .flatten()
-            .flatten()
-            .filter_map(|number| number.parse().ok())
-            .collect();
+        let sql = format!("SELECT DISTINCT number FROM {row_ids} ORDER BY number");
+        let rows = connection.query_strings(&sql, &[])?;
+        let numbers = Vec::from_iter(rows.iter().flat_map(|[number]| number.parse::<u64>()));
         let select_rows = |number: &u64| {
             format!(
                 "FROM {} WHERE rowid IN (SELECT id FROM {row_ids} WHERE number = {number})",

@@ -213,7 +213,7 @@ fn restore_type_names(
 ) -> EngineResult<String> {
     for name in list_type_names(connection, path)? {
         let sql = format!("SELECT system.main.typeof(NULL::{name})");
-        let definition = connection.query_strings::<1>(&sql, &[])?.concat().concat();
+        let definition = connection.query_value(&sql, &[])?.unwrap_or_default();
         let cursor = TokenCursor::new(connection, &columns)?;
         let mut type_starts = (cursor.iterate_level(1))
             .filter(|&index| cursor.is_any_at(index - 1, &["(", ","]))
@@ -307,7 +307,7 @@ pub fn drop_empty_partitions(
         .filter(|number| *number != table.get_newest_number())
     {
         let sql = format!("SELECT 1 FROM {} LIMIT 1", table.get_partition_sql(number));
-        if connection.query_text(&sql, &[])?.is_empty() {
+        if !connection.has_rows(&sql, &[])? {
             empty_numbers.insert(number);
         }
     }

@@ -144,9 +144,7 @@ pub fn list_tables(
         get_registry(connection.get_catalog()).to_sql()
     );
     let mut tables = Vec::new();
-    for row in connection.query_text(&sql, &[])? {
-        let [version, schema, name, stem, max_rows, numbers] =
-            std::array::from_fn(|index| row[index].clone().unwrap_or_default());
+    for [version, schema, name, stem, max_rows, numbers] in connection.query_strings(&sql, &[])? {
         if version != FORMAT_VERSION {
             return Err(EngineError::invalid(format!(
                 "partitioned table {name} has format version {version}, but this release supports version {FORMAT_VERSION}"

@@ -17,20 +17,20 @@ impl TableSizes {
                 index_count > 0 OR (schema_name, table_name) IN
                     (SELECT (schema_name, table_name) FROM system.main.duckdb_triggers() WHERE database_name = $1)
             FROM system.main.duckdb_tables() WHERE database_name = $1 AND schema_name <> $2";
-        let rows = connection.query_text(sql, &[connection.get_catalog(), PROTECTED_SCHEMA])?;
-        let entries = rows.into_iter().map(|row| {
-            let [schema, name, row_count, is_unsupported] =
-                std::array::from_fn(|index| row[index].clone().unwrap_or_default());
-            let summary = TableSummary {
-                schema: schema.clone(),
-                name: name.clone(),
-                estimated_row_count: row_count.parse().unwrap_or(0),
-                partition_count: 0,
-                partition_max_rows: None,
-                is_partitioning_unsupported: is_unsupported == "true",
-            };
-            ((schema, name), summary)
-        });
+        let rows = connection.query_strings(sql, &[connection.get_catalog(), PROTECTED_SCHEMA])?;
+        let entries = rows
+            .into_iter()
+            .map(|[schema, name, row_count, is_unsupported]| {
+                let summary = TableSummary {
+                    schema: schema.clone(),
+                    name: name.clone(),
+                    estimated_row_count: row_count.parse().unwrap_or(0),
+                    partition_count: 0,
+                    partition_max_rows: None,
+                    is_partitioning_unsupported: is_unsupported == "true",
+                };
+                ((schema, name), summary)
+            });
         Ok(Self(entries.collect()))
     }
 

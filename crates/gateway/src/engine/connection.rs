@@ -4,7 +4,6 @@ use std::io::{self, IoSlice};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use arrow::array::AsArray;
 use pagelayer_engine_protocol::frame::{Frame, Rows, decode_frame};
 use pagelayer_engine_protocol::messages::{ControlMessage, Reply, Request};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
@@ -303,14 +302,8 @@ impl EngineConnection for ProcessConnection {
 
     async fn get_cast_settings(&mut self) -> EngineResult<Option<CastSettings>> {
         let sql = "SELECT system.main.current_setting('TimeZone'), system.main.current_setting('Calendar')";
-        let batches = self.execute_trusted(sql, None).await?;
-        let [time_zone, calendar] = [0, 1].map(|index| {
-            batches[0]
-                .column(index)
-                .as_string::<i32>()
-                .value(0)
-                .to_owned()
-        });
+        let connection: &mut dyn EngineConnection = self;
+        let [time_zone, calendar] = connection.query_strings(sql).await?.remove(0);
         let is_default = time_zone == "UTC" && calendar == "gregorian";
         Ok((!is_default).then_some(CastSettings {
             time_zone,

@@ -281,6 +281,26 @@ pub trait EngineConnection: Send + 'static {
     fn get_interrupter(&self) -> Interrupter;
 }
 
+impl dyn EngineConnection {
+    /// Runs the gateway's own query, and returns its `N` columns as text. NULL becomes the empty text.
+    pub async fn query_strings<const N: usize>(
+        &mut self,
+        sql: &str,
+    ) -> EngineResult<Vec<[String; N]>> {
+        let mut rows = Vec::new();
+        for batch in self.execute_trusted(sql, None).await? {
+            for row_index in 0..batch.num_rows() {
+                let mut row = [const { String::new() }; N];
+                for (text, column) in row.iter_mut().zip(batch.columns()) {
+                    *text = arrow::util::display::array_value_to_string(column, row_index)?;
+                }
+                rows.push(row);
+            }
+        }
+        Ok(rows)
+    }
+}
+
 #[derive(Clone, Debug)]
 pub struct AnalyzedStatement {
     pub analysis: StatementAnalysis,

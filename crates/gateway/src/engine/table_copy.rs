@@ -54,7 +54,8 @@ impl TableCopy {
             column_type.contains(r#""collation":""#)
                 && !column_type.starts_with(r#"{"id":"VARCHAR""#)
         };
-        if query_text(connection, &sql)
+        if connection
+            .query_strings(&sql)
             .await?
             .iter()
             .any(has_nested_collation)
@@ -77,18 +78,18 @@ impl TableCopy {
         );
 
         let sql = format!("SELECT sql FROM system.main.duckdb_tables() {filter}");
-        let [statement] = (query_text(connection, &sql).await?.pop())
+        let [statement] = (connection.query_strings(&sql).await?.pop())
             .ok_or_else(|| EngineError::invalid("the catalog does not list its definition"))?;
         let sql = format!(
             "SELECT '', comment FROM system.main.duckdb_tables() {filter} AND comment IS NOT NULL
              UNION ALL SELECT column_name, comment FROM system.main.duckdb_columns() {filter} AND comment IS NOT NULL"
         );
-        let comments = query_text(connection, &sql).await?.into_iter();
+        let comments = connection.query_strings(&sql).await?.into_iter();
         let comments = comments.map(|[column, text]| (get_nonempty(column), text));
         let sql = format!(
             "SELECT index_name, is_unique, sql, comment FROM system.main.duckdb_indexes() {filter}"
         );
-        let indexes = query_text(connection, &sql).await?.into_iter();
+        let indexes = connection.query_strings(&sql).await?.into_iter();
         let indexes = indexes.map(|[name, is_unique, statement, comment]| Index {
             name,
             is_unique: is_unique == "true",
@@ -96,7 +97,7 @@ impl TableCopy {
             comment: get_nonempty(comment),
         });
         let sql = format!("SELECT referenced_table FROM system.main.duckdb_constraints() {filter}");
-        let references_itself = (query_text(connection, &sql).await?.iter())
+        let references_itself = (connection.query_strings(&sql).await?.iter())
             .any(|[other]| other.eq_ignore_ascii_case(&summary.name));
         Ok(Self {
             column_list: columns.join(", "),
@@ -170,27 +171,9 @@ pub async fn find_unsupported_reason(
     let sql = "SELECT database_name, schema_name, table_name FROM system.main.duckdb_tables()
         JOIN system.main.duckdb_dependencies() ON refobjid = table_oid
         WHERE deptype = 'a' AND objid IN (SELECT sequence_oid FROM system.main.duckdb_sequences())";
-    let is_owner = (query_text(connection, sql).await?.iter())
+    let is_owner = (connection.query_strings(sql).await?.iter())
         .any(|[catalog, schema, name]| TableName::new(catalog, schema, name) == *table);
     Ok(is_owner.then_some("owns a sequence"))
-}
-
-/// NULL becomes the empty text.
-async fn query_text<const N: usize>(
-    connection: &mut dyn EngineConnection,
-    sql: &str,
-) -> EngineResult<Vec<[String; N]>> {
-    let mut rows = Vec::new();
-    for batch in connection.execute_trusted(sql, None).await? {
-        for row_index in 0..batch.num_rows() {
-            let mut row = [const { String::new() }; N];
-            for (text, column) in row.iter_mut().zip(batch.columns()) {
-                *text = arrow::util::display::array_value_to_string(column, row_index)?;
-            }
-            rows.push(row);
-        }
-    }
-    Ok(rows)
 }
 
 fn get_nonempty(text: String) -> Option<String> {

@@ -19,7 +19,7 @@ use super::options::Options;
 use super::rows::{RowGroupWriter, SpoolSpace};
 use super::second_engines::{ForkLauncher, QueryRunner};
 use crate::engine::Engine;
-use crate::volume::store::Store;
+use crate::volume::VolumeStore;
 
 const DISK_FULL_MESSAGE: &str =
     "the storage nodes' disks are full: free space or add a node, then retry";
@@ -27,7 +27,7 @@ const DISK_FULL_CHECK_INTERVAL: Duration = Duration::from_secs(3);
 
 pub struct SequencerContext {
     pub environment: Environment,
-    pub store: Arc<dyn Store>,
+    pub store: Arc<VolumeStore>,
     /// Open on the store's database file.
     pub engine: Arc<dyn Engine>,
     pub fork_launcher: Arc<dyn ForkLauncher>,

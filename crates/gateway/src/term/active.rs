@@ -20,7 +20,6 @@ use crate::engine::Engine;
 use crate::sequencer::{Sequencer, SequencerContext};
 use crate::term_signal::TermSignal;
 use crate::volume::VolumeStore;
-use crate::volume::store::Store;
 
 /// A start may take this many stall timeouts. It doubles after each failed start, so that a long
 /// replay completes in the end, while a gateway without a route to storage still gives way.
@@ -147,7 +146,6 @@ impl Gateway {
             self.cluster(),
             database_id,
             grant,
-            context.host.get_database_path(),
             self.0.cache.clone(),
             log_tail,
             signal.clone(),

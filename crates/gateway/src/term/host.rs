@@ -21,8 +21,6 @@ use crate::volume::{Volume, VolumeMount};
 /// The simulation implements this with a model engine that calls the volume directly.
 #[async_trait]
 pub trait EngineHost: Send + Sync + 'static {
-    fn get_database_path(&self) -> PathBuf;
-
     /// The future may be dropped. [`Self::stop_engine`] follows every call, whatever its outcome.
     async fn start_engine(&self, volume: Volume) -> anyhow::Result<Arc<dyn Engine>>;
 
@@ -82,11 +80,6 @@ impl LocalHost {
 
 #[async_trait]
 impl EngineHost for LocalHost {
-    fn get_database_path(&self) -> PathBuf {
-        self.mount_directory
-            .join(FileId::Database.file_name(&self.database_name))
-    }
-
     async fn start_engine(&self, volume: Volume) -> anyhow::Result<Arc<dyn Engine>> {
         let mut mount = self.mount.clone().lock_owned().await;
         let (database_name, directory) = (self.database_name.clone(), self.mount_directory.clone());
@@ -104,7 +97,9 @@ impl EngineHost for LocalHost {
                 )
             })?;
         let files = EngineFiles {
-            database_file: self.get_database_path(),
+            database_file: self
+                .mount_directory
+                .join(FileId::Database.file_name(&self.database_name)),
             spill_directory: self.spill_directory.clone(),
             is_read_only: false,
         };

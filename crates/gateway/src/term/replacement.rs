@@ -20,7 +20,7 @@ use super::halt::HaltedTerm;
 use crate::sequencer::SequencerError;
 use crate::snapshots::{commit_layer, wait_until_published};
 use crate::term_signal::TermSignal;
-use crate::volume::store::{Store, TermEnded};
+use crate::volume::store::TermEnded;
 
 const COMMIT_TIMEOUT: Duration = Duration::from_secs(120);
 

@@ -12,7 +12,7 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::engine::Engine;
 use crate::sequencer::Sequencer;
 use crate::volume::VolumeStore;
-use crate::volume::store::{Store, TermEnded};
+use crate::volume::store::TermEnded;
 
 const RENEWALS_PER_LEASE: u32 = 8;
 const CHECK_INTERVAL: Duration = Duration::from_millis(250);

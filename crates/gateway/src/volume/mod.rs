@@ -27,7 +27,6 @@ pub mod store;
 mod tests;
 pub mod unsealed;
 mod upload;
-mod volume_store;
 
 use std::sync::Arc;
 
@@ -42,9 +41,9 @@ use pagelayer_core::{DatabaseId, Epoch, FileId, FileSizes, Geometry, PageKey, Pa
 use pagelayer_rpc::protocol::storage::ReadPriority;
 use parking_lot::Mutex;
 pub use standby::Standby;
+pub use store::VolumeStore;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use upload::{Job, PageUpload};
-pub use volume_store::VolumeStore;
 
 use crate::term_signal::TermEnded;
 use crate::term_signal::{TermSignal, retry_operation};

@@ -19,7 +19,7 @@ use rand::{Rng, RngExt, SeedableRng};
 
 use super::record::SequencerRecord;
 use super::*;
-use crate::volume::store::{Pending, SealRequest, Store};
+use crate::volume::store::{Pending, SealRequest};
 
 const BLOCK_BYTES: usize = 256 * 1024;
 
@@ -67,12 +67,11 @@ impl Fixture {
             panic!("a gateway of the same name must get the lease");
         };
         let signal = TermSignal::default();
-        let (path, cache) = (Default::default(), PageCache::new(1 << 20));
+        let cache = PageCache::new(1 << 20);
         let store = VolumeStore::recover(
             &self.cluster,
             self.database_id,
             &grant,
-            path,
             cache,
             log_tail,
             signal.clone(),

@@ -6,7 +6,6 @@ pub mod rows;
 mod staging;
 mod statements;
 
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
@@ -80,10 +79,6 @@ impl ForkLauncher for ModelHost {
 
 #[async_trait]
 impl EngineHost for ModelHost {
-    fn get_database_path(&self) -> PathBuf {
-        "freight.duckdb".into()
-    }
-
     async fn start_engine(&self, volume: Volume) -> anyhow::Result<Arc<dyn Engine>> {
         let engine = self.open_engine(volume).await?;
         *self.slot.lock() = Some(engine.0.exit.clone());

@@ -18,7 +18,7 @@ use crate::sequencer::commit::{
 use crate::sequencer::error::{Result, SequencerError};
 use crate::sequencer::runtime::Runtime;
 use crate::volume::sequencer_record::RecordHeader;
-use crate::volume::store::{SequencerRecord, Store};
+use crate::volume::store::{SequencerRecord, VolumeStore};
 
 /// Queues the pending appends in `backlog`.
 pub async fn recover(runtime: &Arc<Runtime>, backlog: &Backlog) -> Result<Arc<CommitLog>> {
@@ -90,7 +90,7 @@ fn index_keys(mut rows: Vec<CommittedKey>) -> BTreeMap<Checksum, CommittedKey> {
 
 /// Queues the pending appends. Returns the keys of all records in log order, and the last position.
 async fn replay_records(
-    store: &dyn Store,
+    store: &VolumeStore,
     progress: &BTreeMap<TableName, CommitSequence>,
     backlog: &Backlog,
 ) -> Result<(Vec<CommittedKey>, CommitSequence)> {

@@ -6,7 +6,6 @@
 //! - A limited token stores nothing that writes when another token runs it: no trigger, no macro,
 //!   and no call on a sequence that it lacks.
 
-use arrow::array::RecordBatch;
 use pagelayer_core::TablePattern;
 use pagelayer_rpc::Principal;
 
@@ -137,8 +136,7 @@ impl Grant {
                 "SELECT 1 FROM system.main.duckdb_views() WHERE (lower(database_name), lower(schema_name), lower(view_name))
                     = (lower({catalog}), lower({schema}), lower({name}))"
             );
-            let batches = connection.execute_trusted(&sql, None).await?;
-            if batches.iter().map(RecordBatch::num_rows).sum::<usize>() > 0 {
+            if !connection.query_strings::<1>(&sql).await?.is_empty() {
                 let query = format!("FROM {}", view.to_sql());
                 self.check_analysis(&connection.analyze(&query).await?.analysis)?;
             }

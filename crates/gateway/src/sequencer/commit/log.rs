@@ -218,7 +218,7 @@ impl CommitLog {
         self.runtime.failure.check()
     }
 
-    /// As `Store::log_files`, once the files are safe to recover from.
+    /// As `VolumeStore::log_files`, once the files are safe to recover from.
     pub async fn log_files(&self) -> Result<Pending<()>> {
         let _lock = self.capture_lock.read().await;
         // A failure releases the lock before the checkpoint.

@@ -7,7 +7,6 @@ use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use arrow::array::AsArray;
 use tokio::sync::{Mutex, RwLock, RwLockReadGuard};
 
 use crate::engine::{EngineConnection, TableReference, quote_string};
@@ -105,17 +104,13 @@ fn parse_counter(sql: &str) -> Option<i64> {
 async fn read_counters(connection: &mut dyn EngineConnection) -> Result<BTreeSet<Counter>> {
     let sql = "SELECT database_name, schema_name, sequence_name, system.main.concat(sequence_oid, ' ', sql) FROM system.main.duckdb_sequences() WHERE NOT temporary";
     let mut counters = BTreeSet::new();
-    for batch in connection.execute_trusted(sql, None).await? {
-        counters.extend((0..batch.num_rows()).map(|row| {
-            let [catalog, schema, name, sql] = [0, 1, 2, 3]
-                .map(|index| batch.column(index).as_string::<i32>().value(row).to_owned());
-            let reference = TableReference {
-                catalog: Some(catalog),
-                schema: Some(schema),
-                name,
-            };
-            (reference.to_sql(), sql)
-        }));
+    for [catalog, schema, name, sql] in connection.query_strings(sql).await? {
+        let reference = TableReference {
+            catalog: Some(catalog),
+            schema: Some(schema),
+            name,
+        };
+        counters.insert((reference.to_sql(), sql));
     }
     Ok(counters)
 }

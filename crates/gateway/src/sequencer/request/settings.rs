@@ -1,8 +1,6 @@
 //! Saves and restores a connection's settings and variables, which a rollback leaves changed. A
 //! script that is retried after its `USE` would otherwise start in another schema.
 
-use arrow::array::AsArray;
-
 use crate::engine::{EngineConnection, quote_identifier, quote_string};
 use crate::sequencer::error::Result;
 
@@ -19,7 +17,7 @@ impl SavedSettings {
     pub async fn save(connection: &mut dyn EngineConnection) -> Result<Self> {
         let calls = SETTINGS.map(|name| format!("system.main.current_setting('{name}')"));
         let sql = format!("SELECT system.main.unnest([{}])", calls.join(", "));
-        let values = read_texts(connection, &sql).await?;
+        let values = connection.query_strings::<1>(&sql).await?.concat();
         let variables = list_variables(connection).await?;
         let copy = |name: &String| copy_variable(name, &format!("{COPY_PREFIX}{name}"));
         run_statements(connection, variables.iter().map(copy).collect()).await?;
@@ -54,17 +52,8 @@ fn reset_variable(name: &str) -> String {
 }
 
 async fn list_variables(connection: &mut dyn EngineConnection) -> Result<Vec<String>> {
-    read_texts(
-        connection,
-        "SELECT name FROM system.main.duckdb_variables()",
-    )
-    .await
-}
-
-async fn read_texts(connection: &mut dyn EngineConnection, sql: &str) -> Result<Vec<String>> {
-    let batches = connection.execute_trusted(sql, None).await?;
-    let texts = (batches.iter()).flat_map(|batch| batch.column(0).as_string::<i32>());
-    Ok(texts.flatten().map(str::to_owned).collect())
+    let sql = "SELECT name FROM system.main.duckdb_variables()";
+    Ok(connection.query_strings::<1>(sql).await?.concat())
 }
 
 async fn run_statements(
