@@ -100,7 +100,8 @@ class Executor(Sessions):
         key = key and f"{self.key_prefix}-{key}"
         try:
             if batch is None:
-                return run_sql(self.gateway, step.sql, step.kind in ("query", "nextval"), key), None
+                has_rows = step.kind in ("query", "nextval")
+                return run_sql(self.gateway, step.sql, has_rows, key, step.timeout_ms), None
             slices = batch.to_batches(-(-len(batch) // step.batch_count) or None)
             # The driver cannot encode a slice of a union.
             batches = [part.take(pa.arange(0, len(part))) for part in slices]
@@ -125,6 +126,9 @@ class Executor(Sessions):
                 reference.begin()
             if batch is None:
                 rows = reference.execute(step.sql).fetchall()
+                if step.timeout_ms:
+                    self.counts["timeouts"] += 1
+                    reference.execute("SELECT error('timeout')")
             elif step.mode in INGEST_MODES:
                 target = format_target(step)
                 if step.mode != "append":

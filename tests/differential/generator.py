@@ -43,6 +43,7 @@ class Generator:
             self.generate_transaction: 6,
             self.generate_repeated_key: 2,
             self.generate_crash: 0.8,
+            self.generate_timeout: 1.5,
             self.generate_failover: 3,
             self.generate_seal: 1.5,
             self.generate_held_transaction: 1.5,
@@ -158,6 +159,13 @@ class Generator:
     def generate_crash(self):
         step = self.create_step(kinds=["sql", "ingest"])
         yield dataclasses.replace(step, crash_point=self.random.choice(CRASH_POINTS))
+
+    def generate_timeout(self):
+        """A short timeout interrupts the statement itself. Neither kind may leave an effect."""
+        step = self.create_step(kinds=["sql"])
+        yield dataclasses.replace(step, timeout_ms=self.chooser.choose(1, 3, 10, 100))
+        if self.random.random() < 0.3:
+            yield from self.generate_failover()
 
     def generate_failover(self):
         is_checked = self.random.random() < 0.5

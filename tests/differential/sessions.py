@@ -15,6 +15,7 @@ from tests.differential.steps import DifferenceError
 from tests.differential.values import DUCKDB_CONFIG
 
 KEY_OPTION = "adbc.flight.sql.rpc.call_header.idempotency-key"
+TIMEOUT_OPTION = "adbc.flight.sql.rpc.call_header.statement-timeout"
 
 
 def get_grpc_code(error):
@@ -22,11 +23,14 @@ def get_grpc_code(error):
     return match[1] if match else None
 
 
-def run_sql(connection, sql, has_rows=True, key=None):
+def run_sql(connection, sql, has_rows=True, key=None, timeout_ms=0):
     with connection.cursor() as cursor:
         statement = cursor.adbc_statement
         if key:
             statement.set_options(**{KEY_OPTION: key})
+        if timeout_ms:
+            statement.set_options(**{TIMEOUT_OPTION: f"{timeout_ms}ms"})
+            sql += "; SELECT sleep_ms(3600000)"
         statement.set_sql_query(sql)
         if not has_rows:
             statement.execute_update()

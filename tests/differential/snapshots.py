@@ -12,6 +12,8 @@ from tests.differential.sessions import run_sql
 from tests.differential.steps import DifferenceError
 from tests.differential.values import DUCKDB_CONFIG
 
+FORKED_SEALS = "pagelayer_gateway_forked_seals_total"
+
 
 class SnapshotChecker:
     def __init__(self, sessions):
@@ -32,14 +34,23 @@ class SnapshotChecker:
             except (adbc_driver_manager.Error, OSError) as error:
                 raise DifferenceError("unexpected error", error) from None
 
+    def count_forked_seals(self):
+        cluster = self.sessions.cluster
+        return cluster.sum_metric(FORKED_SEALS, cluster.get_active_gateway())
+
     def check_snapshot(self):
+        fork_count = self.count_forked_seals() if self.sessions.holder else None
         try:
             seal = self.sessions.cluster.run_cli_json(
                 "seal", timeout_seconds=self.sessions.timeout_seconds
             )
         except (CommandError, subprocess.TimeoutExpired) as error:
             raise DifferenceError("outage", error) from None
+        if fork_count is not None and self.count_forked_seals() > fork_count:
+            self.sessions.counts["forked_seals"] += 1
         path = self.sessions.cluster.endpoints.get_database_path(seal["snapshot_id"])
+        if wal_paths := list(path.parent.glob("*.wal*")):
+            raise DifferenceError("wal", f"the snapshot has {wal_paths}")
         try:
             with duckdb.connect(str(path), read_only=True, config=DUCKDB_CONFIG) as snapshot:
                 snapshot.execute("SET TimeZone = 'UTC'")

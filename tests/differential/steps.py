@@ -23,6 +23,8 @@ class Step:
     # A held transaction is rolled back once a statement has waited this long.
     hold_seconds: float = 0
     crash_point: str | None = None
+    # The statement is followed by one that outlasts this statement timeout.
+    timeout_ms: int = 0
     # Whether to read the volatile columns from the gateway first, which applies their appends.
     observe: bool = False
 
