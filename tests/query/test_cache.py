@@ -1,11 +1,12 @@
 """Which results the query service caches, and for whom."""
 
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import duckdb
 import pytest
 
-from harness import REPOSITORY_ROOT
+from harness import REPOSITORY_ROOT, wait_until
 from harness.query import QueryClient
 
 from .support import create_client, get_error, get_metric
@@ -55,6 +56,36 @@ def test_volatile_query_is_not_cached(loaded_cluster, client, sql):
     client.send(sql)
     client.send(sql)
     assert get_metric(loaded_cluster, "cache_hits_total") == hit_count
+
+
+@pytest.mark.parametrize("text", ["now", "today", "tomorrow", "yesterday"])
+def test_no_cast_of_a_string_reads_the_clock(client, text):
+    """PostgreSQL accepts these casts. If DuckDB did, their results would be cached."""
+    for type_name in ["TIMESTAMP", "TIMESTAMPTZ", "DATE", "TIME", "TIMETZ"]:
+        assert "Conversion Error" in get_error(client, f"SELECT '{text}'::{type_name}")
+
+
+def test_cached_offset_of_a_time_zone_expires_within_a_quarter_hour(cluster):
+    cluster.seal()
+    client, sql = QueryClient(cluster), "SELECT timezone('America/New_York', TIMETZ '10:00')"
+    client.send(sql)
+    cluster.set_clock_offset("query-0", 900)
+    miss_count = get_metric(cluster, "cache_misses_total")
+    client.send(sql)
+    assert get_metric(cluster, "cache_misses_total") == miss_count + 1
+
+
+def test_warm_up_does_not_cache_the_clock(cluster):
+    cluster.execute("CREATE TABLE numbers AS SELECT 1 AS id")
+    cluster.seal()
+    client, sql = QueryClient(cluster), "SELECT epoch_us(now()) FROM numbers LIMIT 1"
+    for _ in range(3):
+        client.send(sql)
+    cluster.execute("INSERT INTO numbers VALUES (2)")
+    cluster.seal()
+    wait_until(lambda: get_metric(cluster, "warm_up_queries_total"), "the query was warmed")
+    started_at = time.time()
+    assert client.query_value(sql) / 1e6 >= started_at
 
 
 def test_macro_that_shadows_a_deterministic_function_is_not_cached(cluster):

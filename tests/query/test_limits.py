@@ -41,6 +41,17 @@ def test_timeout_and_revocation_end_a_query(cluster):
     assert "is revoked" in get_error(client, "SELECT 1")
 
 
+def test_request_timeout_ends_a_query(client):
+    headers = {"statement-timeout": "200ms"}
+    with contextlib.closing(client.start_request(ENDLESS_QUERY, headers)) as connection:
+        assert b"statement timeout of 200ms" in connection.getresponse().read()
+
+
+def test_interval_beyond_the_limit_of_arrow_is_an_error(client):
+    for sql in ["SELECT to_hours(2562048)", "SELECT [to_hours(2562048)], random()"]:
+        assert "exceeds Arrow's limit" in get_error(client, sql)
+
+
 def test_engine_crash_fails_only_the_running_query(cluster):
     session = QueryClient(cluster, has_session=True)
     session.send("SET VARIABLE v = 3; BEGIN; SELECT 1")

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use arrow::array::Array;
-use pagelayer_core::SnapshotId;
+use pagelayer_core::{Environment, SnapshotId};
 use pagelayer_engine_protocol::frame::Rows;
 use pagelayer_frontend::Description;
 use quick_cache::sync::{Cache, DefaultLifecycle, PlaceholderGuard};
@@ -12,6 +12,7 @@ use quick_cache::{DefaultHashBuilder, Weighter};
 use crate::instance::Settings;
 
 const MAX_RESULT_BYTES: u64 = 4 << 20;
+const QUARTER_HOUR_MICROSECONDS: i64 = 900_000_000;
 const ENTRY_OVERHEAD_BYTES: usize = 1024;
 const COLUMN_OVERHEAD_BYTES: usize = 512;
 
@@ -23,8 +24,6 @@ pub struct QueryKey {
     /// An Arrow IPC stream.
     pub parameters: Vec<u8>,
     pub allowed_tables: Option<Vec<String>>,
-    /// A cast to TIMETZ uses the zone's present offset, which changes only between quarter hours.
-    pub quarter_hour: Option<i64>,
 }
 
 impl QueryKey {
@@ -35,7 +34,9 @@ impl QueryKey {
     }
 }
 
-type Key = (SnapshotId, Arc<QueryKey>);
+/// The number is the present quarter hour. A conversion to TIMETZ uses the zone's present offset,
+/// which changes only between quarter hours.
+type Key = (SnapshotId, i64, Arc<QueryKey>);
 
 #[derive(Clone)]
 pub struct CachedResult {
@@ -47,13 +48,13 @@ pub struct CachedResult {
 pub struct SizeWeighter;
 
 impl Weighter<Key, CachedResult> for SizeWeighter {
-    fn weight(&self, (_, query): &Key, result: &CachedResult) -> u64 {
+    fn weight(&self, (_, _, query): &Key, result: &CachedResult) -> u64 {
         (ENTRY_OVERHEAD_BYTES + query.get_size_bytes()) as u64 + measure_rows(&result.rows)
     }
 }
 
 impl Weighter<Key, Description> for SizeWeighter {
-    fn weight(&self, (_, query): &Key, description: &Description) -> u64 {
+    fn weight(&self, (_, _, query): &Key, description: &Description) -> u64 {
         let schema_bytes = description.parameter_schema.fields().size()
             + description.result_schema.fields().size();
         (ENTRY_OVERHEAD_BYTES + query.get_size_bytes() + schema_bytes) as u64
@@ -71,6 +72,7 @@ pub type Reservation<'a> = PlaceholderGuard<
 >;
 
 pub struct ResultCache {
+    environment: Environment,
     results: Cache<Key, CachedResult, SizeWeighter>,
     /// Drivers prepare each statement before they run it.
     descriptions: Cache<Key, Description, SizeWeighter>,
@@ -93,9 +95,10 @@ pub fn is_small_enough(rows: &Rows) -> bool {
 }
 
 impl ResultCache {
-    pub fn new(capacity_bytes: u64) -> Self {
+    pub fn new(capacity_bytes: u64, environment: Environment) -> Self {
         let entry_count = capacity_bytes as usize / (16 * ENTRY_OVERHEAD_BYTES);
         Self {
+            environment,
             results: Cache::with_weighter(entry_count.max(1), capacity_bytes / 8 * 7, SizeWeighter),
             descriptions: Cache::with_weighter(
                 entry_count / 8 + 1,
@@ -105,12 +108,17 @@ impl ResultCache {
         }
     }
 
+    fn create_key(&self, snapshot_id: SnapshotId, query: &Arc<QueryKey>) -> Key {
+        let quarter_hour = self.environment.wall_time().0 / QUARTER_HOUR_MICROSECONDS;
+        (snapshot_id, quarter_hour, query.clone())
+    }
+
     pub fn get_description(
         &self,
         snapshot_id: SnapshotId,
         query: &Arc<QueryKey>,
     ) -> Option<Description> {
-        self.descriptions.get(&(snapshot_id, query.clone()))
+        self.descriptions.get(&self.create_key(snapshot_id, query))
     }
 
     pub fn insert_description(
@@ -119,7 +127,8 @@ impl ResultCache {
         query: Arc<QueryKey>,
         description: Description,
     ) {
-        self.descriptions.insert((snapshot_id, query), description);
+        self.descriptions
+            .insert(self.create_key(snapshot_id, &query), description);
     }
 
     pub fn is_enabled(&self) -> bool {
@@ -132,13 +141,13 @@ impl ResultCache {
         query: &Arc<QueryKey>,
     ) -> Result<CachedResult, Reservation<'_>> {
         self.results
-            .get_value_or_guard_async(&(snapshot_id, query.clone()))
+            .get_value_or_guard_async(&self.create_key(snapshot_id, query))
             .await
     }
 
     pub fn remove_snapshot(&self, snapshot_id: SnapshotId) {
-        self.descriptions.retain(|(id, _), _| *id != snapshot_id);
-        self.results.retain(|(id, _), _| *id != snapshot_id);
+        self.descriptions.retain(|(id, ..), _| *id != snapshot_id);
+        self.results.retain(|(id, ..), _| *id != snapshot_id);
     }
 
     pub fn record_size(&self) {

@@ -75,7 +75,10 @@ impl Database {
             id,
             follower: DatabaseFollower::new(cluster.clone(), id, ReaderKind::QueryService),
             instances: InstanceTable::new(options.clone()),
-            cache: ResultCache::new(options.get_cache_bytes()),
+            cache: ResultCache::new(
+                options.get_cache_bytes(),
+                cluster.context().environment.clone(),
+            ),
             frequent_queries: FrequentQueries::default(),
             snapshots: Mutex::default(),
             cluster,

@@ -15,8 +15,6 @@ use crate::cache::{CachedResult, QueryKey, is_small_enough};
 use crate::database::{Database, Snapshot};
 use crate::instance::{Connection, Settings};
 
-const QUARTER_HOUR_MICROSECONDS: i64 = 900_000_000;
-
 #[derive(Clone)]
 pub struct Query {
     pub key: Arc<QueryKey>,
@@ -89,7 +87,6 @@ pub async fn describe_statement(
 
 impl Query {
     pub fn new(
-        database: &Database,
         sql: String,
         settings: Settings,
         parameters: Option<RecordBatch>,
@@ -99,10 +96,8 @@ impl Query {
         if let Some(batch) = &parameters {
             StreamWriter::try_new(&mut encoded_parameters, batch.schema_ref())?.write(batch)?;
         }
-        let get_time = || database.cluster.context().environment.wall_time();
         let key = Arc::new(QueryKey {
             sql,
-            quarter_hour: (!settings.is_empty()).then(|| get_time().0 / QUARTER_HOUR_MICROSECONDS),
             settings,
             parameters: encoded_parameters,
             allowed_tables: grant.list_patterns(),

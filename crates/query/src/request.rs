@@ -145,7 +145,7 @@ impl<'a> Request<'a> {
 
     fn create_query(&self, sql: String, parameters: Option<RecordBatch>) -> Result<Query> {
         let settings = self.session.state.lock().settings.clone();
-        Query::new(self.database, sql, settings, parameters, self.grant.clone())
+        Query::new(sql, settings, parameters, self.grant.clone())
     }
 
     fn take_connection(&mut self) -> Option<Connection> {

@@ -132,13 +132,7 @@ pub async fn warm_snapshot(database: &Database, snapshot_id: SnapshotId) -> Resu
     let snapshot = (database.open_snapshot(snapshot_id).await)
         .map_err(|error| RequestError::Unavailable(error.to_string()))?;
     // The first statement makes the guard load the views and macros.
-    let first_query = Query::new(
-        database,
-        "SELECT 1".into(),
-        Arc::default(),
-        None,
-        Default::default(),
-    )?;
+    let first_query = Query::new("SELECT 1".into(), Arc::default(), None, Default::default())?;
     first_query.try_answer(database, &snapshot, false).await?;
 
     let deadline = Instant::now() + database.options.warm_up_time;
