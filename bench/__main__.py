@@ -14,6 +14,7 @@ PROGRAMS = {
     "fetch": ("bench.dashboards.fetch", "a query service's large results and cached answers"),
     "freight": ("bench.freight.commands", "the main benchmark: refreshes while loads run"),
     "herd": ("bench.reads.herd", "storage reads for each new page with many mounts"),
+    "hosts": ("bench.dashboards.hosts", "`dashboards` on several four-core hosts of one machine"),
     "isolation": ("bench.isolation.commands", "the freight load beside one careless job"),
     "loading": ("bench.loading", "file loads against embedded DuckDB"),
     "partitions": ("bench.partitions", "a table of 300,000 row groups"),

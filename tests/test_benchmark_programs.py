@@ -1,6 +1,7 @@
 """Each benchmark program runs to its end on a small input, and prints its figures."""
 
 import os
+import shlex
 import shutil
 import subprocess
 import sys
@@ -12,6 +13,7 @@ from harness import REPOSITORY_ROOT
 
 SMALL = "--jobs=4 --rows-per-second=2000 --history-seconds=2"
 SHORT_STEP = "--sessions=2 --refreshes=40 --rates 40 --duration=0 --warm-up=0.1"
+QUOTED_HOST = shlex.quote(f"{SHORT_STEP} --clients service")
 # Commands that run in order, and a text in the last one's output.
 CASES = [
     (["connect load --rows 2000 --repeats=1"], "load_average"),
@@ -19,6 +21,7 @@ CASES = [
         ([f"dashboards {SMALL} {SHORT_STEP} --mix={mix} --clients {clients}"], "warm_p50_ms")
         for mix, clients in [("unique", "shared"), ("varied", "reader-floor stock service")]
     ),
+    ([f"hosts {{directory}} {SMALL} --host={QUOTED_HOST}"], "cache_hit_rate"),
     (["demo --duration=1"], "0 violations"),
     (
         [
@@ -81,6 +84,6 @@ def test_program_prints_its_figures(commands, expected_text, tmp_path):
     if commands[0].startswith("scans") and (os.geteuid() != 0 or not shutil.which("tc")):
         pytest.skip("needs root and iproute2")
     for command in commands:
-        result = run_benchmark(*(word.format(directory=tmp_path) for word in command.split()))
+        result = run_benchmark(*(word.format(directory=tmp_path) for word in shlex.split(command)))
         assert result.returncode == 0, result.stdout + result.stderr
     assert expected_text in result.stdout
