@@ -115,7 +115,7 @@ def main() -> int:
                 start_host(cluster, index, host_cores[index], host_arguments, workload)
                 for index, host_arguments in enumerate(arguments.host)
             ]
-            has_failed = any([process.wait() for process in processes])
+            exit_statuses = [process.wait() for process in processes]
         for index, host_arguments in enumerate(arguments.host):
             print(f"# {host_arguments}\n{cluster.read_log(f'host-{index}')}", end="")
-    return int(has_failed)
+    return int(any(exit_statuses))

@@ -59,6 +59,20 @@ def test_transaction_pins_its_snapshot(start_cluster):
     assert "no longer retained" in get_error(session, "FROM t", pinned_id)
 
 
+def test_paused_mount_does_not_block_the_statement_timeout(start_cluster):
+    cluster = start_cluster("--query-arg=--statement-timeout=2s", lease_duration="4s")
+    publish_version(cluster, "t", 1)
+    client = QueryClient(cluster)
+    wait_until(lambda: not get_error(client, "FROM t"), "the result is cached")
+    cluster.pause_process("mount-0")
+    wait_until(lambda: get_error(client, "FROM t"), "the lease has expired")
+    with ThreadPoolExecutor(64) as executor:
+        errors = list(executor.map(lambda _: get_error(client, "FROM t"), range(64)))
+    assert all("statement timeout" in error for error in errors)
+    cluster.resume_process("mount-0")
+    wait_until(lambda: not get_error(client, "FROM t"), "the service answers again")
+
+
 def test_expired_lease_fails_a_held_snapshot_and_its_cached_results(start_cluster):
     cluster = start_cluster(lease_duration="4s")
     publish_version(cluster, "t", 1)

@@ -5,8 +5,7 @@ use std::fs::File;
 use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
-use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use pagelayer_client::{ClientError, Cluster, DatabaseFollower, ReaderKind};
@@ -14,6 +13,7 @@ use pagelayer_core::{DatabaseId, SnapshotId, SnapshotSelector};
 use pagelayer_frontend::{RequestError, Result};
 use pagelayer_rpc::protocol::metadata::GetSnapshot;
 use parking_lot::Mutex;
+use tokio::time::Instant;
 
 use crate::Options;
 use crate::cache::ResultCache;
@@ -30,23 +30,42 @@ pub struct Snapshot {
     pub path: PathBuf,
     file: File,
     device_id: u64,
-    /// The kernel keeps the attributes of a dead mount's file, so `file` does not show this.
-    is_mount_replaced: AtomicBool,
+    /// When the last check of the lease started. Locked during a check.
+    checked_at: Arc<tokio::sync::Mutex<Instant>>,
+    lease_error: OnceLock<RequestError>,
 }
 
 impl Snapshot {
-    /// P4. The kernel answers without a request to the mount while the lease lasts.
-    pub fn check_lease(&self) -> Result<()> {
-        let result = match self.is_mount_replaced.load(Ordering::Relaxed) {
-            true => Err(io::ErrorKind::NotConnected.into()),
-            false => self.file.metadata().map(drop),
-        };
-        result.map_err(|error| {
+    /// P4. The kernel answers without a request to the mount while the lease lasts. After that, a
+    /// paused mount blocks one thread for each snapshot, and the callers remain cancellable.
+    pub async fn check_lease(self: &Arc<Self>) -> Result<()> {
+        let requested_at = Instant::now();
+        let mut checked_at = self.checked_at.clone().lock_owned().await;
+        if *checked_at <= requested_at && self.get_lease_error().is_none() {
+            let snapshot = self.clone();
+            let check = tokio::task::spawn_blocking(move || {
+                *checked_at = Instant::now();
+                if let Err(error) = snapshot.file.metadata() {
+                    snapshot.record_lease_error(error);
+                }
+            });
+            (check.await).map_err(|error| RequestError::Unavailable(error.to_string()))?;
+        }
+        self.get_lease_error().map_or(Ok(()), Err)
+    }
+
+    /// The error of an earlier check. It is permanent.
+    pub fn get_lease_error(&self) -> Option<RequestError> {
+        self.lease_error.get().cloned()
+    }
+
+    fn record_lease_error(&self, error: io::Error) {
+        self.lease_error.get_or_init(|| {
             RequestError::Unavailable(format!(
                 "snapshot {} is no longer held, because its lease expired or the mount stopped: {error}",
                 self.id
             ))
-        })
+        });
     }
 }
 
@@ -126,9 +145,10 @@ impl Database {
                 continue;
             };
             for snapshot in snapshots.iter().filter_map(Weak::upgrade) {
-                snapshot
-                    .is_mount_replaced
-                    .fetch_or(snapshot.device_id != mount.dev(), Ordering::Relaxed);
+                // The kernel keeps the attributes of a dead mount's file, so no check shows this.
+                if snapshot.device_id != mount.dev() {
+                    snapshot.record_lease_error(io::ErrorKind::NotConnected.into());
+                }
             }
         }
     }
@@ -189,11 +209,14 @@ impl Database {
 
     /// Also opens an unpublished snapshot.
     pub async fn open_snapshot(&self, id: SnapshotId) -> io::Result<Arc<Snapshot>> {
-        let find_open = || {
-            let snapshot = self.snapshots.lock().get(&id).and_then(Weak::upgrade);
-            snapshot.filter(|snapshot| snapshot.check_lease().is_ok())
+        let find_open = |snapshots: &BTreeMap<_, Weak<Snapshot>>| {
+            let snapshot = snapshots.get(&id).and_then(Weak::upgrade);
+            snapshot.filter(|snapshot| snapshot.get_lease_error().is_none())
         };
-        if let Some(snapshot) = find_open() {
+        let snapshot = find_open(&self.snapshots.lock());
+        if let Some(snapshot) = snapshot
+            && snapshot.check_lease().await.is_ok()
+        {
             return Ok(snapshot);
         }
         let (name, directory) = (&self.name, self.follower.get_private_directory(id));
@@ -201,15 +224,17 @@ impl Database {
             (self.options.mount_point).join(format!("{name}/snapshots/{directory}/{name}.duckdb"));
         let file = tokio::fs::File::open(&path).await?;
         let (device_id, file) = (file.metadata().await?.dev(), file.into_std().await);
-        Ok(find_open().unwrap_or_else(|| {
+        let mut snapshots = self.snapshots.lock();
+        Ok(find_open(&snapshots).unwrap_or_else(|| {
             let snapshot = Arc::new(Snapshot {
                 id,
                 path,
                 file,
                 device_id,
-                is_mount_replaced: false.into(),
+                checked_at: Arc::new(Instant::now().into()),
+                lease_error: OnceLock::new(),
             });
-            self.snapshots.lock().insert(id, Arc::downgrade(&snapshot));
+            snapshots.insert(id, Arc::downgrade(&snapshot));
             snapshot
         }))
     }

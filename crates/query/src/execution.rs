@@ -141,7 +141,9 @@ impl Query {
         };
         match attempt().await {
             // The engine had exited before this query ran.
-            Err(RequestError::Unavailable(_)) if snapshot.check_lease().is_ok() => attempt().await,
+            Err(RequestError::Unavailable(_)) if snapshot.check_lease().await.is_ok() => {
+                attempt().await
+            }
             result => result,
         }
     }

@@ -88,7 +88,9 @@ impl Instance {
             .engine
             .open_database(path, spill_directory, &DUCKDB_SETTINGS))
         .await;
-        let result = result.map_err(|error| self.convert_error(EngineError::fatal(error)));
+        let result = self
+            .convert_result(result.map_err(EngineError::fatal))
+            .await;
         metrics::histogram!("pagelayer_query_open_seconds").record(started_at.elapsed());
         self.record_use();
         self.open_result
@@ -109,7 +111,7 @@ impl Instance {
             settings: settings.clone(),
             inner: match idle_connection {
                 Some(connection) => connection,
-                None => (self.engine.connect().await).map_err(|error| self.convert_error(error))?,
+                None => self.convert_result(self.engine.connect().await).await?,
             },
         };
         if is_new && !settings.is_empty() {
@@ -166,10 +168,14 @@ impl Instance {
         });
     }
 
-    fn convert_error(&self, error: EngineError) -> RequestError {
-        match error.kind {
+    async fn convert_result<T>(&self, result: Result<T, EngineError>) -> Result<T> {
+        let error = match result {
+            Ok(value) => return Ok(value),
+            Err(error) => error,
+        };
+        Err(match error.kind {
             EngineErrorKind::Fatal => {
-                self.kill(self.snapshot.check_lease().err().unwrap_or_else(|| {
+                self.kill(self.snapshot.check_lease().await.err().unwrap_or_else(|| {
                     let id = self.snapshot.id;
                     RequestError::Unavailable(format!(
                         "the engine of snapshot {id} failed: {error}"
@@ -182,7 +188,7 @@ impl Instance {
                     .replace("the gateway's", "the server's"),
             ),
             _ => error.into(),
-        }
+        })
     }
 }
 
@@ -202,7 +208,7 @@ impl Connection {
         parameters: Option<RecordBatch>,
     ) -> Result<(ReaderReply, Vec<Rows>)> {
         let result = self.inner.call(request, parameters).await;
-        result.map_err(|error| self.instance.convert_error(error))
+        self.instance.convert_result(result).await
     }
 
     /// Lets other sessions use it. It must have no open result, and no state but its first settings.

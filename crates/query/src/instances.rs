@@ -64,7 +64,7 @@ impl InstanceTable {
     ) -> Result<Arc<Instance>> {
         let existing = self.instances.lock().get(&snapshot.id).cloned();
         if let Some(instance) = existing.filter(|other| !Arc::ptr_eq(&other.snapshot, snapshot))
-            && let Err(error) = instance.snapshot.check_lease()
+            && let Some(error) = instance.snapshot.get_lease_error()
         {
             instance.kill(error);
         }

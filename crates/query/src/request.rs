@@ -94,7 +94,7 @@ impl<'a> Request<'a> {
     }
 
     /// Fails if the transaction has lost its snapshot or its temporary objects.
-    fn check_transaction(&self) -> Result<()> {
+    async fn check_transaction(&self) -> Result<()> {
         let Some(transaction) = &self.transaction else {
             return Ok(());
         };
@@ -103,10 +103,10 @@ impl<'a> Request<'a> {
         } else if transaction.has_temporary_objects && transaction.connection.is_none() {
             "a cancellation or an engine failure removed its temporary objects"
         } else {
-            return transaction
-                .snapshot
-                .iter()
-                .try_for_each(|snapshot| snapshot.check_lease());
+            return match &transaction.snapshot {
+                Some(snapshot) => snapshot.check_lease().await,
+                None => Ok(()),
+            };
         };
         Err(RequestError::Conflict(format!(
             "roll the transaction back, because {reason}"
@@ -163,7 +163,7 @@ impl<'a> Request<'a> {
     }
 
     pub async fn describe(&mut self, sql: &str) -> Result<Description> {
-        if self.check_transaction().is_err() {
+        if self.check_transaction().await.is_err() {
             // Its ROLLBACK must be describable. Any other statement fails when it runs.
             self.transaction = None;
         }
@@ -225,7 +225,7 @@ impl<'a> Request<'a> {
         query: &Query,
         pending: &mut VecDeque<String>,
     ) -> Result<Output> {
-        let (classification, mut connection) = if let Err(error) = self.check_transaction() {
+        let (classification, mut connection) = if let Err(error) = self.check_transaction().await {
             let latest = self
                 .database
                 .resolve_snapshot(&SnapshotSelector::Latest)
