@@ -37,7 +37,7 @@ def parse_arguments() -> argparse.Namespace:
         action="append",
         default=[],
         metavar="ARGUMENTS",
-        help="one host's arguments for `dashboards`, and also --mount-arg, --query-arg and --binary",
+        help="one host's arguments for `dashboards`, and --mount-arg, --query-arg and --binary",
     )
     return parser.parse_args()
 
