@@ -179,7 +179,7 @@ impl Query {
                 metrics::counter!(counter_name).increment(1);
                 database
                     .frequent_queries
-                    .record_use(self, template_hash, is_cached);
+                    .record_use(snapshot.id, self, template_hash, is_cached);
             }
         };
         let mut reservation = None;

@@ -14,10 +14,11 @@ use pagelayer_gateway::engine::{
 };
 use parking_lot::Mutex;
 use tokio::sync::SetOnce;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
 use crate::Options;
 use crate::database::Snapshot;
+use crate::priority::set_priority;
 
 /// The statements that restore a session's settings and variables.
 pub type Settings = Arc<[String]>;
@@ -42,6 +43,7 @@ pub struct Instance {
     /// The most recently used is last.
     idle_connections: Mutex<Vec<(Settings, SnapshotConnection)>>,
     last_use: Mutex<Instant>,
+    is_background: Mutex<bool>,
     /// Locked while the engine changes it.
     memory_limit_bytes: Arc<tokio::sync::Mutex<u64>>,
 }
@@ -51,6 +53,15 @@ pub struct Connection {
     instance: Arc<Instance>,
     settings: Settings,
     inner: SnapshotConnection,
+}
+
+/// Restores the normal priority when it is dropped.
+struct BackgroundGuard<'a>(&'a Instance);
+
+impl Drop for BackgroundGuard<'_> {
+    fn drop(&mut self) {
+        self.0.set_background(false);
+    }
 }
 
 impl Instance {
@@ -74,6 +85,7 @@ impl Instance {
             kill_reason: OnceLock::new(),
             idle_connections: Mutex::default(),
             last_use: Mutex::new(Instant::now()),
+            is_background: Mutex::default(),
             memory_limit_bytes: Arc::new(memory_limit_bytes.into()),
         });
         metrics::counter!("pagelayer_query_engine_starts_total").increment(1);
@@ -119,6 +131,33 @@ impl Instance {
             connection.call(request, None).await?;
         }
         Ok(connection)
+    }
+
+    /// Lowers the engine's priority until `work` ends or is dropped, but for at most `duration`.
+    pub async fn run_in_background<T>(
+        &self,
+        duration: Duration,
+        work: impl Future<Output = T>,
+    ) -> T {
+        let (guard, mut work) = (BackgroundGuard(self), std::pin::pin!(work));
+        self.set_background(true);
+        let result = timeout(duration, &mut work).await;
+        drop(guard);
+        match result {
+            Ok(output) => output,
+            Err(_) => work.await,
+        }
+    }
+
+    fn set_background(&self, is_background: bool) {
+        *self.is_background.lock() = is_background;
+        self.apply_priority();
+    }
+
+    /// Call it repeatedly, for a thread that started during a change.
+    pub fn apply_priority(&self) {
+        let is_background = self.is_background.lock();
+        set_priority(&self.engine, *is_background);
     }
 
     pub fn record_use(&self) {
@@ -194,6 +233,8 @@ impl Instance {
 
 impl Drop for Instance {
     fn drop(&mut self) {
+        // Freeing gigabytes takes the exiting process a few hundred milliseconds.
+        self.set_background(true);
         self.engine.kill();
         let directory = std::mem::take(&mut self.spill_directory);
         // The next start removes whatever this leaves.

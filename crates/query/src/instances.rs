@@ -136,6 +136,7 @@ impl InstanceTable {
             .count();
         for instance in instances.values() {
             instance.request_memory_limit(self.get_share_bytes(large_count));
+            instance.apply_priority();
         }
         metrics::gauge!("pagelayer_query_engines").set(instances.len() as f64);
         metrics::gauge!("pagelayer_query_engine_memory_bytes").set(sum_bytes(&instances) as f64);

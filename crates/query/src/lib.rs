@@ -9,6 +9,7 @@ mod execution;
 mod instance;
 mod instances;
 mod limits;
+mod priority;
 mod process;
 mod request;
 mod service;

@@ -16,6 +16,7 @@ use tokio::time::{Instant, timeout};
 use crate::cache::QueryKey;
 use crate::database::Database;
 use crate::execution::Query;
+use crate::priority::can_change_priority;
 
 const MAX_TEMPLATE_COUNT: usize = 2048;
 const MAX_VARIANT_COUNT: usize = 8;
@@ -24,12 +25,21 @@ const MAX_QUERY_BYTES: usize = 8 << 10;
 const HALF_LIFE: Duration = Duration::from_secs(60);
 /// A single use falls below this score after five half-lives.
 const MIN_SCORE: f64 = 1.0 / 32.0;
-/// A template whose fastest run took longer would use the time of many others.
-const MAX_WARM_DURATION: Duration = Duration::from_secs(1);
+/// A template is slow if its fastest run took longer. Warming it delays the publication.
+const MAX_FAST_DURATION: Duration = Duration::from_secs(1);
+/// So only those of its queries are warmed that recur about every 20 s, and are then cached.
+const MIN_SLOW_QUERY_SCORE: f64 = 4.0;
 /// The first query of a large table loads its row group list for seconds.
 const WARM_UP_TIMEOUT: Duration = Duration::from_secs(9);
-/// The other cores serve the current snapshot.
-const CORES_PER_CONCURRENT_QUERY: usize = 4;
+/// They mostly wait for pages.
+const BACKGROUND_QUERIES_PER_CORE: usize = 2;
+/// Without a lower priority, the other cores must stay free for the current snapshot.
+const CORES_PER_FOREGROUND_QUERY: usize = 4;
+const MAX_CONCURRENCY: usize = 32;
+/// A query no longer recurs once it has been unused for this many of its mean intervals.
+const MAX_MISSED_USE_COUNT: u32 = 4;
+/// Uses can come in bursts.
+const MIN_IDLE_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// A count of uses that decays exponentially.
 #[derive(Clone, Copy)]
@@ -45,12 +55,39 @@ impl Score {
     }
 }
 
+/// One query of a template.
+struct Variant {
+    query: Query,
+    score: Score,
+    first_use: (SnapshotId, Instant),
+    last_use: (SnapshotId, Instant),
+    repeat_count: u32,
+}
+
+impl Variant {
+    /// A time window's literals are replaced for good, however often they were used until then.
+    fn get_score(&self, now: Instant) -> f64 {
+        let mean_interval = (self.last_use.1 - self.first_use.1).checked_div(self.repeat_count);
+        let max_idle_time =
+            mean_interval.map_or(HALF_LIFE, |interval| interval * MAX_MISSED_USE_COUNT);
+        match now - self.last_use.1 <= max_idle_time.max(MIN_IDLE_TIMEOUT) {
+            true => self.score.get_value(now),
+            false => 0.0,
+        }
+    }
+
+    /// Literals that derive from a snapshot's data are of no use to the next.
+    fn spans_snapshots(&self) -> bool {
+        self.first_use.0 != self.last_use.0
+    }
+}
+
 struct Template {
     score: Score,
     min_duration: Option<Duration>,
     newest_query: Query,
     /// The queries whose results are cached.
-    variants: BTreeMap<Arc<QueryKey>, (Score, Query)>,
+    variants: BTreeMap<Arc<QueryKey>, Variant>,
 }
 
 #[derive(Default)]
@@ -71,7 +108,13 @@ fn limit_entries<K: Ord + Clone, V>(
 }
 
 impl FrequentQueries {
-    pub fn record_use(&self, query: &Query, template_hash: u64, is_cached: bool) {
+    pub fn record_use(
+        &self,
+        snapshot_id: SnapshotId,
+        query: &Query,
+        template_hash: u64,
+        is_cached: bool,
+    ) {
         if query.key.get_size_bytes() > MAX_QUERY_BYTES {
             return;
         }
@@ -86,13 +129,19 @@ impl FrequentQueries {
         template.newest_query = query.clone();
         if is_cached {
             let variants = &mut template.variants;
-            let variant = variants.entry(query.key.clone());
-            (variant
-                .or_insert_with(|| (Score(0.0, now), query.clone()))
-                .0)
-                .increment(now);
+            let variant = (variants.entry(query.key.clone()))
+                .and_modify(|variant| variant.repeat_count = variant.repeat_count.saturating_add(1))
+                .or_insert_with(|| Variant {
+                    query: query.clone(),
+                    score: Score(0.0, now),
+                    first_use: (snapshot_id, now),
+                    last_use: (snapshot_id, now),
+                    repeat_count: 0,
+                });
+            variant.score.increment(now);
+            variant.last_use = (snapshot_id, now);
             limit_entries(variants, MAX_VARIANT_COUNT, |variant| {
-                variant.0.get_value(now)
+                variant.get_score(now)
             });
         }
         limit_entries(&mut templates, MAX_TEMPLATE_COUNT, |template| {
@@ -112,13 +161,20 @@ impl FrequentQueries {
         templates.retain(|_, template| template.score.get_value(now) >= MIN_SCORE);
         let mut queries = Vec::new();
         for template in templates.values() {
-            if template.min_duration > Some(MAX_WARM_DURATION) {
-                continue;
-            }
-            queries.push((template.score.get_value(now), template.newest_query.clone()));
-            let variants = template.variants.values();
-            let variants = variants.map(|(score, query)| (score.get_value(now), query.clone()));
-            queries.extend(variants.filter(|(score, _)| *score > 1.0));
+            let min_score = match template.min_duration.unwrap_or_default() {
+                duration if duration > WARM_UP_TIMEOUT => continue,
+                duration if duration > MAX_FAST_DURATION => MIN_SLOW_QUERY_SCORE,
+                _ => {
+                    queries.push((template.score.get_value(now), template.newest_query.clone()));
+                    MIN_SCORE
+                }
+            };
+            let variants = template
+                .variants
+                .values()
+                .filter(|variant| variant.spans_snapshots());
+            let variants = variants.map(|variant| (variant.get_score(now), variant.query.clone()));
+            queries.extend(variants.filter(|(score, _)| *score > min_score));
         }
         drop(templates);
         queries.sort_by(|left, right| right.0.total_cmp(&left.0));
@@ -133,21 +189,29 @@ pub async fn warm_snapshot(database: &Database, snapshot_id: SnapshotId) -> Resu
         .map_err(|error| RequestError::Unavailable(error.to_string()))?;
     // The first statement makes the guard load the views and macros.
     let first_query = Query::new("SELECT 1".into(), Arc::default(), None, Default::default())?;
-    first_query.try_answer(database, &snapshot, false).await?;
+    let latest_id = database.follower.get_known_latest();
+    let instance = database.instances.get_or_start(&snapshot, latest_id)?;
+    let warm_up_time = database.options.warm_up_time;
+    let open = first_query.try_answer(database, &snapshot, false);
+    instance.run_in_background(warm_up_time, open).await?;
 
-    let deadline = Instant::now() + database.options.warm_up_time;
+    let deadline = Instant::now() + warm_up_time;
     let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+    let concurrency = match can_change_priority() {
+        true => (core_count * BACKGROUND_QUERIES_PER_CORE).min(MAX_CONCURRENCY),
+        false => core_count.div_ceil(CORES_PER_FOREGROUND_QUERY),
+    };
     let snapshot = &snapshot;
     let run_queries = futures::stream::iter(database.frequent_queries.list_queries())
         .take_while(|_| std::future::ready(Instant::now() < deadline))
-        .for_each_concurrent(
-            core_count.div_ceil(CORES_PER_CONCURRENT_QUERY),
-            |query| async move {
-                // A client that sends the query gets its error.
-                drop(query.try_answer(database, snapshot, false).await);
-                metrics::counter!("pagelayer_query_warm_up_queries_total").increment(1);
-            },
-        );
+        .for_each_concurrent(concurrency, |query| async move {
+            // A client that sends the query gets its error.
+            drop(query.try_answer(database, snapshot, false).await);
+            metrics::counter!("pagelayer_query_warm_up_queries_total").increment(1);
+        });
+    // The queries that have started by the deadline get some time to end.
+    let run_queries =
+        instance.run_in_background(warm_up_time.saturating_add(warm_up_time / 2), run_queries);
     let _ = timeout(WARM_UP_TIMEOUT, run_queries).await;
     metrics::histogram!("pagelayer_query_warm_up_seconds").record(started_at.elapsed());
     Ok(())

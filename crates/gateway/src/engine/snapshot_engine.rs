@@ -56,6 +56,11 @@ impl SnapshotEngine {
         self.process.open_connection().await.map(SnapshotConnection)
     }
 
+    /// Also the id of its process group. `None` once it has exited.
+    pub fn get_process_id(&self) -> Option<rustix::process::Pid> {
+        self.process.get_id()
+    }
+
     pub fn has_exited(&self) -> bool {
         self.process.has_exited()
     }
