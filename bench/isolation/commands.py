@@ -93,7 +93,10 @@ def check_snapshots(emit: Emit, period: Period, source: FileSource) -> None:
         snapshot_id += 1
 
 
-def run_job(emit: Emit, period: Period, name: str, options: JobOptions, delay: float) -> None:
+def run_job(
+    emit: Emit, period: Period, name: str, options: JobOptions, delay: float, cores: set[int]
+) -> None:
+    os.sched_setaffinity(0, cores)
     sleep_until(started_at := period.start_time + delay)
     try:
         SCENARIOS[name].run(options)
@@ -145,7 +148,7 @@ def move_clients(cluster: Cluster, cores: list[int]) -> None:
 def run_scenario(cluster: Cluster, name: str, arguments: argparse.Namespace) -> dict[str, Any]:
     delay = arguments.undisturbed_seconds
     options = HostOptions(
-        Workload(1, arguments.jobs, arguments.rows_per_second, history_seconds=10),
+        Workload(1, arguments.jobs, arguments.rows_per_second),
         delay + arguments.job_seconds + arguments.recovery_seconds,
         reader_count=arguments.readers,
         reader_options=clients.ReaderOptions(1, 0, False),
@@ -164,7 +167,9 @@ def run_scenario(cluster: Cluster, name: str, arguments: argparse.Namespace) -> 
     with create_pagelayer_tasks(options, sink, [source], source, config_path) as tasks:
         tasks.append(Task(run_upserts, (sink, arguments.upsert_rows_per_second)))
         tasks.append(Task(check_snapshots, (source,)))
-        tasks.append(Task(run_job, (name, job_options, delay)))
+        # The job's client would be on another host than the dashboards.
+        server_cores = os.sched_getaffinity(cluster.get_process(gateway)["pid"])
+        tasks.append(Task(run_job, (name, job_options, delay, server_cores)))
         result = run_host(options, tasks)
     log = cluster.read_log(gateway)[log_offset:]
     if arguments.log_directory:

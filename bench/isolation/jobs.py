@@ -184,6 +184,8 @@ def prepare_orders(row_count: int) -> Callable[[Cluster, JobOptions], None]:
 
 
 SCENARIOS = {
+    # The reference: refreshes also slow down because the tables grow.
+    "none": Scenario(prepare_orders(0), lambda _: None),
     "open-update": Scenario(prepare_orders(100_000), run_open_update),
     "model-build": Scenario(prepare_orders(100_000), run_model_build),
     "keyed-load": Scenario(prepare_orders(1_000_000), run_keyed_load),
