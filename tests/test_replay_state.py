@@ -83,6 +83,16 @@ def test_dropped_column_of_a_view_stays_dropped(cluster, is_snapshot):
     assert (cluster.query if is_snapshot else cluster.execute)(query) == expected
 
 
+def test_view_that_binds_without_end_does_not_stop_seals(cluster):
+    cluster.execute(
+        "CREATE MACRO row_count() AS 1; CREATE VIEW slow AS FROM range(row_count())",
+        "CREATE OR REPLACE MACRO row_count() AS coalesce(sleep_ms(3600000)::INT, 1)",
+    )
+    fail_over(cluster)
+    cluster.seal()
+    assert cluster.execute("SELECT view_name FROM duckdb_views() WHERE NOT internal") == [("slow",)]
+
+
 @pytest.mark.parametrize("storage_version", ["v2.0.0", "v1.5.0", "v1.2.0"])
 def test_updates_keep_the_sign_of_a_zero(start_cluster, storage_version):
     cluster = start_cluster(f"--gateway-arg=--storage-version={storage_version}")

@@ -5,6 +5,7 @@
 //!   connection's time zone and search path, and the engine's own vacuum setting, can change.
 
 use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 
@@ -19,6 +20,9 @@ use crate::duckdb::{Connection, Instance, STREAMING_SETTING, convert_path};
 use crate::guard::{Guard, SESSION_SETTINGS};
 use crate::reopen::Reopener;
 use crate::vacuum::{VACUUM_SETTING, Vacuum};
+
+/// Writes are paused meanwhile. Later checkpoints bind the remaining views.
+const MAX_VIEW_BINDING_DURATION: Duration = Duration::from_secs(1);
 
 pub struct Database {
     pub instance: Instance,
@@ -112,8 +116,10 @@ impl Database {
         })
     }
 
+    #[expect(clippy::disallowed_methods, reason = "the engine is not simulated")]
     pub fn run_checkpoint(&self, connection: &Connection) -> EngineResult<()> {
-        self.guard.bind_views_once(&self.instance)?;
+        let deadline = Instant::now() + MAX_VIEW_BINDING_DURATION;
+        (self.guard).bind_views_once(&self.instance, || Instant::now() >= deadline)?;
         let checkpoint = || self.vacuum.run_checkpoint(&self.instance, connection);
         self.checkpoint_threads
             .run_checkpoint(connection, checkpoint)

@@ -344,7 +344,9 @@ impl Session {
         };
         let analysis = &approved.analysis;
         if analysis.reads_unknown_tables || analysis.kind == StatementKind::Definition {
-            (self.database.guard).bind_views_once(&self.database.instance)?;
+            let is_interrupted = || self.calls.check_interrupt().is_err();
+            (self.database.guard).bind_views_once(&self.database.instance, is_interrupted)?;
+            self.calls.check_interrupt()?;
         }
         approved.analysis.uses_connection_state |= self.has_changed_settings;
         approved.analysis.uses_temporary_objects |= self.has_temporary_definitions;

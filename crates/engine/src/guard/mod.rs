@@ -40,7 +40,8 @@ pub struct Guard {
     scanner: Scanner,
     /// Loaded by the first statement, so that a failover does not wait for it.
     definitions: RwLock<Option<Definitions>>,
-    has_bound_views: parking_lot::Mutex<bool>,
+    /// The views that this engine has yet to bind. `None` until they are listed.
+    unbound_views: parking_lot::Mutex<Option<Vec<[String; 3]>>>,
 }
 
 pub struct ApprovedStatement {
@@ -97,7 +98,7 @@ impl Guard {
         Ok(Self {
             scanner: Scanner::new(connection)?,
             definitions: RwLock::default(),
-            has_bound_views: false.into(),
+            unbound_views: None.into(),
         })
     }
 

@@ -40,7 +40,7 @@ impl Guard {
     pub fn fork(&self) -> Self {
         Self {
             scanner: self.scanner.clone(),
-            has_bound_views: Default::default(),
+            unbound_views: Default::default(),
             definitions: RwLock::new(self.definitions.read().expect("no holder panics").clone()),
         }
     }

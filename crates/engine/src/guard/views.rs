@@ -3,6 +3,9 @@
 //! DuckDB updates a view's columns whenever a query binds it, and does not log that. Without this
 //! the catalog would list a dropped column and its comment again after a failover.
 
+use std::sync::mpsc;
+use std::time::Duration;
+
 use pagelayer_engine_protocol::types::*;
 
 use super::Guard;
@@ -10,28 +13,48 @@ use super::builtins::SEQUENCE_FUNCTIONS;
 use crate::duckdb::{Connection, Instance};
 use crate::sql::TokenCursor;
 
+/// Binding evaluates the arguments of table functions and expands nested views, so it has no bound.
+const BIND_TIMEOUT: Duration = Duration::from_secs(1);
+const LOCK_TIMEOUT: Duration = Duration::from_millis(20);
+
 impl Guard {
-    /// Call it before the catalog is read or checkpointed. A failover does not wait for it.
-    pub fn bind_views_once(&self, instance: &Instance) -> EngineResult<()> {
-        let mut has_bound_views = self.has_bound_views.lock();
-        if *has_bound_views {
+    /// Call it before the catalog is read or checkpointed. A failover does not wait for it. Once
+    /// `should_stop` is true, it leaves the remaining views to the next call.
+    pub fn bind_views_once(
+        &self,
+        instance: &Instance,
+        should_stop: impl Fn() -> bool,
+    ) -> EngineResult<()> {
+        let mut slot = loop {
+            match self.unbound_views.try_lock_for(LOCK_TIMEOUT) {
+                Some(slot) => break slot,
+                None if should_stop() => return Ok(()),
+                None => {}
+            }
+        };
+        if slot.as_ref().is_some_and(Vec::is_empty) {
             return Ok(());
         }
         let connection = instance.connect()?;
         connection.deny_file_references()?;
-        let sql = "SELECT database_name, schema_name, view_name FROM system.main.duckdb_views() WHERE NOT internal";
-        for path in connection.query_strings::<3>(sql, &[])? {
+        let views = match &mut *slot {
+            Some(views) => views,
+            None => {
+                let sql = "SELECT database_name, schema_name, view_name FROM system.main.duckdb_views() WHERE NOT internal";
+                slot.insert(connection.query_strings(sql, &[])?)
+            }
+        };
+        while let Some(path) = views.pop_if(|_| !should_stop()) {
             let sql = format!(
                 "FROM {}",
                 path.map(|part| quote_identifier(&part)).join(".")
             );
-            // A view that cannot be bound keeps its columns.
+            // A view that cannot be bound in time keeps its columns.
             match self.bind_query(&connection, &sql) {
                 Err(error) if error.is_fatal() => return Err(error),
                 _ => {}
             }
         }
-        *has_bound_views = true;
         Ok(())
     }
 
@@ -40,9 +63,23 @@ impl Guard {
         let cursor = TokenCursor::new(connection, sql)?;
         let reached = self.expand(connection, &self.scanner.scan(connection, &cursor)?)?;
         reached.check_is_allowed()?;
-        if !reached.calls_any(SEQUENCE_FUNCTIONS) {
-            connection.bind(&connection.parse_one(sql)?)?;
+        if reached.calls_any(SEQUENCE_FUNCTIONS) {
+            return Ok(());
         }
-        Ok(())
+        let (statement, handle) = (
+            connection.parse_one(sql)?,
+            connection.get_interrupt_handle(),
+        );
+        std::thread::scope(|scope| {
+            let (_sender, receiver) = mpsc::channel::<()>();
+            let interrupt_at_timeout = move || {
+                while receiver.recv_timeout(BIND_TIMEOUT) == Err(mpsc::RecvTimeoutError::Timeout) {
+                    handle.interrupt();
+                }
+            };
+            (std::thread::Builder::new().spawn_scoped(scope, interrupt_at_timeout))
+                .map_err(|error| EngineError::new(EngineErrorKind::ResourceExhausted, error))?;
+            connection.bind(&statement).map(drop)
+        })
     }
 }
