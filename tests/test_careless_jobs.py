@@ -12,6 +12,12 @@ from harness import wait_until
 RUNAWAY_QUERY = (
     "SELECT sum(hash(a.range * b.range) % 7) AS total FROM range(9000000) a, range(9000000) b"
 )
+# DuckDB cannot spill the list, and keeps it during the delay.
+MEMORY_QUERY = (
+    "SELECT length(ids), sleep_ms({delay_ms} + 0 * length(ids)) "
+    "FROM (SELECT list(range) AS ids FROM range({row_count}))"
+)
+HELD_ROW_COUNT = 10_000_000
 LARGE_QUERY = "SELECT range AS id, repeat('x', 100) AS text FROM range({})"
 
 
@@ -88,6 +94,46 @@ def test_two_runaway_queries_do_not_starve_a_third(start_cluster):
             wait_until(lambda: count_long_queries() == 3, "the third is a long query")
             third.result(60)
             assert len(list_statements(cluster)) == 2
+        finally:
+            for entry in list_statements(cluster):
+                cluster.run_cli("statement", "cancel", entry["id"])
+
+
+@pytest.mark.parametrize(
+    ("prefixes", "is_starved"),
+    [
+        pytest.param(("", "SELECT 1;"), False, id="others_move"),
+        pytest.param(("SELECT 1;", ""), False, id="third_moves"),
+        pytest.param(("SELECT 1;", "SELECT 1;"), True, id="none_can_move"),
+    ],
+)
+def test_two_queries_that_hold_the_memory_do_not_starve_a_third(
+    start_cluster, prefixes, is_starved
+):
+    """A script cannot move to a second engine."""
+    cluster = start_cluster("--gateway-arg=--engine-memory-limit=512MiB", seal_interval="1h")
+    holder = prefixes[0] + MEMORY_QUERY.format(row_count=HELD_ROW_COUNT, delay_ms=600_000)
+    third = prefixes[1] + MEMORY_QUERY.format(row_count=2 * HELD_ROW_COUNT, delay_ms=0)
+    expected = cluster.execute(third)
+
+    def get_used_mib():
+        [(used_bytes,)] = cluster.execute("SELECT sum(memory_usage_bytes) FROM duckdb_memory()")
+        return used_bytes / 2**20
+
+    with ThreadPoolExecutor() as executor:
+        try:
+            holders = [executor.submit(cluster.execute, holder) for _ in range(2)]
+            wait_until(lambda: get_used_mib() > 300, "both hold their memory")
+            wait_until(
+                lambda: all(entry["age_seconds"] > 2 for entry in list_statements(cluster)),
+                "both are long",
+            )
+            if is_starved:
+                with pytest.raises(Error, match="2 long transactions share .* statement list"):
+                    cluster.execute(third)
+            else:
+                assert cluster.execute(third) == expected
+            assert not any(future.done() for future in holders)
         finally:
             for entry in list_statements(cluster):
                 cluster.run_cli("statement", "cancel", entry["id"])

@@ -1,9 +1,10 @@
-"""A seal moves a long CREATE TABLE AS or INSERT ... SELECT to a second engine."""
+"""A seal moves a long SELECT, CREATE TABLE AS or INSERT ... SELECT to a second engine."""
 
 import contextlib
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import duckdb
 import psutil
 import pyarrow as pa
 import pytest
@@ -12,6 +13,7 @@ from adbc_driver_manager import Error
 from harness import wait_until
 
 DELAY = "(SELECT count(sleep_ms(4000)) AS zero)"
+SELECT_DELAY_MS = 15_000
 LOWEST_PRIORITY = 19
 
 
@@ -41,7 +43,7 @@ def find_second_engine(cluster, gateway):
 
 @contextlib.contextmanager
 def pause_in_second_engine(cluster, statement):
-    """Yields the future of `statement`, and the process of its query, which is stopped."""
+    """Yields the future of `statement` (SQL or a function), and its query's stopped process."""
     gateway = cluster.get_active_gateway()
 
     def write_and_find_engine():
@@ -50,7 +52,8 @@ def pause_in_second_engine(cluster, statement):
         return find_second_engine(cluster, gateway)
 
     with ThreadPoolExecutor() as executor:
-        future = executor.submit(cluster.execute, statement)
+        call = [statement] if callable(statement) else [cluster.execute, statement]
+        future = executor.submit(*call)
         engine = wait_until(write_and_find_engine, "the query runs in a second engine")
         engine.suspend()
         try:
@@ -172,3 +175,76 @@ def test_write_that_waits_for_a_long_query_has_no_open_transaction(start_cluster
         rebuild_future.result()
         future.result()
     assert cluster.execute("FROM events") == [(1,), (2,)]
+
+
+def test_long_select_moves_with_its_parameters_and_result_types(cluster):
+    sql = (
+        "SELECT id, id + $1 AS id, NULL AS nothing, 'a'::ENUM('a') AS kind, range AS position "
+        "FROM events, range(1000000), (SELECT count(sleep_ms($2)) AS zero) "
+        "WHERE zero = 0 ORDER BY position DESC"
+    )
+
+    def fetch_table(delay_ms):
+        with cluster.connect_writer() as connection, connection.cursor() as cursor:
+            cursor.execute(sql, (5, delay_ms))
+            return cursor.fetch_arrow_table()
+
+    expected = fetch_table(0)
+    with pause_in_second_engine(cluster, lambda: fetch_table(SELECT_DELAY_MS)) as (future, _):
+        append_row(cluster, "events", 2)
+        # The WAL limit would cancel a transaction that blocks this checkpoint.
+        cluster.execute("UPDATE totals SET total = 1")
+        cluster.seal()
+    assert future.result().equals(expected)
+
+
+def test_killed_second_engine_fails_only_its_select(cluster):
+    statement = f"SELECT sleep_ms({SELECT_DELAY_MS}) FROM events"
+    with pause_in_second_engine(cluster, statement) as (future, engine):
+        engine.kill()
+    with pytest.raises(Error, match="the engine of a long query failed"):
+        future.result()
+    gateways = cluster.get_process_names("gateway")
+    assert cluster.sum_metric("pagelayer_gateway_terms_total", *gateways) == 1
+
+
+def test_streamed_select_is_not_restarted(start_cluster):
+    cluster = start_cluster(seal_interval="500ms")
+    with cluster.connect_writer() as connection, connection.cursor() as cursor:
+        cursor.execute("SELECT range, repeat('x', 100) FROM range(15000000)")
+        reader = cursor.fetch_record_batch()
+
+        def seal_and_get_age():
+            cluster.ingest("ticks", pa.table({"id": [0]}), "create_append")
+            [statement] = cluster.run_cli_json("statement", "list")
+            cluster.seal()
+            return statement["age_seconds"]
+
+        wait_until(lambda: seal_and_get_age() > SELECT_DELAY_MS / 1000, "a seal meets the query")
+        assert sum(batch.num_rows for batch in reader) == 15_000_000
+
+
+def test_long_query_after_an_import_keeps_the_sign_of_a_zero(start_cluster, tmp_path):
+    """The imported snapshot has a WAL, whose update a read-only engine would skip."""
+    cluster, path = start_cluster(seal_interval="500ms"), tmp_path / "zeros.duckdb"
+    with duckdb.connect(path) as source:
+        source.execute("CREATE TABLE numbers AS SELECT 0.0::DOUBLE AS x; CHECKPOINT")
+        source.execute("PRAGMA disable_checkpoint_on_shutdown; BEGIN; UPDATE numbers SET x = 5")
+        source.execute("UPDATE numbers SET x = '-0.0'::DOUBLE; COMMIT")
+    for gateway in cluster.get_process_names("gateway"):
+        directory = cluster.create_crash_point_directory(gateway)
+        (directory / "seal.before_commit.delay_seconds").write_text("6")
+    cluster.run_cli("import", path)
+    query = "SELECT x::VARCHAR AS text FROM numbers"
+    assert cluster.execute(query) == [("-0.0",)]
+    with ThreadPoolExecutor() as executor:
+        future = executor.submit(
+            cluster.execute, f"CREATE TABLE copy AS {query}, {DELAY} WHERE zero = 0"
+        )
+        wait_until(lambda: cluster.run_cli_json("statement", "list"), "the statement runs")
+        # Its checkpoint moves the query before the first seal has committed.
+        cluster.execute("CREATE SEQUENCE ids")
+        future.result()
+    gateway = cluster.get_active_gateway()
+    assert cluster.sum_metric("pagelayer_gateway_long_queries_total", gateway) == 1
+    assert cluster.execute("FROM copy") == [("-0.0",)]

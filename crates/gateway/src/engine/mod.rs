@@ -103,12 +103,12 @@ pub trait EngineLauncher: Send + Sync + 'static {
 }
 
 /// Dropping it kills the engine, and then frees `resources`.
-pub struct ForkEngine {
+pub struct SecondEngine {
     pub engine: Arc<dyn Engine>,
     pub resources: Box<dyn Send + Sync>,
 }
 
-impl Drop for ForkEngine {
+impl Drop for SecondEngine {
     fn drop(&mut self) {
         self.engine.kill();
     }

@@ -3,7 +3,7 @@
 use async_trait::async_trait;
 
 use super::catalog::Grant;
-use crate::engine::{EngineResult, ForkEngine, QueryResult, TableName, table_copy};
+use crate::engine::{EngineResult, QueryResult, SecondEngine, TableName, table_copy};
 use crate::volume::Volume;
 
 #[async_trait]
@@ -14,11 +14,14 @@ pub trait ForkLauncher: Send + Sync + 'static {
         &self,
         volume: &Volume,
         row_group_rows: Option<u64>,
-    ) -> EngineResult<ForkEngine>;
+    ) -> EngineResult<SecondEngine>;
 }
 
 #[async_trait]
 pub trait QueryRunner: Send + Sync + 'static {
+    /// Starts a read-only engine on the latest snapshot. Its fatal errors do not affect the main engine.
+    async fn launch_engine(&self, name: &str) -> EngineResult<SecondEngine>;
+
     /// Runs a writer's query on the latest snapshot. `name` is a unique identifier that needs no
     /// quotes. Dropping the future ends the query. No error is fatal.
     async fn run_query(&self, name: &str, query: &str, grant: &Grant) -> EngineResult<QueryResult>;

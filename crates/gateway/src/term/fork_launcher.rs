@@ -11,7 +11,7 @@ use pagelayer_core::mount_table::unmount_all_below;
 use pagelayer_core::{Environment, FileId};
 
 use crate::engine::{
-    EngineError, EngineFiles, EngineLauncher, EngineResult, EngineTuning, ForkEngine,
+    EngineError, EngineFiles, EngineLauncher, EngineResult, EngineTuning, SecondEngine,
 };
 use crate::sequencer::ForkLauncher;
 use crate::volume::{Volume, VolumeMount};
@@ -73,7 +73,7 @@ impl ForkLauncher for ProcessForkLauncher {
         &self,
         volume: &Volume,
         row_group_rows: Option<u64>,
-    ) -> EngineResult<ForkEngine> {
+    ) -> EngineResult<SecondEngine> {
         let number = self.launch_count.fetch_add(1, Ordering::Relaxed);
         let mut mount = ForkMount {
             mount: None,
@@ -102,7 +102,7 @@ impl ForkLauncher for ProcessForkLauncher {
             is_vacuum_disabled: true,
             ..EngineTuning::default()
         };
-        Ok(ForkEngine {
+        Ok(SecondEngine {
             engine: self.launcher.launch_with_tuning(files, tuning).await?,
             resources: Box::new(mount),
         })

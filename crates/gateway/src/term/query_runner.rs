@@ -11,7 +11,7 @@ use tokio::sync::Semaphore;
 use crate::engine::table_copy::TableCopy;
 use crate::engine::{
     EngineConnection, EngineError, EngineErrorKind, EngineFiles, EngineLauncher, EngineResult,
-    EngineTuning, QueryResult, RESULT_TABLE, TableName, quote_string,
+    EngineTuning, QueryResult, RESULT_TABLE, SecondEngine, TableName, quote_string,
 };
 use crate::sequencer::Grant;
 use crate::sequencer::QueryRunner;
@@ -31,8 +31,8 @@ pub(super) struct SnapshotQueryRunner {
     mount_directory: PathBuf,
     /// The main engine's, because it may open no file elsewhere.
     spill_directory: PathBuf,
-    full_memory_permits: Semaphore,
-    reduced_memory_permits: Semaphore,
+    full_memory_permits: Arc<Semaphore>,
+    reduced_memory_permits: Arc<Semaphore>,
 }
 
 impl SnapshotQueryRunner {
@@ -49,16 +49,16 @@ impl SnapshotQueryRunner {
             database_name: database_name.to_owned(),
             mount_directory: mount_directory.to_owned(),
             spill_directory: spill_directory.to_owned(),
-            full_memory_permits: Semaphore::new(FULL_MEMORY_QUERY_COUNT),
-            reduced_memory_permits: Semaphore::new(REDUCED_MEMORY_QUERY_COUNT),
+            full_memory_permits: Semaphore::new(FULL_MEMORY_QUERY_COUNT).into(),
+            reduced_memory_permits: Semaphore::new(REDUCED_MEMORY_QUERY_COUNT).into(),
         }
     }
 
-    async fn admit_query(&self) -> EngineResult<(impl Send, EngineTuning)> {
+    async fn admit_query(&self) -> EngineResult<(impl Send + Sync + use<>, EngineTuning)> {
         let (permit, memory_fraction) = tokio::select! {
             biased;
-            permit = self.full_memory_permits.acquire() => (permit, None),
-            permit = self.reduced_memory_permits.acquire() => (permit, Some(REDUCED_MEMORY_FRACTION)),
+            permit = self.full_memory_permits.clone().acquire_owned() => (permit, None),
+            permit = self.reduced_memory_permits.clone().acquire_owned() => (permit, Some(REDUCED_MEMORY_FRACTION)),
             () = tokio::time::sleep(QUEUE_TIMEOUT) => {
                 let message = format!(
                     "{} other long queries are still running after {QUEUE_TIMEOUT:?}, which is the limit: see `pagelayer statement list`, and cancel one or retry later",
@@ -79,6 +79,14 @@ impl SnapshotQueryRunner {
 
 #[async_trait]
 impl QueryRunner for SnapshotQueryRunner {
+    async fn launch_engine(&self, name: &str) -> EngineResult<SecondEngine> {
+        let directory = self.create_result(name);
+        let mut second = self.open_snapshot(name, SnapshotSelector::Latest).await?;
+        let resources = std::mem::replace(&mut second.resources, Box::new(()));
+        second.resources = Box::new((resources, directory));
+        Ok(second)
+    }
+
     async fn run_query(&self, name: &str, query: &str, grant: &Grant) -> EngineResult<QueryResult> {
         // The guard and the grant decide on this snapshot's views and macros.
         let check_query = async |mut connection: Box<dyn EngineConnection>| {
@@ -107,6 +115,31 @@ impl QueryRunner for SnapshotQueryRunner {
 }
 
 impl SnapshotQueryRunner {
+    /// Dropping it also removes the files that the engine `name` has spilled.
+    fn create_result(&self, name: &str) -> QueryResult {
+        QueryResult {
+            path: self.spill_directory.join(name).join("result.duckdb"),
+        }
+    }
+
+    async fn open_snapshot(
+        &self,
+        name: &str,
+        selector: SnapshotSelector,
+    ) -> EngineResult<SecondEngine> {
+        let (permit, tuning) = self.admit_query().await?;
+        let snapshot = (self.volume.pin_snapshot(selector).await).map_err(EngineError::fatal)?;
+        let files = EngineFiles {
+            database_file: (self.mount_directory).join(snapshot.get_file_name(&self.database_name)),
+            spill_directory: self.spill_directory.join(name),
+            is_read_only: true,
+        };
+        Ok(SecondEngine {
+            engine: self.launcher.launch_with_tuning(files, tuning).await?,
+            resources: Box::new((snapshot, permit)),
+        })
+    }
+
     /// Opens a snapshot, and stores the result of the query that `prepare` returns with its value.
     async fn store_query<T, F: Future<Output = EngineResult<(T, String)>>>(
         &self,
@@ -114,25 +147,10 @@ impl SnapshotQueryRunner {
         selector: SnapshotSelector,
         prepare: impl FnOnce(Box<dyn EngineConnection>) -> F,
     ) -> EngineResult<(T, QueryResult)> {
-        let (_permit, tuning) = self.admit_query().await?;
-        let directory = self.spill_directory.join(name);
-        let result = QueryResult {
-            path: directory.join("result.duckdb"),
-        };
+        let result = self.create_result(name);
         let run = async {
-            let view = self
-                .volume
-                .pin_snapshot(selector)
-                .await
-                .map_err(EngineError::fatal)?;
-            let files = EngineFiles {
-                database_file: self
-                    .mount_directory
-                    .join(view.get_file_name(&self.database_name)),
-                spill_directory: directory,
-                is_read_only: true,
-            };
-            let engine = self.launcher.launch_with_tuning(files, tuning).await?;
+            let second = self.open_snapshot(name, selector).await?;
+            let engine = &second.engine;
             let (value, query) = prepare(engine.connect().await?).await?;
             let mut connection = engine.connect().await?;
             let path = quote_string(&result.path.to_string_lossy());

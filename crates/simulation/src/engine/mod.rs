@@ -13,7 +13,7 @@ use std::time::Duration;
 use arrow::array::RecordBatch;
 use async_trait::async_trait;
 use pagelayer_gateway::engine::{
-    Engine, EngineConnection, EngineError, EngineResult, ForkEngine, TableDescription,
+    Engine, EngineConnection, EngineError, EngineResult, SecondEngine, TableDescription,
 };
 use pagelayer_gateway::sequencer::ForkLauncher;
 use pagelayer_gateway::term::EngineHost;
@@ -64,13 +64,13 @@ impl ModelHost {
 
 #[async_trait]
 impl ForkLauncher for ModelHost {
-    async fn launch_engine(&self, volume: &Volume, _: Option<u64>) -> EngineResult<ForkEngine> {
+    async fn launch_engine(&self, volume: &Volume, _: Option<u64>) -> EngineResult<SecondEngine> {
         self.random.sleep_up_to(MAX_FORK_START_MS).await;
         if self.random.draw_bool(FORK_FAILURE_PROBABILITY) {
             return Err(EngineError::fatal("killed"));
         }
         self.history.lock().fork_engine_count += 1;
-        Ok(ForkEngine {
+        Ok(SecondEngine {
             engine: (self.open_engine(volume.clone()).await).map_err(EngineError::fatal)?,
             resources: Box::new(()),
         })

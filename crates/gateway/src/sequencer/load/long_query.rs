@@ -1,9 +1,9 @@
-//! Moves the query of a long `CREATE TABLE AS` or `INSERT ... SELECT` out of the engine, where its
-//! transaction would block checkpoints.
+//! Moves a long `SELECT`, or the query of a long `CREATE TABLE AS` or `INSERT ... SELECT`, out of the
+//! engine, where its transaction would block checkpoints and take the memory of other statements.
 //!
 //! The statement starts in the engine. The first seal that meets it cancels it, and its query
-//! starts again in a second engine, on that seal's snapshot or a later one. The statement then
-//! runs once more, and reads the stored result instead.
+//! starts again in a second engine, on that seal's snapshot or a later one. A write then
+//! runs once more, and reads the stored result instead. A `SELECT` streams from the second engine.
 //!
 //! - The snapshot holds every write that was acknowledged before the statement began.
 //! - If the query reads a table whose exclusive lock the statement holds, that lock is never
@@ -11,43 +11,36 @@
 
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
 use pagelayer_core::CommitSequence;
 
 use crate::engine::{QueryResult, RESULT_TABLE, SourceQuery, StatementKind, quote_string};
+use crate::sequencer::api::Outcome;
 use crate::sequencer::cancellation::Cancellation;
 use crate::sequencer::catalog::{Catalog, ChangeTimeRetention, Grant, TableSet, WriteTime};
 use crate::sequencer::commit::TableLock;
 use crate::sequencer::error::{Result, SequencerError};
 use crate::sequencer::runtime::Runtime;
-use crate::sequencer::seal::Seals;
+use crate::sequencer::seal::{Seals, has_wal};
+use crate::sequencer::second_engines::QueryRunner;
 use crate::sequencer::session::ConnectionLease;
 use crate::sequencer::transaction::{Operation, Plan, Statement, Transaction};
 
-/// A statement whose query can run in a second engine.
-pub struct LongQuery {
-    runtime: Arc<Runtime>,
-    catalog: Arc<Catalog>,
-    seals: Arc<Seals>,
-    statement: String,
-    grant: Grant,
-    pub query: SourceQuery,
-    used_tables: TableSet,
-    began_at: WriteTime,
-    last_commit_sequence: CommitSequence,
-    exclusive_locks: Vec<TableLock>,
-    /// The catalog name under which the engine has attached the result.
-    result: Option<(String, QueryResult)>,
-    _retention: ChangeTimeRetention,
+/// A restart loses the work done, and waits for a seal. A shorter `SELECT` costs the seal one fork at most.
+const SELECT_RESTART_AGE: Duration = Duration::from_secs(10);
+
+/// A statement that can start again outside the engine.
+pub enum Restartable {
+    Select(QueryStart, Statement),
+    Write(LongQuery),
 }
 
-impl LongQuery {
+impl Restartable {
     /// Call it once `transaction` has begun. Lets a seal cancel it, unless it returns `None`.
     pub fn prepare(
-        runtime: &Arc<Runtime>,
+        start: QueryStart,
         catalog: &Arc<Catalog>,
-        seals: &Arc<Seals>,
-        last_commit_sequence: CommitSequence,
         transaction: &Transaction,
         operations: &[Operation],
         plan: &Plan,
@@ -56,39 +49,125 @@ impl LongQuery {
         else {
             return None;
         };
-        let is_eligible = runtime.query_runner.is_some()
-            && statement.parameters.is_empty()
-            && analysis.writes_database
-            && !(analysis.uses_temporary_objects
-                || analysis.uses_sequences
-                || analysis.uses_connection_state);
-        let query = analysis.source_query.clone().filter(|_| is_eligible)?;
+        if start.runtime.query_runner.is_none()
+            || analysis.uses_temporary_objects
+            || analysis.uses_sequences
+            || analysis.uses_connection_state
+        {
+            return None;
+        }
+        // The catalog's table functions describe the engine that runs them.
+        if plan.is_read_only() && !analysis.reads_unknown_tables {
+            transaction.ticket.allow_restart(SELECT_RESTART_AGE);
+            return Some(Self::Select(start, statement.clone()));
+        }
+        let query = (analysis.source_query.clone())
+            .filter(|_| analysis.writes_database && statement.parameters.is_empty())?;
         let mut used_tables = plan.footprint.get_written();
         used_tables
             .names
             .extend(plan.footprint.read.names.iter().cloned());
-        transaction.ticket.set_restartable(true);
-        Some(Self {
-            runtime: runtime.clone(),
+        transaction.ticket.allow_restart(Duration::ZERO);
+        Some(Self::Write(LongQuery {
+            start,
             catalog: catalog.clone(),
-            seals: seals.clone(),
             statement: statement.sql.clone(),
             grant: statement.grant.clone(),
             query,
             used_tables,
             began_at: transaction.snapshot_time,
-            last_commit_sequence,
             exclusive_locks: Vec::new(),
             result: None,
             _retention: catalog.retain_change_times(),
-        })
+        }))
+    }
+}
+
+/// The start of a statement, which its snapshot must not precede.
+pub struct QueryStart {
+    pub runtime: Arc<Runtime>,
+    pub seals: Arc<Seals>,
+    pub last_commit_sequence: CommitSequence,
+}
+
+impl QueryStart {
+    /// Runs a `SELECT` in a second engine.
+    pub async fn run_select(
+        &self,
+        statement: &Statement,
+        cancellation: &Cancellation,
+    ) -> Result<Outcome> {
+        let select = async {
+            let (runner, name) = self.wait_for_snapshot().await?;
+            (self.stream_rows(runner, &name, statement).await).map_err(|error| match error {
+                SequencerError::OutcomeUnknown(reason) => SequencerError::ResourceExhausted(
+                    format!("the engine of a long query failed: {reason}"),
+                ),
+                error => error,
+            })
+        };
+        cancellation.run(self.runtime.refusal.run(select)).await??
     }
 
+    async fn stream_rows(
+        &self,
+        runner: &dyn QueryRunner,
+        name: &str,
+        statement: &Statement,
+    ) -> Result<Outcome> {
+        let second = runner.launch_engine(name).await?;
+        let mut connection = second.engine.connect().await?;
+        // The guard and the grant decide on this snapshot's views and macros.
+        let plan = statement.plan(&mut *connection, None).await?;
+        if !plan.is_read_only() {
+            return Err(SequencerError::Conflict(
+                "a view or macro of the query was replaced while it ran".to_owned(),
+            ));
+        }
+        let spool_space = &self.runtime.spool_space;
+        statement
+            .run(&plan, &mut *connection, spool_space, || Ok(()))
+            .await
+    }
+
+    /// Returns the runner and a unique name for the query, once the latest snapshot is new enough.
+    async fn wait_for_snapshot(&self) -> Result<(&dyn QueryRunner, String)> {
+        metrics::counter!("pagelayer_gateway_long_queries_total").increment(1);
+        // A read-only engine does not replay an imported WAL exactly as the main one has (I13).
+        if has_wal(
+            &self
+                .seals
+                .wait_for_snapshot(self.last_commit_sequence)
+                .await?,
+        ) {
+            self.seals.request_seal().await?;
+        }
+        let runner = (self.runtime.query_runner.as_deref()).expect("`prepare` has checked it");
+        let number = self.runtime.environment.random_u64();
+        Ok((runner, format!("long_query_{number:016x}")))
+    }
+}
+
+/// A write whose query can run in a second engine.
+pub struct LongQuery {
+    start: QueryStart,
+    catalog: Arc<Catalog>,
+    statement: String,
+    grant: Grant,
+    pub query: SourceQuery,
+    used_tables: TableSet,
+    began_at: WriteTime,
+    exclusive_locks: Vec<TableLock>,
+    /// The catalog name under which the engine has attached the result.
+    result: Option<(String, QueryResult)>,
+    _retention: ChangeTimeRetention,
+}
+
+impl LongQuery {
     /// Rolls `transaction` back and runs the query. Returns the statement to run instead, or
     /// `None` if the query cannot run alone. Call `finish` afterwards, also after an error.
     pub async fn run(
         &mut self,
-
         mut transaction: Transaction,
         lease: &mut ConnectionLease,
         cancellation: &Cancellation,
@@ -100,7 +179,7 @@ impl LongQuery {
             .analyze(&self.query.sql)
             .await
             .map(|query| query.analysis);
-        let (Ok(analysis), Some(runner)) = (analysis, &self.runtime.query_runner) else {
+        let Ok(analysis) = analysis else {
             return Ok(None);
         };
         if analysis.kind != StatementKind::Query || analysis.writes_database {
@@ -113,21 +192,15 @@ impl LongQuery {
                 .filter(|_| read_tables.intersects(&exclusive_tables)),
         );
 
-        metrics::counter!("pagelayer_gateway_long_queries_total").increment(1);
-        let name = format!("long_query_{:016x}", self.runtime.environment.random_u64());
         let run_query = async {
-            self.seals
-                .wait_for_snapshot(self.last_commit_sequence)
+            let (runner, name) = self.start.wait_for_snapshot().await?;
+            let result = runner
+                .run_query(&name, &self.query.sql, &self.grant)
                 .await?;
-            Ok::<_, SequencerError>(
-                runner
-                    .run_query(&name, &self.query.sql, &self.grant)
-                    .await?,
-            )
+            Result::<_>::Ok((name, result))
         };
-        let result = cancellation
-            .run(self.runtime.refusal.run(run_query))
-            .await???;
+        let run_query = self.start.runtime.refusal.run(run_query);
+        let (name, result) = cancellation.run(run_query).await???;
         let path = quote_string(&result.path.to_string_lossy());
         lease
             .execute_trusted(&format!("ATTACH {path} AS {name} (READ_ONLY)"), None)

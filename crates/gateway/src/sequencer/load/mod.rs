@@ -5,6 +5,6 @@ mod source;
 mod staged_load;
 mod staging_tables;
 
-pub use self::long_query::LongQuery;
+pub use self::long_query::{LongQuery, Restartable};
 pub use self::staged_load::{DEFAULT_COPY_RATIO, Loader, MAX_COPY_RATIO};
 pub use self::staging_tables::StagingTables;

@@ -12,7 +12,7 @@ use std::sync::Arc;
 
 use tokio::time::Instant;
 
-use super::long_query::LongQuery;
+use super::long_query::{LongQuery, QueryStart, Restartable};
 use super::source::{StagingSource, StagingTarget};
 use super::staging_tables::StagingTables;
 use crate::engine::{EngineResult, StagingCommand, TableName};
@@ -75,10 +75,13 @@ impl Loader {
         transaction: &Transaction,
         operations: &[Operation],
         plan: &Plan,
-    ) -> Option<LongQuery> {
-        let (runtime, catalog, seals) = (&self.runtime, &self.catalog, &self.seals);
-        let last = self.log.get_last_commit_sequence();
-        LongQuery::prepare(runtime, catalog, seals, last, transaction, operations, plan)
+    ) -> Option<Restartable> {
+        let start = QueryStart {
+            runtime: self.runtime.clone(),
+            seals: self.seals.clone(),
+            last_commit_sequence: self.log.get_last_commit_sequence(),
+        };
+        Restartable::prepare(start, &self.catalog, transaction, operations, plan)
     }
 
     /// Writes the result of `long_query`, or else the loads of `request`. Returns `None` if that had

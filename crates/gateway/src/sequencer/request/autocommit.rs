@@ -3,8 +3,9 @@
 use std::borrow::Cow;
 use std::ops::ControlFlow;
 use std::sync::Arc;
+use std::time::Duration;
 
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 use super::settings::SavedSettings;
 use super::write_path::WritePath;
@@ -13,7 +14,7 @@ use crate::sequencer::api::Outcome;
 use crate::sequencer::catalog::{Catalog, Footprint};
 use crate::sequencer::commit::CommitLog;
 use crate::sequencer::error::{Result, SequencerError};
-use crate::sequencer::load::{DEFAULT_COPY_RATIO, Loader, LongQuery, MAX_COPY_RATIO};
+use crate::sequencer::load::{DEFAULT_COPY_RATIO, Loader, LongQuery, MAX_COPY_RATIO, Restartable};
 use crate::sequencer::session::{ConnectionLease, Sessions};
 use crate::sequencer::transaction::{
     AbortReason, EXCLUSION_TIMEOUT, Operation, Owner, Plan, SHORT_TRANSACTION_AGE, Transaction,
@@ -21,6 +22,10 @@ use crate::sequencer::transaction::{
 };
 
 const MAX_ATTEMPTS: usize = 16;
+/// DuckDB's memory limit fails whichever statement allocates next, which may not be the cause. So a
+/// statement runs again while its failed attempts and their delays have taken less than this.
+const MAX_MEMORY_RETRY_COST: Duration = Duration::from_secs(4);
+const MIN_MEMORY_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 pub struct Autocommit {
     catalog: Arc<Catalog>,
@@ -65,6 +70,7 @@ impl Autocommit {
             operations: Cow::from(&request.operations),
             first_plan: Some(plan),
             attempts_left: MAX_ATTEMPTS + request.operations.len(),
+            memory_retry_cost: Duration::ZERO,
             long_query: None,
             saved_settings: None,
         };
@@ -111,6 +117,7 @@ struct Write<'a> {
     /// What the next transaction locks and applies before its snapshot.
     expected: Footprint,
     attempts_left: usize,
+    memory_retry_cost: Duration,
     /// Set once a seal has interrupted the statement.
     long_query: Option<LongQuery>,
     saved_settings: Option<SavedSettings>,
@@ -150,25 +157,22 @@ impl Write<'_> {
     async fn try_transaction(&mut self) -> Result<ControlFlow<Outcome, WritePath>> {
         let Autocommit { log, loader, .. } = self.autocommit;
         let (mut transaction, plan) = self.begin().await?;
+        let began_at = Instant::now();
         let mut candidate = None;
         if self.long_query.is_none() && !self.lease.has_state() {
             candidate = loader.prepare_long_query(&transaction, &self.operations, &plan);
         }
         let result = self.run_operations(&mut transaction, plan).await;
-        if let Some(candidate) = candidate {
-            transaction.ticket.set_restartable(false);
-            if self.owner.has_abort_reason(AbortReason::Restart) {
-                let (query, cancellation) = (
-                    self.long_query.insert(candidate),
-                    &self.request.cancellation,
-                );
-                let Some(operation) = query.run(transaction, self.lease, cancellation).await?
-                else {
-                    return Ok(ControlFlow::Continue(WritePath::Transaction));
-                };
-                (self.operations, self.expected) = (vec![operation].into(), Footprint::default());
-                return Ok(ControlFlow::Continue(WritePath::StagedLoad));
-            }
+        let is_restartable = transaction.ticket.forbid_restart();
+        let competitor_count = transaction.ticket.count_other_long_transactions();
+        let is_starved = competitor_count > 0 && self.is_out_of_memory(&result);
+        if let Some(candidate) = candidate
+            && (self.owner.has_abort_reason(AbortReason::Restart) || is_restartable && is_starved)
+        {
+            return self.restart(candidate, transaction).await;
+        }
+        if is_starved {
+            transaction.ticket.restart_long_statements();
         }
         // A retry takes all the exclusive locks that this attempt found before its snapshot.
         self.expected.extend(&transaction.footprint);
@@ -178,7 +182,15 @@ impl Write<'_> {
             Err(error) => (transaction.rollback(&mut **self.lease).await).and(Err(error)),
         };
         self.attempts_left -= 1;
-        let is_retryable = matches!(result, Err(SequencerError::Conflict(_)));
+        let mut is_retryable = matches!(result, Err(SequencerError::Conflict(_)));
+        if self.is_out_of_memory(&result) {
+            self.memory_retry_cost += began_at.elapsed();
+            // The delay grows with the cost, so that few attempts are made.
+            let delay = self.memory_retry_cost.max(MIN_MEMORY_RETRY_DELAY);
+            self.memory_retry_cost += delay;
+            is_retryable = self.memory_retry_cost <= MAX_MEMORY_RETRY_COST
+                && self.request.cancellation.run(sleep(delay)).await.is_ok();
+        }
         // Later attempts would wait for the same long transaction.
         let has_timed_out =
             self.expected.needs_checkpoint && committed_at.elapsed() >= EXCLUSION_TIMEOUT;
@@ -190,7 +202,14 @@ impl Write<'_> {
             if self.expected.uses_sequences && result.is_err() {
                 log.log_sequences().await?;
             }
-            return result.map(ControlFlow::Break);
+            return result.map(ControlFlow::Break).map_err(|error| match error {
+                SequencerError::ResourceExhausted(reason) if is_starved => {
+                    SequencerError::ResourceExhausted(format!(
+                        "{competitor_count} long transactions share the engine's memory with this one: see `pagelayer statement list`, and cancel one or retry later; {reason}"
+                    ))
+                }
+                error => error,
+            });
         }
         metrics::counter!("pagelayer_gateway_conflict_retries_total").increment(1);
         // After repeated conflicts, or a commit that timed out on a lock, the locks come first.
@@ -198,6 +217,35 @@ impl Write<'_> {
             self.expected.exclusive = self.expected.get_written();
         }
         Ok(ControlFlow::Continue(WritePath::Transaction))
+    }
+
+    /// Also true for the spill and spool space, which other statements share too.
+    fn is_out_of_memory(&self, result: &Result<Outcome>) -> bool {
+        matches!(result, Err(SequencerError::ResourceExhausted(_)))
+            && self.request.claim.is_ok()
+            && !self.owner.has_abort_reason(AbortReason::WalLimit)
+    }
+
+    /// Rolls `transaction` back, and runs its query in a second engine.
+    async fn restart(
+        &mut self,
+        statement: Restartable,
+        transaction: Transaction,
+    ) -> Result<ControlFlow<Outcome, WritePath>> {
+        let cancellation = &self.request.cancellation;
+        let query = match statement {
+            Restartable::Select(start, statement) => {
+                transaction.rollback(&mut **self.lease).await?;
+                let outcome = start.run_select(&statement, cancellation).await?;
+                return Ok(ControlFlow::Break(outcome));
+            }
+            Restartable::Write(query) => self.long_query.insert(query),
+        };
+        let Some(operation) = query.run(transaction, self.lease, cancellation).await? else {
+            return Ok(ControlFlow::Continue(WritePath::Transaction));
+        };
+        (self.operations, self.expected) = (vec![operation].into(), Footprint::default());
+        Ok(ControlFlow::Continue(WritePath::StagedLoad))
     }
 
     /// Also returns the plan of the first operation.

@@ -52,12 +52,14 @@ impl ResultSender {
         )
     }
 
-    /// Fetches every row of the connection's query. Returns them, unless they were sent as the reply.
+    /// Fetches every row of the connection's query. Returns them, unless they were sent as the reply,
+    /// which `before_reply` can prevent.
     pub async fn fetch_rows(
         &self,
         connection: &mut dyn EngineConnection,
         space: &Arc<SpoolSpace>,
         schema: SchemaRef,
+        before_reply: impl Fn() -> Result<()>,
     ) -> Result<Option<Rows>> {
         let (sender, mut receiver) = mpsc::channel::<Spool>(MAX_SEGMENT_COUNT);
         let segments = stream::poll_fn(move |context| receiver.poll_recv(context));
@@ -82,9 +84,11 @@ impl ResultSender {
                 let full_segment =
                     std::mem::replace(&mut segment, Spool::new(space, schema.clone()));
                 self.send_segment(&sender, full_segment).await?;
-                if let Some(rows) = rows.take_if(|_| count_segments() >= self.reply_segment_count)
-                    && let Some(reply) = self.reply.lock().take()
-                {
+                if rows.is_none() || count_segments() < self.reply_segment_count {
+                    continue;
+                }
+                before_reply()?;
+                if let Some((rows, reply)) = rows.take().zip(self.reply.lock().take()) {
                     // The next segment finds out if the client has left.
                     let _ = reply.send(rows);
                 }
@@ -93,7 +97,9 @@ impl ResultSender {
         };
         match fetch.await {
             // A retry would repeat the rows that the client has.
-            Err(SequencerError::Conflict(reason)) if rows.is_none() => {
+            Err(SequencerError::Conflict(reason) | SequencerError::ResourceExhausted(reason))
+                if rows.is_none() =>
+            {
                 Err(SequencerError::Invalid(reason))
             }
             result => result.map(|()| rows),

@@ -389,7 +389,7 @@ async fn wait_for_large_wal(runtime: &Runtime) {
     }
 }
 
-fn has_wal(snapshot: &SnapshotRecord) -> bool {
+pub fn has_wal(snapshot: &SnapshotRecord) -> bool {
     snapshot.file_sizes[FileId::Database] != Some(snapshot.file_sizes.total_bytes())
 }
 

@@ -63,8 +63,8 @@ struct OpenTransaction {
     awaits_exclusion: bool,
     started_at: Instant,
     has_exclusive_lock: bool,
-    /// Its statement can start again outside the engine.
-    is_restartable: bool,
+    /// Set if its statement can start again outside the engine. A seal restarts it from this age on.
+    restart_age: Option<Duration>,
     cancellation: Cancellation,
     owner: Owner,
 }
@@ -80,6 +80,10 @@ impl OpenTransaction {
     fn restart(&self) {
         let error = SequencerError::Conflict("a seal interrupted the statement".to_owned());
         self.abort(AbortReason::Restart, error);
+    }
+
+    fn is_restart_due(&self) -> bool {
+        (self.restart_age).is_some_and(|age| self.started_at.elapsed() >= age)
     }
 
     fn is_long(&self) -> bool {
@@ -127,7 +131,7 @@ impl Admission {
                     awaits_exclusion: false,
                     started_at: Instant::now(),
                     has_exclusive_lock: false,
-                    is_restartable: false,
+                    restart_age: None,
                     cancellation: cancellation.clone(),
                     owner: owner.clone(),
                 };
@@ -218,15 +222,11 @@ impl Admission {
         true
     }
 
-    /// Cancels the restartable transactions, and waits up to `timeout` for their end.
+    /// Cancels the transactions whose restart is due, and waits up to `timeout` for their end.
     pub async fn cancel_restartable(&self, timeout: Duration) {
         let mut numbers = Vec::new();
-        for (number, open) in self
-            .0
-            .borrow()
-            .open
-            .iter()
-            .filter(|(_, open)| open.is_restartable)
+        for (number, open) in
+            (self.0.borrow().open.iter()).filter(|(_, open)| open.is_restart_due())
         {
             open.restart();
             numbers.push(*number);
@@ -318,7 +318,7 @@ impl AdmissionTicket {
                         other.cancellation.cancel(SequencerError::Conflict(format!(
                             "another transaction is changing the definition of {exclusive_tables}"
                         )));
-                    } else if other.is_restartable && other.is_long() {
+                    } else if other.is_restart_due() && other.is_long() {
                         other.restart();
                     }
                 }
@@ -334,8 +334,29 @@ impl AdmissionTicket {
         }
     }
 
-    pub fn set_restartable(&self, is_restartable: bool) {
-        self.update(|open| open.is_restartable = is_restartable);
+    pub fn allow_restart(&self, restart_age: Duration) {
+        self.update(|open| open.restart_age = Some(restart_age));
+    }
+
+    /// No restart begins after the call. Returns whether one was allowed.
+    pub fn forbid_restart(&self) -> bool {
+        let mut restart_age = None;
+        self.update(|open| restart_age = open.restart_age.take());
+        restart_age.is_some()
+    }
+
+    pub fn count_other_long_transactions(&self) -> usize {
+        let state = self.state.borrow();
+        (state.open.iter())
+            .filter(|(number, open)| **number != self.number && open.is_long())
+            .count()
+    }
+
+    /// Frees the memory of every long statement that can start again outside the engine.
+    pub fn restart_long_statements(&self) {
+        (self.state.borrow().open.values())
+            .filter(|open| open.restart_age.is_some() && open.is_long())
+            .for_each(OpenTransaction::restart);
     }
 
     fn update(&self, change: impl FnOnce(&mut OpenTransaction)) {

@@ -276,7 +276,7 @@ impl Transaction {
             );
         }
         let interrupter = connection.get_interrupter();
-        let work = operation.run(plan, connection, &self.manager.runtime);
+        let work = operation.run(plan, connection, &self.manager.runtime, &self.ticket);
         let work = self
             .ticket
             .cancellation

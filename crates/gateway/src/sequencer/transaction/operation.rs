@@ -5,6 +5,7 @@ use std::sync::Arc;
 use arrow::array::RecordBatch;
 use futures::{StreamExt, stream};
 
+use super::admission::AdmissionTicket;
 use crate::engine::{
     CreateMode, EngineConnection, RowInsert, StatementAnalysis, StatementKind, TableDescription,
     TableName, TableReference,
@@ -67,6 +68,11 @@ impl Plan {
     pub fn get_kind(&self) -> Option<StatementKind> {
         self.analysis.as_ref().map(|analysis| analysis.kind)
     }
+
+    pub fn is_read_only(&self) -> bool {
+        self.get_kind() == Some(StatementKind::Query)
+            && !(self.footprint.writes_database || self.footprint.uses_sequences)
+    }
 }
 
 impl Operation {
@@ -94,17 +100,7 @@ impl Operation {
     ) -> Result<Plan> {
         let version = catalog.and_then(Catalog::get_version);
         let plan = match self {
-            Self::Statement(statement) => {
-                statement.grant.check_text(&statement.sql)?;
-                let analysis = lease.analyze(&statement.sql).await?.analysis;
-                statement.grant.check_analysis(&analysis)?;
-                Plan {
-                    footprint: Footprint::from_analysis(&analysis),
-                    analysis: Some(analysis),
-                    table: None,
-                    version,
-                }
-            }
+            Self::Statement(statement) => statement.plan(&mut **lease, version).await?,
             Self::Load(load) => {
                 let (table, footprint) = load.plan(lease, catalog).await?;
                 Plan {
@@ -128,10 +124,18 @@ impl Operation {
         plan: &Plan,
         connection: &mut dyn EngineConnection,
         runtime: &Runtime,
+        ticket: &AdmissionTicket,
     ) -> Result<Outcome> {
         match self {
             Self::Statement(statement) => {
-                statement.run(plan, connection, &runtime.spool_space).await
+                // A restart would repeat the rows that the client has.
+                let before_reply = || {
+                    ticket.forbid_restart();
+                    ticket.cancellation.check()
+                };
+                statement
+                    .run(plan, connection, &runtime.spool_space, before_reply)
+                    .await
             }
             Self::Load(load) => load.run(plan, connection, runtime).await,
         }
@@ -139,20 +143,36 @@ impl Operation {
 }
 
 impl Statement {
-    async fn run(
+    pub async fn plan(
+        &self,
+        connection: &mut dyn EngineConnection,
+        version: Option<CatalogVersion>,
+    ) -> Result<Plan> {
+        self.grant.check_text(&self.sql)?;
+        let analysis = connection.analyze(&self.sql).await?.analysis;
+        self.grant.check_analysis(&analysis)?;
+        Ok(Plan {
+            footprint: Footprint::from_analysis(&analysis),
+            analysis: Some(analysis),
+            table: None,
+            version,
+        })
+    }
+
+    /// Calls `before_reply` before the client receives the first rows of a streamed result.
+    pub async fn run(
         &self,
         plan: &Plan,
         connection: &mut dyn EngineConnection,
         spool_space: &Arc<SpoolSpace>,
+        before_reply: impl Fn() -> Result<()>,
     ) -> Result<Outcome> {
         let mut parameter_batches: Vec<_> = self.parameters.iter().cloned().map(Some).collect();
         if parameter_batches.is_empty() {
             parameter_batches.push(None);
         }
-        let is_read_only = plan.get_kind() == Some(StatementKind::Query)
-            && !(plan.footprint.writes_database || plan.footprint.uses_sequences);
-        let sender =
-            (self.result_sender.as_ref()).filter(|_| is_read_only && parameter_batches.len() == 1);
+        let sender = (self.result_sender.as_ref())
+            .filter(|_| plan.is_read_only() && parameter_batches.len() == 1);
         let mut changed_row_count = 0;
         let mut result: Option<Spool> = None;
         for parameters in parameter_batches {
@@ -161,7 +181,9 @@ impl Statement {
             if let Some(schema) = execution.result_schema {
                 if let Some(sender) = sender {
                     return Ok(Outcome {
-                        rows: sender.fetch_rows(connection, spool_space, schema).await?,
+                        rows: sender
+                            .fetch_rows(connection, spool_space, schema, before_reply)
+                            .await?,
                         ..Outcome::default()
                     });
                 }
