@@ -25,6 +25,11 @@ def list_statements(cluster):
     return cluster.run_cli_json("statement", "list")
 
 
+def get_used_mib(cluster):
+    [(used_bytes,)] = cluster.execute("SELECT sum(memory_usage_bytes) FROM duckdb_memory()")
+    return used_bytes / 2**20
+
+
 @pytest.mark.parametrize(
     "statement",
     [
@@ -114,16 +119,12 @@ def test_two_queries_that_hold_the_memory_do_not_starve_a_third(
     cluster = start_cluster("--gateway-arg=--engine-memory-limit=512MiB", seal_interval="1h")
     holder = prefixes[0] + MEMORY_QUERY.format(row_count=HELD_ROW_COUNT, delay_ms=600_000)
     third = prefixes[1] + MEMORY_QUERY.format(row_count=2 * HELD_ROW_COUNT, delay_ms=0)
-    expected = cluster.execute(third)
-
-    def get_used_mib():
-        [(used_bytes,)] = cluster.execute("SELECT sum(memory_usage_bytes) FROM duckdb_memory()")
-        return used_bytes / 2**20
-
+    # A query that moves needs a seal of this write.
+    expected = cluster.execute("CREATE TABLE events (id INT)", third)
     with ThreadPoolExecutor() as executor:
         try:
             holders = [executor.submit(cluster.execute, holder) for _ in range(2)]
-            wait_until(lambda: get_used_mib() > 300, "both hold their memory")
+            wait_until(lambda: get_used_mib(cluster) > 300, "both hold their memory")
             wait_until(
                 lambda: all(entry["age_seconds"] > 2 for entry in list_statements(cluster)),
                 "both are long",
@@ -137,6 +138,26 @@ def test_two_queries_that_hold_the_memory_do_not_starve_a_third(
         finally:
             for entry in list_statements(cluster):
                 cluster.run_cli("statement", "cancel", entry["id"])
+
+
+def test_statement_that_fills_the_memory_does_not_fail_a_seal(start_cluster):
+    cluster = start_cluster("--gateway-arg=--engine-memory-limit=483MiB", seal_interval="1h")
+    cluster.execute("CREATE TABLE events (text VARCHAR)")
+    limit_query = "SELECT current_setting('memory_limit')"
+    holder = "SELECT 1;" + MEMORY_QUERY.format(row_count=25_000_000, delay_ms=600_000)
+    with ThreadPoolExecutor() as executor:
+        try:
+            future = executor.submit(cluster.execute, holder)
+            wait_until(lambda: get_used_mib(cluster) >= 480, "it holds its memory")
+            rows = pa.table({"text": [f"{index:0200}" for index in range(20_000)]})
+            for _ in range(5):
+                cluster.ingest("events", rows, "append")
+            assert cluster.query("SELECT count(*) FROM events", cluster.seal()) == [(100_000,)]
+            assert not future.done()
+        finally:
+            for entry in list_statements(cluster):
+                cluster.run_cli("statement", "cancel", entry["id"])
+    wait_until(lambda: cluster.execute(limit_query) == [("483.0 MiB",)], "the limit is restored")
 
 
 def test_shorter_timeout_of_token_and_client_applies_and_is_logged(cluster, tmp_path):

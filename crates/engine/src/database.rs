@@ -2,7 +2,8 @@
 //!
 //! - DuckDB never checkpoints by itself, at a WAL size or at shutdown.
 //! - DuckDB opens only the database's files and the spill directory, and no setting but a
-//!   connection's time zone and search path, and the engine's own vacuum setting, can change.
+//!   connection's time zone and search path, and the engine's own memory, thread and vacuum
+//!   settings, can change.
 
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
@@ -161,13 +162,11 @@ fn open_file(
     instance.enable_result_conversion()?;
     // BEGIN takes the snapshot, at a moment that the gateway chooses (I15).
     (instance.connect()?).run("SET GLOBAL immediate_transaction_mode = true")?;
-    // A query service divides its memory among its engines.
-    let service_settings = if is_read_only {
-        &["memory_limit"][..]
-    } else {
-        &[]
-    };
-    lock_instance(&instance, &[&SESSION_SETTINGS, service_settings].concat())?;
+    // A query service divides its memory among its engines, and a seal raises the gateway's limit.
+    lock_instance(
+        &instance,
+        &[&SESSION_SETTINGS[..], &["memory_limit"]].concat(),
+    )?;
     Ok(instance)
 }
 

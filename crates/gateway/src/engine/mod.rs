@@ -11,6 +11,7 @@ mod connection;
 mod control;
 mod file_reader;
 mod local_cast;
+mod memory_reserve;
 mod process;
 mod quarantine;
 mod snapshot_engine;
@@ -23,6 +24,7 @@ use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
 use async_trait::async_trait;
 pub use file_reader::{FileReaders, FileRows, Upload};
+pub use memory_reserve::RaisedMemoryLimit;
 pub use pagelayer_engine_protocol::files::*;
 pub use pagelayer_engine_protocol::types::*;
 pub use process::{ProcessLauncher, get_memory_bytes};
@@ -149,6 +151,11 @@ pub trait Engine: Send + Sync + 'static {
 
     /// Makes later connections report writers' statements to `quarantine`, and obey its refusals.
     fn set_quarantine(&self, _quarantine: Arc<Quarantine>) {}
+
+    /// Gives the engine memory beyond its limit. A second call waits until the first result is dropped.
+    async fn raise_memory_limit(&self) -> Option<RaisedMemoryLimit> {
+        None
+    }
 
     /// Returns once the process has answered. Never waits for a statement or a checkpoint.
     async fn ping(&self) -> EngineResult<()>;

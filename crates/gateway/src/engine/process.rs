@@ -25,6 +25,7 @@ use tokio_util::sync::CancellationToken;
 use super::connection::ProcessConnection;
 use super::control::ControlSocket;
 use super::local_cast::cast_locally;
+use super::memory_reserve::MemoryReserve;
 use super::*;
 
 /// The default of 208 KiB wakes both processes for each such piece of a batch. The kernel limits the
@@ -170,6 +171,7 @@ impl EngineLauncher for ProcessLauncher {
                 .vacuum_percent
                 .unwrap_or(DEFAULT_VACUUM_PERCENT),
         };
+        let limit_bytes = settings.memory_limit_bytes;
         let request = Request::Open {
             database_file: std::path::absolute(files.database_file).map_err(EngineError::fatal)?,
             is_read_only: files.is_read_only,
@@ -182,7 +184,7 @@ impl EngineLauncher for ProcessLauncher {
                 .unwrap_or(DEFAULT_REOPEN_ROWS),
             settings,
         };
-        let process = self.spawn()?;
+        let mut process = self.spawn()?;
         if files.is_read_only {
             process.lower_priority();
         }
@@ -197,6 +199,7 @@ impl EngineLauncher for ProcessLauncher {
             };
             return Err(EngineError::new(kind, format!("{OPEN_FAILED}: {error}")));
         }
+        process.memory_reserve = Some(MemoryReserve::new(process.connect().await?, limit_bytes));
         Ok(Arc::new(process))
     }
 }
@@ -209,6 +212,7 @@ pub(super) struct EngineProcess {
     /// For casts and pings.
     idle_connections: Mutex<Vec<ProcessConnection>>,
     cast_permits: Semaphore,
+    memory_reserve: Option<MemoryReserve>,
     kill_request: CancellationToken,
     exit_cause: watch::Receiver<Option<EngineError>>,
 }
@@ -263,6 +267,7 @@ impl EngineProcess {
             quarantine: Default::default(),
             idle_connections: Mutex::default(),
             cast_permits: Semaphore::new(MAX_CONCURRENT_CASTS),
+            memory_reserve: None,
             kill_request,
             exit_cause,
         })
@@ -392,6 +397,10 @@ impl Engine for EngineProcess {
 
     fn set_quarantine(&self, quarantine: Arc<Quarantine>) {
         self.quarantine.get_or_init(|| quarantine);
+    }
+
+    async fn raise_memory_limit(&self) -> Option<RaisedMemoryLimit> {
+        Some(self.memory_reserve.as_ref()?.raise_limit().await)
     }
 
     async fn ping(&self) -> EngineResult<()> {

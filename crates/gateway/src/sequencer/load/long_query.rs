@@ -22,7 +22,7 @@ use crate::sequencer::catalog::{Catalog, ChangeTimeRetention, Grant, TableSet, W
 use crate::sequencer::commit::TableLock;
 use crate::sequencer::error::{Result, SequencerError};
 use crate::sequencer::runtime::Runtime;
-use crate::sequencer::seal::{Seals, has_wal};
+use crate::sequencer::seal::Seals;
 use crate::sequencer::second_engines::QueryRunner;
 use crate::sequencer::session::ConnectionLease;
 use crate::sequencer::transaction::{Operation, Plan, Statement, Transaction};
@@ -50,6 +50,7 @@ impl Restartable {
             return None;
         };
         if start.runtime.query_runner.is_none()
+            || start.seals.is_suspended()
             || analysis.uses_temporary_objects
             || analysis.uses_sequences
             || analysis.uses_connection_state
@@ -134,14 +135,9 @@ impl QueryStart {
     async fn wait_for_snapshot(&self) -> Result<(&dyn QueryRunner, String)> {
         metrics::counter!("pagelayer_gateway_long_queries_total").increment(1);
         // A read-only engine does not replay an imported WAL exactly as the main one has (I13).
-        if has_wal(
-            &self
-                .seals
-                .wait_for_snapshot(self.last_commit_sequence)
-                .await?,
-        ) {
-            self.seals.request_seal().await?;
-        }
+        self.seals
+            .ensure_checkpointed_snapshot(self.last_commit_sequence)
+            .await?;
         let runner = (self.runtime.query_runner.as_deref()).expect("`prepare` has checked it");
         let number = self.runtime.environment.random_u64();
         Ok((runner, format!("long_query_{number:016x}")))

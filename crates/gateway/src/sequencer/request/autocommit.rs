@@ -3,10 +3,10 @@
 use std::borrow::Cow;
 use std::ops::ControlFlow;
 use std::sync::Arc;
-use std::time::Duration;
 
-use tokio::time::{Instant, sleep};
+use tokio::time::Instant;
 
+use super::memory_retry::{MemoryRetry, plan_with_retries};
 use super::settings::SavedSettings;
 use super::write_path::WritePath;
 use crate::engine::StatementKind;
@@ -22,10 +22,6 @@ use crate::sequencer::transaction::{
 };
 
 const MAX_ATTEMPTS: usize = 16;
-/// DuckDB's memory limit fails whichever statement allocates next, which may not be the cause. So a
-/// statement runs again while its failed attempts and their delays have taken less than this.
-const MAX_MEMORY_RETRY_COST: Duration = Duration::from_secs(4);
-const MIN_MEMORY_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 pub struct Autocommit {
     catalog: Arc<Catalog>,
@@ -70,7 +66,7 @@ impl Autocommit {
             operations: Cow::from(&request.operations),
             first_plan: Some(plan),
             attempts_left: MAX_ATTEMPTS + request.operations.len(),
-            memory_retry_cost: Duration::ZERO,
+            memory_retry: MemoryRetry::default(),
             long_query: None,
             saved_settings: None,
         };
@@ -117,7 +113,7 @@ struct Write<'a> {
     /// What the next transaction locks and applies before its snapshot.
     expected: Footprint,
     attempts_left: usize,
-    memory_retry_cost: Duration,
+    memory_retry: MemoryRetry,
     /// Set once a seal has interrupted the statement.
     long_query: Option<LongQuery>,
     saved_settings: Option<SavedSettings>,
@@ -182,14 +178,14 @@ impl Write<'_> {
             Err(error) => (transaction.rollback(&mut **self.lease).await).and(Err(error)),
         };
         self.attempts_left -= 1;
-        let mut is_retryable = matches!(result, Err(SequencerError::Conflict(_)));
+        let is_conflict = matches!(result, Err(SequencerError::Conflict(_)));
+        let mut is_retryable = is_conflict;
         if self.is_out_of_memory(&result) {
-            self.memory_retry_cost += began_at.elapsed();
-            // The delay grows with the cost, so that few attempts are made.
-            let delay = self.memory_retry_cost.max(MIN_MEMORY_RETRY_DELAY);
-            self.memory_retry_cost += delay;
-            is_retryable = self.memory_retry_cost <= MAX_MEMORY_RETRY_COST
-                && self.request.cancellation.run(sleep(delay)).await.is_ok();
+            let cancellation = &self.request.cancellation;
+            is_retryable = self
+                .memory_retry
+                .wait_for_retry(began_at, cancellation)
+                .await;
         }
         // Later attempts would wait for the same long transaction.
         let has_timed_out =
@@ -211,9 +207,12 @@ impl Write<'_> {
                 error => error,
             });
         }
-        metrics::counter!("pagelayer_gateway_conflict_retries_total").increment(1);
+        metrics::counter!("pagelayer_gateway_conflict_retries_total").increment(is_conflict.into());
         // After repeated conflicts, or a commit that timed out on a lock, the locks come first.
-        if self.attempts_left < MAX_ATTEMPTS || committed_at.elapsed() >= SHORT_TRANSACTION_AGE {
+        if is_conflict
+            && (self.attempts_left < MAX_ATTEMPTS
+                || committed_at.elapsed() >= SHORT_TRANSACTION_AGE)
+        {
             self.expected.exclusive = self.expected.get_written();
         }
         Ok(ControlFlow::Continue(WritePath::Transaction))
@@ -264,7 +263,7 @@ impl Write<'_> {
         check_long_query()?;
         let plan = match self.first_plan.take() {
             Some(plan) => plan,
-            None => self.operations[0].plan(lease, catalog).await?,
+            None => plan_with_retries(&self.operations[0], lease, catalog, cancellation).await?,
         };
         self.expected.extend(&plan.footprint);
         let begin = transactions.begin(&mut **lease, &self.owner, &self.expected, cancellation);

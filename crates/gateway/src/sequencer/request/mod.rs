@@ -3,6 +3,7 @@
 mod autocommit;
 mod explicit;
 mod group_commit;
+mod memory_retry;
 mod requests;
 mod row_insert;
 mod script;

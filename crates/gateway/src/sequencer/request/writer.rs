@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use super::autocommit::Autocommit;
 use super::group_commit::{GroupCommit, can_share_transaction};
+use super::memory_retry::plan_with_retries;
 use super::row_insert::create_load;
 use super::write_path::{WritePath, choose_write_path};
 use crate::sequencer::api::Outcome;
@@ -121,7 +122,9 @@ impl Writer {
         let lease = self.sessions.lease_connection(session);
         let mut lease = request.cancellation.run(lease).await??;
         let may_share = path != WritePath::StagedLoad && !lease.has_state();
-        let result = match request.operations[0].plan(&mut lease, &self.catalog).await {
+        let (first, cancellation) = (&request.operations[0], &request.cancellation);
+        let plan = plan_with_retries(first, &mut lease, &self.catalog, cancellation);
+        let result = match plan.await {
             Ok(plan) if may_share && can_share_transaction(&request, &plan) => {
                 self.sessions.release_connection(lease);
                 return self.group_commit.enqueue_write(request, plan).await;

@@ -8,6 +8,7 @@ use tokio::time::Instant;
 
 use super::deadline::SealDeadline;
 use super::partitions::Partitions;
+use crate::engine::RaisedMemoryLimit;
 use crate::sequencer::append::Applier;
 use crate::sequencer::catalog::Catalog;
 use crate::sequencer::commit::{CommitGuard, CommitLog};
@@ -34,6 +35,8 @@ pub struct SealContext {
 pub struct WritePause {
     pub guard: Arc<CommitGuard>,
     _admission: AdmissionPause,
+    /// Open transactions may have filled the engine's memory.
+    _memory_limit: Option<RaisedMemoryLimit>,
 }
 
 pub struct Cut {
@@ -61,9 +64,14 @@ impl SealContext {
             }
             match self.log.order.try_lock_exclusively(timeout).await {
                 Ok(guard) => {
+                    let memory_limit = match admission.is_idle() {
+                        true => None,
+                        false => self.runtime.engine.raise_memory_limit().await,
+                    };
                     return WritePause {
                         guard: Arc::new(guard),
                         _admission: pause,
+                        _memory_limit: memory_limit,
                     };
                 }
                 Err(long_commits) => {

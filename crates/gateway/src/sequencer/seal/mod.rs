@@ -13,4 +13,4 @@ pub use self::cut::SealContext;
 pub use self::data_age::UnpublishedWrites;
 pub use self::partitions::Partitions;
 pub use self::progress::Seals;
-pub use self::sealer::{Sealer, has_wal};
+pub use self::sealer::Sealer;

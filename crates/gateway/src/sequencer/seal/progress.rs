@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use pagelayer_core::{CommitSequence, SnapshotRecord};
+use pagelayer_core::{CommitSequence, FileId, SnapshotRecord};
 use tokio::sync::watch;
 
 use crate::sequencer::commit::CommitLog;
@@ -15,6 +15,7 @@ struct SealProgress {
     served_request_number: u64,
     snapshot: Option<SnapshotRecord>,
     is_suspended: bool,
+    is_running: bool,
 }
 
 pub struct Seals {
@@ -42,12 +43,18 @@ impl Seals {
         self.request_number.subscribe()
     }
 
+    pub(super) fn record_start(&self) {
+        self.progress
+            .send_modify(|progress| progress.is_running = true);
+    }
+
     pub(super) fn record_seal(&self, served_request_number: u64, is_suspended: bool) {
         metrics::gauge!("pagelayer_gateway_seals_suspended").set(f64::from(is_suspended));
         self.progress.send_replace(SealProgress {
             served_request_number,
             snapshot: self.runtime.store.get_newest_snapshot(),
             is_suspended,
+            is_running: false,
         });
     }
 
@@ -72,6 +79,27 @@ impl Seals {
                 "seals are suspended: an open transaction blocks the checkpoint, and the WAL exceeds --wal-limit ({}) or takes longer than --fork-timeout to replay",
                 self.runtime.options.wal_limit
             ))),
+        }
+    }
+
+    /// Returns once the latest snapshot holds `commit_sequence` and has no WAL. Requests a seal unless
+    /// the running one achieves that.
+    pub async fn ensure_checkpointed_snapshot(
+        &self,
+        commit_sequence: CommitSequence,
+    ) -> Result<()> {
+        let find_snapshot = || {
+            (self.runtime.store.get_newest_snapshot()).filter(|snapshot| {
+                snapshot.commit_sequence >= commit_sequence && !has_wal(snapshot)
+            })
+        };
+        self.wait_for_seal(|progress| {
+            !progress.is_running || progress.is_suspended || find_snapshot().is_some()
+        })
+        .await;
+        match find_snapshot() {
+            Some(snapshot) => Ok(self.runtime.store.wait_until_published(snapshot.id).await?),
+            None => self.request_seal().await.map(drop),
         }
     }
 
@@ -112,4 +140,8 @@ impl Seals {
             .await
             .expect("self holds the sender")
     }
+}
+
+pub(super) fn has_wal(snapshot: &SnapshotRecord) -> bool {
+    snapshot.file_sizes[FileId::Database] != Some(snapshot.file_sizes.total_bytes())
 }

@@ -9,13 +9,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use pagelayer_core::{CommitSequence, FileId, SnapshotRecord};
+use pagelayer_core::{CommitSequence, SnapshotRecord};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::cut::{CANCELLATION_TIMEOUT, Cut, SealContext};
 use super::deadline::SealDeadline;
 use super::fork::Forks;
-use super::progress::Seals;
+use super::progress::{Seals, has_wal};
 use super::step_timer::StepTimer;
 use crate::engine::CheckpointOutcome;
 use crate::sequencer::catalog::TableSet;
@@ -100,6 +100,7 @@ impl Sealer<'_> {
             served_request_number = *requests.borrow();
             admitted_count = context.admission.get_admitted_count();
             next_seal_at = Instant::now() + runtime.seal_interval;
+            seals.record_start();
             let is_suspended = sealer.is_seal_needed() && !sealer.seal().await?;
             seals.record_seal(served_request_number, is_suspended);
         }
@@ -183,7 +184,11 @@ impl Sealer<'_> {
                     metrics::counter!("pagelayer_gateway_forked_seals_total").increment(1);
                     break (request, log.capture_fork(fork, request).await?);
                 }
-                None => sleep(FORK_RETRY_DELAY).await,
+                // Statements get their share of the time between attempts too.
+                None => {
+                    sleep((paused_at.elapsed() / 2).clamp(FORK_RETRY_DELAY, MAX_STATEMENT_PERIOD))
+                        .await
+                }
             }
         };
         let cut = request.commit_sequence;
@@ -387,10 +392,6 @@ async fn wait_for_large_wal(runtime: &Runtime) {
             return;
         }
     }
-}
-
-pub fn has_wal(snapshot: &SnapshotRecord) -> bool {
-    snapshot.file_sizes[FileId::Database] != Some(snapshot.file_sizes.total_bytes())
 }
 
 /// Keeps the seal interval across a failover. A new database, or an imported WAL, is sealed at once.
