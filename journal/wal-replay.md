@@ -95,7 +95,7 @@ DuckDB skips an equal value only while its vector has no other update. So `SET x
 | Change the WAL while DuckDB writes it | Rejected on paper: DuckDB rolls back to sizes that it has computed |
 | **Before a recovery, insert a copy without zeros before each such entry** | Chosen. The copy creates the vector's update, so the entry is not skipped. A commit pays nothing; a recovery reads the WAL once more, and rewrites it if an update wrote a zero |
 
-A read-only engine cannot rewrite its WAL, so a long query that moves to a second engine can still read the other sign.
+A read-only engine cannot rewrite its WAL, so a long query waits for a snapshot without one.
 
 ## State that no commit logs
 

@@ -130,7 +130,7 @@ def test_two_queries_that_hold_the_memory_do_not_starve_a_third(
                 "both are long",
             )
             if is_starved:
-                with pytest.raises(Error, match="2 long transactions share .* statement list"):
+                with pytest.raises(Error, match=r"2 long transactions share .* statement list"):
                     cluster.execute(third)
             else:
                 assert cluster.execute(third) == expected
