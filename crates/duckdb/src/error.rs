@@ -1,8 +1,9 @@
-//! Converts errors between DuckDB and the protocol.
+//! Converts errors between DuckDB and the protocol. DuckDB's codes are coarse, so this module also
+//! reads its messages. Callers decide by the resulting kind and cause.
 
 use libduckdb_sys::v2::DUCKDB_V2_ERROR::*;
 use libduckdb_sys::v2::*;
-use pagelayer_engine_protocol::types::{EngineError, EngineErrorKind, EngineResult};
+use pagelayer_engine_protocol::types::{EngineError, EngineErrorKind, EngineResult, ErrorCause};
 
 use super::{Owned, copy_string};
 
@@ -22,7 +23,23 @@ pub(super) unsafe fn check_code(
         duckdb_v2_error_info_get_text(error_info.handle, &mut text);
         copy_string(text)
     };
-    Err(EngineError::new(classify_error(code, &message), message))
+    Err(EngineError {
+        kind: classify_error(code, &message),
+        cause: find_cause(&message),
+        message,
+    })
+}
+
+fn find_cause(message: &str) -> Option<ErrorCause> {
+    let (error_type, reason) = message.split_once(" Error: ")?;
+    Some(match error_type {
+        "Conversion" => ErrorCause::Conversion,
+        "FATAL" if reason.contains("has been invalidated") => ErrorCause::EarlierCrash,
+        "FATAL" | "INTERNAL" => ErrorCause::Crash,
+        _ if reason.contains("no transaction is active") => ErrorCause::NoTransaction,
+        _ if reason.ends_with("attached in read-only mode!") => ErrorCause::ReadOnly,
+        _ => return None,
+    })
 }
 
 /// Messages can quote a writer's values, so only their fixed beginnings decide that one is fatal.

@@ -11,7 +11,9 @@ use crate::reader::{ReaderReply, ReaderRequest};
 use crate::types::*;
 
 /// The gateway passes this as the engine's only argument.
-pub const PROTOCOL_VERSION: u32 = 1;
+pub const PROTOCOL_VERSION: u32 = 2;
+/// The engine exits with this status after it has printed a fatal error.
+pub const ERROR_EXIT_STATUS: i32 = 1;
 pub const HOST_FAILURE_EXIT_STATUS: i32 = 75;
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -44,10 +44,28 @@ pub enum EngineErrorKind {
     Fatal,
 }
 
+/// Why a call has failed, where a caller needs more than the [`EngineErrorKind`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ErrorCause {
+    /// A value does not convert to its type.
+    Conversion,
+    /// ROLLBACK has found no transaction.
+    NoTransaction,
+    /// The statement writes to a read-only database.
+    ReadOnly,
+    /// DuckDB blames this call for an error that can invalidate it.
+    Crash,
+    /// Another call has invalidated DuckDB.
+    EarlierCrash,
+    /// The process has started, and has not opened its database.
+    Open,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 #[error("{message}")]
 pub struct EngineError {
     pub kind: EngineErrorKind,
+    pub cause: Option<ErrorCause>,
     pub message: String,
 }
 
@@ -55,6 +73,7 @@ impl EngineError {
     pub fn new(kind: EngineErrorKind, message: impl ToString) -> Self {
         Self {
             kind,
+            cause: None,
             message: message.to_string(),
         }
     }
@@ -71,15 +90,8 @@ impl EngineError {
         Self::new(EngineErrorKind::Fatal, message)
     }
 
-    /// Whether the call has failed only because another one has invalidated DuckDB.
-    pub fn is_crash_effect(&self) -> bool {
-        self.message.starts_with("FATAL Error") && self.message.contains("has been invalidated")
-    }
-
-    /// Whether DuckDB blames this call for an error that can invalidate it.
-    pub fn is_crash_cause(&self) -> bool {
-        self.message.starts_with("INTERNAL Error")
-            || (self.message.starts_with("FATAL Error") && !self.is_crash_effect())
+    pub fn has_cause(&self, cause: ErrorCause) -> bool {
+        self.cause == Some(cause)
     }
 
     pub fn is_fatal(&self) -> bool {

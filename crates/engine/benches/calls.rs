@@ -39,12 +39,15 @@ async fn main() -> EngineResult<()> {
         is_read_only: false,
     };
     measure("launch, kill", 5, async || {
-        let engine = launcher.launch(files.clone()).await.unwrap();
+        let engine = launcher
+            .launch(files.clone(), Default::default())
+            .await
+            .unwrap();
         engine.kill();
         engine.wait_for_exit().await;
     })
     .await;
-    let engine = launcher.launch(files).await?;
+    let engine = launcher.launch(files, Default::default()).await?;
     measure("connect, first call", 200, async || {
         engine.connect().await.unwrap().rollback().await.unwrap()
     })

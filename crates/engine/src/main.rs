@@ -27,7 +27,9 @@ mod wal_buffer;
 mod zero_updates;
 
 use pagelayer_duckdb::{self as duckdb, cast};
-use pagelayer_engine_protocol::messages::{HOST_FAILURE_EXIT_STATUS, PROTOCOL_VERSION};
+use pagelayer_engine_protocol::messages::{
+    ERROR_EXIT_STATUS, HOST_FAILURE_EXIT_STATUS, PROTOCOL_VERSION,
+};
 
 fn main() {
     let version = std::env::args()
@@ -48,7 +50,7 @@ fn main() {
 
 fn exit_with_error(error: &dyn std::fmt::Display) -> ! {
     print_error(error);
-    exit_immediately(1)
+    exit_immediately(ERROR_EXIT_STATUS)
 }
 
 /// For example, a thread cannot be started.

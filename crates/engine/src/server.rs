@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use pagelayer_core::encoding;
 use pagelayer_engine_protocol::frame::{Frame, Rows, decode_frame};
 use pagelayer_engine_protocol::messages::{ControlMessage, Reply, Request};
-use pagelayer_engine_protocol::types::{EngineError, EngineResult};
+use pagelayer_engine_protocol::types::{EngineError, EngineResult, ErrorCause};
 use parking_lot::Mutex;
 use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, recvmsg};
 
@@ -124,7 +124,8 @@ fn serve_connection(mut socket: &UnixStream, calls: &Arc<CallState>) -> io::Resu
         calls.set_running_call(None);
 
         let error = result.as_ref().err().cloned();
-        if error.as_ref().is_some_and(EngineError::is_crash_effect) {
+        let cause = error.as_ref().and_then(|error| error.cause);
+        if cause == Some(ErrorCause::EarlierCrash) {
             wait_for_crash_cause();
         }
         let frame = result
@@ -132,7 +133,7 @@ fn serve_connection(mut socket: &UnixStream, calls: &Arc<CallState>) -> io::Resu
             .or_else(|error| Frame::encode(&EngineResult::<Reply>::Err(error), &[]))
             .map_err(io::Error::other)?;
         let write_result = write_slices(&mut socket, &mut frame.as_slices());
-        if error.as_ref().is_some_and(EngineError::is_crash_cause) {
+        if cause == Some(ErrorCause::Crash) {
             *CRASH_CAUSE_SENT_AT.lock() = Some(read_clock());
         }
         if let Some(error) = error.filter(EngineError::is_fatal) {

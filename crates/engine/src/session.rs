@@ -290,6 +290,7 @@ impl Session {
             Err(EngineError {
                 kind: EngineErrorKind::Conflict,
                 message: reason,
+                ..
             }) => Ok(Reply::Checkpoint(
                 CheckpointOutcome::Refused { reason },
                 false,
@@ -511,8 +512,8 @@ impl Session {
                         .find_invalid_value(&definition, batch, row_count - batch.num_rows())
                 })
             };
-            let is_cast_error = error.message.starts_with("Conversion Error");
-            is_cast_error
+            error
+                .has_cause(ErrorCause::Conversion)
                 .then(find_invalid_value)
                 .flatten()
                 .unwrap_or(error)
@@ -570,7 +571,7 @@ impl Session {
 
     fn rollback(&self) -> EngineResult<()> {
         match self.connection.run("ROLLBACK") {
-            Err(error) if !error.message.contains("no transaction is active") => Err(error),
+            Err(error) if !error.has_cause(ErrorCause::NoTransaction) => Err(error),
             _ => Ok(()),
         }
     }

@@ -38,7 +38,7 @@ pub enum RequestError {
 pub type Result<T, E = RequestError> = std::result::Result<T, E>;
 
 impl From<EngineError> for RequestError {
-    fn from(EngineError { kind, message }: EngineError) -> Self {
+    fn from(EngineError { kind, message, .. }: EngineError) -> Self {
         match kind {
             EngineErrorKind::Conflict => Self::Conflict(message),
             EngineErrorKind::Constraint

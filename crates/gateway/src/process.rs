@@ -52,7 +52,7 @@ pub async fn run(context: ProcessContext, options: Options) -> anyhow::Result<()
     validate_name("gateway", &options.name)
         .and(validate_database_name(&database_name))
         .map_err(|reason| anyhow!(reason))?;
-    let _directory_lock = LocalDisk::open_directory(&options.data_dir)?;
+    let directory_lock = LocalDisk::open_directory(&options.data_dir)?;
     let file_readers = FileReaders::new(
         ProcessLauncher::new(options.engine.clone()),
         options.data_dir.join("uploads"),
@@ -64,6 +64,7 @@ pub async fn run(context: ProcessContext, options: Options) -> anyhow::Result<()
         context.environment.clone(),
         launcher,
         &options.data_dir,
+        &directory_lock,
         &database_name,
     )?;
 

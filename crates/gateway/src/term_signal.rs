@@ -10,8 +10,21 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
 /// The term is over. The outcome of every write that was not yet durable is unknown.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("the gateway term has ended: {0}")]
-pub struct TermEnded(pub String);
+#[error("the gateway term has ended: {reason}")]
+pub struct TermEnded {
+    pub cause: EndCause,
+    pub reason: String,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum EndCause {
+    /// The engine has exited, or the sequencer has failed, while the term was active.
+    EngineFailure,
+    /// A ping has failed. It can notice an exit first.
+    PingFailure,
+    /// The engine's errors then follow from the term's end, which fails every file operation.
+    Other,
+}
 
 pub type TermSignal = Signal<TermEnded>;
 
@@ -19,13 +32,23 @@ impl TermSignal {
     /// Returns a signal that ends with this one, and whose own end does not affect this one.
     pub fn create_child(&self) -> Self {
         let (parent, child) = (self.clone(), Self::default());
-        child.spawn(async move { Err::<(), _>(parent.wait().await.0) });
+        child.spawn(async move { Err::<(), _>(parent.wait().await.reason) });
         child
     }
 
     /// Ends the term, and returns the first reason given.
     pub fn end(&self, reason: impl ToString) -> TermEnded {
-        self.cancel(TermEnded(reason.to_string()))
+        let (cause, reason) = (EndCause::Other, reason.to_string());
+        self.cancel(TermEnded { cause, reason })
+    }
+
+    /// Runs `watch` in a task until the term ends. Its result ends the term.
+    pub fn spawn_watch(&self, watch: impl Future<Output = (EndCause, String)> + Send + 'static) {
+        let signal = self.clone();
+        tokio::spawn(async move {
+            let (cause, reason) = signal.run(watch).await.ok()?;
+            Some(signal.cancel(TermEnded { cause, reason }))
+        });
     }
 
     /// Runs `work` until the term ends. Its error ends the term.

@@ -190,9 +190,7 @@ impl ReaderSession {
         match self.session.handle(Request::Analyze(sql.to_owned()), None) {
             Ok((Reply::Analysis(analysis), schemas)) => Ok((analysis, schemas)),
             Ok((reply, _)) => Err(EngineError::fatal(format!("{reply:?} is no analysis"))),
-            Err(error) if error.message.ends_with("attached in read-only mode!") => {
-                Err(create_write_error())
-            }
+            Err(error) if error.has_cause(ErrorCause::ReadOnly) => Err(create_write_error()),
             Err(error) => Err(error),
         }
     }

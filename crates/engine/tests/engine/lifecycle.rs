@@ -168,7 +168,7 @@ async fn a_killed_engine_fails_its_calls() {
     let engine = fixture.engine.clone();
     let (result, ()) = tokio::join!(biased; fixture.run(ENDLESS_QUERY), async { engine.kill() });
     assert!(result.unwrap_err().is_fatal());
-    assert!(engine.wait_for_exit().await.message.contains("SIGKILL"));
+    assert!(engine.wait_for_exit().await.is_kill());
     assert!(engine.ping().await.unwrap_err().is_fatal());
 }
 

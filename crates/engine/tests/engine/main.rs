@@ -46,7 +46,10 @@ impl Fixture {
             spill_directory: directory.path().join("spill"),
             is_read_only: false,
         };
-        let engine = create_launcher(options).launch(files).await.unwrap();
+        let engine = create_launcher(options)
+            .launch(files, Default::default())
+            .await
+            .unwrap();
         Self {
             connection: engine.connect().await.unwrap(),
             engine,

@@ -6,9 +6,7 @@ use std::io::{self, Write};
 use bytes::Bytes;
 use futures::stream::BoxStream;
 use futures::{Stream, StreamExt, TryStreamExt};
-use pagelayer_engine_protocol::messages::{
-    HOST_FAILURE_EXIT_STATUS, InstanceSettings, ReadFile, Reply, Request,
-};
+use pagelayer_engine_protocol::messages::{InstanceSettings, ReadFile, Reply, Request};
 use parking_lot::Mutex;
 use tempfile::TempDir;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -233,13 +231,13 @@ async fn convert_crash<T>(process: &EngineProcess, result: EngineResult<T>) -> E
         Err(error) if error.is_fatal() => error,
         result => return result,
     };
-    let exit_cause = tokio::time::timeout(EXIT_TIMEOUT, process.wait_for_exit()).await;
-    let exit_cause = exit_cause.map_or(String::new(), |cause| cause.to_string());
-    if exit_cause.contains(&format!("exit status: {HOST_FAILURE_EXIT_STATUS}")) {
+    let exit = tokio::time::timeout(EXIT_TIMEOUT, process.wait_for_exit())
+        .await
+        .unwrap_or_default();
+    if exit.is_host_failure() {
         return Err(create_host_error());
     }
-    // SIGKILL comes from an operator or from the kernel's out-of-memory killer, not from the file.
-    if exit_cause.contains("SIGKILL") {
+    if exit.is_kill() {
         return Err(EngineError::new(
             EngineErrorKind::ResourceExhausted,
             "the file's reader was killed, possibly for lack of memory; the load had no effect",

@@ -9,6 +9,7 @@
 
 mod connection;
 mod control;
+mod exit;
 mod file_reader;
 mod local_cast;
 mod memory_reserve;
@@ -23,6 +24,7 @@ use std::sync::Arc;
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
 use async_trait::async_trait;
+pub use exit::EngineExit;
 pub use file_reader::{FileReaders, FileRows, Upload};
 pub use memory_reserve::RaisedMemoryLimit;
 pub use pagelayer_engine_protocol::files::*;
@@ -31,16 +33,11 @@ pub use process::{ProcessLauncher, get_memory_bytes};
 pub use quarantine::Quarantine;
 pub use snapshot_engine::{SnapshotConnection, SnapshotEngine};
 
-/// The start of the error of an engine that has started and has not opened its database.
-pub(crate) const OPEN_FAILED: &str = "the engine cannot open the database";
-
 /// Whether a failed engine has reported its own error, as opposed to being killed or stalled.
 pub(crate) async fn has_reported_failure(engine: &dyn Engine) -> bool {
     const TIMEOUT: std::time::Duration = std::time::Duration::from_millis(500);
-    let check = async {
-        engine.ping().await.is_ok()
-            || (engine.wait_for_exit().await.message).ends_with("(exit status: 1)")
-    };
+    let check =
+        async { engine.ping().await.is_ok() || engine.wait_for_exit().await.is_reported_error() };
     tokio::time::timeout(TIMEOUT, check).await.unwrap_or(false)
 }
 
@@ -87,21 +84,6 @@ pub struct EngineTuning {
     /// The size of the row groups that it writes.
     pub row_group_rows: Option<u64>,
     pub is_vacuum_disabled: bool,
-}
-
-#[async_trait]
-pub trait EngineLauncher: Send + Sync + 'static {
-    /// Returns once the database is open and its WAL is replayed.
-    async fn launch(&self, files: EngineFiles) -> EngineResult<Arc<dyn Engine>> {
-        self.launch_with_tuning(files, EngineTuning::default())
-            .await
-    }
-
-    async fn launch_with_tuning(
-        &self,
-        files: EngineFiles,
-        tuning: EngineTuning,
-    ) -> EngineResult<Arc<dyn Engine>>;
 }
 
 /// Dropping it kills the engine, and then frees `resources`.
@@ -160,8 +142,8 @@ pub trait Engine: Send + Sync + 'static {
     /// Returns once the process has answered. Never waits for a statement or a checkpoint.
     async fn ping(&self) -> EngineResult<()>;
 
-    /// Returns the cause once the process has exited. It exits after any fatal error.
-    async fn wait_for_exit(&self) -> EngineError;
+    /// The process exits after any fatal error.
+    async fn wait_for_exit(&self) -> EngineExit;
 
     /// Sends SIGKILL, so nothing more is written. The process exits only once its pending file
     /// operations are answered or aborted.

@@ -151,9 +151,9 @@ pub fn get_memory_bytes() -> u64 {
     limits.fold(system.totalram * u64::from(system.mem_unit), u64::min)
 }
 
-#[async_trait]
-impl EngineLauncher for ProcessLauncher {
-    async fn launch_with_tuning(
+impl ProcessLauncher {
+    /// Returns once the database is open and its WAL is replayed.
+    pub async fn launch(
         &self,
         files: EngineFiles,
         tuning: EngineTuning,
@@ -197,7 +197,11 @@ impl EngineLauncher for ProcessLauncher {
                 true => EngineErrorKind::Fatal,
                 false => EngineErrorKind::Invalid,
             };
-            return Err(EngineError::new(kind, format!("{OPEN_FAILED}: {error}")));
+            return Err(EngineError {
+                kind,
+                cause: Some(ErrorCause::Open),
+                message: format!("the engine cannot open the database: {error}"),
+            });
         }
         process.memory_reserve = Some(MemoryReserve::new(process.connect().await?, limit_bytes));
         Ok(Arc::new(process))
@@ -214,7 +218,7 @@ pub(super) struct EngineProcess {
     cast_permits: Semaphore,
     memory_reserve: Option<MemoryReserve>,
     kill_request: CancellationToken,
-    exit_cause: watch::Receiver<Option<EngineError>>,
+    exit_cause: watch::Receiver<Option<EngineExit>>,
 }
 
 impl EngineProcess {
@@ -251,13 +255,7 @@ impl EngineProcess {
                     // Fails only if the process has exited.
                     let _ = child.start_kill();
                 }
-                let status = child
-                    .wait()
-                    .await
-                    .map_or_else(|error| error.to_string(), |status| status.to_string());
-                exit_sender.send_replace(Some(EngineError::fatal(format!(
-                    "the engine exited ({status})"
-                ))));
+                exit_sender.send_replace(Some(EngineExit(child.wait().await.ok())));
             }
         });
         Ok(Self {
@@ -338,7 +336,7 @@ impl EngineProcess {
         let exit = tokio::time::timeout(EXIT_TIMEOUT, self.wait_for_exit()).await;
         Err(EngineError::fatal(format!(
             "{BINARY_NAME} cannot start on this host: {}; its own error precedes this one in the log. It needs {LIBRARY_NAME}, and both must be of the release of the running pagelayer",
-            exit.unwrap_or(error)
+            exit.map_or(error, EngineError::fatal)
         )))
     }
 
@@ -409,14 +407,11 @@ impl Engine for EngineProcess {
             .map(drop)
     }
 
-    async fn wait_for_exit(&self) -> EngineError {
-        let mut exit_cause = self.exit_cause.clone();
-        let cause = exit_cause
-            .wait_for(Option::is_some)
-            .await
-            .ok()
-            .and_then(|cause| cause.clone());
-        cause.unwrap_or_else(|| EngineError::fatal("the runtime is shutting down"))
+    async fn wait_for_exit(&self) -> EngineExit {
+        let mut receiver = self.exit_cause.clone();
+        // The sender is dropped when the runtime shuts down.
+        let exit = receiver.wait_for(Option::is_some).await;
+        exit.ok().and_then(|exit| *exit).unwrap_or_default()
     }
 
     fn kill(&self) {

@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::Instant;
 
-use super::{EngineError, EngineResult};
+use super::{EngineError, EngineExit, EngineResult, ErrorCause};
 
 const QUARANTINE_DURATION: Duration = Duration::from_secs(600);
 /// A statement that is one of several possible causes is refused after this many crashes.
@@ -92,7 +92,7 @@ impl CallGuard {
     pub fn finish(self, error: Option<&EngineError>) {
         let calls = &mut self.0.calls.lock().by_number;
         match (error, calls.get_mut(&self.1)) {
-            (Some(error), Some(call)) if error.is_crash_cause() => {
+            (Some(error), Some(call)) if error.has_cause(ErrorCause::Crash) => {
                 call.own_error = Some(error.message.clone())
             }
             (Some(error), _) if error.is_fatal() => {}
@@ -166,7 +166,7 @@ impl Quarantine {
 
     /// Records the calls that were in progress when the engine ended with `exit`. Returns whether
     /// DuckDB has blamed one of them.
-    pub fn record_crash(&self, epoch: Epoch, exit: &EngineError) -> bool {
+    pub fn record_crash(&self, epoch: Epoch, exit: EngineExit) -> bool {
         let mut calls = {
             let mut calls = self.calls.lock();
             calls.remove_expired();
@@ -178,18 +178,14 @@ impl Quarantine {
         }
         // A statement is in several calls if its rollback has failed too.
         calls.dedup_by(|left, right| Arc::ptr_eq(&left.suspect, &right.suspect));
-        // SIGKILL may come from an operator as well as from the kernel's out-of-memory killer.
-        let is_fault = ["SIGSEGV", "SIGABRT", "SIGBUS", "SIGFPE", "SIGILL"]
-            .iter()
-            .any(|signal| exit.message.contains(signal));
         self.merge_records(Vec::from_iter(calls.iter().map(|call| {
-            let cause = call.own_error.as_ref().unwrap_or(&exit.message);
+            let cause = call.own_error.clone().unwrap_or_else(|| exit.to_string());
             let cause = cause.lines().next().unwrap_or_default();
             CrashRecord {
                 epoch,
                 statement_hash: call.suspect.statement_hash,
                 parameters_hash: call.suspect.hash_parameters(),
-                is_conclusive: call.own_error.is_some() || (is_fault && calls.len() == 1),
+                is_conclusive: call.own_error.is_some() || (exit.is_fault() && calls.len() == 1),
                 cause: cause[..cause.floor_char_boundary(MAX_CAUSE_BYTES)].to_owned(),
                 remaining: QUARANTINE_DURATION,
             }
@@ -239,7 +235,10 @@ impl Quarantine {
 
 #[cfg(test)]
 mod tests {
+    use std::os::unix::process::ExitStatusExt;
+
     use arrow::array::{ArrayRef, Int64Array};
+    use rustix::process::Signal;
 
     use super::*;
 
@@ -249,16 +248,24 @@ mod tests {
         quarantine.admit_statement(CallKind::Execute, "SELECT ?", Some(&batch))
     }
 
-    fn crash_during_calls(quarantine: &Arc<Quarantine>, epoch: u64, values: &[i64], signal: &str) {
+    fn crash_during_calls(
+        quarantine: &Arc<Quarantine>,
+        epoch: u64,
+        values: &[i64],
+        signal: Signal,
+    ) {
         let start = |value: &i64| quarantine.start_call(admit(quarantine, *value).unwrap());
         let _guards = Vec::from_iter(values.iter().map(start));
-        quarantine.record_crash(Epoch(epoch), &EngineError::fatal(signal));
+        quarantine.record_crash(
+            Epoch(epoch),
+            EngineExit(Some(ExitStatusExt::from_raw(signal.as_raw()))),
+        );
     }
 
     #[tokio::test(start_paused = true)]
     async fn only_call_at_a_fault_is_refused_with_its_parameters_until_the_record_expires() {
         let quarantine = Arc::default();
-        crash_during_calls(&quarantine, 1, &[1], "SIGSEGV");
+        crash_during_calls(&quarantine, 1, &[1], Signal::SEGV);
         assert!(admit(&quarantine, 1).is_err() && admit(&quarantine, 2).is_ok());
         tokio::time::advance(QUARANTINE_DURATION * 2).await;
         assert!(admit(&quarantine, 1).is_ok());
@@ -267,10 +274,10 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn inconclusive_crashes_count_once_however_often_they_are_copied() {
         let quarantine = Arc::<Quarantine>::default();
-        crash_during_calls(&quarantine, 1, &[1], "SIGKILL");
-        crash_during_calls(&quarantine, 2, &[1, 2], "SIGSEGV");
+        crash_during_calls(&quarantine, 1, &[1], Signal::KILL);
+        crash_during_calls(&quarantine, 2, &[1, 2], Signal::SEGV);
         quarantine.merge_records(quarantine.wait_for_records(Epoch(0)).await);
-        crash_during_calls(&quarantine, 3, &[1, 2], "SIGSEGV");
+        crash_during_calls(&quarantine, 3, &[1, 2], Signal::SEGV);
         assert!(admit(&quarantine, 1).is_err() && admit(&quarantine, 2).is_ok());
     }
 }

@@ -91,8 +91,8 @@ impl Gateway {
             }
         }
 
-        let reason = signal.end("the gateway is shutting down");
-        tracing::warn!(%epoch, reason = reason.0, "the term has ended");
+        let ended = signal.end("the gateway is shutting down");
+        tracing::warn!(%epoch, reason = ended.reason, "the term has ended");
         let stop_sequencer = async {
             if let Some(term) = &term {
                 run_teardown_step("stop the sequencer", term.sequencer.stop()).await;
@@ -166,7 +166,7 @@ impl Gateway {
         engine.set_quarantine(self.0.quarantine.clone());
         let engine_duration = started_at.elapsed() - log_duration;
         let stall_timeout = context.term_options.stall_timeout;
-        signal.spawn(watchdog::watch_engine(engine.clone(), stall_timeout));
+        signal.spawn_watch(watchdog::watch_engine(engine.clone(), stall_timeout));
         signal.spawn(watchdog::watch_storage(store.clone(), stall_timeout));
         process
             .environment
@@ -192,7 +192,7 @@ impl Gateway {
         });
         let sequencer = sequencer.await.context("sequencer start")?;
         tracing::info!(wal_bytes, ?log_duration, ?engine_duration, sequencer_duration = ?started_at.elapsed() - log_duration - engine_duration, "recovered");
-        signal.spawn(watchdog::watch_sequencer(sequencer.clone(), stall_timeout));
+        signal.spawn_watch(watchdog::watch_sequencer(sequencer.clone(), stall_timeout));
         Ok(Arc::new(ActiveTerm {
             database_id,
             signal: signal.clone(),

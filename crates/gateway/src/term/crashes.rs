@@ -8,7 +8,8 @@ use pagelayer_rpc::protocol::health::{CrashRecord, WatchCrashes};
 use tokio::time::{sleep, timeout};
 
 use super::active::ActiveTerm;
-use super::{Gateway, GatewayState, watchdog};
+use super::{Gateway, GatewayState};
+use crate::term_signal::EndCause;
 
 const WATCH_DURATION: Duration = Duration::from_secs(10);
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
@@ -18,10 +19,10 @@ impl Gateway {
     /// Call it after the term's end, and before its lease is released. Returns whether DuckDB has
     /// blamed a writer's statement.
     pub(super) async fn record_crash(&self, term: &ActiveTerm) -> bool {
-        if (term.signal.check()).is_err_and(|reason| watchdog::may_be_engine_crash(&reason))
+        if (term.signal.check()).is_err_and(|ended| ended.cause != EndCause::Other)
             && let Ok(exit) = timeout(EXIT_TIMEOUT, term.engine.wait_for_exit()).await
         {
-            return (self.0.quarantine).record_crash(term.sequencer.get_epoch(), &exit);
+            return (self.0.quarantine).record_crash(term.sequencer.get_epoch(), exit);
         }
         false
     }

@@ -11,14 +11,14 @@ use pagelayer_core::mount_table::unmount_all_below;
 use pagelayer_core::{Environment, FileId};
 
 use crate::engine::{
-    EngineError, EngineFiles, EngineLauncher, EngineResult, EngineTuning, SecondEngine,
+    EngineError, EngineFiles, EngineResult, EngineTuning, ProcessLauncher, SecondEngine,
 };
 use crate::sequencer::ForkLauncher;
 use crate::volume::{Volume, VolumeMount};
 
 pub(super) struct ProcessForkLauncher {
     environment: Environment,
-    launcher: Arc<dyn EngineLauncher>,
+    launcher: Arc<ProcessLauncher>,
     database_name: String,
     directory: PathBuf,
     launch_count: AtomicU64,
@@ -28,7 +28,7 @@ impl ProcessForkLauncher {
     /// Removes what a dead predecessor has left in `directory`.
     pub fn new(
         environment: Environment,
-        launcher: Arc<dyn EngineLauncher>,
+        launcher: Arc<ProcessLauncher>,
         directory: &Path,
         database_name: &str,
     ) -> io::Result<Self> {
@@ -103,7 +103,7 @@ impl ForkLauncher for ProcessForkLauncher {
             ..EngineTuning::default()
         };
         Ok(SecondEngine {
-            engine: self.launcher.launch_with_tuning(files, tuning).await?,
+            engine: self.launcher.launch(files, tuning).await?,
             resources: Box::new(mount),
         })
     }

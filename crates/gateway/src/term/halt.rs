@@ -22,10 +22,10 @@ use tokio::time::{sleep, timeout};
 
 use super::active::{ActiveTerm, START_TIMEOUT_FACTOR, TermOutcome};
 use super::lost_log::{LOG_CHECK_INTERVAL, LostLog, find_lost_log};
-use super::{Gateway, GatewayState, watchdog};
-use crate::engine::{EngineError, OPEN_FAILED, has_reported_failure};
+use super::{Gateway, GatewayState};
+use crate::engine::{EngineError, ErrorCause, has_reported_failure};
 use crate::sequencer::{Rejection, SequencerError};
-use crate::term_signal::TermSignal;
+use crate::term_signal::{EndCause, TermSignal};
 use crate::volume::sequencer_record::encode_discard;
 
 /// A standby gets a try between these terms, in case the cause lies in this host.
@@ -75,7 +75,7 @@ impl FailureHistory {
             self.rejection_count += 1;
             HaltCause::Replay
         } else if (error.downcast_ref::<EngineError>())
-            .is_some_and(|error| error.message.starts_with(OPEN_FAILED))
+            .is_some_and(|error| error.has_cause(ErrorCause::Open))
         {
             self.crash_count += 1;
             HaltCause::Replay
@@ -131,7 +131,7 @@ impl Gateway {
     pub(super) async fn record_rejection(&self, term: &ActiveTerm) {
         let end = term.signal.check();
         let Some(rejection) = (term.sequencer.get_rejection())
-            .filter(|_| end.is_err_and(|reason| watchdog::is_engine_failure(&reason)))
+            .filter(|_| end.is_err_and(|ended| ended.cause == EndCause::EngineFailure))
         else {
             return;
         };
@@ -163,8 +163,8 @@ impl Gateway {
         } else {
             self.0.failures.lock().clear_rejections();
         }
-        let reason = signal.end("the gateway is shutting down");
-        tracing::warn!(%epoch, reason = reason.0, "the term has ended");
+        let ended = signal.end("the gateway is shutting down");
+        tracing::warn!(%epoch, reason = ended.reason, "the term has ended");
         if is_resuming && !shutdown.is_cancelled() {
             return TermOutcome::Replaced;
         }
@@ -297,7 +297,7 @@ impl Gateway {
             result
         });
         (commit.await.expect("the task does not panic"))
-            .map_err(|reason| GatewayError::NotActive(reason.0))?;
+            .map_err(|ended| GatewayError::NotActive(ended.reason))?;
         Ok(())
     }
 }

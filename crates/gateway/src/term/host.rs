@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use anyhow::Context;
 use async_trait::async_trait;
-use pagelayer_core::disk::create_private_directory;
+use pagelayer_core::disk::{LocalDisk, create_private_directory};
 use pagelayer_core::mount_table::unmount_all_below;
 use pagelayer_core::{Environment, FileId};
 use parking_lot::Mutex;
@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use super::active::run_teardown_step;
 use super::fork_launcher::ProcessForkLauncher;
 use super::query_runner::SnapshotQueryRunner;
-use crate::engine::{Engine, EngineFiles, EngineLauncher};
+use crate::engine::{Engine, EngineFiles, ProcessLauncher};
 use crate::sequencer::{ForkLauncher, QueryRunner};
 use crate::volume::{Volume, VolumeMount};
 
@@ -38,7 +38,7 @@ pub trait EngineHost: Send + Sync + 'static {
 /// Runs the engine as a child process on a FUSE mount below the data directory.
 pub struct LocalHost {
     environment: Environment,
-    launcher: Arc<dyn EngineLauncher>,
+    launcher: Arc<ProcessLauncher>,
     fork_launcher: Arc<ProcessForkLauncher>,
     database_name: String,
     mount_directory: PathBuf,
@@ -49,11 +49,12 @@ pub struct LocalHost {
 }
 
 impl LocalHost {
-    /// The caller holds the lock on `data_directory`, so any mount in it is a dead predecessor's.
+    /// `_directory_lock` is that of `data_directory`, so any mount in it is a dead predecessor's.
     pub fn new(
         environment: Environment,
-        launcher: Arc<dyn EngineLauncher>,
+        launcher: Arc<ProcessLauncher>,
         data_directory: &Path,
+        _directory_lock: &LocalDisk,
         database_name: &str,
     ) -> io::Result<Self> {
         let data_directory = data_directory.canonicalize()?;
@@ -103,7 +104,7 @@ impl EngineHost for LocalHost {
             spill_directory: self.spill_directory.clone(),
             is_read_only: false,
         };
-        let engine = self.launcher.launch(files).await?;
+        let engine = self.launcher.launch(files, Default::default()).await?;
         *self.engine.lock() = Some(engine.clone());
         Ok(engine)
     }

@@ -10,8 +10,8 @@ use tokio::sync::Semaphore;
 
 use crate::engine::table_copy::TableCopy;
 use crate::engine::{
-    EngineConnection, EngineError, EngineErrorKind, EngineFiles, EngineLauncher, EngineResult,
-    EngineTuning, QueryResult, RESULT_TABLE, SecondEngine, TableName, quote_string,
+    EngineConnection, EngineError, EngineErrorKind, EngineFiles, EngineResult, EngineTuning,
+    ProcessLauncher, QueryResult, RESULT_TABLE, SecondEngine, TableName, quote_string,
 };
 use crate::sequencer::Grant;
 use crate::sequencer::QueryRunner;
@@ -25,7 +25,7 @@ const REDUCED_MEMORY_FRACTION: f64 = 0.125;
 const QUEUE_TIMEOUT: Duration = Duration::from_secs(60);
 
 pub(super) struct SnapshotQueryRunner {
-    launcher: Arc<dyn EngineLauncher>,
+    launcher: Arc<ProcessLauncher>,
     volume: Volume,
     database_name: String,
     mount_directory: PathBuf,
@@ -37,7 +37,7 @@ pub(super) struct SnapshotQueryRunner {
 
 impl SnapshotQueryRunner {
     pub fn new(
-        launcher: Arc<dyn EngineLauncher>,
+        launcher: Arc<ProcessLauncher>,
         volume: Volume,
         database_name: &str,
         mount_directory: &Path,
@@ -135,7 +135,7 @@ impl SnapshotQueryRunner {
             is_read_only: true,
         };
         Ok(SecondEngine {
-            engine: self.launcher.launch_with_tuning(files, tuning).await?,
+            engine: self.launcher.launch(files, tuning).await?,
             resources: Box::new((snapshot, permit)),
         })
     }

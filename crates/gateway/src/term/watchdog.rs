@@ -11,28 +11,13 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::engine::Engine;
 use crate::sequencer::Sequencer;
+use crate::term_signal::EndCause;
 use crate::volume::VolumeStore;
-use crate::volume::store::TermEnded;
 
 const RENEWALS_PER_LEASE: u32 = 8;
 const CHECK_INTERVAL: Duration = Duration::from_millis(250);
 /// An engine that answers pings may be in a long checkpoint, so it gets this many stall timeouts.
 const ENGINE_WORK_TIMEOUT_FACTOR: u32 = 60;
-
-const ENGINE_EXITED: &str = "the engine exited";
-const PING_FAILED: &str = "the engine failed";
-const SEQUENCER_FAILED: &str = "the sequencer failed";
-
-/// Whether the term was still active when its engine failed. Otherwise the engine's errors follow
-/// from the term's end, which fails every file operation.
-pub(super) fn is_engine_failure(reason: &TermEnded) -> bool {
-    reason.0.starts_with(ENGINE_EXITED) || reason.0.starts_with(SEQUENCER_FAILED)
-}
-
-/// A ping can notice an exit first.
-pub(super) fn may_be_engine_crash(reason: &TermEnded) -> bool {
-    is_engine_failure(reason) || reason.0.starts_with(PING_FAILED)
-}
 
 pub(super) async fn renew_lease(
     cluster: Cluster,
@@ -57,22 +42,29 @@ pub(super) async fn renew_lease(
 pub(super) async fn watch_engine(
     engine: Arc<dyn Engine>,
     stall_timeout: Duration,
-) -> Result<(), String> {
+) -> (EndCause, String) {
     let ping = async {
         loop {
             sleep(CHECK_INTERVAL).await;
             match timeout(stall_timeout, engine.ping()).await {
                 Ok(Ok(())) => {}
-                Ok(Err(error)) => return format!("{PING_FAILED}: {error}"),
-                Err(_) => return format!("the engine did not answer within {stall_timeout:?}"),
+                Ok(Err(error)) => {
+                    return (EndCause::PingFailure, format!("the engine failed: {error}"));
+                }
+                Err(_) => {
+                    return (
+                        EndCause::Other,
+                        format!("the engine did not answer within {stall_timeout:?}"),
+                    );
+                }
             }
         }
     };
-    Err(tokio::select! {
+    tokio::select! {
         biased;
-        error = engine.wait_for_exit() => format!("{ENGINE_EXITED}: {error}"),
-        reason = ping => reason,
-    })
+        exit = engine.wait_for_exit() => (EndCause::EngineFailure, exit.to_string()),
+        end = ping => end,
+    }
 }
 
 /// A full disk is no stall: another gateway would fare no better.
@@ -104,16 +96,18 @@ pub(super) async fn watch_storage(
 pub(super) async fn watch_sequencer(
     sequencer: Sequencer,
     stall_timeout: Duration,
-) -> Result<(), String> {
+) -> (EndCause, String) {
     let work_timeout = stall_timeout.saturating_mul(ENGINE_WORK_TIMEOUT_FACTOR);
     let stall = async {
         while sequencer.get_stall_duration() <= work_timeout {
             sleep(CHECK_INTERVAL).await;
         }
     };
-    Err(tokio::select! {
+    tokio::select! {
         biased;
-        error = sequencer.wait_for_failure() => format!("{SEQUENCER_FAILED}: {error}"),
-        () = stall => format!("the engine completed no work for {work_timeout:?}"),
-    })
+        error = sequencer.wait_for_failure() => {
+            (EndCause::EngineFailure, format!("the sequencer failed: {error}"))
+        }
+        () = stall => (EndCause::Other, format!("the engine completed no work for {work_timeout:?}")),
+    }
 }

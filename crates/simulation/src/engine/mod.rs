@@ -13,7 +13,7 @@ use std::time::Duration;
 use arrow::array::RecordBatch;
 use async_trait::async_trait;
 use pagelayer_gateway::engine::{
-    Engine, EngineConnection, EngineError, EngineResult, SecondEngine, TableDescription,
+    Engine, EngineConnection, EngineError, EngineExit, EngineResult, SecondEngine, TableDescription,
 };
 use pagelayer_gateway::sequencer::ForkLauncher;
 use pagelayer_gateway::term::EngineHost;
@@ -175,9 +175,9 @@ impl Engine for ModelEngine {
         self.0.begin_call().await
     }
 
-    async fn wait_for_exit(&self) -> EngineError {
+    async fn wait_for_exit(&self) -> EngineExit {
         self.0.exit.cancelled().await;
-        EngineError::fatal("killed")
+        EngineExit::default()
     }
 
     fn kill(&self) {

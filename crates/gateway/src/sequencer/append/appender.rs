@@ -147,7 +147,7 @@ impl Appender {
             if let Some((_, lock)) = lock.take().filter(|(locked, _)| *locked == tables) {
                 if !is_cached {
                     self.catalog
-                        .insert_description(table.clone(), description.clone());
+                        .insert_description(&lock, table.clone(), description.clone());
                 }
                 return Ok(is_appendable.then_some((description, lock)));
             }

@@ -277,6 +277,10 @@ impl Backlog {
         let count = queue
             .appends
             .partition_point(|(append, _)| append.position <= last_position);
+        assert!(
+            count > 0,
+            "append {last_position} to {table} was applied twice"
+        );
         let applied: Vec<_> = queue.appends.drain(..count).collect();
         for (append, _) in &applied {
             queue.row_count -= append.row_count;

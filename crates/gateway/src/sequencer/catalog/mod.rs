@@ -6,4 +6,4 @@ mod tables;
 
 pub use self::footprint::{Footprint, TableSet};
 pub use self::grants::Grant;
-pub use self::tables::{Catalog, CatalogVersion, ChangeTimeRetention, WriteTime};
+pub use self::tables::{Catalog, CatalogVersion, ChangeTimeRetention, TableGuard, WriteTime};

@@ -12,6 +12,11 @@ use crate::engine::{TableDescription, TableName, TableReference};
 
 const MAX_CACHED_DESCRIPTIONS: usize = 16_384;
 
+/// Proves that a table lock is held.
+pub trait TableGuard {
+    fn covers(&self, table: &TableName) -> bool;
+}
+
 /// A logical time that advances with every append and commit.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct WriteTime(u64);
@@ -73,8 +78,15 @@ impl Catalog {
         self.0.lock().descriptions.get(table).cloned()
     }
 
-    /// The caller held the table's lock when it read `description`, and still does.
-    pub fn insert_description(&self, table: TableReference, description: Arc<TableDescription>) {
+    /// `description` was read under `lock`.
+    pub fn insert_description(
+        &self,
+        lock: &impl TableGuard,
+        table: TableReference,
+        description: Arc<TableDescription>,
+    ) {
+        let name = &description.definition.name;
+        assert!(lock.covers(name), "table {name} is not locked");
         let mut state = self.0.lock();
         if state.descriptions.len() >= MAX_CACHED_DESCRIPTIONS {
             state.descriptions.clear();

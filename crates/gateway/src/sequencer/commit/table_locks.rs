@@ -15,8 +15,9 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout};
 
+use crate::engine::TableName;
 use crate::sequencer::activity::{self, TableClaim};
-use crate::sequencer::catalog::TableSet;
+use crate::sequencer::catalog::{TableGuard, TableSet};
 
 const LONG_LOCK_AGE: Duration = Duration::from_millis(500);
 
@@ -189,6 +190,14 @@ impl TableLocks {
 pub struct TableLock {
     state: Arc<Mutex<LockState>>,
     number: u64,
+}
+
+impl TableGuard for TableLock {
+    fn covers(&self, table: &TableName) -> bool {
+        let state = self.state.lock();
+        let request = (state.inserts.get(&self.number)).or(state.exclusive_locks.get(&self.number));
+        request.is_some_and(|request| request.tables.contains(table))
+    }
 }
 
 impl Drop for TableLock {

@@ -320,6 +320,11 @@ impl Transaction {
         cancellation: &Cancellation,
     ) -> Result<CommitSequence> {
         let Transactions { catalog, log, .. } = &*self.manager;
+        let (changed, locked) = (&self.footprint.exclusive, &self.exclusive_tables);
+        assert!(
+            changed.is_subset(locked),
+            "{changed} was changed under the exclusive lock of {locked}"
+        );
         let key_rows = Vec::from_iter(keys.iter().map(|key| key.to_committed(UNKNOWN_SEQUENCE)));
         log.protected.insert_keys(connection, &key_rows).await?;
 
