@@ -37,17 +37,20 @@ pub struct InstanceSettings {
 }
 
 #[derive(Debug, Serialize, Deserialize)]
+pub struct OpenOptions {
+    pub database_file: PathBuf,
+    pub is_read_only: bool,
+    pub storage_version: Option<String>,
+    /// `None` for DuckDB's default.
+    pub row_group_rows: Option<u64>,
+    pub vacuum_share: f64,
+    pub reopen_row_count: u64,
+    pub settings: InstanceSettings,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
 pub enum Request {
-    Open {
-        database_file: PathBuf,
-        is_read_only: bool,
-        storage_version: Option<String>,
-        /// `None` for DuckDB's default.
-        row_group_rows: Option<u64>,
-        vacuum_share: f64,
-        reopen_row_count: u64,
-        settings: InstanceSettings,
-    },
+    Open(OpenOptions),
     Ping,
     Split(String),
     Analyze(String),

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use arrow::array::RecordBatch;
 use arrow::compute::concat_batches;
-use pagelayer_gateway::engine::*;
+use pagelayer_engine_client::*;
 use tokio::time::Instant;
 
 const ROWS: &str = "SELECT range AS id, to_timestamp(1800000000 + range / 1000) AS time, (hash(range) % 5000)::INTEGER AS lane,

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 
-use pagelayer_engine_protocol::messages::InstanceSettings;
+use pagelayer_engine_protocol::messages::{InstanceSettings, OpenOptions};
 use pagelayer_engine_protocol::types::{
     CATALOG_NAME_SEPARATOR, EngineError, EngineResult, PROTECTED_SCHEMA, quote_identifier,
     quote_string,
@@ -68,15 +68,12 @@ impl FileCheck {
 }
 
 impl Database {
-    pub fn open(
-        database_file: &Path,
-        is_read_only: bool,
-        storage_version: Option<&str>,
-        row_group_rows: Option<u64>,
-        vacuum_share: f64,
-        reopen_row_count: u64,
-        settings: &InstanceSettings,
-    ) -> EngineResult<Self> {
+    pub fn open(options: &OpenOptions) -> EngineResult<Self> {
+        let OpenOptions {
+            database_file,
+            settings,
+            ..
+        } = options;
         let open_cast_instance = || {
             let instance = create_memory_instance(&InstanceSettings {
                 thread_count: Some(1),
@@ -87,13 +84,7 @@ impl Database {
         // Both take tens of milliseconds, which a failover waits for.
         std::thread::scope(|scope| {
             let cast_thread = scope.spawn(open_cast_instance);
-            let instance = open_file(
-                database_file,
-                is_read_only,
-                storage_version,
-                row_group_rows,
-                settings,
-            )?;
+            let instance = open_file(options)?;
             let (guard, cast_instance) = cast_thread
                 .join()
                 .expect("opening an instance does not panic")?;
@@ -102,7 +93,7 @@ impl Database {
                 instance,
                 cast_instance,
                 guard,
-                reopener: Reopener::new(convert_path(database_file)?, reopen_row_count),
+                reopener: Reopener::new(convert_path(database_file)?, options.reopen_row_count),
                 file_check: FileCheck {
                     database_file: database_file.to_owned(),
                     settings: InstanceSettings {
@@ -112,7 +103,7 @@ impl Database {
                     },
                     instance: Mutex::default(),
                 },
-                vacuum: Vacuum::new(vacuum_share, settings.thread_count),
+                vacuum: Vacuum::new(options.vacuum_share, settings.thread_count),
             })
         })
     }
@@ -132,20 +123,19 @@ fn get_catalog_name(database_file: &Path) -> EngineResult<&str> {
     Ok(name.rsplit(CATALOG_NAME_SEPARATOR).next().unwrap_or(name))
 }
 
-fn open_file(
-    database_file: &Path,
-    is_read_only: bool,
-    storage_version: Option<&str>,
-    row_group_rows: Option<u64>,
-    settings: &InstanceSettings,
-) -> EngineResult<Instance> {
-    let row_group_rows = row_group_rows.map(|count| count.to_string());
+fn open_file(options: &OpenOptions) -> EngineResult<Instance> {
+    let OpenOptions {
+        database_file,
+        settings,
+        ..
+    } = options;
+    let row_group_rows = options.row_group_rows.map(|count| count.to_string());
     let mut attach_options = Vec::from_iter(
         row_group_rows
             .as_deref()
             .map(|count| ("row_group_size", count)),
     );
-    if is_read_only {
+    if options.is_read_only {
         attach_options.push(("read_only", "true"));
     } else if let Err(error) = crate::zero_updates::prepare_replay(database_file) {
         return Err(EngineError::fatal(format!(
@@ -153,7 +143,11 @@ fn open_file(
         )));
     }
     // On an existing file this option would upgrade the format.
-    if let Some(version) = storage_version.filter(|_| !database_file.exists()) {
+    if let Some(version) = options
+        .storage_version
+        .as_deref()
+        .filter(|_| !database_file.exists())
+    {
         attach_options.push(("storage_version", version));
     }
     let mut instance = create_instance(settings, &[])?;

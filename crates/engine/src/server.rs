@@ -182,26 +182,9 @@ fn handle_request(
         Request::FetchBatch if let Some(reader) = &mut state.file_reader => {
             return Ok((Reply::Done, Vec::from_iter(reader.read_rows()?)));
         }
-        Request::Open {
-            database_file,
-            is_read_only,
-            storage_version,
-            row_group_rows,
-            vacuum_share,
-            reopen_row_count,
-            settings,
-        } => {
-            let database = Database::open(
-                &database_file,
-                is_read_only,
-                storage_version.as_deref(),
-                row_group_rows,
-                vacuum_share,
-                reopen_row_count,
-                &settings,
-            )?;
+        Request::Open(options) => {
             DATABASE
-                .set(database)
+                .set(Database::open(&options)?)
                 .map_err(|_| EngineError::fatal("a database is open already"))?;
         }
         request => {

@@ -7,8 +7,8 @@ use arrow::datatypes::Schema;
 use arrow::ipc::writer::StreamWriter;
 use pagelayer_engine_protocol::frame::Rows;
 use pagelayer_engine_protocol::reader::*;
+use pagelayer_frontend::Grant;
 use pagelayer_frontend::{Description, RequestError, Result};
-use pagelayer_gateway::sequencer::Grant;
 use tokio::time::Instant;
 
 use crate::cache::{CachedResult, QueryKey, is_small_enough};

@@ -6,12 +6,12 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use arrow::array::RecordBatch;
+use pagelayer_engine_client::{
+    EngineError, EngineErrorKind, EngineOptions, SnapshotConnection, SnapshotEngine,
+};
 use pagelayer_engine_protocol::frame::Rows;
 use pagelayer_engine_protocol::reader::{ReaderReply, ReaderRequest};
 use pagelayer_frontend::{RequestError, Result};
-use pagelayer_gateway::engine::{
-    EngineError, EngineErrorKind, EngineOptions, SnapshotConnection, SnapshotEngine,
-};
 use parking_lot::Mutex;
 use tokio::sync::SetOnce;
 use tokio::time::{Instant, timeout};

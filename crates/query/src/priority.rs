@@ -2,7 +2,7 @@
 
 use std::sync::LazyLock;
 
-use pagelayer_gateway::engine::SnapshotEngine;
+use pagelayer_engine_client::SnapshotEngine;
 use rustix::process::{getpriority_process, setpriority_pgrp, setpriority_process};
 
 const LOWEST_PRIORITY: i32 = 19;

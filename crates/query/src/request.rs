@@ -7,10 +7,10 @@ use arrow::array::RecordBatch;
 use pagelayer_core::SnapshotSelector;
 use pagelayer_engine_protocol::frame::Rows;
 use pagelayer_engine_protocol::reader::{ReaderReply, ReaderRequest, ReaderStatementKind as Kind};
+use pagelayer_frontend::Grant;
 use pagelayer_frontend::{
     Description, RequestContext, RequestError, Result, Session, SessionScope, TransactionId,
 };
-use pagelayer_gateway::sequencer::Grant;
 use tokio::sync::OwnedMutexGuard;
 use tokio::time::Instant;
 

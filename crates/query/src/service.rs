@@ -11,11 +11,11 @@ use async_trait::async_trait;
 use pagelayer_client::Cluster;
 use pagelayer_core::CommitSequence;
 use pagelayer_engine_protocol::types::TableName;
+use pagelayer_frontend::Grant;
 use pagelayer_frontend::{
     Backend, Description, Outcome, Reply, RequestContext, Result, Session, SessionScope,
     TransactionId,
 };
-use pagelayer_gateway::sequencer::Grant;
 use pagelayer_rpc::Principal;
 use parking_lot::Mutex;
 use tokio_util::task::AbortOnDropHandle;

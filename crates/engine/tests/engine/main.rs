@@ -12,7 +12,7 @@ use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use arrow::util::display::array_value_to_string;
-use pagelayer_gateway::engine::*;
+use pagelayer_engine_client::*;
 use tempfile::TempDir;
 
 struct Fixture {

@@ -31,6 +31,7 @@ mod runtime;
 mod seal;
 mod second_engines;
 mod session;
+mod table_copy;
 mod transaction;
 
 use std::sync::Arc;
@@ -52,6 +53,7 @@ use self::request::{create_missing_session_error, restore_table};
 pub use self::runtime::{Rejection, SequencerContext};
 pub use self::second_engines::{ForkLauncher, QueryRunner};
 pub use self::session::{Session, SessionScope};
+pub use self::table_copy::TableCopy;
 use crate::engine::{TableDescription, TableReference};
 
 /// Its tasks run until [`Sequencer::stop`] or a failure.

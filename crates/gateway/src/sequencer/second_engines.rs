@@ -3,7 +3,8 @@
 use async_trait::async_trait;
 
 use super::catalog::Grant;
-use crate::engine::{EngineResult, QueryResult, SecondEngine, TableName, table_copy};
+use super::table_copy::TableCopy;
+use crate::engine::{EngineResult, QueryResult, SecondEngine, TableName};
 use crate::volume::Volume;
 
 #[async_trait]
@@ -32,5 +33,5 @@ pub trait QueryRunner: Send + Sync + 'static {
         name: &str,
         snapshot_id: pagelayer_core::SnapshotId,
         table: &TableName,
-    ) -> EngineResult<(table_copy::TableCopy, QueryResult)>;
+    ) -> EngineResult<(TableCopy, QueryResult)>;
 }

@@ -8,13 +8,11 @@ use async_trait::async_trait;
 use pagelayer_core::{SnapshotId, SnapshotSelector};
 use tokio::sync::Semaphore;
 
-use crate::engine::table_copy::TableCopy;
 use crate::engine::{
     EngineConnection, EngineError, EngineErrorKind, EngineFiles, EngineResult, EngineTuning,
     ProcessLauncher, QueryResult, RESULT_TABLE, SecondEngine, TableName, quote_string,
 };
-use crate::sequencer::Grant;
-use crate::sequencer::QueryRunner;
+use crate::sequencer::{Grant, QueryRunner, TableCopy};
 use crate::volume::Volume;
 
 /// So many queries have the engine's memory limit.

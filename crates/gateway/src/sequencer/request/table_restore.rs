@@ -7,7 +7,6 @@
 use pagelayer_rpc::protocol::gateway::RestoreTable;
 
 use super::writer::Writer;
-use crate::engine::table_copy::{TableCopy, find_unsupported_reason};
 use crate::engine::{RESULT_TABLE, TableName, TableReference, quote_string};
 use crate::sequencer::api::Outcome;
 use crate::sequencer::cancellation::Cancellation;
@@ -16,6 +15,7 @@ use crate::sequencer::commit::{CommitLog, KeyCheck};
 use crate::sequencer::error::{Result, SequencerError};
 use crate::sequencer::runtime::Runtime;
 use crate::sequencer::session::Session;
+use crate::sequencer::table_copy::{TableCopy, find_unsupported_reason};
 use crate::sequencer::transaction::{Operation, Statement, WriteRequest};
 
 pub async fn restore_table(

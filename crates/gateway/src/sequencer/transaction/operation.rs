@@ -7,8 +7,8 @@ use futures::{StreamExt, stream};
 
 use super::admission::AdmissionTicket;
 use crate::engine::{
-    CreateMode, EngineConnection, RowInsert, StatementAnalysis, StatementKind, TableDescription,
-    TableName, TableReference,
+    CreateMode, EngineConnection, ObjectType, RowInsert, StatementAnalysis, StatementKind,
+    TableDescription, TableName, TableReference, quote_string,
 };
 use crate::sequencer::activity;
 use crate::sequencer::api::{IngestMode, Outcome};
@@ -193,8 +193,8 @@ impl Statement {
                 }
             }
         }
-        if let Some(analysis) = &plan.analysis {
-            self.grant.check_defined_views(analysis, connection).await?;
+        if let Some(analysis) = plan.analysis.as_ref().filter(|_| self.grant.is_limited()) {
+            check_defined_views(&self.grant, analysis, connection).await?;
         }
         Ok(Outcome {
             rows: result.map(Spool::into_rows),
@@ -202,6 +202,29 @@ impl Statement {
             ..Outcome::default()
         })
     }
+}
+
+/// Runs after the statement, in its transaction: the plan of CREATE VIEW does not show what the view
+/// reads.
+async fn check_defined_views(
+    grant: &Grant,
+    analysis: &StatementAnalysis,
+    connection: &mut dyn EngineConnection,
+) -> Result<()> {
+    let objects = analysis.defined_objects.iter();
+    for (_, view) in objects.filter(|(object_type, _)| *object_type == ObjectType::View) {
+        let [catalog, schema, name] =
+            [&view.catalog, &view.schema, &view.name].map(|part| quote_string(part));
+        let sql = format!(
+            "SELECT 1 FROM system.main.duckdb_views() WHERE (lower(database_name), lower(schema_name), lower(view_name))
+                = (lower({catalog}), lower({schema}), lower({name}))"
+        );
+        if !connection.query_strings::<1>(&sql).await?.is_empty() {
+            let query = format!("FROM {}", view.to_sql());
+            grant.check_analysis(&connection.analyze(&query).await?.analysis)?;
+        }
+    }
+    Ok(())
 }
 
 impl Load {

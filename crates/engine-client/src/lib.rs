@@ -1,4 +1,4 @@
-//! The gateway's interface to DuckDB, which runs in a child process.
+//! The interface of gateways and query services to DuckDB, which runs in a child process.
 //!
 //! - Every method that takes a writer's SQL applies the guard and fails with `Denied`. Only
 //!   [`EngineConnection::execute_trusted`] does not.
@@ -16,7 +16,6 @@ mod memory_reserve;
 mod process;
 mod quarantine;
 mod snapshot_engine;
-pub mod table_copy;
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -34,7 +33,7 @@ pub use quarantine::Quarantine;
 pub use snapshot_engine::{SnapshotConnection, SnapshotEngine};
 
 /// Whether a failed engine has reported its own error, as opposed to being killed or stalled.
-pub(crate) async fn has_reported_failure(engine: &dyn Engine) -> bool {
+pub async fn has_reported_failure(engine: &dyn Engine) -> bool {
     const TIMEOUT: std::time::Duration = std::time::Duration::from_millis(500);
     let check =
         async { engine.ping().await.is_ok() || engine.wait_for_exit().await.is_reported_error() };

@@ -1,7 +1,7 @@
 //! The engine process of a query service: one read-only database, and [`ReaderRequest`]s.
 
 use pagelayer_engine_protocol::frame::Rows;
-use pagelayer_engine_protocol::messages::{Reply, Request};
+use pagelayer_engine_protocol::messages::{OpenOptions, Reply, Request};
 use pagelayer_engine_protocol::reader::{ReaderReply, ReaderRequest};
 
 use super::connection::{ProcessConnection, create_reply_error};
@@ -39,7 +39,7 @@ impl SnapshotEngine {
                 .iter()
                 .map(|&(name, value)| (name.into(), value.into())),
         );
-        let request = Request::Open {
+        let request = Request::Open(OpenOptions {
             database_file,
             is_read_only: true,
             storage_version: None,
@@ -47,7 +47,7 @@ impl SnapshotEngine {
             vacuum_share: 0.0,
             reopen_row_count: u64::MAX,
             settings,
-        };
+        });
         let mut connection = self.process.open_connection().await?;
         connection.call(request, &[]).await.map(drop)
     }

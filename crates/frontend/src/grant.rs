@@ -7,12 +7,12 @@
 //!   and no call on a sequence that it lacks.
 
 use pagelayer_core::TablePattern;
+use pagelayer_engine_protocol::types::{
+    ObjectType, PROTECTED_SCHEMA, StatementAnalysis, TableName, quote_string,
+};
 use pagelayer_rpc::Principal;
 
-use crate::engine::{
-    EngineConnection, ObjectType, PROTECTED_SCHEMA, StatementAnalysis, TableName, quote_string,
-};
-use crate::sequencer::error::{Result, SequencerError};
+use crate::error::{RequestError, Result};
 
 const SEQUENCE_FUNCTIONS: [&str; 3] = ["currval", "nextval", "setval"];
 
@@ -36,6 +36,10 @@ impl Grant {
             database_catalog: database_catalog.to_ascii_lowercase(),
             result_catalog: None,
         }))
+    }
+
+    pub fn is_limited(&self) -> bool {
+        self.0.is_some()
     }
 
     /// `None` if it covers all tables.
@@ -118,31 +122,6 @@ impl Grant {
         }
         Ok(())
     }
-
-    /// Call it after the statement has run, in its transaction: the plan of CREATE VIEW does not
-    /// show what the view reads.
-    pub async fn check_defined_views(
-        &self,
-        analysis: &StatementAnalysis,
-        connection: &mut dyn EngineConnection,
-    ) -> Result<()> {
-        for (object_type, view) in &analysis.defined_objects {
-            if self.0.is_none() || *object_type != ObjectType::View {
-                continue;
-            }
-            let [catalog, schema, name] =
-                [&view.catalog, &view.schema, &view.name].map(|part| quote_string(part));
-            let sql = format!(
-                "SELECT 1 FROM system.main.duckdb_views() WHERE (lower(database_name), lower(schema_name), lower(view_name))
-                    = (lower({catalog}), lower({schema}), lower({name}))"
-            );
-            if !connection.query_strings::<1>(&sql).await?.is_empty() {
-                let query = format!("FROM {}", view.to_sql());
-                self.check_analysis(&connection.analyze(&query).await?.analysis)?;
-            }
-        }
-        Ok(())
-    }
 }
 
 impl Limit {
@@ -175,9 +154,9 @@ impl Limit {
         }
     }
 
-    fn create_denial(&self, action: &str) -> SequencerError {
+    fn create_denial(&self, action: &str) -> RequestError {
         let patterns = Vec::from_iter(self.list_patterns().map(ToString::to_string));
-        SequencerError::Denied(format!(
+        RequestError::Denied(format!(
             "token {:?} is limited to {}, so it may not {action}",
             self.principal.token_name,
             patterns.join(", ")

@@ -1,6 +1,6 @@
 //! Reads a table's definition in one database, and writes the SQL that creates it in another.
 
-use super::{
+use crate::engine::{
     EngineConnection, EngineError, EngineResult, PARTITION_INFIX, PARTITION_OPTION,
     PROTECTED_SCHEMA, TableName, TableReference, quote_identifier, quote_string,
 };

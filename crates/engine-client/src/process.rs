@@ -13,7 +13,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use arrow::array::RecordBatch;
 use async_trait::async_trait;
 use pagelayer_engine_protocol::messages::{
-    ControlMessage, InstanceSettings, PROTOCOL_VERSION, Request,
+    ControlMessage, InstanceSettings, OpenOptions, PROTOCOL_VERSION, Request,
 };
 use parking_lot::Mutex;
 use rustix::net::{AddressFamily, SocketFlags, SocketType};
@@ -172,7 +172,7 @@ impl ProcessLauncher {
                 .unwrap_or(DEFAULT_VACUUM_PERCENT),
         };
         let limit_bytes = settings.memory_limit_bytes;
-        let request = Request::Open {
+        let request = Request::Open(OpenOptions {
             database_file: std::path::absolute(files.database_file).map_err(EngineError::fatal)?,
             is_read_only: files.is_read_only,
             storage_version: self.options.storage_version.clone(),
@@ -183,7 +183,7 @@ impl ProcessLauncher {
                 .engine_reopen_rows
                 .unwrap_or(DEFAULT_REOPEN_ROWS),
             settings,
-        };
+        });
         let mut process = self.spawn()?;
         if files.is_read_only {
             process.lower_priority();
