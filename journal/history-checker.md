@@ -91,3 +91,34 @@ The first upgrade waited on `status`, which fails unless it has the metadata lea
 
 After both fixes, 10 rounds with 645 faults and 75,662 requests to the services over HTTP and Flight SQL had no violation. Six ran at the full load on 8 cores,
 where the longest gap between acknowledgments was 33 s.
+
+## Timeouts, streams and crashing statements
+
+A second reading of the checker found that no round ran a statement timeout, a streamed result or a statement that crashes DuckDB, and that three groups of
+crash points were never armed. The check of a service's answers passed if a protocol had no client at all. `scripts/plant-bugs` counted a crash of the check, or a violation of any promise, as a find.
+
+| New client | What it needs to be effective |
+| --- | --- |
+| Writes with a timeout | The timeout shrinks after an acknowledgment and grows after a timeout, so half of the writes time out near their commit. With a fixed range, 78% timed out on a busy host |
+| Streamed results | 17 killed processes and 8 crashing statements interrupted no stream: a gateway replies only after 16 MiB. Half of the queries now have a timeout that ends them midway |
+| Crashing statements | Each has a new text. The first round found that blame was lost under load ([crashing-statements.md](crashing-statements.md)) |
+
+## Long write gaps
+
+Gaps of 33 to 44 s had been put down to overlapping faults. Eight rounds at the full load, on 12 cores of a host with a load average of 30 to 260, gave these causes.
+
+| Gap | Cause |
+| --- | --- |
+| 42.8 s | The load had ended, and only a few statements were left. They waited through two checkpoints that the fault `slow_checkpoint` delayed by 16 s each |
+| 36.1 s | Such statements again, then a kill of every process, and an engine start of 17 s |
+| 30.0 s, without an outage | A defect, below |
+| 13.6 s | An engine start of 12.5 s |
+| 12.7 s | The gateway was cut off from storage for its stall timeout of 10 s |
+
+An engine starts in about 11 ms for each MB of WAL: 0.75 s at 60 MB, 1.8 s at 196 MB, 8.7 s at 740 MB. When terms end faster than a seal completes, no checkpoint removes the WAL, and a term can
+add its recovered backlog to it. One round completed no seal for 100 s. A checkpoint before the first statement of a term was rejected on paper: a WAL above 512 MiB is logged without any statement,
+and every ordinary failover would delay its upserts by a seal.
+
+The defect: `CREATE OR REPLACE TABLE queue AS FROM queue` had moved to a second engine, and held its lock while it waited for a seal. A script on that table waited for the lock with its
+transaction open, so the seal had to fork, and every change that needs a checkpoint failed. Two forks missed their deadline, and the table's appends waited 72 s. An autocommit write now waits for a lock no longer than it has run, at least
+750 ms, and then retries with its locks taken first. Before the change, two of five rounds had clients that gave up after 120 s.

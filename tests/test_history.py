@@ -169,7 +169,7 @@ def publish_wal(_history):
 
 
 def commit_after_timeout(_history):
-    return [TimedWrite(-1, "timed out"), TimedRow(-1), TimedRow(-1)]
+    return [TimedWrite(-1, 1, "timed out"), TimedRow(-1)]
 
 
 def truncate_result_without_error(history):

@@ -77,6 +77,7 @@ def draw_operation(generator, prefix):
         (30, Operation("append", [], log, rows=small_rows)),
         (5, Operation("keyed ingest", [], keyed, rows=new_key)),
         (8, Operation("insert", [insert])),
+        (8, Operation("insert row", [f"INSERT INTO {log} (id, amount) VALUES ({value}, 1)"])),
         (10, Operation("upsert", [upsert])),
         (
             4,

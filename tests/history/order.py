@@ -37,7 +37,9 @@ def run_writer(_emit, period, endpoints, seed):
             # The rewrite of the tail must not move earlier rows behind this uncommitted one.
             script = f"INSERT INTO ordered_events (number) VALUES ({number}); SELECT sleep_ms(30)"
             event = "/v1/sql", "text/plain", script
-        progress = "/v1/sql", "text/plain", f"INSERT INTO ordered_progress SELECT {number}"
+        # VALUES takes the append path, and SELECT the statement path.
+        source = generator.choice(["VALUES", "SELECT", "SELECT"])
+        progress = "/v1/sql", "text/plain", f"INSERT INTO ordered_progress {source} ({number})"
         post_with_retries(endpoints, 0, *event, f"event-{number}")
         post_with_retries(endpoints, 0, *progress, f"progress-{number}")
 

@@ -17,16 +17,17 @@ from typing import NamedTuple
 from tests.history.writers import RETRYABLE_HTTP_STATUSES
 
 SETUP = [
-    "CREATE TABLE timed_rows (write_id BIGINT, row_index INT, PRIMARY KEY (write_id, row_index))"
+    "CREATE TABLE timed_rows (write_id BIGINT, row_index INT, PRIMARY KEY (write_id, row_index))",
+    "CREATE TABLE timed_appends (write_id BIGINT)",
 ]
 THREAD_COUNT = 3
 CALL_TIMEOUT_SECONDS = 10
-# The number of rows that the final snapshot may have of a write, by its outcome.
-ALLOWED_ROW_COUNTS = {"acknowledged": {2}, "timed out": {0}, "refused": {0}, "unknown": {0, 2}}
 
 
 class TimedWrite(NamedTuple):
     write_id: int
+    row_count: int
+    # "acknowledged", "timed out", "refused" or "unknown".
     outcome: str
 
 
@@ -58,6 +59,17 @@ def send_timed_write(uri, token, sql, timeout_ms):
     return "unknown" if status == 503 else "refused"
 
 
+def draw_write(generator, write_id):
+    """Returns a statement, a script or an insert of the append path, and its number of rows."""
+    insert, rows = "INSERT INTO timed_rows VALUES", [f"({write_id}, {index})" for index in (0, 1)]
+    writes = [
+        (f"{insert} {rows[0]}, {rows[1]}", 2),
+        (f"{insert} {rows[0]}; SELECT sleep_ms(20); {insert} {rows[1]}", 2),
+        (f"INSERT INTO timed_appends VALUES ({write_id})", 1),
+    ]
+    return generator.choices(writes, [3, 1, 1])[0]
+
+
 def run_timed_writes(emit, period, endpoints, seed):
     def run_thread(thread_index):
         generator, timeout_ms = random.Random(f"{seed}-timed-{thread_index}"), 16
@@ -65,13 +77,10 @@ def run_timed_writes(emit, period, endpoints, seed):
             time.sleep(generator.expovariate(20))
             if time.time() > period.end_time:
                 return
-            insert, rows = "INSERT INTO timed_rows VALUES", [f"({write_id}, {n})" for n in (0, 1)]
-            sql = f"{insert} {rows[0]}, {rows[1]}"
-            if generator.random() < 0.2:
-                sql = f"{insert} {rows[0]}; SELECT sleep_ms(20); {insert} {rows[1]}"
+            sql, row_count = draw_write(generator, write_id)
             uri = generator.choice(endpoints.http_uris)
             outcome = send_timed_write(uri, endpoints.token, sql, math.ceil(timeout_ms))
-            emit(TimedWrite(write_id, outcome))
+            emit(TimedWrite(write_id, row_count, outcome))
             # The timeout stays near the time that a write takes.
             timeout_ms *= {"acknowledged": 0.7, "timed out": 1.4}.get(outcome, 1)
 
@@ -80,7 +89,8 @@ def run_timed_writes(emit, period, endpoints, seed):
 
 
 def read_timed_rows(execute):
-    return map(TimedRow._make, execute("SELECT write_id FROM timed_rows"))
+    rows = execute("SELECT write_id FROM timed_rows UNION ALL FROM timed_appends")
+    return map(TimedRow._make, rows)
 
 
 def check_timed_writes(history):
@@ -88,7 +98,8 @@ def check_timed_writes(history):
     writes = history.select(TimedWrite)
     row_counts = Counter(row.write_id for row in history.select(TimedRow))
     for write in writes:
-        if row_counts[write.write_id] not in ALLOWED_ROW_COUNTS[write.outcome]:
+        allowed_counts = {"acknowledged": [write.row_count], "unknown": [0, write.row_count]}
+        if row_counts[write.write_id] not in allowed_counts.get(write.outcome, [0]):
             yield f"{write} has {row_counts[write.write_id]} rows in the final snapshot"
     for outcome in {"acknowledged", "timed out"} - {write.outcome for write in writes}:
         if not history.is_upgrade:
