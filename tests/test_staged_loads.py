@@ -297,28 +297,18 @@ def test_load_into_a_larger_table_is_staged_after_the_wal_limit_cancels_it(start
     cluster.execute("CREATE TABLE totals AS SELECT 0 AS total")
 
     def run_cancelled_load():
-        """Locks are granted in arrival order. If the load's request is the second, the load is
-        not staged, and its commit waits for the third. Any order must give the same rows."""
+        """A load that reaches its commit too late is not cancelled, and must give the same rows."""
         cluster.execute(f"CREATE OR REPLACE TABLE events (id) AS FROM range({-2 * ROW_COUNT}, 0)")
-        with (
-            cluster.connect_writer(autocommit=False) as first,
-            cluster.connect_writer(autocommit=False) as third,
-            first.cursor() as first_cursor,
-            third.cursor() as third_cursor,
-            ThreadPoolExecutor() as executor,
-        ):
-            first_cursor.execute("DELETE FROM events WHERE false")
+        directory = cluster.create_crash_point_directory(cluster.get_active_gateway())
+        delay_path = directory / "transaction.before_locks.delay_seconds"
+        with ThreadPoolExecutor() as executor:
+            delay_path.write_text("60")
             load = executor.submit(cluster.ingest, "events", create_rows(4), "append")
             time.sleep(1)
-            delete = executor.submit(third_cursor.execute, "DELETE FROM events WHERE false")
-            time.sleep(0.5)
-            first.rollback()
-            delete.result()
+            delay_path.unlink()
             cluster.execute("UPDATE totals SET total = total + 1")
             cluster.ingest("ticks", pa.table({"id": range(500)}))
             cluster.seal()
-            with contextlib.suppress(Error):
-                third.rollback()
         assert load.result() == ROW_COUNT
         ids = [row[0] for row in cluster.query("SELECT id FROM events", cluster.seal())]
         assert ids == list(range(-2 * ROW_COUNT, ROW_COUNT))

@@ -78,6 +78,7 @@ CRASH_POINT_GROUPS = {
     "gateway": [
         "append",
         "apply",
+        "transaction",
         "statement",
         "commit",
         "seal",

@@ -325,6 +325,8 @@ impl Transaction {
             changed.is_subset(locked),
             "{changed} was changed under the exclusive lock of {locked}"
         );
+        let crash_point = (self.manager.runtime).crash_point("transaction.before_locks");
+        self.wait(cancellation, crash_point).await?;
         let key_rows = Vec::from_iter(keys.iter().map(|key| key.to_committed(UNKNOWN_SEQUENCE)));
         log.protected.insert_keys(connection, &key_rows).await?;
 
