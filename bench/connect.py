@@ -120,14 +120,9 @@ def measure_dbt(cluster: Cluster, arguments: argparse.Namespace) -> Iterator[Cas
         is_long_lived=False,
         floor_directory=None,
     )
-    local_path, expected_digests = cluster.directory / "local.duckdb", []
-    project = dbt_project.create_project(cluster.directory / "local", {"path": str(local_path)})
-    for index in range(BUILD_COUNT):
-        with duckdb.connect(local_path) as reference:
-            dbt_project.add_scans(reference, index, SCANS_PER_BUILD)
-        dbt_project.build_project(project, index)
-        with duckdb.connect(local_path) as reference:
-            expected_digests.append(dbt_project.read_digests(reference))
+    expected_digests = dbt_project.compute_expected_digests(
+        cluster.directory, BUILD_COUNT, SCANS_PER_BUILD
+    )
     target = dbt_project.get_cluster_target("freight", cluster.get_writer_config())
     project = dbt_project.create_project(cluster.directory / "cluster", target)
     sink, periods = local.load_history(cluster, options), []

@@ -11,6 +11,8 @@ from collections.abc import Mapping
 from pathlib import Path
 from typing import Any
 
+import duckdb
+
 from harness.tools import get_client_environment
 
 DBT_PROGRAM = "from dbt.cli.main import cli; cli()"
@@ -161,3 +163,16 @@ def read_digests(connection: Any) -> dict[str, Any]:
         )
         for name in RELATION_NAMES
     }
+
+
+def compute_expected_digests(directory: Path, build_count: int, row_count: int) -> list[Any]:
+    """Builds on a local file in `directory`, with `row_count` new scans before each build."""
+    path, digests = directory / "local.duckdb", []
+    project = create_project(directory / "local", {"path": str(path)})
+    for index in range(build_count):
+        with duckdb.connect(path) as connection:
+            add_scans(connection, index, row_count)
+        build_project(project, index)
+        with duckdb.connect(path) as connection:
+            digests.append(read_digests(connection))
+    return digests

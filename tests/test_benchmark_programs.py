@@ -1,5 +1,6 @@
 """Each benchmark program runs to its end on a small input, and prints its figures."""
 
+import json
 import os
 import shlex
 import shutil
@@ -14,6 +15,10 @@ from harness import REPOSITORY_ROOT
 SMALL = "--jobs=4 --rows-per-second=2000 --history-seconds=2"
 SHORT_STEP = "--sessions=2 --refreshes=40 --rates 40 --duration=0 --warm-up=0.1"
 QUOTED_HOST = shlex.quote(f"{SHORT_STEP} --clients service")
+STEP_REPORT = {
+    **{"client": "service", "mix": "freight", "rate": 10, "p99_ms": None, "max_ms": 9},
+    **{"is_overloaded": False, "start_delay_seconds": 0, "histogram_ms": {"3": 3, "9": 1}},
+}
 # Commands that run in order, and a text in the last one's output.
 CASES = [
     (["connect load --rows 2000 --repeats=1"], "load_average"),
@@ -42,6 +47,7 @@ CASES = [
         '"error": null',
     ),
     (["loading --rows=2000 --repeats=1 --formats csv"], "is_new_table"),
+    (["merge-steps {directory}/steps {directory}/steps"], '"rate": 20, "count": 8, "p50_ms": 3.0'),
     (
         ["partitions {directory} prepare --row-groups=1700", "partitions {directory} scan"],
         "scan_seconds",
@@ -83,6 +89,7 @@ def test_unknown_name_lists_the_programs():
 def test_program_prints_its_figures(commands, expected_text, tmp_path):
     if commands[0].startswith("scans") and (os.geteuid() != 0 or not shutil.which("tc")):
         pytest.skip("needs root and iproute2")
+    (tmp_path / "steps").write_text(json.dumps(STEP_REPORT))
     for command in commands:
         result = run_benchmark(*(word.format(directory=tmp_path) for word in shlex.split(command)))
         assert result.returncode == 0, result.stdout + result.stderr

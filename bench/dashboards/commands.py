@@ -1,7 +1,8 @@
 """Times one host's dashboards through each client in turn, and prints one JSON line for each step.
 
 Without --mount, it starts a cluster and the freight ingest on this machine. With --mount, both must
-be running already, and the token is in PAGELAYER_TOKEN.
+be running already, and the token is in PAGELAYER_TOKEN. With --server-uri or --ducklake-catalog, it
+times that running peer instead.
 """
 
 import argparse
@@ -19,13 +20,16 @@ from bench.dashboards import varied
 from bench.dashboards.mixes import MIX_NAMES
 from bench.dashboards.service_usage import ServiceSampler
 from bench.dashboards.sessions import SessionPool
-from bench.dashboards.steps import FLOOR_CLOCK_STEP_SECONDS, ClientRun
+from bench.dashboards.steps import FLOOR_CLOCK_STEP_SECONDS, STEP_GAP_SECONDS, ClientRun
 from bench.freight import clients, scanners, sparse_floor
 from bench.freight.commands import CORE_COUNT, get_default_floor_directory
 from bench.freight.dashboards import Execute, count_rows
+from bench.freight.peers import ducklake
+from bench.freight.peers.server import ServerClient
 from bench.freight.service import ServiceSource
 from bench.freight.systems import AnySource, FileSource, GatewaySink, SharedSource, run_on_source
 from bench.freight.workload import Workload, add_workload_arguments, parse_workload
+from bench.measure import sleep_until
 from bench.workers import Task, run_in_background
 from harness import Cluster
 
@@ -42,10 +46,11 @@ def parse_arguments() -> argparse.Namespace:
     add("--clients", nargs="+", choices=CLIENT_NAMES, default=CLIENT_NAMES)
     add("--rates", type=float, nargs="+", default=[10], help="refreshes a second, one step each")
     add("--capacity", type=float, metavar="P99_MS", help="search upwards from the first rate")
-    add("--sessions", type=int, default=12, help="processes, or threads of the shared client")
+    add("--sessions", type=int, default=12, help="processes, or threads of shared and DuckLake")
     add("--refreshes", type=int, default=1000, help="in each step, at least")
     add("--duration", type=float, default=30, help="seconds of each step, at least")
     add("--warm-up", type=float, default=20, help="seconds, for each client")
+    add("--service-warm-up-rate", type=float, help="so that the service has seen most dashboards")
     add("--scanners", type=int, default=0, help="processes that scan the history on the mount")
     add("--floor-directory", type=Path, default=get_default_floor_directory())
     add("--up-arg", action="append", default=[], help="for example --up-arg=--seal-interval=1s")
@@ -55,6 +60,11 @@ def parse_arguments() -> argparse.Namespace:
     add("--ca-file", type=Path)
     add("--metrics-uri", help="of the service, for its cache hit rate")
     add("--service-pid", type=int, help="for its memory and CPU time")
+    add("--start-time", type=float, help="Unix time of the first step, equal on all hosts")
+    add("--host-index", type=int, default=0, help="each host draws other arrivals")
+    add("--server-uri", help="of a bench.freight.peers.server")
+    add("--ducklake-catalog", help="libpq string")
+    add("--s3-endpoint", help="HOST:PORT of DuckLake's files")
     return parser.parse_args()
 
 
@@ -103,6 +113,8 @@ def create_floor(source: FileSource, floor: FileSource, workload: Workload, mix_
 def measure_client(
     arguments: argparse.Namespace, workload: Workload, name: str, source: AnySource
 ) -> None:
+    if arguments.start_time:
+        sleep_until(arguments.start_time - arguments.warm_up - STEP_GAP_SECONDS)
     data_time, _ = run_on_source(
         dataclasses.replace(source),  # type: ignore[type-var]
         lambda execute: read_data_time(execute, workload),
@@ -114,7 +126,7 @@ def measure_client(
         elapsed_seconds = int(wall_time) - started_at if name.endswith("floor") else 0
         return started_at - data_time + elapsed_seconds - elapsed_seconds % FLOOR_CLOCK_STEP_SECONDS
 
-    sizes = (1, arguments.sessions) if name == "shared" else (arguments.sessions, 1)
+    sizes = (1, arguments.sessions) if name in ("shared", "ducklake") else (arguments.sessions, 1)
     service = (arguments.metrics_uri, arguments.service_pid) if name == "service" else (None, None)
     with SessionPool(source, *sizes) as pool, ServiceSampler(*service) as sampler:
         run = ClientRun(
@@ -126,22 +138,30 @@ def measure_client(
             sampler.create_report,
             arguments.duration,
             arguments.refreshes,
+            arguments.host_index,
         )
-        run.warm_up(arguments.rates[0], arguments.warm_up)
+        warm_up_rate = arguments.service_warm_up_rate if name == "service" else None
+        run.warm_up(warm_up_rate or arguments.rates[0], arguments.warm_up)
         if arguments.capacity:
             # A limit that one client has raised applies to the clients after it.
             rate, arguments.capacity = run.find_capacity(arguments.rates[0], arguments.capacity)
             report = {"client": name, "capacity": rate, "p99_limit_ms": arguments.capacity}
             print(json.dumps(report), flush=True)
         else:
-            for rate in arguments.rates:
-                if run.measure_rate(rate)["is_overloaded"]:
-                    break
+            run.measure_rates(arguments.rates, arguments.start_time)
 
 
 def main() -> None:
     arguments = parse_arguments()
     workload, database = parse_workload(arguments), arguments.database
+    if arguments.server_uri:
+        return measure_client(
+            arguments, workload, "duckdb-server", ServerClient(arguments.server_uri)
+        )
+    if arguments.ducklake_catalog:
+        location = ducklake.Location(arguments.ducklake_catalog, None, arguments.s3_endpoint)
+        source = ducklake.DuckLakeSource(location, CORE_COUNT, True)
+        return measure_client(arguments, workload, "ducklake", source)
     if arguments.mount and "service" in arguments.clients and not arguments.service_uri:
         sys.exit("--service-uri is required with --mount and the client `service`")
     with contextlib.ExitStack() as stack:

@@ -29,7 +29,7 @@ class FreightDashboard(NamedTuple):
         )
         return row_counts, dashboards.compute_digest(answers)
 
-    def is_correct(self, observation: Any) -> bool:
+    def is_correct(self, observation: Any, _clock_error_seconds: float = 0) -> bool:
         row_counts, digest = observation
         expected = dashboards.compute_expected_answers(self.workload, self.dashboard, row_counts)
         return bool(digest == dashboards.compute_digest(expected))

@@ -3,7 +3,8 @@
 import json
 import math
 import time
-from collections.abc import Callable
+from collections import Counter
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 from typing import Any
 
@@ -12,11 +13,14 @@ import psutil
 
 from bench.dashboards.mixes import draw_dashboards
 from bench.dashboards.sessions import Arrival, SessionPool
+from bench.freight.peers import PEER_NAMES
 from bench.freight.workload import Workload
-from bench.measure import compute_ratio, summarize_latencies
+from bench.measure import compute_ratio, sleep_until, summarize_latencies
 
 BISECTION_COUNT = 2
 FLOOR_CLOCK_STEP_SECONDS = 10
+# Between simultaneous steps, for checking the answers and drawing the next arrivals.
+STEP_GAP_SECONDS = 8
 
 Report = dict[str, Any]
 
@@ -38,10 +42,11 @@ class ClientRun:
     sample_service: Callable[[], Report]
     minimum_seconds: float
     minimum_refresh_count: int
+    host_index: int = 0
     generator: np.random.Generator = field(init=False)
 
     def __post_init__(self) -> None:
-        self.generator = np.random.default_rng(self.workload.seed)
+        self.generator = np.random.default_rng(self.workload.seed + self.host_index)
 
     def create_arrivals(self, rate: float, count: int) -> list[Arrival]:
         offsets = np.cumsum(self.generator.exponential(1 / rate, count)).tolist()
@@ -55,18 +60,28 @@ class ClientRun:
     def warm_up(self, rate: float, seconds: float) -> None:
         self.pool.run_step(self.create_arrivals(rate, math.ceil(rate * seconds)))
 
-    def measure_rate(self, rate: float) -> Report:
+    def measure_rates(self, rates: Sequence[float], start_time: float | None) -> None:
+        """Hosts with the same `start_time` run each step simultaneously."""
+        for index, rate in enumerate(rates):
+            offset_seconds = index * (self.minimum_seconds + STEP_GAP_SECONDS)
+            if self.measure_rate(rate, start_time and start_time + offset_seconds)["is_overloaded"]:
+                return
+
+    def measure_rate(self, rate: float, start_time: float | None = None) -> Report:
         """Prints the report as one JSON line. A wrong answer ends the benchmark."""
         count = max(self.minimum_refresh_count, math.ceil(rate * self.minimum_seconds))
         arrivals = self.create_arrivals(rate, count)
+        sleep_until(start_time or 0)
         self.sample_service()
         started_at, cpu_seconds = time.time(), read_busy_cpu_seconds()
         samples = self.pool.run_step(arrivals)
         busy_cores = compute_ratio(read_busy_cpu_seconds() - cpu_seconds, time.time() - started_at)
         service_report = self.sample_service()
+        # A peer's `now()` is the start of the transaction, perhaps on another host.
+        clock_error_seconds = 1 if self.client_name in PEER_NAMES else 0.001
         for sample in samples:
             dashboard = arrivals[sample.arrival_index].dashboard
-            if not dashboard.is_correct(sample.observation):
+            if not dashboard.is_correct(sample.observation, clock_error_seconds):
                 raise SystemExit(f"wrong answer from {self.client_name}: {dashboard}: {sample}")
         warm, first = (
             summarize_latencies(
@@ -86,6 +101,11 @@ class ClientRun:
             "busy_cores": busy_cores,
             **service_report,
         }
+        if start_time:
+            report["start_delay_seconds"] = round(started_at - start_time, 1)
+            report["histogram_ms"] = Counter(
+                math.ceil(one.latency_seconds * 1e3) for one in samples
+            )
         print(json.dumps(report), flush=True)
         return report
 

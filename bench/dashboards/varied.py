@@ -109,7 +109,7 @@ class VariedDashboard(NamedTuple):
             answer = query_top(start) if self.kind == "top" else query_totals(start)
         return row_counts, [answer], None
 
-    def is_correct(self, observation: Any) -> bool:
+    def is_correct(self, observation: Any, clock_error_seconds: float = 0.001) -> bool:
         row_counts, answers, clock = observation
         rows = select_pool_rows(self.seed, self.filter_column, self.filter_value)
         job, row_count = self.jobs[0], row_counts[0]
@@ -125,7 +125,8 @@ class VariedDashboard(NamedTuple):
         for answer, (compute, seconds) in zip(answers, panels, strict=True):
             now = answer[0][-1] if answer else int(finished_at * MICROSECONDS)
             uses = count_uses(rows, job, now - (lag_seconds + seconds) * MICROSECONDS, row_count)
-            is_current = started_at - 0.001 <= now / MICROSECONDS <= finished_at + 0.001
+            error_seconds = max(started_at - now / MICROSECONDS, now / MICROSECONDS - finished_at)
+            is_current = error_seconds <= clock_error_seconds
             if not is_current or answer != [(*row, now) for row in compute(rows, uses)]:
                 return False
         return True

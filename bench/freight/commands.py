@@ -16,7 +16,7 @@ from typing import Any
 
 from bench.freight import clients, generation, local, scanners, usage
 from bench.freight.host import HostOptions, create_client_tasks, create_pagelayer_tasks, run_host
-from bench.freight.peers import PEER_NAMES, ducklake
+from bench.freight.peers import PEER_NAMES, adapt_workload, ducklake
 from bench.freight.peers.run import measure_peer
 from bench.freight.peers.server import ServerClient
 from bench.freight.records import Result, load_result, merge_results
@@ -24,7 +24,7 @@ from bench.freight.report import create_report, format_report
 from bench.freight.service import ServiceSource
 from bench.freight.systems import GatewaySink, Sink, Source
 from bench.freight.workload import Workload, add_workload_arguments, parse_workload
-from bench.workers import Task
+from bench.workers import Failure, Task
 from harness import Cluster, Endpoints
 
 CORE_COUNT = len(os.sched_getaffinity(0))
@@ -65,7 +65,7 @@ def create_parser() -> argparse.ArgumentParser:
     commands = parser.add_subparsers(required=True)
 
     command = commands.add_parser("run", parents=[workload, load], help="start a cluster and run")
-    command.set_defaults(function=run_locally, ducklake_catalog=None)
+    command.set_defaults(function=run_locally, server_uri=None)
     add = command.add_argument
     add("--mounts", type=int, default=3, help="mounts that the readers share")
     add("--peer", action="append", default=[], choices=PEER_NAMES, help="then run this system")
@@ -83,14 +83,16 @@ def create_parser() -> argparse.ArgumentParser:
     add("--writer-hosts", type=int, default=1, help="hosts with a lower index share the jobs")
     add("--mount", type=Path, action="append", default=[])
     add("--service-uri", help="the readers query this query service")
+    add("--service-retry-seconds", type=float, default=0, help="while the service is down")
     add("--observer-mount", type=Path, help="for the floor's copy and the snapshot checks")
     add("--config", type=Path, help="check every snapshot; pass it on one host")
     add("--label", help="record this machine's CPU time and counters under this label")
-    add("--metrics-uri", help="of this machine's pagelayer process")
+    add("--metrics-uri", action="append", default=[], help="of this machine's pagelayer processes")
 
     command = commands.add_parser("merge", help="check and summarize result files")
     command.set_defaults(function=merge_files)
     command.add_argument("files", type=Path, nargs="+")
+    command.add_argument("--loads", type=Path, help="the output of `python -m bench writes beside`")
     command.add_argument(
         "--clock-error", type=float, default=0, help="seconds by which two hosts' clocks may differ"
     )
@@ -104,7 +106,7 @@ def get_default_floor_directory() -> Path:
 
 def get_workload(arguments: argparse.Namespace) -> Workload:
     workload = parse_workload(arguments)
-    return ducklake.adapt_workload(workload) if arguments.ducklake_catalog else workload
+    return adapt_workload(workload) if arguments.server_uri else workload
 
 
 def get_host_options(arguments: argparse.Namespace, **overrides: Any) -> HostOptions:
@@ -177,11 +179,12 @@ def run_locally(arguments: argparse.Namespace) -> int:
 
 def set_up_tables(arguments: argparse.Namespace) -> int:
     sink, workload = create_sink(arguments), get_workload(arguments)
+    has_keys = not arguments.ducklake_catalog
     if arguments.generate:
-        clients.create_tables(sink, dataclasses.replace(workload, history_seconds=0))
+        clients.create_tables(sink, dataclasses.replace(workload, history_seconds=0), has_keys)
         generation.generate_history(sink, workload)
     else:
-        clients.create_tables(sink, workload, has_keys=not arguments.ducklake_catalog)
+        clients.create_tables(sink, workload, has_keys)
     print("The tables are loaded. Run `pagelayer seal` before starting the hosts.", file=sys.stderr)
     return 0
 
@@ -215,12 +218,13 @@ def run_one_host(arguments: argparse.Namespace) -> int:
     if arguments.output is None:
         sys.exit("host requires --output")
     token, uri = os.environ.get("PAGELAYER_TOKEN", ""), arguments.service_uri
+    service = ServiceSource(uri, token, arguments.ca_file, arguments.service_retry_seconds)
     options = get_host_options(
         arguments,
         start_time=arguments.start_time,
         host_index=arguments.host_index,
         writer_host_count=arguments.writer_hosts,
-        service=ServiceSource(uri, token, arguments.ca_file) if uri else None,
+        service=service if uri else None,
     )
     with create_host_tasks(arguments, options) as tasks:
         if arguments.label:
@@ -231,7 +235,11 @@ def run_one_host(arguments: argparse.Namespace) -> int:
 
 
 def merge_files(arguments: argparse.Namespace) -> int:
-    return print_report(merge_results(map(load_result, arguments.files)), arguments.clock_error)
+    result = merge_results(map(load_result, arguments.files))
+    loads = json.loads(arguments.loads.read_text().splitlines()[-1]) if arguments.loads else {}
+    result.records += map(Failure, loads.get("first_violations", []))
+    loads = {name: load for name, load in loads.items() if isinstance(load, dict)}
+    return print_report(result, arguments.clock_error, loads=loads)
 
 
 def main() -> int:

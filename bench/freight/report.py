@@ -4,7 +4,7 @@ import bisect
 import dataclasses
 import itertools
 import math
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterator, Sequence
 from typing import Any
 
@@ -25,7 +25,7 @@ from bench.freight.records import (
     Usage,
     Write,
 )
-from bench.freight.usage import get_storage_reads_by_cause
+from bench.freight.usage import summarize_caches
 from bench.freight.workload import Workload
 from bench.measure import compute_ratio, summarize_latencies
 from bench.workers import Failure
@@ -180,6 +180,13 @@ def summarize_refreshes(refreshes: Sequence[Refresh]) -> dict[str, Any]:
     return {name: summary for name, summary in (summaries | floors).items() if summary["count"]}
 
 
+def summarize_clients(refreshes: Sequence[Refresh]) -> dict[str, Any]:
+    return {
+        name: summarize_refreshes([one for one in refreshes if one.client_name == name])
+        for name in sorted({one.client_name for one in refreshes})
+    }
+
+
 def summarize_processes(result: Result) -> dict[str, Any]:
     """Returns each process's mean core use and its peak memory in each fifth of the run."""
     samples_by_name = defaultdict(list)
@@ -255,6 +262,13 @@ def create_report(result: Result, clock_error_seconds: float = 0) -> dict[str, A
     violations = find_violations(result, clock_error_seconds)
     row_count = sum(jobs[write.job_index].batch_row_count for write in writes)
     end_time = max([period.end_time, *(write.acknowledged_at for write in writes)])
+    steady_refreshes = [
+        refresh
+        for refresh in refreshes
+        if refresh.dashboard[0] == "recent"
+        and refresh.scheduled_at >= period.start_time + WARM_UP_SECONDS
+    ]
+    counters = sum((Counter(usage.increases) for usage in result.select(Usage)), Counter[str]())
     return {
         "workload": dataclasses.asdict(result.workload),
         "duration_seconds": period.duration_seconds,
@@ -278,18 +292,10 @@ def create_report(result: Result, clock_error_seconds: float = 0) -> dict[str, A
             )
             for kind in ["recent", "scan"]
         },
-        "steady_refresh": summarize_refreshes(
-            [
-                refresh
-                for refresh in refreshes
-                if refresh.dashboard[0] == "recent"
-                and refresh.scheduled_at >= period.start_time + WARM_UP_SECONDS
-            ]
-        ),
-        "clients": {
-            name: summarize_refreshes([one for one in refreshes if one.client_name == name])
-            for name in sorted({one.client_name for one in refreshes})
-        },
+        "steady_refresh": summarize_refreshes(steady_refreshes),
+        "clients": summarize_clients(refreshes),
+        "steady_clients": summarize_clients(steady_refreshes),
+        "caches": summarize_caches(counters),
         "processes": summarize_processes(result),
         "usage": summarize_usage(result),
     }
@@ -308,6 +314,8 @@ def format_report(report: dict[str, Any]) -> str:
             "range_scan",
         ]
     }
+    for name, load in report.get("loads", {}).items():
+        rows[name] = load.get("acknowledgment", {"count": 0})
     for group in ["refresh", "recent_refresh", "steady_refresh", "scan_refresh"]:
         rows |= {f"{group}: {name}": summary for name, summary in report[group].items()}
     if len(report["clients"]) > 1:
@@ -328,12 +336,8 @@ def format_report(report: dict[str, Any]) -> str:
         for name, summary in rows.items()
         if summary["count"]
     ]
-    for label, counters in report["usage"].items():
-        if reads := get_storage_reads_by_cause(
-            {name: one["sum"] for name, one in counters.items()}
-        ):
-            rates = ", ".join(f"{cause} {rate:,.1f}" for cause, rate in reads.items())
-            lines.append(f"storage reads a second by {label}: {rates}")
+    figures = {"write_gaps": report["write_gaps"], **report["caches"]}
+    lines += [f"{name}: {value}" for name, value in figures.items() if value]
     lines.append(
         f"{report['rows_per_second']:,} rows/s; checked {report['checked_answer_count']:,} answers "
         f"and {report['checked_snapshot_count']} snapshots: {report['violation_count']} violations"

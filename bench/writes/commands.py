@@ -18,7 +18,7 @@ from bench.freight.systems import GatewaySink
 from bench.freight.workload import Workload
 from bench.measure import compute_ratio
 from bench.workers import Failure, Period, Task, run_tasks
-from bench.writes import costs, loads, upserts
+from bench.writes import costs, dbt, loads, upserts
 from harness import Cluster, Endpoints
 
 # A load is one call, which lasts as long as the run.
@@ -60,16 +60,20 @@ def create_parser() -> argparse.ArgumentParser:
     add("--flight-uri", action="append", required=True, help="token: PAGELAYER_TOKEN")
     add("--ca-file", type=Path)
     add("--start-time", type=float, help="Unix time")
+    add("--dbt-config", type=Path, help="run dbt builds with this writer.toml")
+    add("--upsert-timeout", type=float, default=CALL_TIMEOUT_SECONDS, help="seconds for one call")
     return parser
 
 
-def create_side_tasks(arguments: argparse.Namespace, sink: GatewaySink) -> list[Task]:
+def create_side_tasks(
+    arguments: argparse.Namespace, sink: GatewaySink, upsert_sink: GatewaySink | None = None
+) -> list[Task]:
     tasks = []
     if arguments.upsert_rows_per_second:
         options = upserts.UpsertOptions(
             arguments.upsert_batch_rows, arguments.upsert_rows_per_second
         )
-        tasks.append(Task(upserts.run_gateway_upserts, (sink, options)))
+        tasks.append(Task(upserts.run_gateway_upserts, (upsert_sink or sink, options)))
     if row_count := round(arguments.backfill_rows_per_second * arguments.duration):
         tasks.append(Task(loads.run_stream, (sink, "backfill", row_count, arguments.duration, 0)))
     if row_count := arguments.load_rows:
@@ -188,10 +192,11 @@ def measure_upserts(arguments: argparse.Namespace) -> dict[str, Any]:
 
 def run_side_loads(arguments: argparse.Namespace) -> dict[str, Any]:
     token, uris = os.environ.get("PAGELAYER_TOKEN", ""), tuple(arguments.flight_uri)
-    sink = GatewaySink(
-        Endpoints("", token, uris, (), (), arguments.ca_file), 0, CALL_TIMEOUT_SECONDS
-    )
-    tasks = create_side_tasks(arguments, sink)
+    endpoints = Endpoints("", token, uris, (), (), arguments.ca_file)
+    sink = GatewaySink(endpoints, 0, CALL_TIMEOUT_SECONDS)
+    tasks = create_side_tasks(arguments, sink, GatewaySink(endpoints, 0, arguments.upsert_timeout))
+    if arguments.dbt_config:
+        tasks.append(Task(dbt.run_builds, (GatewaySink(endpoints), arguments.dbt_config)))
     if not tasks:
         sys.exit("no load is selected: pass --upsert-rows-per-second, for example")
     return create_load_report(run_to_end(tasks, arguments.duration, arguments.start_time))

@@ -12,6 +12,7 @@ from pathlib import Path
 import adbc_driver_flightsql.dbapi as flight_sql
 import duckdb
 import numpy as np
+import pagelayer
 import pyarrow as pa
 
 from bench.freight.systems import GatewaySink
@@ -95,19 +96,22 @@ def time_upserts(
 def run_gateway_upserts(
     emit: Emit, period: Period, sink: GatewaySink, options: UpsertOptions
 ) -> None:
-    def upsert(batch: pa.Table, cursor: flight_sql.Cursor) -> None:
+    def send_batch(batch: pa.Table, cursor: flight_sql.Cursor) -> None:
         cursor.adbc_ingest("staging", batch, "replace", temporary=True)
         cursor.execute(UPSERT)
 
+    def upsert(batch: pa.Table) -> None:
+        """Each attempt creates the staging table, so it can run in a new session."""
+        call = functools.partial(send_batch, batch)
+        try:
+            sink.call_with_retries(call, may_create_state=False)
+        except pagelayer.SessionLostError:
+            sink.close()
+            sink.call_with_retries(call, may_create_state=False)
+
     with contextlib.closing(sink):
         sink.execute(CREATE_TABLE)
-        expected = time_upserts(
-            emit,
-            period,
-            "upserts",
-            options,
-            lambda batch: sink.call_with_retries(functools.partial(upsert, batch)),
-        )
+        expected = time_upserts(emit, period, "upserts", options, upsert)
         check_rows(emit, sink, CHECK, expected)
 
 

@@ -1,6 +1,7 @@
 """DuckLake with a PostgreSQL catalog and Parquet files in a directory or on S3."""
 
 import contextlib
+import functools
 import importlib.resources
 import os
 import shutil
@@ -8,21 +9,42 @@ import subprocess
 import sys
 import time
 from collections.abc import Iterator
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 from pathlib import Path
 
 import duckdb
 
 from bench.freight.dashboards import Execute
 from bench.freight.systems import create_execute
-from bench.freight.workload import POOL_ROW_COUNT, Workload
 from harness import wait_until
 from harness.processes import ProcessGroup
 
-BATCH_WINDOW_SECONDS = 0.2
-# One writer commits about 60 Parquet files a second, so 120 jobs cannot each send every second.
-JOB_BATCH_SECONDS = 5
-COMPACTION_INTERVAL_SECONDS = 10
+# A reader reloads the tables' statistics after each commit.
+BATCH_WINDOW_SECONDS = 2
+# Each writes the Parquet files of its tables one at a time.
+COMMITTER_COUNT = 4
+COMPACTION_INTERVAL_SECONDS = 60
+# DuckLake never overwrites a file, so the caches need no validation.
+SETTINGS = {
+    "parquet_metadata_cache": "true",
+    "enable_http_metadata_cache": "true",
+    "validate_external_file_cache": "NO_VALIDATION",
+    "pg_pool_health_check_query": "",
+    "ducklake_max_retry_count": "100",
+    "ducklake_retry_wait_ms": "10",
+}
+# DuckLake creates only primary keys.
+CATALOG_INDEXES = [
+    "ducklake_data_file (table_id)",
+    "ducklake_file_column_stats (table_id, column_id)",
+    "ducklake_file_column_stats (data_file_id)",
+    "ducklake_table_column_stats (table_id, column_id)",
+]
+MAINTENANCE_CALLS = [
+    "ducklake_merge_adjacent_files('freight', max_file_size => 16000000)",
+    "ducklake_expire_snapshots('freight', older_than => now() - INTERVAL 2 MINUTE)",
+    "ducklake_cleanup_old_files('freight', older_than => now() - INTERVAL 2 MINUTE)",
+]
 
 
 def find_postgresql_directory() -> Path:
@@ -68,10 +90,6 @@ def get_local_location(directory: Path) -> Location:
     return Location(catalog, f"{directory}/files")
 
 
-def adapt_workload(workload: Workload) -> Workload:
-    return replace(workload, batch_seconds=JOB_BATCH_SECONDS, max_batch_rows=POOL_ROW_COUNT)
-
-
 def connect(
     location: Location, thread_count: int | None, is_read_only: bool
 ) -> duckdb.DuckDBPyConnection:
@@ -80,6 +98,8 @@ def connect(
         package = importlib.resources.files(f"duckdb_extension_{name}")
         path = f"{package}/extensions/v{duckdb.__version__}/{name}.duckdb_extension"
         connection.load_extension(path)
+    for name, value in SETTINGS.items():
+        connection.execute(f"SET GLOBAL {name} = '{value}'")
     if location.s3_endpoint:
         connection.execute(
             "CREATE SECRET (TYPE s3, ENDPOINT ?, KEY_ID ?, SECRET ?, "
@@ -96,17 +116,22 @@ def connect(
     return connection.execute(f"ATTACH {catalog} AS freight ({option}); USE freight")
 
 
-def compact_files(database: duckdb.DuckDBPyConnection) -> None:
-    """Merges the small file that each commit adds to each of its tables."""
+def create_catalog_indexes(database: duckdb.DuckDBPyConnection) -> None:
+    for number, columns in enumerate(CATALOG_INDEXES):
+        statement = f"CREATE INDEX IF NOT EXISTS freight_index_{number} ON {columns}"
+        database.execute(f"CALL postgres_execute('__ducklake_metadata_freight', '{statement}')")
+
+
+def maintain_files(database: duckdb.DuckDBPyConnection) -> None:
+    """Merges the small file that each commit adds to each of its tables, and deletes old ones."""
     cursor = database.cursor()
     while True:
         time.sleep(COMPACTION_INTERVAL_SECONDS)
-        try:
-            cursor.execute(
-                "CALL ducklake_merge_adjacent_files('freight', max_file_size => 16000000)"
-            )
-        except duckdb.TransactionException as error:
-            print(f"compaction conflicted: {error}", file=sys.stderr)
+        for call in MAINTENANCE_CALLS:
+            try:
+                cursor.execute(f"CALL {call}")
+            except duckdb.TransactionException as error:
+                print(f"{call} conflicted: {error}", file=sys.stderr)
 
 
 @dataclass
@@ -114,14 +139,22 @@ class DuckLakeSource:
     location: Location
     thread_count: int
     is_long_lived: bool
-    connection: duckdb.DuckDBPyConnection | None = None
+
+    @functools.cached_property
+    def pool(self) -> tuple[duckdb.DuckDBPyConnection, list[duckdb.DuckDBPyConnection]]:
+        """One instance for all threads, which share its caches, and its idle cursors."""
+        return connect(self.location, self.thread_count, True), []
 
     @contextlib.contextmanager
     def open(self) -> Iterator[tuple[Execute, int | None]]:
-        self.connection = self.connection or connect(self.location, self.thread_count, True)
-        self.connection.begin()
-        yield create_execute(self.connection), None
-        self.connection.commit()
+        database, cursors = self.pool
+        try:
+            cursor = cursors.pop()
+        except IndexError:
+            cursor = database.cursor().execute("SET enable_progress_bar = false; USE freight")
+        cursor.begin()
+        yield create_execute(cursor), None
+        cursors.append(cursor.commit())
         if not self.is_long_lived:
-            self.connection.close()
-            self.connection = None
+            database.close()
+            del self.pool

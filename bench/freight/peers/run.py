@@ -11,7 +11,7 @@ from typing import Any
 
 from bench.freight import clients
 from bench.freight.host import HostOptions, create_client_tasks, run_host
-from bench.freight.peers import ducklake
+from bench.freight.peers import adapt_workload, ducklake
 from bench.freight.peers.server import ServerClient, get_server_uri
 from bench.freight.records import Result
 from bench.freight.report import create_report
@@ -38,13 +38,13 @@ def measure_peer(name: str, options: HostOptions) -> dict[str, Any]:
 
 
 def run_workload(group: ProcessGroup, is_ducklake: bool, options: HostOptions) -> Result:
+    options = dataclasses.replace(options, workload=adapt_workload(options.workload))
     uri = get_server_uri(group.directory)
     command = [sys.executable, "-m", "bench.freight.peers.server", group.directory]
     source: Source = ServerClient(uri, options.is_long_lived)
     if is_ducklake:
         ducklake.start_postgresql(group)
         command.append("--ducklake")
-        options = dataclasses.replace(options, workload=ducklake.adapt_workload(options.workload))
         location = ducklake.get_local_location(group.directory)
         source = ducklake.DuckLakeSource(
             location, options.reader_thread_count, options.is_long_lived

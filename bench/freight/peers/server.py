@@ -3,61 +3,78 @@
 import argparse
 import contextlib
 import json
+import math
+import os
 import queue
+import sys
 import threading
 import time
 import uuid
+import zlib
 from collections import defaultdict
-from collections.abc import Iterator
-from concurrent.futures import Future
+from collections.abc import Callable, Iterator
+from concurrent.futures import Future, ThreadPoolExecutor, as_completed
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
-import duckdb
+import adbc_driver_duckdb  # type: ignore[import-untyped]
 import pyarrow as pa
 from pyarrow import flight
 
 from bench.freight.dashboards import Execute
 from bench.freight.peers import ducklake
+from bench.freight.peers.sessions import NativeSession, PythonSession, Session
 from harness.endpoints import Rows
 
 # About one checkpoint every 12 s at 150,000 rows/s. The default would run one every second.
 CHECKPOINT_THRESHOLD = "256MB"
+# By default, a thread that returns from DuckDB can wait 5 ms for the interpreter lock.
+SWITCH_INTERVAL_SECONDS = 0.0002
+
+PendingWrites = queue.SimpleQueue[tuple[str, pa.Table, Future[None]]]
 
 
 class GroupCommitServer(flight.FlightServerBase):  # type: ignore[misc]
-    """Commits all waiting batches in one transaction, at most once in `window_seconds`."""
+    """Each committer commits its tables' waiting batches, at most once in `window_seconds`."""
 
     def __init__(
-        self, uri: str, database: duckdb.DuckDBPyConnection, window_seconds: float
+        self,
+        uri: str,
+        create_session: Callable[[], Session],
+        window_seconds: float,
+        committer_count: int,
     ) -> None:
-        self.database = database
+        self.create_session = create_session
         self.window_seconds = window_seconds
         # Bounded by the number of jobs, since each waits for its acknowledgment.
-        self.pending: queue.SimpleQueue[tuple[str, pa.Table, Future[None]]] = queue.SimpleQueue()
-        self.sessions: dict[str, duckdb.DuckDBPyConnection] = {}
+        self.queues = [PendingWrites() for _ in range(committer_count)]
+        self.sessions: dict[str, Session] = {}
         # Concurrent CREATE TABLE statements conflict in DuckLake.
         self.load_lock = threading.Lock()
         super().__init__(uri)
 
-    def create_cursor(self) -> duckdb.DuckDBPyConnection:
-        return self.database.cursor().execute("USE freight")
+    def run_committers(self) -> None:
+        executor = ThreadPoolExecutor(len(self.queues))
+        futures = [executor.submit(self.commit_batches, pending) for pending in self.queues]
+        # A committer ends only with an error, and the others would keep the process alive.
+        print(f"a committer failed: {next(as_completed(futures)).exception()}", flush=True)
+        os._exit(1)
 
-    def commit_batches(self) -> None:
-        cursor = self.create_cursor()
+    def commit_batches(self, pending: PendingWrites) -> None:
+        session = self.create_session()
         while True:
-            writes = [self.pending.get()]
+            writes = [pending.get()]
             started_at = time.monotonic()
-            while not self.pending.empty():
-                writes.append(self.pending.get())
+            while not pending.empty():
+                writes.append(pending.get())
             tables = defaultdict(list)
             for table_name, table, _ in writes:
                 tables[table_name].append(table)
-            cursor.begin()
+            session.execute("BEGIN")
             for table_name, parts in tables.items():
-                cursor.from_arrow(pa.concat_tables(parts)).insert_into(table_name)
-            cursor.commit()
+                session.append(table_name, pa.concat_tables(parts))
+            session.execute("COMMIT")
             for _, _, future in writes:
                 future.set_result(None)
             time.sleep(max(0, started_at + self.window_seconds - time.monotonic()))
@@ -67,20 +84,23 @@ class GroupCommitServer(flight.FlightServerBase):  # type: ignore[misc]
         table = reader.read_all()
         if mode == "append":
             future: Future[None] = Future()
-            self.pending.put((table_name, table, future))
+            self.queues[zlib.crc32(table_name.encode()) % len(self.queues)].put(
+                (table_name, table, future)
+            )
             future.result()
             return
-        with self.load_lock, self.create_cursor() as cursor:
-            cursor.register("incoming", table)
-            cursor.execute(f"CREATE TABLE IF NOT EXISTS {table_name} AS FROM incoming LIMIT 0")
-            cursor.execute(f"INSERT INTO {table_name} FROM incoming")
+        with self.load_lock:
+            session = self.create_session()
+            session.append(table_name, table.slice(0, 0))
+            session.append(table_name, table)
 
     def do_action(self, _context: Any, action: Any) -> list[bytes]:
         """The action's type names a session, and its body is an SQL statement."""
         if action.type not in self.sessions:
-            self.sessions[action.type] = self.create_cursor()
-        rows = self.sessions[action.type].execute(action.body.to_pybytes().decode()).fetchall()
-        return [json.dumps(rows).encode()]
+            self.sessions[action.type] = self.create_session()
+        rows = self.sessions[action.type].execute(action.body.to_pybytes().decode())
+        # Arrow holds an integer sum as a decimal.
+        return [json.dumps(rows, default=int).encode()]
 
 
 @dataclass
@@ -139,14 +159,27 @@ def get_server_uri(directory: Path) -> str:
 
 
 def run_server(directory: Path, location: ducklake.Location | None, uri: str | None) -> None:
+    sys.setswitchinterval(SWITCH_INTERVAL_SECONDS)
+    uri = uri or get_server_uri(directory)
     if location:
-        database = ducklake.connect(location, thread_count=None, is_read_only=False)
-        threading.Thread(target=ducklake.compact_files, args=(database,), daemon=True).start()
+        lake = ducklake.connect(location, thread_count=None, is_read_only=False)
+        ducklake.create_catalog_indexes(lake)
+        threading.Thread(target=ducklake.maintain_files, args=(lake,), daemon=True).start()
+        server = GroupCommitServer(
+            uri,
+            lambda: PythonSession(lake.cursor().execute("USE freight")),
+            ducklake.BATCH_WINDOW_SECONDS,
+            ducklake.COMMITTER_COUNT,
+        )
     else:
-        database = duckdb.connect(directory / "freight.duckdb")
-        database.execute(f"SET checkpoint_threshold = '{CHECKPOINT_THRESHOLD}'")
-    window_seconds = ducklake.BATCH_WINDOW_SECONDS if location else 0
-    GroupCommitServer(uri or get_server_uri(directory), database, window_seconds).commit_batches()
+        database = adbc_driver_duckdb.connect(str(directory / "freight.duckdb"))
+        NativeSession(database).execute(f"SET checkpoint_threshold = '{CHECKPOINT_THRESHOLD}'")
+        # Merging the small row groups of 120 tables blocks commits for most of the time.
+        NativeSession(database).execute("SET max_vacuum_tasks = 0")
+        # On 8 cores, 3 threads served more refreshes than 8 or 1.
+        NativeSession(database).execute(f"SET threads = {math.ceil((os.cpu_count() or 1) / 3)}")
+        server = GroupCommitServer(uri, lambda: NativeSession(database), 0, 1)
+    server.run_committers()
 
 
 if __name__ == "__main__":
