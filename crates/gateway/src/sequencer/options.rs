@@ -21,6 +21,10 @@ pub struct Options {
     /// Acknowledged appends that may wait in memory for the engine. Writers wait beyond that.
     #[arg(long, value_name = "SIZE", default_value = "1GiB")]
     pub max_backlog_size: ByteSize,
+    /// Checkpoints of the busiest tables between two seals, while statements run. Each shortens the
+    /// longest pause of statements, and adds small row groups to the snapshot.
+    #[arg(long, value_name = "COUNT", default_value_t = 2)]
+    pub intermediate_checkpoints: u8,
     /// The WAL size above which a seal cancels the transactions that block the checkpoint.
     #[arg(long, value_name = "SIZE", default_value = "1GiB")]
     pub wal_limit: ByteSize,

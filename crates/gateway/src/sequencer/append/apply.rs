@@ -13,9 +13,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use arrow::array::RecordBatch;
-use futures::StreamExt;
-use futures::future::try_join_all;
 use futures::stream::{self, FuturesUnordered};
+use futures::{StreamExt, TryStreamExt};
 use pagelayer_core::CommitSequence;
 use pagelayer_rpc::protocol::gateway::{AppendRange, HaltCause};
 
@@ -29,6 +28,9 @@ use crate::sequencer::runtime::Runtime;
 
 /// The most engine transactions that one call, or the background task, runs at once.
 const PARALLELISM: usize = 8;
+/// DuckDB commits serially. With more transactions than `PARALLELISM`, the commits of the first
+/// overlap the inserts of the others.
+const MAX_TRANSACTION_COUNT: usize = 3 * PARALLELISM;
 /// The most bytes that one blocking task decodes.
 const DECODE_BYTES: usize = 16 << 20;
 /// The fixed cost of applying to a table, as a number of bytes.
@@ -96,14 +98,25 @@ impl Applier {
         guard: &Arc<CommitGuard>,
         last_position: CommitSequence,
     ) -> Result<()> {
-        let tables = guard.get_exclusive_tables();
+        self.apply_tables(guard, guard.get_exclusive_tables(), last_position)
+            .await
+    }
+
+    /// As [`Self::apply`], for a subset of the tables of `guard`.
+    pub async fn apply_tables(
+        self: &Arc<Self>,
+        guard: &Arc<CommitGuard>,
+        tables: &TableSet,
+        last_position: CommitSequence,
+    ) -> Result<()> {
+        assert!(tables.is_subset(guard.get_exclusive_tables()));
         let groups = divide_evenly(self.backlog.summarize(tables, last_position));
-        let tasks = groups.into_iter().map(|group| {
+        let tasks = stream::iter(groups).map(|group| {
             let (applier, guard) = (self.clone(), guard.clone());
             self.runtime
                 .run_task(async move { applier.apply_group(&guard, group, last_position).await })
         });
-        try_join_all(tasks).await.map(drop)
+        tasks.buffer_unordered(PARALLELISM).try_collect().await
     }
 
     async fn apply_group(
@@ -352,7 +365,7 @@ impl Applier {
 fn divide_evenly(mut queues: Vec<QueueSummary>) -> Vec<Vec<QueueSummary>> {
     queues.sort_by_key(|queue| std::cmp::Reverse(queue.size_bytes));
     let mut groups = Vec::new();
-    groups.resize_with(queues.len().min(PARALLELISM), || (0, Vec::new()));
+    groups.resize_with(queues.len().min(MAX_TRANSACTION_COUNT), || (0, Vec::new()));
     for queue in queues {
         let cheapest = groups.iter_mut().min_by_key(|(cost_bytes, _)| *cost_bytes);
         let (cost_bytes, group) = cheapest.expect("there is a group for the first queue");

@@ -40,6 +40,8 @@ struct TableQueue {
     row_count: u64,
     size_bytes: usize,
     tail_row_count: u64,
+    /// The rows above the last seal's cut, applied or not.
+    unsealed_row_count: u64,
 }
 
 impl TableQueue {
@@ -70,6 +72,9 @@ pub struct QueueSummary {
     pub first_position: CommitSequence,
     /// The appends up to this position and the tail fill row groups, with the least remainder.
     pub row_group_end: Option<CommitSequence>,
+    /// The further rows that would fill a row group together with the queue and the tail.
+    pub missing_row_count: u64,
+    pub unsealed_row_count: u64,
 }
 
 struct Limit {
@@ -206,6 +211,7 @@ impl Backlog {
             "append {position} is out of order"
         );
         queue.row_count += append.row_count;
+        queue.unsealed_row_count += append.row_count;
         queue.size_bytes += append.body.len();
         queue.appends.push_back((append, reservation));
         if queue.tail_row_count + queue.row_count >= ROW_GROUP_ROWS || self.is_under_pressure() {
@@ -230,6 +236,9 @@ impl Backlog {
         let summaries = selected.map(|(table, queue)| QueueSummary {
             table: table.clone(),
             row_group_end: queue.find_row_group_end(),
+            missing_row_count: ROW_GROUP_ROWS
+                .saturating_sub(queue.tail_row_count + queue.row_count),
+            unsealed_row_count: queue.unsealed_row_count,
             size_bytes: queue.size_bytes,
             first_position: queue.appends[0].0.position,
         });
@@ -302,9 +311,10 @@ impl Backlog {
     pub fn record_seal(&self, cut: CommitSequence) {
         let pending = self.summarize(&TableSet::all(), cut);
         assert!(pending.is_empty(), "an append below cut {cut} is pending");
-        self.queues
-            .lock()
-            .retain(|_, queue| !queue.appends.is_empty() || queue.tail_row_count > 0);
+        self.queues.lock().retain(|_, queue| {
+            queue.unsealed_row_count = queue.row_count;
+            !queue.appends.is_empty() || queue.tail_row_count > 0
+        });
     }
 
     pub fn clear(&self) {

@@ -7,5 +7,5 @@ mod recovery;
 
 pub use self::appender::{Appender, Load, rename_columns};
 pub use self::apply::Applier;
-pub use self::backlog::{Backlog, PendingAppend};
+pub use self::backlog::{Backlog, PendingAppend, QueueSummary};
 pub use self::recovery::recover;

@@ -83,6 +83,24 @@ impl SealContext {
         }
     }
 
+    /// Returns `None` instead of waiting for a long transaction or commit, and cancels nothing.
+    pub(super) async fn try_pause_writes(&self) -> Option<WritePause> {
+        let (admission, timeout) = (&self.admission, SHORT_TRANSACTION_AGE);
+        if (admission.get_oldest_start()).is_some_and(|start| start.elapsed() >= timeout) {
+            return None;
+        }
+        let pause = admission.pause();
+        admission.wait_for_short_transactions(timeout).await;
+        if !admission.is_idle() {
+            return None;
+        }
+        Some(WritePause {
+            guard: Arc::new(self.log.order.try_lock_exclusively(timeout).await.ok()?),
+            _admission: pause,
+            _memory_limit: None,
+        })
+    }
+
     /// `sealed_at` is read before the position, so the cut covers every write acknowledged before it.
     pub(super) fn take_cut(&self) -> Cut {
         let cut = Cut {

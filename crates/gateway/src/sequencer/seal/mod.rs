@@ -6,6 +6,7 @@ mod deadline;
 mod fork;
 mod partitions;
 mod progress;
+mod schedule;
 mod sealer;
 mod step_timer;
 

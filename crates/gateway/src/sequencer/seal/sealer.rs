@@ -9,6 +9,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::OptionFuture;
 use pagelayer_core::{CommitSequence, SnapshotRecord};
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -16,6 +17,7 @@ use super::cut::{CANCELLATION_TIMEOUT, Cut, SealContext};
 use super::deadline::SealDeadline;
 use super::fork::Forks;
 use super::progress::{Seals, has_wal};
+use super::schedule::{Schedule, get_statement_period};
 use super::step_timer::StepTimer;
 use crate::engine::CheckpointOutcome;
 use crate::sequencer::catalog::TableSet;
@@ -37,16 +39,13 @@ const MAX_DEFERRAL_DURATION: Duration = Duration::from_secs(600);
 /// bounds the time from the cut to the snapshot, and slows the writers through the backlog.
 const EARLY_SEAL_WAL_BYTES: u64 = 256 << 20;
 /// A larger backlog is applied before the cut, so that the snapshot is newer when it appears.
-const MAX_BACKLOG_BYTES_AT_CUT: usize = 32 << 20;
+const MAX_BACKLOG_BYTES_AT_CUT: usize = 8 << 20;
 /// More than this is uploaded before the capture, where the age of the cut is still checked.
 const MAX_CAPTURED_UPLOAD_BYTES: u64 = 16 << 20;
 const MAX_UNPAUSED_CUTS: u32 = 2;
 const WAL_POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// The time between deletions of obsolete progress rows and keys.
 const CLEANUP_INTERVAL: Duration = Duration::from_secs(60);
-
-/// The longest that a periodic seal waits to give statements their share of the time.
-const MAX_STATEMENT_PERIOD: Duration = Duration::from_secs(5);
 
 type Capture = (SealRequest, Pending<SnapshotRecord>);
 
@@ -62,8 +61,7 @@ pub struct Sealer<'a> {
     applied_at: Instant,
     forks: Forks,
     next_cleanup_at: Instant,
-    /// Statements have then run for half as long as the last checkpoint has paused them.
-    statement_period_end: Instant,
+    schedule: Schedule,
 }
 
 impl Sealer<'_> {
@@ -71,7 +69,6 @@ impl Sealer<'_> {
         let runtime = &context.runtime;
         context.partitions.preload_large_tables().await?;
         let mut requests = seals.subscribe_to_requests();
-        let mut next_seal_at = Instant::now() + get_first_seal_delay(runtime);
         let mut sealer = Sealer {
             context: &context,
             connection: runtime.connections.acquire().await?,
@@ -81,29 +78,71 @@ impl Sealer<'_> {
             applied_at: Instant::now(),
             forks: Forks::default(),
             next_cleanup_at: Instant::now(),
-            statement_period_end: Instant::now(),
+            schedule: Schedule::new(
+                runtime.seal_interval,
+                runtime.options.intermediate_checkpoints,
+                get_first_seal_delay(runtime),
+            ),
         };
         let (mut served_request_number, mut admitted_count) = (0, 0);
         loop {
+            let has_statements = || context.admission.get_admitted_count() > admitted_count;
             let wait_for_interval = async {
-                sleep_until(next_seal_at).await;
-                if context.admission.get_admitted_count() > admitted_count {
-                    sleep_until(sealer.statement_period_end).await;
+                sleep_until(sealer.schedule.next_seal_at).await;
+                if has_statements() {
+                    sleep_until(sealer.schedule.statement_period_end).await;
                 }
             };
-            tokio::select! {
+            let intermediate_time =
+                OptionFuture::from(sealer.schedule.get_intermediate_time().map(sleep_until));
+            let is_seal_due = tokio::select! {
                 biased;
-                _ = requests.wait_for(|number| *number > served_request_number) => {}
-                () = wait_for_interval => {}
-                () = wait_for_large_wal(runtime), if sealer.refused_at.is_none() => {}
+                _ = requests.wait_for(|number| *number > served_request_number) => true,
+                () = wait_for_interval => true,
+                () = wait_for_large_wal(runtime), if sealer.refused_at.is_none() => true,
+                Some(()) = intermediate_time => false,
+            };
+            if !is_seal_due {
+                let queues = (context.applier.backlog)
+                    .summarize(&TableSet::all(), context.log.get_last_position());
+                if let Some(tables) = sealer.schedule.take_intermediate_tables(queues)
+                    && has_statements()
+                    && sealer.refused_at.is_none()
+                {
+                    sealer.run_intermediate_checkpoint(&tables).await?;
+                }
+                continue;
             }
             served_request_number = *requests.borrow();
             admitted_count = context.admission.get_admitted_count();
-            next_seal_at = Instant::now() + runtime.seal_interval;
+            sealer.schedule.start_interval(Instant::now());
             seals.record_start();
             let is_suspended = sealer.is_seal_needed() && !sealer.seal().await?;
             seals.record_seal(served_request_number, is_suspended);
         }
+    }
+
+    /// Statements pause from the apply to the checkpoint, so that no commit logs the applied rows' WAL.
+    async fn run_intermediate_checkpoint(&mut self, tables: &TableSet) -> Result<()> {
+        let context @ SealContext { runtime, log, .. } = self.context;
+        let Some(pause) = context.try_pause_writes().await else {
+            return Ok(());
+        };
+        let (paused_at, mut timer) = (Instant::now(), StepTimer::start());
+        (context.applier)
+            .apply_tables(&pause.guard, tables, log.get_last_position())
+            .await?;
+        timer.record("intermediate_apply");
+        let step = runtime.start_engine_step();
+        // After a refusal, the seal's checkpoint takes these rows.
+        self.connection.checkpoint().await?;
+        drop(step);
+        timer.record("intermediate_checkpoint");
+        runtime.crash_point("intermediate.after_checkpoint").await;
+        let duration = timer.get_duration("intermediate_checkpoint");
+        self.schedule
+            .record_pause(paused_at, Instant::now(), duration);
+        Ok(())
     }
 
     fn is_seal_needed(&self) -> bool {
@@ -154,8 +193,11 @@ impl Sealer<'_> {
                     continue;
                 }
                 if let Some(capture) = self.capture_checkpoint(&pause.guard, &mut timer).await? {
-                    self.statement_period_end =
-                        Instant::now() + (paused_at.elapsed() / 2).min(MAX_STATEMENT_PERIOD);
+                    self.schedule.record_pause(
+                        paused_at,
+                        Instant::now(),
+                        timer.get_duration("checkpoint"),
+                    );
                     break capture;
                 }
             }
@@ -186,8 +228,7 @@ impl Sealer<'_> {
                 }
                 // Statements get their share of the time between attempts too.
                 None => {
-                    sleep((paused_at.elapsed() / 2).clamp(FORK_RETRY_DELAY, MAX_STATEMENT_PERIOD))
-                        .await
+                    sleep(get_statement_period(paused_at.elapsed()).max(FORK_RETRY_DELAY)).await
                 }
             }
         };

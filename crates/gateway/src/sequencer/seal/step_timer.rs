@@ -1,6 +1,7 @@
 //! Times the steps of one seal.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use tokio::time::Instant;
 
@@ -24,6 +25,10 @@ impl StepTimer {
             .as_secs_f64();
         metrics::histogram!("pagelayer_gateway_seal_step_seconds", "step" => step).record(seconds);
         *self.seconds_by_step.entry(step).or_default() += seconds;
+    }
+
+    pub fn get_duration(&self, step: &str) -> Duration {
+        Duration::from_secs_f64(self.get_seconds(step))
     }
 
     /// Returns the total of a step, rounded to milliseconds.
