@@ -52,14 +52,4 @@ The two ran on different VMs and not alternately. Neither had a violation. 0.1.0
 - The sparse floor first held only the blocks that one pass over the varied dashboards read. A join then read a hole, and DuckDB's checksum stopped the run. The copy now has all joined columns.
 - A gateway whose engine could not find `libduckdb.so` halted a new database and asked for `pagelayer recover`.
 
-## Commands for the large runs
-
-Start each role with `bench/cluster-host ROLE`, and run `generate` once. Then, with one `START_TIME` on all hosts:
-
-| Run | Ingest host | Query hosts |
-| --- | --- | --- |
-| Target load, also with faults | `ingest` and `side-loads` | `target`; every third host needs `query` |
-| Capacity | `ingest` | `dashboards --clients service --rates 100 200 400` |
-| Many small hosts | `ingest` | `herd` |
-
-`target` and `herd` have not run on separate machines yet, and `side-loads` has no dbt build.
+target-load.md has the commands and the runs on 60 hosts.

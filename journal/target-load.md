@@ -1,0 +1,60 @@
+# The target load, faults and capacity on separate machines
+
+docs/benchmarks.md has the method and the main figures. The VMs are AMD EPYC with 4 GiB for each core. Their network runs through tunnels that use their own cores, with a round trip of
+about 3 ms, and their speeds differ by up to 2x. Each figure is one run.
+
+## The peers
+
+Both had an eighth of the history (`--history-seconds 800`, 5 GB), because one VM's disk holds 24 GB and DuckLake's files filled it at twice that. Less history can only favour them.
+Readers were long-lived, arrivals Poisson, and every answer was checked. Rates are refreshes a second, and times are in ms.
+
+| One DuckDB server, 8 cores, freight mix | Rate: p50 / p99 | Ingest, 150,000 rows/s offered |
+| --- | --- | --- |
+| As in 0.1.0, with 10 GB | 40: 94 / 340 | 43,000 to 123,000. A checkpoint took over 8 s |
+| `max_vacuum_tasks = 0`, a commit window of 100 ms, a shorter interpreter switch interval | 40: 104 / 392; 60: 1,591 / 3,550 | Under 110,000. The process used only 1.5 cores |
+| 5 GB; DuckDB through ADBC, which releases the interpreter lock | 60: 2,239 / 2,826 | 25,000 to 100,000 |
+| A batch from each job every 10 s, no commit window; `threads` 8, 3 and 1 | 100: p50 7,986, 3,909 and 5,490 | 150,000 |
+| The same with `threads = 3`, as committed | 30: 73 / 2,171; 42: 75 / 230; 60: 113 / 444 | 150,000 |
+| The same, varied mix | 30: 48 / 167; 42: 48 / 149; no higher rate was tried | 150,000 |
+
+The run at 30 came directly after an overload. Wrong guesses: that the vacuum limited the ingest, and then that the interpreter lock did. Each job waits for one batch at a time, so once a
+commit of 120 inserts takes over a second, all jobs fall behind. Stack samples still showed threads waiting for the interpreter lock, so a native server would do better than this one.
+
+Twelve `Reader` processes on that VM, on a local file without a writer, a protocol or new snapshots, bound what any server without a result cache can do there:
+
+| Mix | Rate: p50 / p99 |
+| --- | --- |
+| Freight | 170: 22 / 62; 240: 114 / 236; 340: 1,469 / 2,851 |
+| Varied | 120: 21 / 118; 170: 166 / 415 |
+
+DuckLake had PostgreSQL and its writer on one eight-core VM, SeaweedFS with one copy on a four-core VM, and two four-core query hosts. Four committers kept up with the ingest, where one had not.
+Both rows have the Parquet and HTTP metadata caches, no cache validation, four catalog indexes, a batch from each job every 10 s, and compaction and snapshot expiry every minute.
+
+| DuckLake, freight mix | Rate: p50 / p99 |
+| --- | --- |
+| Twelve processes on each host, a commit window of 0.2 s, twice the history | 20: 353 / too few samples; 30: 526 / 2,855 |
+| One instance on each host, a window of 2 s, no health check of pooled connections, as committed | 26: 253 / 503; 38: 445 / 1,208; 54: 2,229 / 6,322 |
+
+A refresh costs a query host about 175 ms of CPU. The varied mix had a p99 of 634 ms at 26 and 512 ms at 38, but the object store's disk was full by then, so nothing was written and the recent windows were emptying.
+
+Three runs stopped with false wrong answers. In one, an earlier ingest process was still running beside the new one, which is the likely cause. In two, the check allowed `now()` an error of 1 ms, but a peer's `now()` is the start of its transaction.
+
+## Commands
+
+Run `pagelayer init --database freight --retention 2m` with all host names. The retention is not the default because 36 disks of 8 GiB cannot hold an hour. Set the variables that `bench/cluster-host` lists,
+start each host's role with it (mounts with `--disk-cache-size 2GB`, also on the ingest host), and run `generate` on the ingest host. Then, with one `SCHEDULE_START` on all hosts:
+
+```sh
+RATES="100 140 200 280 400" bench/cluster-schedule ROLE target:0:900 faults:950:300 capacity:1290:215 mixes:1545:410 short-seals:1995:140
+python -m bench freight merge --clock-error 0.05 --loads target-loads.json target-*.json.gz    # also faults and short-seals
+python -m bench merge-steps capacity-freight-*.steps                                           # also mixes-varied and mixes-unique
+```
+
+For many small hosts, run this on 60 query hosts and then on 1,000, and compare `storage_reads_per_new_page`. It has run only on five hosts, from empty caches, without a violation.
+
+```sh
+bench/cluster-schedule ROLE herd-cold:0:70 herd-warm:120:70
+```
+
+For a peer, start `python -m bench.freight.peers.server DIRECTORY --uri URI`, with `--ducklake CATALOG DATA_PATH S3_ENDPOINT` for DuckLake. Give `--server-uri`, and for DuckLake `--ducklake-catalog` and `--s3-endpoint`,
+to `python -m bench freight setup --generate` and to `host --readers 0`. Give `python -m bench dashboards` either the first or the other two.
