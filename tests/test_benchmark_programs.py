@@ -64,7 +64,10 @@ CASES = [
     ),
     (["statements --rows=5"], "upsert_parameters"),
     (["transfers --mebibytes 1 --repeats=1"], "backup_restore"),
-    (["writes appends --jobs=4 --rows-per-second=2000 --duration=2"], "seal_steps"),
+    (
+        ["writes appends --jobs=4 --rows-per-second=2000 --duration=2 --state-rows=9000"],
+        "large_writes",
+    ),
 ]
 
 

@@ -17,6 +17,7 @@ import psutil
 
 from bench.freight import clients, floor_copy
 from bench.freight.records import Emit, Refresh
+from bench.freight.systems import GatewaySink
 from bench.freight.workload import add_workload_arguments, parse_workload
 from bench.measure import compute_ratio, sleep_until
 from bench.reads import network
@@ -24,22 +25,12 @@ from bench.reads.herd import sum_mount_metrics
 from bench.reads.load import FreightLoad, print_figures, summarize_refreshes
 from bench.reads.mounts import restart_empty_mount
 from bench.workers import Failure, Period, Task
+from bench.writes.states import run_large_writes, select_states
 from harness import Cluster
 from harness.endpoints import Endpoints
 
 LOADS = ["freight", "upserts", "large_writes"]
 UPSERTED_ROWS_PER_SECOND = 5000
-LARGE_WRITE_INTERVAL_SECONDS = 60
-
-
-def select_states(ids: str, version: int) -> str:
-    """Returns a query for one row for each `id` of the relation `ids`."""
-    return (
-        f"SELECT id, {version}::BIGINT AS version, "
-        f"['booked', 'departed', 'delivered'][(hash(id, {version}) % 3 + 1)::INT] AS status, "
-        f"(hash(id, {version}, 1) % 20000000)::INT AS weight_grams, "
-        f"(hash(id, {version}, 2) % 130000000) / 1e6 AS latitude FROM {ids}"
-    )
 
 
 def run_upserts(_: Emit, period: Period, endpoints: Endpoints, row_count: int) -> None:
@@ -64,21 +55,6 @@ def summarize_states(emit: Emit, period: Period, endpoints: Endpoints, row_count
         time.sleep(1)
 
 
-def run_large_writes(_: Emit, period: Period, endpoints: Endpoints, row_count: int) -> None:
-    with endpoints.connect_writer() as connection, connection.cursor() as cursor:
-        for index in itertools.count():
-            scheduled_at = period.start_time + index * LARGE_WRITE_INTERVAL_SECONDS / 2
-            if scheduled_at >= period.end_time:
-                return
-            sleep_until(scheduled_at)
-            rows = select_states(f"range({row_count * 2 // 3}) t(id)", index)
-            cursor.execute(
-                "UPDATE states SET version = version + 1, weight_grams = weight_grams + id % 7"
-                if index % 2
-                else f"CREATE OR REPLACE TABLE backfill AS {rows}"
-            )
-
-
 def run_pinned_reader(emit: Emit, period: Period, cores: Sequence[int], *arguments: Any) -> None:
     os.sched_setaffinity(0, cores)
     clients.run_reader(emit, period, *arguments)
@@ -87,17 +63,18 @@ def run_pinned_reader(emit: Emit, period: Period, cores: Sequence[int], *argumen
 def create_state_tasks(cluster: Cluster, load_name: str, row_count: int) -> list[Task]:
     if load_name == "freight":
         return []
+    if load_name == "large_writes":
+        sink = GatewaySink(cluster.endpoints, cluster.get_active_gateway_index())
+        return [Task(run_large_writes, (sink, row_count))]
     cluster.execute(
-        f"CREATE TABLE states (id BIGINT {'PRIMARY KEY' * (load_name == 'upserts')}, "
+        "CREATE TABLE states (id BIGINT PRIMARY KEY, "
         "version BIGINT, status VARCHAR, weight_grams INTEGER, latitude DOUBLE)"
     )
     cluster.execute(f"INSERT INTO states {select_states(f'range({row_count}) t(id)', 0)}")
     cluster.seal()
     uri = cluster.endpoints.flight_uris[cluster.get_active_gateway_index()]
     arguments = (dataclasses.replace(cluster.endpoints, flight_uris=(uri,)), row_count)
-    if load_name == "upserts":
-        return [Task(run_upserts, arguments), Task(summarize_states, arguments)]
-    return [Task(run_large_writes, arguments)]
+    return [Task(run_upserts, arguments), Task(summarize_states, arguments)]
 
 
 def measure_load(load_name: str, host_cores: Sequence[int], options: argparse.Namespace) -> None:

@@ -18,7 +18,7 @@ from bench.freight.systems import GatewaySink
 from bench.freight.workload import Workload
 from bench.measure import compute_ratio
 from bench.workers import Failure, Period, Task, run_tasks
-from bench.writes import costs, dbt, loads, upserts
+from bench.writes import costs, dbt, loads, states, upserts
 from harness import Cluster, Endpoints
 
 # A load is one call, which lasts as long as the run.
@@ -37,6 +37,7 @@ def create_parser() -> argparse.ArgumentParser:
     add("--load-rows", type=int, default=0, help="one stream at full speed")
     add("--load-delay", type=float, default=30, help="seconds before that stream starts")
     add("--create-table-as-seconds", type=float, default=0)
+    add("--state-rows", type=int, default=0, help="updated each minute; 2/3 as many are loaded")
 
     parser = argparse.ArgumentParser(description=__doc__)
     commands = parser.add_subparsers(required=True)
@@ -82,6 +83,8 @@ def create_side_tasks(
         )
     if seconds := arguments.create_table_as_seconds:
         tasks.append(Task(loads.run_create_table_as, (sink, seconds)))
+    if row_count := arguments.state_rows:
+        tasks.append(Task(states.run_large_writes, (sink, row_count)))
     return tasks
 
 
@@ -114,6 +117,7 @@ def run_appends(
     source = options.create_file_source(endpoints.mounts[0] / "freight", "freight")
     process_trees = {name: cluster.get_process_tree(name) for name in [gateway, "storage-0"]}
     metrics_before, log_offset = cluster.get_metrics(gateway), len(cluster.read_log(gateway))
+    mount_bytes_before = cluster.sum_metric(costs.MOUNT_BYTES_METRIC, "mount-0")
     size_before = endpoints.get_database_path("latest").stat().st_size
     config_path = Path(cluster.description["config"])
 
@@ -130,11 +134,13 @@ def run_appends(
         options.workload.jobs[write.job_index].batch_row_count for write in result.select(Write)
     )
     row_count += sum(load["row_count"] for load in side_loads.values())
+    mount_bytes = cluster.sum_metric(costs.MOUNT_BYTES_METRIC, "mount-0") - mount_bytes_before
     growth_bytes = report["database_bytes"] - size_before
     return {
         **{name: value for name, value in report.items() if "refresh" not in name},
         **side_loads,
         "seal_steps": costs.summarize_seals(cluster.read_log(gateway)[log_offset:]),
+        "mount_bytes_per_row": round(mount_bytes / row_count, 1),
         **costs.summarize_bytes(
             metrics_before, cluster.get_metrics(gateway), row_count, growth_bytes
         ),

@@ -14,6 +14,7 @@ from bench.measure import compute_ratio, summarize_latencies
 from harness import Cluster
 
 SCAN_REPEAT_COUNT = 5
+MOUNT_BYTES_METRIC = "pagelayer_client_read_bytes_total"
 BYTE_SERIES = {
     "log": 'pagelayer_gateway_logged_bytes_total{kind="sequencer"}',
     "file_records": 'pagelayer_gateway_logged_bytes_total{kind="files"}',
