@@ -1,5 +1,6 @@
 """Small writes end up in full row groups, with their values and order intact."""
 
+import adbc_driver_flightsql.dbapi as flight_sql
 import numpy as np
 import pyarrow as pa
 import pytest
@@ -115,3 +116,17 @@ def test_reopened_database_keeps_its_sessions(start_cluster):
     cluster.execute("INSERT INTO sales.events VALUES (9)")
     cluster.kill_process(gateway)
     assert cluster.execute("SELECT count(*) FROM sales.events") == [(6,)]
+
+
+@pytest.mark.parametrize("invalid_index", [0, 250_000, 499_999])
+def test_load_of_several_calls_fails_whole(shared_cluster, table_name, invalid_index):
+    """The gateway sends a call before it reads the previous reply, here an error of 1 MB."""
+    values = ["1".rjust(700)] * 500_000
+    values[invalid_index] = "x" * 1_000_000
+    shared_cluster.execute(f"CREATE TABLE {table_name} (id BIGINT)")
+    rows = pa.table({"id": values}).to_reader(max_chunksize=10_000)
+    with shared_cluster.connect_writer() as connection, connection.cursor() as cursor:
+        with pytest.raises(flight_sql.Error, match="Could not convert"):
+            cursor.adbc_ingest(table_name, rows, "append")
+        assert cursor.adbc_ingest(table_name, create_rows(0, 3), "append") == 3
+    assert shared_cluster.execute(f"SELECT count(*) FROM {table_name}") == [(3,)]

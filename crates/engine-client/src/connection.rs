@@ -26,7 +26,8 @@ struct Calls {
     connection_id: u64,
     control: Arc<ControlSocket>,
     runtime: tokio::runtime::Handle,
-    /// The number of the call whose reply has not been read, or 0.
+    /// The number of the newest call whose reply has not been read, or 0. An interrupt of it also
+    /// reaches earlier calls.
     running_call: AtomicU64,
 }
 
@@ -106,37 +107,43 @@ impl ProcessConnection {
         request: Request,
         streams: &[Rows],
     ) -> EngineResult<(Reply, Vec<Rows>)> {
-        if self.calls.running_call.load(Ordering::Acquire) != 0 {
-            return Err(EngineError::new(
-                EngineErrorKind::Interrupted,
-                "an earlier call on this engine connection did not complete",
-            ));
-        }
+        self.check_idle()?;
         let frame = Frame::encode(&request, streams)?;
         let guard = self.report_call(&request, streams)?;
-        self.call_count += 1;
-        self.calls
-            .running_call
-            .store(self.call_count, Ordering::Release);
-        let result = self.exchange_frames(frame).await;
+        let result = match self.send_request(frame).await {
+            Ok(()) => self.receive_reply().await,
+            Err(error) => Err(error),
+        };
         self.calls.running_call.store(0, Ordering::Release);
-        let (reply, streams) = result
-            .map_err(|error| EngineError::fatal(format!("the engine is unreachable: {error}")))?;
+        let (reply, streams) = result.map_err(convert_socket_error)?;
         if let Some(guard) = guard {
             guard.finish(reply.as_ref().err());
         }
         Ok((reply?, streams))
     }
 
-    async fn exchange_frames(
-        &mut self,
-        frame: Frame,
-    ) -> io::Result<(EngineResult<Reply>, Vec<Rows>)> {
+    fn check_idle(&self) -> EngineResult<()> {
+        match self.calls.running_call.load(Ordering::Acquire) {
+            0 => Ok(()),
+            _ => Err(EngineError::new(
+                EngineErrorKind::Interrupted,
+                "an earlier call on this engine connection did not complete",
+            )),
+        }
+    }
+
+    async fn send_request(&mut self, frame: Frame) -> io::Result<()> {
+        self.call_count += 1;
+        (self.calls.running_call).store(self.call_count, Ordering::Release);
         let mut slices = &mut frame.as_slices()[..];
         while !slices.is_empty() {
             let length = self.socket.write_vectored(slices).await?;
             IoSlice::advance_slices(&mut slices, length);
         }
+        Ok(())
+    }
+
+    async fn receive_reply(&mut self) -> io::Result<(EngineResult<Reply>, Vec<Rows>)> {
         let mut segments = Vec::new();
         loop {
             let mut segment = vec![0_u8; self.socket.read_u64_le().await? as usize];
@@ -181,6 +188,10 @@ impl ProcessConnection {
             (reply, _) => Err(create_reply_error(reply)),
         }
     }
+}
+
+fn convert_socket_error(error: io::Error) -> EngineError {
+    EngineError::fatal(format!("the engine is unreachable: {error}"))
 }
 
 pub(super) fn create_reply_error(reply: Reply) -> EngineError {
@@ -274,6 +285,46 @@ impl EngineConnection for ProcessConnection {
             .await
     }
 
+    async fn append_each(
+        &mut self,
+        table: &TableName,
+        mut calls: BoxStream<'_, Vec<RecordBatch>>,
+    ) -> EngineResult<()> {
+        self.check_idle()?;
+        let (mut result, mut has_running_call) = (Ok(()), false);
+        loop {
+            let batches = match result {
+                Ok(()) => calls.next().await,
+                Err(_) => None,
+            };
+            let mut is_sent = false;
+            // An engine that has exited may have left its error as the previous call's reply.
+            let mut send_result = Ok(());
+            if let Some(batches) = batches {
+                let Some(schema) = batches.first().map(RecordBatch::schema) else {
+                    continue;
+                };
+                let request = Request::Append(table.clone());
+                send_result = match Frame::encode(&request, &[Rows { schema, batches }]) {
+                    Ok(frame) => self.send_request(frame).await.map_err(convert_socket_error),
+                    Err(error) => Err(error.into()),
+                };
+                is_sent = send_result.is_ok();
+            }
+            if has_running_call {
+                let reply = self.receive_reply().await.map_err(convert_socket_error);
+                let reply = reply.and_then(|(reply, _)| reply).map(drop);
+                result = combine_results(result, reply);
+            }
+            result = combine_results(result, send_result);
+            has_running_call = is_sent;
+            if !has_running_call {
+                self.calls.running_call.store(0, Ordering::Release);
+                return result;
+            }
+        }
+    }
+
     async fn rewrite_last_rows(&mut self, table: &TableName, row_count: u64) -> EngineResult<u64> {
         self.call_for_count(Request::RewriteLastRows(table.clone(), row_count), &[])
             .await
@@ -363,6 +414,14 @@ impl EngineConnection for ProcessConnection {
     fn get_interrupter(&self) -> Interrupter {
         let calls = self.calls.clone();
         Arc::new(move || calls.interrupt())
+    }
+}
+
+/// The first error, unless only the second is fatal.
+fn combine_results(first: EngineResult<()>, second: EngineResult<()>) -> EngineResult<()> {
+    match (&first, &second) {
+        (Err(first), Err(error)) if error.is_fatal() && !first.is_fatal() => second,
+        _ => first.and(second),
     }
 }
 

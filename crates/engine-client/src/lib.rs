@@ -25,6 +25,8 @@ use arrow::datatypes::SchemaRef;
 use async_trait::async_trait;
 pub use exit::EngineExit;
 pub use file_reader::{FileReaders, FileRows, Upload};
+use futures::StreamExt;
+use futures::stream::BoxStream;
 pub use memory_reserve::RaisedMemoryLimit;
 pub use pagelayer_engine_protocol::files::*;
 pub use pagelayer_engine_protocol::types::*;
@@ -202,6 +204,19 @@ pub trait EngineConnection: Send + 'static {
     /// matched by name and cast; missing ones take their defaults. It works on every table, also
     /// a protected one, so pass a writer's table through `describe_table` first.
     async fn append(&mut self, table: &TableName, batches: Vec<RecordBatch>) -> EngineResult<u64>;
+
+    /// Runs [`Self::append`] for each of `calls`, and may send one while the previous one runs.
+    /// Call it in a transaction, and roll that back after an error.
+    async fn append_each(
+        &mut self,
+        table: &TableName,
+        mut calls: BoxStream<'_, Vec<RecordBatch>>,
+    ) -> EngineResult<()> {
+        while let Some(batches) = calls.next().await {
+            self.append(table, batches).await?;
+        }
+        Ok(())
+    }
 
     /// Deletes up to `row_count` rows from the end of `table` and inserts them again, so that they
     /// share a row group with the rows that the transaction appends next. Returns their count.

@@ -1,11 +1,13 @@
 //! Accepts connections from the gateway, and serves each on its own thread.
 
 use std::collections::BTreeMap;
-use std::io::{self, BufReader, IoSlice, IoSliceMut, Write};
+use std::io::{self, BufReader, IoSlice, IoSliceMut, Read, Write};
 use std::mem::MaybeUninit;
+use std::net::Shutdown;
 use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::net::UnixStream;
 use std::sync::{Arc, OnceLock};
+use std::thread::{Scope, ScopedJoinHandle};
 use std::time::{Duration, Instant};
 
 use pagelayer_core::encoding;
@@ -28,6 +30,10 @@ const STACK_BYTES: usize = 256 << 20;
 const CRASH_CAUSE_TIMEOUT: Duration = Duration::from_secs(1);
 /// The time that the gateway gets to read that reply first.
 const CRASH_CAUSE_LEAD: Duration = Duration::from_millis(20);
+/// After a frame of this size, another thread reads the next one. See journal/file-loading.md.
+const READ_AHEAD_FRAME_BYTES: usize = 16 << 20;
+/// An error must fit in the socket's buffer: the gateway may send the next frame before it reads.
+const MAX_ERROR_BYTES: usize = 16 << 10;
 
 static CRASH_CAUSE_SENT_AT: Mutex<Option<Instant>> = Mutex::new(None);
 static DATABASE: OnceLock<Database> = OnceLock::new();
@@ -46,7 +52,13 @@ pub fn serve_control_socket(socket: impl AsFd) -> io::Result<()> {
                     .stack_size(STACK_BYTES)
                     .spawn(move || {
                         // An error here means that the gateway dropped the connection.
-                        let _ = serve_connection(&UnixStream::from(descriptor), &calls);
+                        let socket = UnixStream::from(descriptor);
+                        let reader = Mutex::new(BufReader::new(&socket));
+                        std::thread::scope(|scope| {
+                            let _ = serve_connection(scope, &reader, &socket, &calls);
+                            // This ends a thread that reads ahead.
+                            let _ = socket.shutdown(Shutdown::Both);
+                        });
                         calls.close();
                         CONNECTIONS.lock().remove(&connection_id);
                     })?;
@@ -108,12 +120,28 @@ struct ConnectionState {
     file_reader: Option<FileReader>,
 }
 
-fn serve_connection(mut socket: &UnixStream, calls: &Arc<CallState>) -> io::Result<()> {
-    let mut reader = BufReader::new(socket);
+fn serve_connection<'scope>(
+    scope: &'scope Scope<'scope, '_>,
+    reader: &'scope Mutex<impl Read + Send>,
+    mut socket: &UnixStream,
+    calls: &Arc<CallState>,
+) -> io::Result<()> {
+    let read_frame = move || SEGMENT_POOL.read_segments(&mut *reader.lock());
+    let mut read_ahead: Option<ScopedJoinHandle<_>> = None;
     let mut state = ConnectionState::default();
     for call_number in 1.. {
-        let (request, mut streams): (Request, _) =
-            decode_frame(SEGMENT_POOL.read_segments(&mut reader)?)?;
+        let segments = match read_ahead.take() {
+            Some(thread) => thread.join().expect("reading a frame does not panic"),
+            None => read_frame(),
+        }?;
+        // The gateway sends a load's next rows while DuckDB inserts these.
+        if segments
+            .iter()
+            .any(|bytes| bytes.len() >= READ_AHEAD_FRAME_BYTES)
+        {
+            read_ahead = (std::thread::Builder::new().spawn_scoped(scope, read_frame)).ok();
+        }
+        let (request, mut streams): (Request, _) = decode_frame(segments)?;
         // An interrupt inside these could leave a transaction open, or invalidate the database.
         let is_interruptible = !matches!(
             request,
@@ -130,7 +158,7 @@ fn serve_connection(mut socket: &UnixStream, calls: &Arc<CallState>) -> io::Resu
         }
         let frame = result
             .and_then(|(reply, streams)| Ok(Frame::encode(&EngineResult::Ok(reply), &streams)?))
-            .or_else(|error| Frame::encode(&EngineResult::<Reply>::Err(error), &[]))
+            .or_else(|error| Frame::encode(&EngineResult::<Reply>::Err(shorten_error(error)), &[]))
             .map_err(io::Error::other)?;
         let write_result = write_slices(&mut socket, &mut frame.as_slices());
         if cause == Some(ErrorCause::Crash) {
@@ -142,6 +170,17 @@ fn serve_connection(mut socket: &UnixStream, calls: &Arc<CallState>) -> io::Resu
         write_result?;
     }
     Ok(())
+}
+
+/// Keeps the start and the end of the message, in which DuckDB may quote a value of any size.
+fn shorten_error(mut error: EngineError) -> EngineError {
+    let message = &mut error.message;
+    if message.len() > MAX_ERROR_BYTES {
+        let start = message.floor_char_boundary(MAX_ERROR_BYTES / 2);
+        let end = message.ceil_char_boundary(message.len() - MAX_ERROR_BYTES / 2);
+        message.replace_range(start..end, "...");
+    }
+    error
 }
 
 #[expect(clippy::disallowed_methods, reason = "the engine is not simulated")]

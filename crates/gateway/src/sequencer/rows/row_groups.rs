@@ -40,18 +40,25 @@ impl RowGroupWriter {
         &self,
         connection: &mut dyn EngineConnection,
         table: &TableName,
-        mut inserted_row_count: u64,
+        inserted_row_count: u64,
         chunks: Chunks<'_>,
     ) -> Result<()> {
-        let mut calls = self.split_into_calls(chunks, usize::MAX);
-        while let Some(batches) = calls.take_rows(inserted_row_count).await? {
-            let result = connection.append(table, batches).await;
-            inserted_row_count += result.map_err(|error| match error.kind {
-                EngineErrorKind::NotFound => SequencerError::Conflict(error.message),
-                _ => error.into(),
-            })?;
-        }
-        Ok(())
+        let mut read_result = Ok(());
+        let splitter = self.split_into_calls(chunks, usize::MAX);
+        let state = (splitter, inserted_row_count, &mut read_result);
+        let calls = stream::unfold(state, |(mut splitter, row_count, read_result)| async move {
+            let batches = splitter.take_rows(row_count).await;
+            let batches = batches.map_err(|error| *read_result = Err(error)).ok()??;
+            let call_row_count: usize = batches.iter().map(RecordBatch::num_rows).sum();
+            let state = (splitter, row_count + call_row_count as u64, read_result);
+            Some((batches, state))
+        });
+        let result = connection.append_each(table, calls.boxed()).await;
+        result.map_err(|error| match error.kind {
+            EngineErrorKind::NotFound => SequencerError::Conflict(error.message),
+            _ => error.into(),
+        })?;
+        read_result
     }
 
     /// A call ends at the latest with the batch that exceeds `max_bytes`.

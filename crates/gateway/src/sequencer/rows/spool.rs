@@ -23,8 +23,8 @@ use pagelayer_frontend::{BatchStream, Rows};
 
 /// The most that one spool keeps in memory, and so the usual size of a chunk in its file.
 pub(super) const CHUNK_BYTES: usize = 16 << 20;
-/// How many chunks of one spool are compressed or decompressed at once.
-const MAX_CONCURRENT_CHUNKS: usize = 6;
+/// How many chunks of one spool are compressed or decompressed at once. They fill one engine call.
+const MAX_CONCURRENT_CHUNKS: usize = 10;
 /// The most that all spools together keep in memory.
 const MEMORY_BYTES: usize = 512 << 20;
 /// Spools leave this much of the disk to the engine's spill files.
