@@ -10,9 +10,10 @@ from unittest.mock import Mock
 import duckdb
 import pagelayer
 import pandas as pd
+import pyarrow as pa
 import pytest
 from adbc_driver_manager import OperationalError
-from pagelayer import discovery
+from pagelayer import batches, discovery
 
 from harness import wait_until
 from tests.clients.support import LOCAL_CONFIG, connect, fail_over
@@ -114,6 +115,43 @@ def test_partitioned_table_is_listed_as_one_table(shared_cluster, table_name):
         query = f"SELECT table_name, tables.table_type FROM information_schema.tables {condition}"
         assert connection.execute(query).fetchall() == [(table_name, "BASE TABLE")]
         assert connection.execute(f"FROM information_schema.views {condition}").fetchall() == []
+
+
+def test_large_source_is_committed_whole_or_not_at_all(shared_cluster, table_name, tmp_path):
+    """The source is still being read when its upload starts."""
+    path, row_count = tmp_path / "rows.parquet", 3 * batches.OVERLAP_THRESHOLD_BYTES // 16
+    with connect(shared_cluster) as connection:
+        duckdb.connect().execute(f"COPY (FROM range({row_count}) t(id)) TO '{path}'")
+        connection.execute(f"CREATE TABLE {table_name} (id BIGINT, copy BIGINT CHECK (copy >= 0))")
+        insert = (
+            f"INSERT INTO {table_name} SELECT id, if(id < {row_count - 1}, id, {{}}) FROM '{path}'"
+        )
+        with pytest.raises(duckdb.InvalidInputException, match="the last row"):
+            connection.execute(insert.format("error('the last row')"))
+        with pytest.raises(duckdb.ConstraintException):
+            connection.execute(insert.format(-1))
+        assert connection.execute(insert.format("id")).fetchall() == [(row_count,)]
+        query = f"SELECT count(*), count(DISTINCT id), bool_and(id = copy) FROM {table_name}"
+        assert connection.execute(query).fetchall() == [(row_count, row_count, True)]
+
+
+def test_spool_is_replayed_whole_after_an_upload_that_stopped_early():
+    batch = pa.record_batch({"value": pa.repeat(1, batches.TARGET_BATCH_BYTES // 8)})
+    batch_count = 2 * batches.OVERLAP_THRESHOLD_BYTES // batch.nbytes
+    may_finish = threading.Event()
+
+    def generate_batches():
+        yield from [batch] * (batch_count - 1)
+        may_finish.wait()
+        yield batch
+
+    source = pa.RecordBatchReader.from_batches(batch.schema, generate_batches())
+    with batches.open_replayable(source, may_finish.set) as (open_stream, get_size_bytes):
+        assert open_stream().read_next_batch() == batch
+        assert get_size_bytes() > batches.UNKNOWN_SIZE_BYTES
+        may_finish.set()
+        assert get_size_bytes() // batch.nbytes == batch_count
+        assert list(open_stream()) == [batch] * batch_count
 
 
 def test_interrupt_stops_a_statement(shared_cluster):

@@ -1,15 +1,21 @@
 """Turns a user's data into Arrow batches that fit a message and can be sent again."""
 
 import contextlib
-import os
+import itertools
+import math
 import sys
 import tempfile
+import threading
 from collections.abc import Callable, Iterable, Iterator, Sized
 from typing import Any
 
 import pyarrow as pa
 
 TARGET_BATCH_BYTES = 4 << 20
+# A smaller stream is spooled before its upload, whose timeout then follows its exact size.
+OVERLAP_THRESHOLD_BYTES = 32 << 20
+# What an upload's timeout assumes for the part of a stream that is not spooled yet.
+UNKNOWN_SIZE_BYTES = 512 << 20
 
 
 def split_batches(batches: Iterable[pa.RecordBatch]) -> Iterator[pa.RecordBatch]:
@@ -42,23 +48,105 @@ def convert_to_table(data: Any) -> pa.Table:
     return pa.table(data)
 
 
+class Spool:
+    """A stream in a temporary file, which can be read while it is written.
+
+    A reader's stream ends without an error only if it had every batch of the source.
+    """
+
+    def __init__(self, source: pa.RecordBatchReader, path: str) -> None:
+        self.schema, self._path = source.schema, path
+        self._batches = create_messages(source)
+        self._file = pa.OSFile(path, "w")
+        self._writer = pa.ipc.new_stream(self._file, self.schema)
+        self._progress = threading.Condition()
+        self._batch_count = self._size_bytes = 0
+        self.is_complete = self._was_estimated = False
+        self.error: BaseException | None = None
+
+    def write_batches(self, limit_bytes: float = math.inf) -> None:
+        """Returns at the end of the source, at `limit_bytes`, or after `fail`."""
+        while self._size_bytes < limit_bytes and not (self.is_complete or self.error):
+            if (batch := next(self._batches, None)) is not None:
+                self._writer.write_batch(batch)
+            with self._progress:
+                self._batch_count += batch is not None
+                self._size_bytes, self.is_complete = self._file.tell(), batch is None
+                self._progress.notify_all()
+
+    def write_remaining_batches(self) -> None:
+        """Stores an exception in `error`."""
+        try:
+            self.write_batches()
+        except BaseException as error:
+            self.fail(error)
+
+    def fail(self, error: BaseException) -> None:
+        with self._progress:
+            self.error = self.error or error
+            self._progress.notify_all()
+
+    def estimate_size_bytes(self) -> int:
+        """Any call but the first waits for the whole source, so that no retry times out on it."""
+        with self._progress:
+            if self._was_estimated:
+                self._progress.wait_for(lambda: self.is_complete or self.error)
+            self._was_estimated = True
+            return self._size_bytes + (0 if self.is_complete else UNKNOWN_SIZE_BYTES)
+
+    def open_stream(self) -> pa.RecordBatchReader:
+        return pa.RecordBatchReader.from_batches(self.schema, self._read_batches())
+
+    def close(self) -> None:
+        self._file.close()
+
+    def _read_batches(self) -> Iterator[pa.RecordBatch]:
+        with pa.OSFile(self._path) as file:
+            reader = pa.ipc.open_stream(file)
+            for index in itertools.count():
+                with self._progress:
+                    while index == self._batch_count and not (self.is_complete or self.error):
+                        self._progress.wait()
+                    if self.error:
+                        raise OSError("the source of the rows has failed")
+                    if index == self._batch_count:
+                        return
+                yield reader.read_next_batch()
+
+
 @contextlib.contextmanager
-def open_replayable(data: Any) -> Iterator[tuple[Callable[[], pa.RecordBatchReader], int]]:
-    """Yields a function that returns all of `data` as a new stream on each call, and its bytes.
+def open_replayable(
+    data: Any, interrupt_source: Callable[[], None] | None = None
+) -> Iterator[tuple[Callable[[], pa.RecordBatchReader], Callable[[], int]]]:
+    """Yields two functions, which return all of `data` as a new stream, and its size in bytes.
 
     Data without a length is a stream that can be read once, so it is spooled to a temporary file.
+    With `interrupt_source`, another thread spools the rest of a large stream during the upload. Its
+    exception then replaces that of the `with` block.
     """
     if not hasattr(data, "__arrow_c_stream__") or isinstance(data, Sized):
         table = convert_to_table(data)
         batches = list(create_messages(table.to_reader()))
-        yield (lambda: pa.RecordBatchReader.from_batches(table.schema, batches)), table.nbytes
+        yield lambda: pa.RecordBatchReader.from_batches(table.schema, batches), lambda: table.nbytes
         return
-    with tempfile.NamedTemporaryFile(prefix="pagelayer-") as spool_file:
-        stream = pa.RecordBatchReader.from_stream(data)
-        with pa.ipc.new_stream(spool_file.name, stream.schema) as spool:
-            for batch in create_messages(stream):
-                spool.write_batch(batch)
-        yield (
-            (lambda: pa.ipc.open_stream(pa.OSFile(spool_file.name))),
-            os.path.getsize(spool_file.name),
-        )
+    with (
+        tempfile.NamedTemporaryFile(prefix="pagelayer-") as file,
+        contextlib.closing(Spool(pa.RecordBatchReader.from_stream(data), file.name)) as spool,
+    ):
+        spool.write_batches(OVERLAP_THRESHOLD_BYTES if interrupt_source else math.inf)
+        if spool.is_complete or interrupt_source is None:
+            yield spool.open_stream, spool.estimate_size_bytes
+            return
+        thread = threading.Thread(target=spool.write_remaining_batches)
+        thread.start()
+        try:
+            yield spool.open_stream, spool.estimate_size_bytes
+        except Exception:
+            if spool.error is None:
+                raise
+            raise spool.error from None
+        finally:
+            if not (spool.is_complete or spool.error):
+                spool.fail(OSError("the upload has ended"))
+                interrupt_source()
+            thread.join()

@@ -179,12 +179,12 @@ class Writer:
         schema = schema or schema_name
 
         def send_stream(cursor: flight_sql.Cursor) -> None:
-            self._set_ingest_timeout(cursor, size_bytes)
+            self._set_ingest_timeout(cursor, get_size_bytes())
             cursor.adbc_ingest(
                 table, open_stream(), mode, catalog_name=catalog, db_schema_name=schema
             )
 
-        with open_replayable(data) as (open_stream, size_bytes):
+        with open_replayable(data) as (open_stream, get_size_bytes):
             # A cursor would keep the schema for later ingests.
             self._write(send_stream, idempotency_key, "", is_cursor_shared=schema is None)
 

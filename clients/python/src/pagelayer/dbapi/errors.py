@@ -1,6 +1,8 @@
 """DuckDB's exception classes for the gateway's errors."""
 
+import contextlib
 import re
+from collections.abc import Iterator
 
 import adbc_driver_flightsql.dbapi as flight_sql
 import duckdb
@@ -14,6 +16,7 @@ CLASSES_BY_PREFIX: dict[str, type[duckdb.Error]] = {
     "Conversion": duckdb.ConversionException,
     "Dependency": duckdb.DependencyException,
     "INTERNAL": duckdb.InternalException,
+    "INTERRUPT": duckdb.InterruptException,
     "IO": duckdb.IOException,
     "Invalid Input": duckdb.InvalidInputException,
     "Invalid type": duckdb.InvalidTypeException,
@@ -57,6 +60,18 @@ def convert_error(error: flight_sql.Error | OutcomeUnknownError | SessionLostErr
     error_class = CLASSES_BY_PREFIX.get(message.partition(" Error: ")[0])
     default_class = CLASSES_BY_CODE.get(parse_grpc_code(error), duckdb.ConnectionException)
     return (error_class or default_class)(message)
+
+
+@contextlib.contextmanager
+def convert_stream_errors() -> Iterator[None]:
+    """pyarrow raises `OSError` for a local query that fails after its first rows."""
+    try:
+        yield
+    except OSError as error:
+        message = str(error).removeprefix("IOError: ")
+        if error_class := CLASSES_BY_PREFIX.get(message.partition(" Error: ")[0]):
+            raise error_class(message) from None
+        raise
 
 
 def create_unsupported_error(reason: str) -> duckdb.Error:

@@ -7,7 +7,7 @@ local data, and otherwise on the gateway. The query that feeds a write is routed
 import contextlib
 import dataclasses
 import warnings
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from typing import Any
 
 import duckdb
@@ -15,7 +15,7 @@ import pyarrow as pa
 
 from pagelayer.batches import open_replayable
 from pagelayer.dbapi.catalog import hide_partitions
-from pagelayer.dbapi.errors import create_unsupported_error
+from pagelayer.dbapi.errors import convert_stream_errors, create_unsupported_error
 from pagelayer.dbapi.local import PURE_TABLE_FUNCTIONS, LocalInstance
 from pagelayer.dbapi.request import Request, create_replacement, get_token_range
 from pagelayer.dbapi.results import SUCCESS_TABLE, GatewayResult, Result, create_count_table
@@ -32,6 +32,7 @@ from pagelayer.dbapi.values import (
 
 # A table that a local statement reads is copied whole into this process's memory.
 MAXIMUM_DOWNLOAD_ROW_COUNT = 10_000_000
+READ_BATCH_ROWS = 122_880
 # The statement itself is wrong, and had no effect.
 REFUSAL_ERRORS = (duckdb.ProgrammingError, duckdb.DataError, duckdb.IntegrityError)
 
@@ -45,13 +46,22 @@ class Uploads:
     are_empty: bool
     items: list[Upload] = dataclasses.field(default_factory=list)
 
-    def add(self, relation: duckdb.DuckDBPyRelation, names: Sequence[str] | None = None) -> str:
-        """Returns a query that gives the gateway the rows, names and types of `relation`."""
+    def add(
+        self,
+        relation: duckdb.DuckDBPyRelation,
+        names: Sequence[str] | None = None,
+        interrupt_source: Callable[[], None] | None = None,
+    ) -> str:
+        """Returns a query that gives the gateway the rows, names and types of `relation`.
+
+        With `interrupt_source`, the relation may still be read when this returns.
+        """
         names = names or [f"c{index}" for index in range(len(relation.columns))]
         rows = relation.project(format_casts(names, list(map(get_transfer_type, relation.types))))
-        stream = (rows.limit(0) if self.are_empty else rows).to_arrow_reader()
+        stream = (rows.limit(0) if self.are_empty else rows).to_arrow_reader(READ_BATCH_ROWS)
         table_name = f"pagelayer_upload_{len(self.items)}"
-        self.items.append(Upload(table_name, *self.files.enter_context(open_replayable(stream))))
+        replayable = self.files.enter_context(open_replayable(stream, interrupt_source))
+        self.items.append(Upload(table_name, *replayable))
         casts = format_casts(relation.columns, list(map(str, relation.types)))
         return f"SELECT {casts} FROM temp.main.{table_name}"
 
@@ -65,7 +75,7 @@ class Router:
 
     def run(self, request: Request, is_described: bool = False) -> Result:
         syntax = self.instance.analyze(request.sql)
-        with contextlib.ExitStack() as stack:
+        with convert_stream_errors(), contextlib.ExitStack() as stack:
             is_local = self.is_local_statement(request)
             calls_python = bool(syntax.names & self.instance.function_names)
             if (is_local or calls_python) and not self.has_only_gateway_source(request):
@@ -254,7 +264,11 @@ class Router:
             syntax = self.instance.analyze(request.sql)
             mode = self._find_create_mode(syntax, relation)
             column_names = relation.columns if mode else self._find_append_columns(syntax, relation)
-            request = self._replace_source(request, uploads.add(relation, column_names))
+            # A bulk ingest has no other local input, so its rows can be read during the upload.
+            query = uploads.add(
+                relation, column_names, self.local.interrupt if column_names else None
+            )
+            request = self._replace_source(request, query)
             if column_names:
                 # A refused ingest has no effect, and the statement then gives DuckDB's own error.
                 with contextlib.suppress(*REFUSAL_ERRORS):

@@ -65,7 +65,7 @@ class Upload:
 
     table_name: str
     open_stream: Callable[[], pa.RecordBatchReader]
-    size_bytes: int
+    get_size_bytes: Callable[[], int]
 
 
 class Session(Writer):
@@ -107,7 +107,7 @@ class Session(Writer):
         assert table is not None
 
         def send_rows(cursor: flight_sql.Cursor) -> int:
-            self._set_ingest_timeout(cursor, upload.size_bytes)
+            self._set_ingest_timeout(cursor, upload.get_size_bytes())
             stream = upload.open_stream()
             return cursor.adbc_ingest(
                 table, stream, mode, catalog_name=catalog, db_schema_name=schema
@@ -290,7 +290,7 @@ class Session(Writer):
         cursor = connection.cursor()
         try:
             if self.phase is not Phase.OPEN:
-                self._set_ingest_timeout(cursor, upload.size_bytes)
+                self._set_ingest_timeout(cursor, upload.get_size_bytes())
             cursor.adbc_ingest(upload.table_name, upload.open_stream(), "replace", temporary=True)
         finally:
             close_cursor(cursor)
