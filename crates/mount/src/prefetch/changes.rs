@@ -22,8 +22,8 @@ type TableId = (u32, u32);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum BlockOwner {
     Column(TableId, u32),
-    /// The blocks that hold small segments of several columns.
-    Table(TableId),
+    /// The blocks that hold small segments of several columns, by the first of them.
+    Columns(TableId, u32),
     /// Indexes, long strings, and whatever the parser has missed.
     Unattributed,
 }
@@ -125,8 +125,10 @@ fn find_owners(table_id: TableId, segments: &[SegmentLocation]) -> FxHashMap<u64
     for segment in segments {
         let column = BlockOwner::Column(table_id, segment.stream.0);
         let owner = owners.entry(segment.block_id).or_insert(column);
-        if *owner != column {
-            *owner = BlockOwner::Table(table_id);
+        if let BlockOwner::Column(_, first_column) = *owner
+            && *owner != column
+        {
+            *owner = BlockOwner::Columns(table_id, first_column);
         }
     }
     owners

@@ -8,8 +8,9 @@ use rustc_hash::FxHashMap;
 
 use super::changes::BlockOwner;
 
-/// An owner is prefetched in full while one in this many of its new pages is read.
-const BUDGET_PER_READ: u32 = 12;
+/// An owner is prefetched in full while one in this many of its new pages is read. A larger value
+/// trades bytes for fewer misses; see journal/page-deltas.md.
+const BUDGET_PER_READ: u32 = 2;
 /// Covers a small new table, whose first reader then has no miss.
 const INITIAL_BUDGET: u32 = 2;
 /// Each seal that changes an owner takes this share of its budget, so one large scan is forgotten.
@@ -101,9 +102,10 @@ mod tests {
     fn column_is_prefetched_only_while_it_is_read() {
         let tracker = &mut UsageTracker::default();
         assert_eq!([run_seal(tracker, 0, 0), run_seal(tracker, 1, 1)], [2, 0]);
-        assert!((2..20_000).all(|index| run_seal(tracker, index, 10) == 10));
+        assert_eq!(run_seal(tracker, 2, 10), 2);
+        assert!((3..20_000).all(|index| run_seal(tracker, index, 10) == 10));
         let counts = Vec::from_iter((20_000..20_050).map(|index| run_seal(tracker, index, 0)));
-        assert_eq!((counts[20], counts[49]), (10, 0));
+        assert_eq!((counts[5], counts[49]), (10, 0));
         assert!(tracker.pages.len() <= MAX_ENTRY_COUNT);
     }
 
@@ -111,6 +113,6 @@ mod tests {
     fn read_counts_when_its_owner_becomes_known() {
         let mut tracker = UsageTracker::default();
         tracker.record_read(PageId::default());
-        assert_eq!(run_seal(&mut tracker, 0, 0), 10);
+        assert_eq!(run_seal(&mut tracker, 0, 0), 4);
     }
 }
