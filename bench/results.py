@@ -11,9 +11,11 @@ from collections.abc import Callable
 from functools import partial
 from typing import Any
 
+import adbc_driver_flightsql.dbapi as flight_sql
 import adbc_driver_postgresql.dbapi as adbc_postgres  # type: ignore[import-untyped]
 import psycopg
 import pyarrow as pa
+from pyarrow import flight
 
 from harness import Cluster
 from harness.query import QueryClient
@@ -33,6 +35,12 @@ def fetch_arrow(cursor: Any, sql: str) -> int:
     return int(cursor.fetch_arrow_table().num_rows)
 
 
+def fetch_unprepared(statement: Any, sql: str) -> int:
+    statement.set_sql_query(sql)
+    stream = statement.execute_query()[0]
+    return int(pa.RecordBatchReader.from_stream(stream).read_all().num_rows)
+
+
 def fetch_http(connection: http.client.HTTPConnection, token: str, is_json: bool, sql: str) -> int:
     media_type = "application/json" if is_json else "application/vnd.apache.arrow.stream"
     headers = {"authorization": f"Bearer {token}", "accept": media_type}
@@ -43,6 +51,22 @@ def fetch_http(connection: http.client.HTTPConnection, token: str, is_json: bool
     row_count: int = pa.ipc.open_stream(response).read_all().num_rows
     response.read()
     return row_count
+
+
+class MemoryServer(flight.FlightServerBase):  # type: ignore[misc]
+    """Serves one table from memory, which shows the limit of the ADBC client."""
+
+    def __init__(self, table: pa.Table) -> None:
+        super().__init__("grpc://127.0.0.1:0")
+        self.table = table
+
+    def get_flight_info(self, _: object, descriptor: flight.FlightDescriptor) -> flight.FlightInfo:
+        if LARGE_QUERY.encode() not in descriptor.command:
+            raise pa.ArrowNotImplementedError("only LARGE_QUERY is served")
+        return flight.FlightInfo(self.table.schema, descriptor, [flight.FlightEndpoint(b"", [])])
+
+    def do_get(self, *_: object) -> flight.RecordBatchStream:
+        return flight.RecordBatchStream(self.table)
 
 
 def create_fetchers(cluster: Cluster, stack: contextlib.ExitStack) -> dict[str, Fetcher]:
@@ -90,9 +114,12 @@ def main() -> None:
         cluster.seal()
         reader, fetchers = cluster.connect_reader(), create_fetchers(cluster, stack)
         fetchers["embedded"] = lambda sql: reader.sql(sql).to_arrow_table().num_rows
+        server = stack.enter_context(MemoryServer(reader.sql(LARGE_QUERY).to_arrow_table(32_768)))
+        connection = flight_sql.connect(f"grpc://127.0.0.1:{server.port}", autocommit=True)
+        cursor = stack.enter_context(stack.enter_context(connection).cursor())
+        fetchers["memory_flight"] = partial(fetch_unprepared, cursor.adbc_statement)
         large_ms: dict[str, list[int]] = {name: [] for name in fetchers}
         cached_ms: dict[str, list[float]] = {}
-        fetchers["embedded"](LARGE_QUERY)
         for _ in range(arguments.repeats):
             for name, fetch in fetchers.items():
                 if name.startswith("service"):

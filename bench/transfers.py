@@ -45,10 +45,25 @@ def measure_cli(cluster: Cluster, *arguments: object) -> dict[str, float]:
     return measure_command(get_binary_path(), "--config", cluster.description["config"], *arguments)
 
 
+def measure_copies(source: Path, copy_count: int, is_durable: bool) -> dict[str, float]:
+    """Copies `source` several times at once."""
+    script = 'for path; do (cp --reflink=never "$0" "$path" && {} "$path") & done; wait'
+    paths = [source.with_name(f"copy-{index}") for index in range(copy_count)]
+    script = script.format("sync" if is_durable else "true")
+    figures = measure_command("sh", "-c", script, source, *paths)
+    for path in paths:
+        assert path.stat().st_size == source.stat().st_size
+        path.unlink()
+    return figures
+
+
 def measure_transfers(source: Path) -> Report:
     copy, backups = source.with_name("copy.duckdb"), source.with_name("backups")
-    report = {"cp": measure_command("cp", source, copy)}
-    os.unlink(copy)
+    report = {
+        "cp": measure_copies(source, 1, False),
+        "durable_copy": measure_copies(source, 1, True),
+        "three_durable_copies": measure_copies(source, 3, True),
+    }
     with Cluster(mounts=0) as cluster:
         report["import"] = measure_cli(cluster, "import", source)
         imported_id = cluster.get_status()["latest_snapshot_id"]
