@@ -38,6 +38,7 @@ CASES = [
     ([f"failover kill-storage {SMALL} --count=1 --interval=4 --readers=0"], "max_gap_seconds"),
     (["fetch --rows=1000 --requests=10"], "cached_answer"),
     ([f"freight run {SMALL} --duration=3 --readers=1 --mounts=1"], "p50_floor_ratio"),
+    ([f"freight run {SMALL} --duration=3 --readers=1 --mounts=1 --service"], '"service"'),
     ([f"herd {SMALL} --mounts 2 --strategies peers --duration=24"], "reads_per_new_page"),
     (
         [

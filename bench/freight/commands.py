@@ -68,6 +68,7 @@ def create_parser() -> argparse.ArgumentParser:
     command.set_defaults(function=run_locally, server_uri=None)
     add = command.add_argument
     add("--mounts", type=int, default=3, help="mounts that the readers share")
+    add("--service", action="store_true", help="the readers use a query service on each mount")
     add("--peer", action="append", default=[], choices=PEER_NAMES, help="then run this system")
     add("--up-arg", action="append", default=[], help="for example --up-arg=--seal-interval=1s")
 
@@ -153,9 +154,20 @@ def print_report(result: Result, clock_error_seconds: float = 0, **additions: An
 def run_locally(arguments: argparse.Namespace) -> int:
     options = get_host_options(arguments)
     mount_count = arguments.mounts + local.AUXILIARY_MOUNT_COUNT
-    with Cluster(*arguments.up_arg, database="freight", mounts=mount_count) as cluster:
+    up_arguments = [*arguments.up_arg]
+    if arguments.service:
+        up_arguments.append(f"--query-services={arguments.mounts}")
+    with Cluster(*up_arguments, database="freight", mounts=mount_count) as cluster:
+        services = [
+            ServiceSource(service["http_uri"], cluster.endpoints.token)
+            for service in cluster.description["query_services"]
+            if arguments.service
+        ]
         try:
-            result = local.run_on_cluster(cluster, local.load_history(cluster, options), options)
+            sink = local.load_history(cluster, options)
+            result = local.run_on_cluster(
+                cluster, sink, dataclasses.replace(options, services=services)
+            )
         except Exception:
             print(cluster.format_logs(), file=sys.stderr)
             raise
@@ -224,7 +236,7 @@ def run_one_host(arguments: argparse.Namespace) -> int:
         start_time=arguments.start_time,
         host_index=arguments.host_index,
         writer_host_count=arguments.writer_hosts,
-        service=service if uri else None,
+        services=[service] if uri else [],
     )
     with create_host_tasks(arguments, options) as tasks:
         if arguments.label:

@@ -35,8 +35,8 @@ class HostOptions:
     writer_host_count: int = 1
     is_floor_sparse: bool = False
     scanner_options: scanners.ScannerOptions = field(default_factory=scanners.ScannerOptions)
-    # The readers query it instead of the mounts.
-    service: ServiceSource | None = None
+    # The readers query these instead of the mounts.
+    services: Sequence[ServiceSource] = ()
 
     def create_file_source(self, directory: Path, database: str) -> FileSource:
         return FileSource(directory, database, self.reader_thread_count, self.is_long_lived)
@@ -59,9 +59,10 @@ def create_client_tasks(
         Task(clients.run_jobs, (sink, workload, jobs[index::process_count]))
         for index in range(process_count)
     ]
+    reader_sources = options.services or sources
     for index in range(options.reader_count):
         reader_index = options.host_index * options.reader_count + index
-        source = options.service or sources[index % len(sources)]
+        source = reader_sources[index % len(reader_sources)]
         arguments = (source, floor, workload, options.reader_options, reader_index)
         tasks.append(Task(clients.run_reader, arguments))
     return tasks
