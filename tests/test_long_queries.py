@@ -106,6 +106,25 @@ def test_long_upsert_meets_the_rows_of_its_commit(cluster, statement):
     assert cluster.query("FROM totals", cluster.seal()) == [(1, 15)]
 
 
+def test_stored_result_is_not_listed_in_the_catalog(cluster):
+    listing = "SELECT DISTINCT table_catalog FROM information_schema.tables"
+    cluster.execute("CREATE TABLE catalogs (name VARCHAR)")
+    statement = f"INSERT INTO catalogs {listing}, {DELAY} WHERE zero = 0"
+
+    def is_waiting():
+        return any(entry["blocked_by"] for entry in cluster.run_cli_json("statement", "list"))
+
+    with cluster.connect_writer(False) as blocker, blocker.cursor() as cursor:
+        with pause_in_second_engine(cluster, statement) as (future, engine):
+            cursor.execute("DELETE FROM catalogs")
+            engine.resume()
+            wait_until(is_waiting, "the result is attached, and its insert waits for the lock")
+            assert cluster.execute(listing) == [("freight",)]
+            blocker.rollback()
+        future.result()
+    assert cluster.execute("FROM catalogs") == [("freight",)]
+
+
 def test_long_rebuild_holds_the_appends_to_its_table(cluster):
     statement = (
         f"CREATE OR REPLACE TABLE events AS SELECT id * 10 + zero AS id FROM events, {DELAY}"

@@ -153,7 +153,8 @@ impl SnapshotQueryRunner {
             let mut connection = engine.connect().await?;
             let path = quote_string(&result.path.to_string_lossy());
             for sql in [
-                format!("ATTACH {path} AS {name}"),
+                // Without `HIDDEN`, a query of the catalog would list its own result.
+                format!("ATTACH {path} AS {name} (HIDDEN)"),
                 format!("CREATE TABLE {name}.{RESULT_TABLE} AS {query}"),
                 format!("CHECKPOINT {name}"),
             ] {

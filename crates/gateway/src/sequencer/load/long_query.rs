@@ -198,9 +198,9 @@ impl LongQuery {
         let run_query = self.start.runtime.refusal.run(run_query);
         let (name, result) = cancellation.run(run_query).await???;
         let path = quote_string(&result.path.to_string_lossy());
-        lease
-            .execute_trusted(&format!("ATTACH {path} AS {name} (READ_ONLY)"), None)
-            .await?;
+        // `HIDDEN` omits it from the catalog functions of every session.
+        let sql = format!("ATTACH {path} AS {name} (READ_ONLY, HIDDEN)");
+        lease.execute_trusted(&sql, None).await?;
         self.grant = self.grant.with_result(&name);
         self.result = Some((name, result));
         Ok(Some(self.create_operation("")))

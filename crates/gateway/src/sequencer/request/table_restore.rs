@@ -59,7 +59,7 @@ pub async fn restore_table(
         cancellation: cancellation.clone(),
     };
     let path = quote_string(&rows.path.to_string_lossy());
-    let sql = format!("ATTACH {path} AS {name} (READ_ONLY)");
+    let sql = format!("ATTACH {path} AS {name} (READ_ONLY, HIDDEN)");
     connection.execute_trusted(&sql, None).await?;
     let result = writer.commit_in_engine(&Session::default(), write).await;
     match connection
