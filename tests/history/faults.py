@@ -86,6 +86,7 @@ CRASH_POINT_GROUPS = {
         "failover",
         "staging",
         "fork",
+        "intermediate",
         "checkpointed_commit",
         "partition",
         "table_restore",

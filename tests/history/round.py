@@ -56,9 +56,12 @@ UP_ARGUMENTS = [
 # The summary shows that these paths ran. A restart resets a counter, so each is a lower bound.
 PATH_COUNTERS = {
     "mount": ["delta_pages", "peer_pages", "referred_pages", "peer_hedges", "peer_errors"],
-    "gateway": ["repeated_cuts", "staged_loads", "forked_seals"],
+    "gateway": ["repeated_cuts", "staged_loads", "forked_seals", "long_queries"],
     "query": ["cache_hits", "cache_misses"],
 }
+INTERMEDIATE_CHECKPOINT_COUNT = (
+    'pagelayer_gateway_seal_step_seconds_count{step="intermediate_checkpoint"}'
+)
 
 
 def list_process_names(storage_node_count, mount_count):
@@ -209,6 +212,10 @@ def read_path_counters(cluster):
             with contextlib.suppress(OSError):
                 metric_name = f"pagelayer_{role}_{counter_name}_total"
                 counts[counter_name] += round(cluster.sum_metric(metric_name, name))
+    for name in cluster.get_process_names("gateway"):
+        with contextlib.suppress(OSError):
+            step_count = cluster.get_metrics(name).get(INTERMEDIATE_CHECKPOINT_COUNT, 0)
+            counts["intermediate_checkpoints"] += round(step_count)
     return counts
 
 
