@@ -18,7 +18,7 @@ def runner():
 def test_generated_programs_give_the_results_of_embedded_duckdb(runner):
     counts = collections.Counter()
     required_names = {"failovers", "seal", "ingest", "commit", "hold", "partition", "nextval"}
-    required_names |= {"timeouts", "forked_seals"}
+    required_names |= {"timeouts", "forked_seals", "long_queries", "staged_loads"}
     for seed in range(5, 15):
         outcome = runner.run_seed(seed, 200)
         assert outcome.difference is None, f"seed {seed}\n{outcome.format_report()}"

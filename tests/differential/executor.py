@@ -4,6 +4,7 @@ import contextlib
 import re
 import signal
 import uuid
+from concurrent.futures import ThreadPoolExecutor
 
 import adbc_driver_manager
 import duckdb
@@ -15,7 +16,7 @@ from harness import wait_until
 from tests.differential import state
 from tests.differential.sessions import KEY_OPTION, Sessions, get_grpc_code, run_sql
 from tests.differential.snapshots import SnapshotChecker
-from tests.differential.steps import DifferenceError
+from tests.differential.steps import LONG_CONDITION, DifferenceError
 from tests.differential.values import connect_scratch, create_batch
 
 INGEST_MODES = ("append", "create", "create_append", "replace")
@@ -23,6 +24,7 @@ DUCKDB_BUGS = (duckdb.InternalException, duckdb.FatalException)
 # Refusals of what DuckDB accepts on a plain table. They must have no effect.
 PARTITION_REFUSALS = re.compile(r"partitioned|partition of|cannot partition")
 MACRO_REFUSAL = "an index or a generated column cannot call scale()"
+PATH_COUNTERS = ("long_queries", "staged_loads")
 
 
 class Executor(Sessions):
@@ -43,7 +45,7 @@ class Executor(Sessions):
             self.kill_process(step.kind)
         elif step.kind == "seal":
             self.snapshot_checker.check_snapshot()
-        else:
+        elif step.kind != "stage_loads":
             self.snapshot_checker.observed_rows = {}
             self.counts["statements"] += 1
             self.may_have_owned_sequence |= "OWNED BY" in step.sql
@@ -93,6 +95,33 @@ class Executor(Sessions):
             self.reconnect()
             return self.send_statement(step, batch, key) if result[1] else result
 
+    def send_with_seals(self, step, key):
+        """Only a session without state has its queries moved."""
+        self.reopen_session()
+        # Without a write since the last snapshot, a seal would interrupt nothing.
+        run_sql(self.gateway, "DELETE FROM main.held WHERE false", has_rows=False)
+        with ThreadPoolExecutor() as executor:
+            result = executor.submit(self.send_statement, step, None, key)
+            with contextlib.suppress(TimeoutError):
+                return result.result(0.3)
+            self.cluster.run_cli("seal", check=False, timeout_seconds=self.timeout_seconds)
+            return result.result()
+
+    @contextlib.contextmanager
+    def count_paths(self, step):
+        """Adds the increase of the gateway's `PATH_COUNTERS` to `counts`."""
+        if not step.is_long and not (step.kind == "ingest" and self.counts["stage_loads"]):
+            yield
+            return
+        name = self.cluster.get_active_gateway()
+        old_values = self.cluster.get_metrics(name)
+        yield
+        with contextlib.suppress(OSError):
+            values = self.cluster.get_metrics(name)
+            for counter in PATH_COUNTERS:
+                metric = f"pagelayer_gateway_{counter}_total"
+                self.counts[counter] += values.get(metric, 0) > old_values.get(metric, 0)
+
     # Statements
 
     def send_statement(self, step, batch, key):
@@ -125,7 +154,7 @@ class Executor(Sessions):
             if not self.is_in_transaction:
                 reference.begin()
             if batch is None:
-                rows = reference.execute(step.sql).fetchall()
+                rows = reference.execute(step.sql.replace(LONG_CONDITION, "true")).fetchall()
                 if step.timeout_ms:
                     self.counts["timeouts"] += 1
                     reference.execute("SELECT error('timeout')")
@@ -156,8 +185,11 @@ class Executor(Sessions):
         can_crash = not (self.is_in_transaction or self.holder or self.may_have_owned_sequence)
         if step.crash_point and can_crash:
             rows, error = self.send_with_crash(step, batch)
+        elif step.is_long and not (self.is_in_transaction or self.holder):
+            with self.count_paths(step):
+                rows, error = self.send_with_seals(step, key)
         else:
-            with self.limit_hold():
+            with self.count_paths(step), self.limit_hold():
                 rows, error = self.send_statement(step, batch, key)
         if error and (
             get_grpc_code(error) in ("Unavailable", "Internal")

@@ -9,7 +9,7 @@ import duckdb
 from tests.crash_points import find_crash_points
 from tests.differential import definitions, values, writes
 from tests.differential.chooser import Chooser
-from tests.differential.steps import Step
+from tests.differential.steps import LONG_CONDITION, Step
 
 SETUP = (
     "CREATE SCHEMA ops; CREATE SEQUENCE s0; CREATE TABLE held AS SELECT 0::BIGINT AS id; "
@@ -21,13 +21,14 @@ SETUP = (
 )
 MAX_TABLE_COUNT = 7
 CRASH_POINTS = find_crash_points("append", "apply", "statement", "commit")
+STAGING_CRASH_POINTS = find_crash_points("staging")
 
 
 class Generator:
     """Reads the catalog of `executor`, which must run each step before it takes the next."""
 
-    def __init__(self, seed, executor, excluded_names=()):
-        self.random, self.executor = Random(seed), executor
+    def __init__(self, seed, executor, excluded_names=(), stages_loads=False):
+        self.random, self.executor, self.stages_loads = Random(seed), executor, stages_loads
         self.chooser = Chooser(self.random, executor)
         # Each program favors other statements. With little DDL, the WAL grows long.
         definition_share = self.random.choice([0.1, 0.5, 1.0])
@@ -52,12 +53,16 @@ class Generator:
             self.generate_triggered_ingest: 0.7,
             self.generate_uncommitted_nextval: 0.5,
             self.generate_zero_updates: 0.4,
+            self.generate_long_query: 1.5,
+            self.generate_staged_load: 8 * stages_loads,
             self.generate_partitioning: self.random.choice([0, 1, 5]),
         }
         for weights in (self.weights, self.scenario_weights):
             weights |= {function: 0 for function in weights if function.__name__ in excluded_names}
 
     def generate_program(self, statement_count):
+        if self.stages_loads:
+            yield Step("stage_loads")
         yield Step("sql", SETUP)
         for _ in range(3):
             yield self.create_step({definitions.create_table: 1})
@@ -165,6 +170,34 @@ class Generator:
         step = self.create_step(kinds=["sql"])
         yield dataclasses.replace(step, timeout_ms=self.chooser.choose(1, 3, 10, 100))
         if self.random.random() < 0.3:
+            yield from self.generate_failover()
+
+    def generate_long_query(self):
+        table = self.chooser.choose_table()
+        path = f"{table.schema}.{table.name}"
+        source = self.chooser.select_rows(table, table.writable_columns)
+        query = f"FROM ({source}) WHERE {LONG_CONDITION} ORDER BY id"
+        sql = self.chooser.choose(
+            *[f"INSERT INTO {path} BY NAME {query}"] * 2,
+            # The row order of a log table is compared, and DuckDB defines none for an upsert.
+            *[f"INSERT OR REPLACE INTO {path} BY NAME {query}"] * ("log_" not in table.name),
+            f"CREATE OR REPLACE TABLE {path} AS {query}",
+            f"CREATE TABLE {table.schema}.{definitions.create_table_name(self.chooser)} AS {query}",
+        )
+        yield Step("sql", sql, is_long=True)
+        if self.random.random() < 0.3:
+            yield from self.generate_failover()
+
+    def generate_staged_load(self):
+        """A plain table is staged only if the load has at least as many rows."""
+        table = self.chooser.choose_table()
+        step = writes.ingest_rows(self.chooser, table, 40)
+        if not is_valid(step):
+            return
+        if self.random.random() < 0.2:
+            step = dataclasses.replace(step, crash_point=self.random.choice(STAGING_CRASH_POINTS))
+        yield step
+        if self.random.random() < 0.2:
             yield from self.generate_failover()
 
     def generate_failover(self):

@@ -24,6 +24,8 @@ CLUSTER_ARGUMENTS = [
 ]
 # A cluster keeps every snapshot, so it is replaced after this many programs.
 PROGRAMS_PER_CLUSTER = 8
+# Every program whose seed is a multiple of this stages its loads.
+STAGING_SEED_INTERVAL = 3
 
 
 @dataclasses.dataclass
@@ -44,33 +46,40 @@ class Runner:
     def __init__(self, timeout_seconds=60):
         self.timeout_seconds = timeout_seconds
         self.cluster, self.empty_snapshot_id, self.program_count = None, None, 0
+        self.stages_loads = False
 
     def close(self):
         if self.cluster:
             self.cluster.close()
         self.cluster = None
 
-    def reset_database(self):
+    def reset_database(self, stages_loads):
         self.program_count += 1
-        if self.cluster and self.program_count % PROGRAMS_PER_CLUSTER:
+        is_reusable = self.cluster and stages_loads == self.stages_loads
+        if is_reusable and self.program_count % PROGRAMS_PER_CLUSTER:
             self.cluster.run_cli("restore", self.empty_snapshot_id)
         else:
             self.close()
-            self.cluster = Cluster(*CLUSTER_ARGUMENTS)
+            staging_arguments = ["--gateway-arg=--staging-threshold=1B"] if stages_loads else []
+            self.cluster = Cluster(*CLUSTER_ARGUMENTS, *staging_arguments)
+            self.stages_loads = stages_loads
             self.cluster.start()
             self.empty_snapshot_id = self.cluster.seal()
 
     def run_seed(self, seed, statement_count, excluded_names=()):
-        def generate_steps(executor):
-            return Generator(seed, executor, excluded_names).generate_program(statement_count)
+        stages_loads = seed % STAGING_SEED_INTERVAL == 0
 
-        return self.run_program(generate_steps)
+        def generate_steps(executor):
+            generator = Generator(seed, executor, excluded_names, stages_loads)
+            return generator.generate_program(statement_count)
+
+        return self.run_program(generate_steps, stages_loads)
 
     def replay_steps(self, steps):
-        return self.run_program(lambda _: steps)
+        return self.run_program(lambda _: steps, Step("stage_loads") in steps)
 
-    def run_program(self, generate_steps):
-        self.reset_database()
+    def run_program(self, generate_steps, stages_loads):
+        self.reset_database(stages_loads)
         with contextlib.closing(Executor(self.cluster, self.timeout_seconds)) as executor:
             outcome = Outcome([], executor.counts)
             try:

@@ -3,11 +3,15 @@
 import dataclasses
 import json
 
+# Outlasts the age at which a seal restarts a query.
+LONG_CONDITION = "(SELECT count(sleep_ms(1200))) = 0"
+
 
 @dataclasses.dataclass(frozen=True)
 class Step:
     # sql, query, nextval, partition, ingest, begin, commit, rollback, seal, kill_engine,
     # kill_gateway, or one of hold, release and abandon, which control a second transaction.
+    # stage_loads, as the first step, selects a cluster that stages every load that it can.
     kind: str
     # For an ingest, the query that creates the batch.
     sql: str = ""
@@ -25,6 +29,8 @@ class Step:
     crash_point: str | None = None
     # The statement is followed by one that outlasts this statement timeout.
     timeout_ms: int = 0
+    # The statement's query has `LONG_CONDITION`, and a seal moves it to a second engine.
+    is_long: bool = False
     # Whether to read the volatile columns from the gateway first, which applies their appends.
     observe: bool = False
 
