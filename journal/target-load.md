@@ -3,6 +3,13 @@
 docs/benchmarks.md has the method and the main figures. The VMs are AMD EPYC with 4 GiB for each core. Their network runs through tunnels that use their own cores, with a round trip of
 about 3 ms, and their speeds differ by up to 2x. Each figure is one run.
 
+## The rehearsal
+
+Fifteen small VMs ran the phases briefly on f80a86a, with three-core gateways and 0.6 GB of history. No answer was wrong. The faults showed two defects:
+
+- **A dbt build hung after the gateway's power loss.** Its request had arrived, so no packet was in flight to provoke a reset. `ss -o` showed the driver's socket with a keepalive timer of 116 minutes.
+- **A restarted query service answered a valid token with 401.** It opened its ports before it had read the tokens.
+
 ## The peers
 
 Both had an eighth of the history (`--history-seconds 800`, 5 GB), because one VM's disk holds 24 GB and DuckLake's files filled it at twice that. Less history can only favour them.

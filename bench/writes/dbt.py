@@ -4,6 +4,7 @@ import itertools
 import sys
 import tempfile
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pagelayer
@@ -37,7 +38,11 @@ def build_with_retries(project: Path, config_path: Path, index: int) -> tuple[ob
 def run_builds(emit: Emit, period: Period, sink: GatewaySink, config_path: Path) -> None:
     """Starts a build every `BUILD_INTERVAL_SECONDS`. Its latency includes the digests."""
     build_count = max(1, int(period.duration_seconds // BUILD_INTERVAL_SECONDS))
-    with sink, tempfile.TemporaryDirectory() as directory:
+    with sink, tempfile.TemporaryDirectory() as directory, ThreadPoolExecutor(1) as executor:
+        # After the period, the local builds would delay the next run.
+        local_builds = executor.submit(
+            dbt_project.compute_expected_digests, Path(directory), build_count, SCANS_PER_BUILD
+        )
         target = dbt_project.get_cluster_target("freight", config_path.resolve())
         project = dbt_project.create_project(Path(directory, "cluster"), target)
         sink.execute("DROP SCHEMA IF EXISTS marts CASCADE; DROP SCHEMA IF EXISTS raw CASCADE")
@@ -52,9 +57,7 @@ def run_builds(emit: Emit, period: Period, sink: GatewaySink, config_path: Path)
             attempt_counts.append(attempt_count)
         row_count, summary = build_count * SCANS_PER_BUILD, summarize_latencies(latencies)
         emit(LoadReport("dbt", row_count, sum(latencies), summary, max(attempt_counts)))
-        expected_digests = dbt_project.compute_expected_digests(
-            Path(directory), build_count, SCANS_PER_BUILD
-        )
+        expected_digests = local_builds.result()
     for index, (actual, expected) in enumerate(zip(digests, expected_digests, strict=True)):
         if actual != expected:
             emit(Failure(f"dbt build {index} has the digests {actual}, expected {expected}"))
