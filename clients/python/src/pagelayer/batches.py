@@ -3,6 +3,7 @@
 import contextlib
 import itertools
 import math
+import os
 import sys
 import tempfile
 import threading
@@ -130,6 +131,7 @@ def open_replayable(
         yield lambda: pa.RecordBatchReader.from_batches(table.schema, batches), lambda: table.nbytes
         return
     with (
+        contextlib.ExitStack() as cleanup,
         tempfile.NamedTemporaryFile(prefix="pagelayer-") as file,
         contextlib.closing(Spool(pa.RecordBatchReader.from_stream(data), file.name)) as spool,
     ):
@@ -137,6 +139,8 @@ def open_replayable(
         if spool.is_complete or interrupt_source is None:
             yield spool.open_stream, spool.estimate_size_bytes
             return
+        # The last close of the unlinked file frees its blocks, in about 0.3 s for each gigabyte.
+        cleanup.callback(threading.Thread(target=os.close, args=[os.dup(file.fileno())]).start)
         thread = threading.Thread(target=spool.write_remaining_batches)
         thread.start()
         try:
