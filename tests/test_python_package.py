@@ -7,11 +7,12 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pandas as pd
 import polars as pl
+import psutil
 import pyarrow as pa
 import pytest
 import sqlalchemy
 from adbc_driver_manager import Error
-from pagelayer import OutcomeUnknownError, Reader, SnapshotNotFoundError, Writer
+from pagelayer import OutcomeUnknownError, Reader, SnapshotNotFoundError, Writer, keepalive
 from pagelayer.batches import TARGET_BATCH_BYTES, split_batches
 from pagelayer.sqlalchemy import create_engine
 
@@ -211,3 +212,26 @@ def test_writer_applies_each_write_once_across_a_failover(cluster):
     with pytest.raises(OutcomeUnknownError) as error:
         create_writer(cluster, retry_timeout_seconds=0.2).execute("DELETE FROM items")
     assert error.value.idempotency_key
+
+
+def test_writer_shortens_the_keepalive_of_only_its_sockets(shared_cluster):
+    def get_idle_seconds(descriptor):
+        with socket.socket(fileno=os.dup(descriptor)) as duplicate:
+            assert duplicate.getsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE)
+            return duplicate.getsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE)
+
+    def list_sockets():
+        return {entry for entry in psutil.Process().net_connections() if entry.raddr}
+
+    with (
+        socket.create_server(("127.0.0.1", 0)) as server,
+        socket.create_connection(server.getsockname()) as other,
+        create_writer(shared_cluster) as writer,
+    ):
+        other.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+        default_seconds, earlier_sockets = get_idle_seconds(other.fileno()), list_sockets()
+        writer.query("SELECT 1")
+        new_sockets = list_sockets() - earlier_sockets
+        assert {get_idle_seconds(entry.fd) for entry in new_sockets} == {keepalive.IDLE_SECONDS}
+        assert get_idle_seconds(other.fileno()) == default_seconds != keepalive.IDLE_SECONDS
+        assert os.get_blocking(other.fileno())

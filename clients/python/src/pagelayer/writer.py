@@ -14,13 +14,14 @@ import adbc_driver_flightsql.dbapi as flight_sql
 import pyarrow as pa
 
 from pagelayer.batches import open_replayable
+from pagelayer.keepalive import Keepalive
 from pagelayer.names import parse_table_name
 
 IDEMPOTENCY_KEY_OPTION = "adbc.flight.sql.rpc.call_header.idempotency-key"
 TIMEOUT_OPTION_PREFIX = "adbc.flight.sql.rpc.timeout_seconds."
 SESSION_OPTIONS_OPTION = "adbc.flight.sql.session.options"
 MAXIMUM_MESSAGE_BYTES = 256 << 20
-# ADBC sends no keepalive, so only a timeout ends a call whose gateway has lost power or hangs.
+# ADBC sends no pings, so only a timeout ends a call whose gateway hangs.
 # An ingest's timeout grows with its size, and doubles each time that it expires.
 INGEST_TIMEOUT_SECONDS = 3
 SLOW_INGEST_BYTES_PER_SECOND = 2 << 20
@@ -230,6 +231,8 @@ class Writer:
                     self._connection = flight_sql.connect(
                         self._uris[0], db_kwargs=self._options, autocommit=True
                     )
+                    self._keepalive = Keepalive(self._uris[0])
+                self._keepalive.configure_sockets()
                 value = self._call_with_cursor(self._connection, call, is_cursor_shared)
                 if may_create_state and not self._has_state:
                     self._has_state = fetch_has_state(self._connection)
