@@ -134,6 +134,7 @@ impl ProcessLauncher {
             spill_directory,
             memory_limit_bytes,
             thread_count: self.options.engine_threads,
+            uses_direct_io: false,
             options: Vec::new(),
         })
     }

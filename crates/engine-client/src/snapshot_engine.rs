@@ -34,6 +34,8 @@ impl SnapshotEngine {
         options: &[(&str, &str)],
     ) -> EngineResult<()> {
         let mut settings = self.launcher.prepare_instance(spill_directory).await?;
+        // The engine is the host's cache of the snapshot, so the kernel's would be a second copy.
+        settings.uses_direct_io = true;
         (settings.options).extend(
             options
                 .iter()

@@ -32,6 +32,8 @@ pub struct InstanceSettings {
     pub spill_directory: PathBuf,
     pub memory_limit_bytes: u64,
     pub thread_count: Option<usize>,
+    /// Reads the database file with `O_DIRECT`.
+    pub uses_direct_io: bool,
     /// Further DuckDB settings, as names and values.
     pub options: Vec<(String, String)>,
 }

@@ -142,6 +142,9 @@ fn open_file(options: &OpenOptions) -> EngineResult<Instance> {
             "IO Error: cannot prepare the WAL: {error}"
         )));
     }
+    if settings.uses_direct_io {
+        attach_options.push(("io_mode", "DIRECT_IO"));
+    }
     // On an existing file this option would upgrade the format.
     if let Some(version) = options
         .storage_version

@@ -352,15 +352,19 @@ impl fuser::Filesystem for Filesystem {
         handle: FileHandle,
         offset: u64,
         length: u32,
-        _flags: OpenFlags,
+        flags: OpenFlags,
         _lock_owner: Option<LockOwner>,
         reply: ReplyData,
     ) {
         let Some(file) = self.0.namespace.open_files.read().get(&handle.0).cloned() else {
             return reply.error(Errno::ESTALE);
         };
+        let is_direct = flags.0 & libc::O_DIRECT != 0;
         self.dispatch(|handler| async move {
-            match file.read(&handler.namespace.services, offset, length).await {
+            match file
+                .read(&handler.namespace.services, offset, length, is_direct)
+                .await
+            {
                 Ok(parts) => {
                     let slices: Vec<_> = parts.iter().map(|part| IoSlice::new(part)).collect();
                     reply.data_vectored(&slices);

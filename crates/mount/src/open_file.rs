@@ -46,11 +46,13 @@ impl OpenFile {
     }
 
     /// Returns the bytes in order. Completes without waiting if they are all in memory.
+    /// A direct read bypasses the kernel's cache, so it neither fills it nor gains from a preload.
     pub async fn read(
         &self,
         services: &Services,
         offset: u64,
         length: u32,
+        is_direct: bool,
     ) -> Result<Vec<Bytes>, Errno> {
         let (record, file) = (self.target.reader.record(), self.target.inode.file);
         let remaining_bytes = record.file_sizes[file].unwrap_or(0).saturating_sub(offset);
@@ -58,7 +60,7 @@ impl OpenFile {
         let spans = record.geometry.split_range(file, offset, length);
         let result = tokio::select! {
             biased;
-            result = try_join_all(spans.map(|span| self.read_span_with_retries(services, span))) => result,
+            result = try_join_all(spans.map(|span| self.read_span_with_retries(services, span, is_direct))) => result,
             () = self.pin.lease().wait_until_ended() => return Err(Errno::ESTALE),
         };
         self.pin.check().map_err(|_| Errno::ESTALE)?;
@@ -72,10 +74,15 @@ impl OpenFile {
         })
     }
 
-    async fn read_span_with_retries(&self, services: &Services, span: PageSpan) -> Result<Bytes> {
+    async fn read_span_with_retries(
+        &self,
+        services: &Services,
+        span: PageSpan,
+        is_direct: bool,
+    ) -> Result<Bytes> {
         let started_at = Instant::now();
         loop {
-            let error = match self.read_span(services, span).await {
+            let error = match self.read_span(services, span, is_direct).await {
                 Ok(bytes) => return Ok(bytes),
                 Err(error) => error,
             };
@@ -92,7 +99,12 @@ impl OpenFile {
         }
     }
 
-    async fn read_span(&self, services: &Services, span: PageSpan) -> Result<Bytes> {
+    async fn read_span(
+        &self,
+        services: &Services,
+        span: PageSpan,
+        is_direct: bool,
+    ) -> Result<Bytes> {
         let page = match self.target.reader.try_lookup(span.key) {
             Some(page) => page,
             None => self.target.reader.lookup(span.key).await?,
@@ -103,6 +115,7 @@ impl OpenFile {
         let counts_as_read =
             !self.is_preloading && end == self.target.reader.record().geometry.page_bytes(span.key);
         if services.options.kernel_cache != KernelCacheMode::Off
+            && !is_direct
             && self.target.record_resident(span.key)
             && span.offset_in_page == 0
         {
@@ -138,7 +151,9 @@ impl OpenFile {
             if counts_as_read {
                 cache.record_read(&page, &plain);
                 self.database.usage.lock().record_read(page.id);
-                (self.database.preloader).record_read(self.pin.snapshot_id(), span.key, page);
+                if !is_direct {
+                    (self.database.preloader).record_read(self.pin.snapshot_id(), span.key, page);
+                }
             }
         }
         Ok(span.slice_page(&plain))
