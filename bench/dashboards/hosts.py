@@ -5,6 +5,7 @@ and the freight ingest get the remaining cores. The first run generates the data
 """
 
 import argparse
+import contextlib
 import dataclasses
 import os
 import shlex
@@ -18,6 +19,7 @@ from bench.freight.systems import GatewaySink
 from bench.freight.workload import Workload, add_workload_arguments, parse_workload
 from bench.workers import Task, run_in_background
 from harness import Cluster, wait_until
+from harness.reaper import detach_mounts
 from harness.tools import get_binary_path, is_listening
 
 HOST_CORE_COUNT = 4
@@ -102,7 +104,9 @@ def main() -> int:
     cluster = Cluster(*arguments.up_arg, database=DATABASE_NAME, retention="1m", mounts=0)
     cluster.data_directory = arguments.directory.resolve()
     marker_path = cluster.data_directory / "generated"
-    with cluster:
+    with contextlib.ExitStack() as stack:
+        stack.callback(detach_mounts, cluster.data_directory)
+        stack.enter_context(cluster)
         sink = GatewaySink(cluster.endpoints, cluster.get_active_gateway_index())
         if not marker_path.exists():
             clients.create_tables(sink, dataclasses.replace(workload, history_seconds=0))
