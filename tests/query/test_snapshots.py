@@ -1,12 +1,15 @@
 """P3, P4 and I12 through the query service."""
 
+import os
 from concurrent.futures import ThreadPoolExecutor
+
+import pytest
 
 from harness import wait_until
 from harness.query import QueryClient
 from tests.mount.support import publish_version, wait_until_deleted
 
-from .support import get_error, get_metric
+from .support import get_error, get_metric, list_engines
 
 
 def test_new_snapshot_is_warm_and_visible_once_sealed(cluster):
@@ -16,6 +19,29 @@ def test_new_snapshot_is_warm_and_visible_once_sealed(cluster):
         assert client.query_value("FROM t") == version
         assert client.send("FROM t")["snapshot_id"] == snapshot_id
     assert get_metric(cluster, "cache_misses_total") == 1
+
+
+def test_warmed_engine_serves_at_the_normal_priority(cluster):
+    client = QueryClient(cluster)
+    for version in range(2):
+        publish_version(cluster, "t", version)
+        assert client.query_value("FROM t") == version
+    engine = max(list_engines(cluster), key=lambda process: process.create_time())
+
+    def list_priorities():
+        return {os.getpriority(os.PRIO_PROCESS, thread.id) for thread in engine.threads()}
+
+    wait_until(lambda: list_priorities() == {os.nice(0)}, "the priority is restored")
+
+
+@pytest.mark.parametrize("is_buffered", [False, True])
+def test_engine_reads_with_direct_io_by_default(start_cluster, is_buffered):
+    cluster = start_cluster(*["--query-arg=--buffered-io"] * is_buffered)
+    publish_version(cluster, "t", 1)
+    assert QueryClient(cluster).query_value("FROM t") == 1
+    (engine,) = list_engines(cluster)
+    (file,) = (file for file in engine.open_files() if file.path.endswith(".duckdb"))
+    assert bool(file.flags & os.O_DIRECT) != is_buffered
 
 
 def test_id_tag_and_time_select_a_snapshot(start_cluster):

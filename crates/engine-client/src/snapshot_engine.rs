@@ -31,11 +31,11 @@ impl SnapshotEngine {
         &self,
         database_file: PathBuf,
         spill_directory: PathBuf,
+        uses_direct_io: bool,
         options: &[(&str, &str)],
     ) -> EngineResult<()> {
         let mut settings = self.launcher.prepare_instance(spill_directory).await?;
-        // The engine is the host's cache of the snapshot, so the kernel's would be a second copy.
-        settings.uses_direct_io = true;
+        settings.uses_direct_io = uses_direct_io;
         (settings.options).extend(
             options
                 .iter()

@@ -89,17 +89,18 @@ impl Instance {
             memory_limit_bytes: Arc::new(memory_limit_bytes.into()),
         });
         metrics::counter!("pagelayer_query_engine_starts_total").increment(1);
-        tokio::spawn(instance.clone().open_database());
+        tokio::spawn(instance.clone().open_database(!options.buffered_io));
         Ok(instance)
     }
 
-    async fn open_database(self: Arc<Self>) {
+    async fn open_database(self: Arc<Self>, uses_direct_io: bool) {
         let started_at = Instant::now();
         let (path, spill_directory) = (self.snapshot.path.clone(), self.spill_directory.clone());
-        let result = (self
-            .engine
-            .open_database(path, spill_directory, &DUCKDB_SETTINGS))
-        .await;
+        let result =
+            (self
+                .engine
+                .open_database(path, spill_directory, uses_direct_io, &DUCKDB_SETTINGS))
+            .await;
         let result = self
             .convert_result(result.map_err(EngineError::fatal))
             .await;

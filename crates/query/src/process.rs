@@ -49,6 +49,11 @@ pub struct Options {
     /// DuckDB's thread count [default: the core count].
     #[arg(long, value_name = "COUNT")]
     pub engine_threads: Option<NonZeroUsize>,
+    /// Also keep blocks in the kernel's cache.
+    // Off, because a snapshot's first read of a block then takes a third more CPU time. For rare
+    // seals and a working set beyond a third of --memory-limit; see journal/query-service.md.
+    #[arg(long)]
+    pub buffered_io: bool,
     /// The most snapshots on which queries run at once. Each takes an engine process.
     #[arg(long, value_name = "COUNT", default_value_t = 8, value_parser = clap::value_parser!(u16).range(3..))]
     pub max_engines: u16,

@@ -216,3 +216,52 @@ pub async fn warm_snapshot(database: &Database, snapshot_id: SnapshotId) -> Resu
     metrics::histogram!("pagelayer_query_warm_up_seconds").record(started_at.elapsed());
     Ok(())
 }
+
+#[cfg(test)]
+mod tests {
+    use tokio::time::advance;
+
+    use super::*;
+
+    const SECOND: Duration = Duration::from_secs(1);
+
+    /// Uses `sql` once a second for ten seconds. All queries share one template.
+    async fn use_query(queries: &FrequentQueries, snapshot_number: u64, sql: &str) {
+        let query = Query::new(sql.into(), Arc::default(), None, Default::default()).unwrap();
+        for _ in 0..10 {
+            queries.record_use(SnapshotId(snapshot_number), &query, 0, true);
+            advance(SECOND).await;
+        }
+    }
+
+    fn list_texts(queries: &FrequentQueries) -> Vec<String> {
+        let texts = queries
+            .list_queries()
+            .into_iter()
+            .map(|query| query.key.sql.clone());
+        Vec::from_iter(std::collections::BTreeSet::from_iter(texts))
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn variant_is_warmed_only_while_it_recurs_across_snapshots() {
+        let queries = FrequentQueries::default();
+        use_query(&queries, 1, "old").await;
+        use_query(&queries, 2, "old").await;
+        let newest = Query::new("new".into(), Arc::default(), None, Default::default()).unwrap();
+        queries.record_use(SnapshotId(2), &newest, 0, true);
+        assert_eq!(list_texts(&queries), ["new", "old"]);
+        use_query(&queries, 3, "first window").await;
+        use_query(&queries, 4, "second window").await;
+        assert_eq!(list_texts(&queries), ["second window"]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn slow_query_is_warmed_once_it_recurs() {
+        let queries = FrequentQueries::default();
+        use_query(&queries, 1, "slow").await;
+        queries.record_duration(0, 4 * SECOND);
+        assert!(list_texts(&queries).is_empty());
+        use_query(&queries, 2, "slow").await;
+        assert_eq!(list_texts(&queries), ["slow"]);
+    }
+}

@@ -81,7 +81,9 @@ impl Predictor {
                 }
             }
         }
-        block_ids.retain(|id| *id != block_id);
+        // Many small chunks share one block.
+        let mut seen_ids = BTreeSet::from([block_id]);
+        block_ids.retain(|id| seen_ids.insert(*id));
         block_ids
     }
 
