@@ -1,11 +1,13 @@
 """Cancellation, limits and failures of the query service."""
 
 import contextlib
+import urllib.parse
 
 import pyarrow.compute as pc
 
 from harness import wait_until
 from harness.query import QueryClient
+from harness.tools import is_listening
 
 from .support import ENDLESS_QUERY, create_client, get_error, list_engines, wait_for_engine_load
 
@@ -80,3 +82,18 @@ def test_status_reports_the_service(cluster):
     assert "query_service_down" in [problem["code"] for problem in cluster.get_status()["problems"]]
     cluster.run_cli("node", "forget", "query-0")
     assert list_states() == []
+
+
+def test_restarted_service_loads_the_tokens_before_it_answers(start_cluster):
+    cluster = start_cluster()
+    cluster.seal()
+    client = QueryClient(cluster)
+    uri = urllib.parse.urlsplit(client.service["http_uri"])
+    for name in cluster.get_process_names("metadata"):
+        cluster.pause_process(name)
+    cluster.restart_process("query-0")
+    wait_until(lambda: is_listening(uri.hostname, uri.port), "the port is open")
+    with contextlib.closing(client.start_request("SELECT 1")) as connection:
+        for name in cluster.get_process_names("metadata"):
+            cluster.resume_process(name)
+        assert connection.getresponse().status == 200

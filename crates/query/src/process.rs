@@ -19,6 +19,7 @@ use pagelayer_rpc::listener::Listener;
 use crate::service::QueryService;
 
 const MIN_MEMORY_LIMIT: ByteSize = ByteSize::mb(500);
+const RETRY_DELAY: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct Options {
@@ -50,8 +51,9 @@ pub struct Options {
     #[arg(long, value_name = "COUNT")]
     pub engine_threads: Option<NonZeroUsize>,
     /// Also keep blocks in the kernel's cache.
-    // Off, because a snapshot's first read of a block then takes a third more CPU time. For rare
-    // seals and a working set beyond a third of --memory-limit; see journal/query-service.md.
+    // Spares the mount the reads of blocks that an engine has evicted. Off, because each snapshot
+    // then has a second copy in memory. For rare seals and a working set beyond a third of
+    // --memory-limit; see journal/query-service.md.
     #[arg(long)]
     pub buffered_io: bool,
     /// The most snapshots on which queries run at once. Each takes an engine process.
@@ -124,11 +126,18 @@ pub async fn run(context: ProcessContext, mut options: Options) -> anyhow::Resul
         database_name,
         "listening"
     );
-    let service = Arc::new(QueryService::new(
-        Cluster::connect(&context),
-        database_name.clone(),
-        options,
-    ));
+    let cluster = Cluster::connect(&context);
+    // Clients do not retry a refused token, so they wait in the backlog until the tokens are known.
+    let load_tokens = async {
+        while let Err(error) = cluster.refresh_view().await {
+            tracing::warn!(%error, "cannot load the tokens, so no connection is accepted yet");
+            tokio::time::sleep(RETRY_DELAY).await;
+        }
+    };
+    if (context.shutdown.run_until_cancelled(load_tokens).await).is_none() {
+        return Ok(());
+    }
+    let service = Arc::new(QueryService::new(cluster, database_name.clone(), options));
     let front_ends = pagelayer_frontend::serve(
         context.authenticator.clone(),
         service.clone(),
