@@ -22,7 +22,9 @@ again on a later snapshot, where a view may differ, and its error text can hold 
   DuckDB refuses a write inside a view. A name in a view can still resolve to another table later, which changes what a broader token
   reads, and never what it writes.
 - **Sequences** are not named, and the binder advances one in `FROM range(nextval('s'))`, before any analysis exists. So the text is
-  checked first, and only a call on a qualified literal passes.
+  checked first, and only a call on a qualified literal passes. That missed `FROM range(next_id())` with another token's macro: it was
+  refused after the sequence had advanced. A limited token's statement now costs one more engine call, which lists the sequences that its
+  names reach without binding it.
 - **`DESCRIBE` and catalog functions** are "unknown", as `pragma_storage_info` is, which shows minima and maxima. All are refused.
   Flight SQL's metadata commands run the gateway's own queries, because pandas and JDBC need them.
 

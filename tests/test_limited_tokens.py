@@ -147,6 +147,10 @@ REFUSED_STATEMENTS = [
     "SELECT ('other.ids').nextval()",
     "SELECT advance('other.ids')",
     "INSERT INTO own.events VALUES (next_id())",
+    "FROM range(next_id())",
+    "EXPLAIN FROM range(advance('other.ids'))",
+    "FROM query('FROM range(next_id())')",
+    "CREATE VIEW own.planted AS FROM range(next_id())",
     "SELECT nextval('own.ids' [:0] || 'other.ids')",
     "FROM query('SELECT nextval(''other.ids'')')",
     # Objects that run in other tokens' statements.

@@ -207,6 +207,14 @@ impl EngineConnection for ProcessConnection {
         }
     }
 
+    async fn list_sequence_arguments(&mut self, statement: &str) -> EngineResult<Vec<String>> {
+        let request = Request::ListSequenceArguments(statement.to_owned());
+        match self.call(request, &[]).await?.0 {
+            Reply::SequenceArguments(arguments) => Ok(arguments),
+            reply => Err(create_reply_error(reply)),
+        }
+    }
+
     async fn analyze(&mut self, statement: &str) -> EngineResult<AnalyzedStatement> {
         let (reply, streams) = self
             .call(Request::Analyze(statement.to_owned()), &[])

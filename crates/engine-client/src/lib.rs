@@ -162,6 +162,9 @@ pub trait EngineConnection: Send + 'static {
     /// Splits a writer's SQL into statements. Only parses.
     async fn split(&mut self, sql: &str) -> EngineResult<Vec<ScriptStatement>>;
 
+    /// [`StatementAnalysis::sequence_arguments`] without the binding, which can advance a sequence.
+    async fn list_sequence_arguments(&mut self, statement: &str) -> EngineResult<Vec<String>>;
+
     /// Binds one statement without running it. The result holds until the catalog changes.
     async fn analyze(&mut self, statement: &str) -> EngineResult<AnalyzedStatement>;
 

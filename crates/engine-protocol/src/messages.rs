@@ -55,6 +55,7 @@ pub enum Request {
     Open(OpenOptions),
     Ping,
     Split(String),
+    ListSequenceArguments(String),
     Analyze(String),
     /// Optionally the parameters.
     Execute(String),
@@ -106,6 +107,7 @@ pub enum Reply {
     /// The rows, if the request yields any.
     Done,
     Statements(Vec<ScriptStatement>),
+    SequenceArguments(Vec<String>),
     /// The parameter schema and the result schema.
     Analysis(StatementAnalysis),
     /// The result schema, if the statement returns rows.

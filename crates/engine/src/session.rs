@@ -110,6 +110,7 @@ impl Session {
                 self.cache.end_transaction()
             }
             Request::Split(_)
+            | Request::ListSequenceArguments(_)
             | Request::Analyze(_)
             | Request::FetchBatch
             | Request::Begin
@@ -165,6 +166,10 @@ impl Session {
                 ));
             }
             Request::Split(sql) => Reply::Statements(self.split_script(&sql)?),
+            Request::ListSequenceArguments(sql) => {
+                let guard = self.private_guard.as_ref().unwrap_or(&self.database.guard);
+                Reply::SequenceArguments(guard.list_sequence_arguments(connection, &sql)?)
+            }
             Request::Analyze(sql) => {
                 let statement = self.approve(&sql)?;
                 let schemas = match statement.schemas.get() {

@@ -63,9 +63,8 @@ impl Grant {
         (tables.into_iter()).try_for_each(|table| limit.check_object("table", table))
     }
 
-    /// Call it before `sql` is bound, because binding can advance a sequence. The analysis comes
-    /// too late for that, so each mention of a sequence function, also in a string or a comment, must
-    /// be a call on a qualified literal.
+    /// Each mention of a sequence function, also in a string or a comment, must be a call on a
+    /// qualified literal.
     pub fn check_text(&self, sql: &str) -> Result<()> {
         let Some(limit) = &self.0 else {
             return Ok(());
@@ -85,6 +84,23 @@ impl Grant {
         Ok(())
     }
 
+    pub fn check_sequence_arguments(&self, arguments: &[String]) -> Result<()> {
+        let Some(limit) = &self.0 else {
+            return Ok(());
+        };
+        for argument in arguments {
+            let call = format!("({})", quote_string(argument));
+            let (schema, name) = parse_sequence_argument(&call).ok_or_else(|| {
+                limit.create_denial("use a view, macro or trigger that names a sequence except as 'SCHEMA.SEQUENCE'")
+            })?;
+            limit.check_object(
+                "sequence",
+                &TableName::new(&limit.database_catalog, schema, name),
+            )?;
+        }
+        Ok(())
+    }
+
     pub fn check_analysis(&self, analysis: &StatementAnalysis) -> Result<()> {
         let Some(limit) = &self.0 else {
             return Ok(());
@@ -95,16 +111,7 @@ impl Grant {
                 "run a statement whose tables are unknown, such as DESCRIBE, SHOW, a PRAGMA, a catalog function or query_table() of a computed name",
             ));
         }
-        for argument in &analysis.sequence_arguments {
-            let call = format!("({})", quote_string(argument));
-            let (schema, name) = parse_sequence_argument(&call).ok_or_else(|| {
-                limit.create_denial("use a view, macro or trigger that names a sequence except as 'SCHEMA.SEQUENCE'")
-            })?;
-            limit.check_object(
-                "sequence",
-                &TableName::new(&limit.database_catalog, schema, name),
-            )?;
-        }
+        self.check_sequence_arguments(&analysis.sequence_arguments)?;
         for (object_type, name) in &analysis.defined_objects {
             match object_type {
                 ObjectType::Macro | ObjectType::Trigger => {

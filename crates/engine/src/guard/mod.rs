@@ -102,6 +102,20 @@ impl Guard {
         })
     }
 
+    /// Does not bind `sql`, so it advances no sequence.
+    pub fn list_sequence_arguments(
+        &self,
+        connection: &Connection,
+        sql: &str,
+    ) -> EngineResult<Vec<String>> {
+        let cursor = TokenCursor::new(connection, sql)?;
+        let short_sql = (cursor.remove_literal_rows()).filter(|_| cursor.is_at(0, &["insert"]));
+        let cursor = TokenCursor::new(connection, short_sql.as_deref().unwrap_or(sql))?;
+        let references = self.scanner.scan(connection, &cursor)?;
+        let reached = self.expand(connection, &references)?;
+        Ok(reached.list_sequence_arguments())
+    }
+
     pub fn approve(
         &self,
         connection: &Connection,

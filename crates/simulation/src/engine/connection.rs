@@ -218,6 +218,10 @@ impl EngineConnection for ModelConnection {
         Ok(sql.split(';').map(create_statement).collect())
     }
 
+    async fn list_sequence_arguments(&mut self, _statement: &str) -> EngineResult<Vec<String>> {
+        Ok(Vec::new())
+    }
+
     async fn analyze(&mut self, statement: &str) -> EngineResult<AnalyzedStatement> {
         self.database.begin_call().await?;
         let statement = Statement::parse(statement).expect("the workload sends known statements");

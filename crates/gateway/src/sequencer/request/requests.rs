@@ -24,7 +24,9 @@ use crate::sequencer::rows::{
 };
 use crate::sequencer::runtime::Runtime;
 use crate::sequencer::session::{ConnectionLease, SessionScope};
-use crate::sequencer::transaction::{Operation, WriteRequest, hash_operation};
+use crate::sequencer::transaction::{
+    Operation, WriteRequest, analyze_within_grant, hash_operation,
+};
 
 const MAX_CACHED_SCRIPT_COUNT: usize = 1024;
 const MAX_CACHED_SCRIPT_BYTES: usize = 4096;
@@ -192,9 +194,7 @@ impl Requests {
             return Ok(unbound);
         }
         let analyze = async move |lease: &mut ConnectionLease| {
-            let statement = lease.analyze(&statement.sql).await?;
-            grant.check_analysis(&statement.analysis)?;
-            Ok(statement)
+            analyze_within_grant(&mut **lease, &grant, &statement.sql).await
         };
         let result = self
             .explicit

@@ -9,5 +9,7 @@ pub use self::admission::{
     AbortReason, Admission, AdmissionPause, EXCLUSION_TIMEOUT, Owner, SHORT_TRANSACTION_AGE,
 };
 pub use self::engine_transaction::{Transaction, Transactions};
-pub use self::operation::{Operation, Plan, Statement, get_loads_of_one_table, hash_operation};
+pub use self::operation::{
+    Operation, Plan, Statement, analyze_within_grant, get_loads_of_one_table, hash_operation,
+};
 pub use self::write_request::WriteRequest;

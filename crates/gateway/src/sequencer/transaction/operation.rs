@@ -7,8 +7,8 @@ use futures::{StreamExt, stream};
 
 use super::admission::AdmissionTicket;
 use crate::engine::{
-    CreateMode, EngineConnection, ObjectType, RowInsert, StatementAnalysis, StatementKind,
-    TableDescription, TableName, TableReference, quote_string,
+    AnalyzedStatement, CreateMode, EngineConnection, ObjectType, RowInsert, StatementAnalysis,
+    StatementKind, TableDescription, TableName, TableReference, quote_string,
 };
 use crate::sequencer::activity;
 use crate::sequencer::api::{IngestMode, Outcome};
@@ -149,8 +149,9 @@ impl Statement {
         version: Option<CatalogVersion>,
     ) -> Result<Plan> {
         self.grant.check_text(&self.sql)?;
-        let analysis = connection.analyze(&self.sql).await?.analysis;
-        self.grant.check_analysis(&analysis)?;
+        let analysis = analyze_within_grant(connection, &self.grant, &self.sql)
+            .await?
+            .analysis;
         Ok(Plan {
             footprint: Footprint::from_analysis(&analysis),
             analysis: Some(analysis),
@@ -204,6 +205,20 @@ impl Statement {
     }
 }
 
+/// Checks the sequences before `sql` is bound, because binding can advance one.
+pub async fn analyze_within_grant(
+    connection: &mut dyn EngineConnection,
+    grant: &Grant,
+    sql: &str,
+) -> Result<AnalyzedStatement> {
+    if grant.is_limited() {
+        grant.check_sequence_arguments(&connection.list_sequence_arguments(sql).await?)?;
+    }
+    let statement = connection.analyze(sql).await?;
+    grant.check_analysis(&statement.analysis)?;
+    Ok(statement)
+}
+
 /// Runs after the statement, in its transaction: the plan of CREATE VIEW does not show what the view
 /// reads.
 async fn check_defined_views(
@@ -221,7 +236,7 @@ async fn check_defined_views(
         );
         if !connection.query_strings::<1>(&sql).await?.is_empty() {
             let query = format!("FROM {}", view.to_sql());
-            grant.check_analysis(&connection.analyze(&query).await?.analysis)?;
+            analyze_within_grant(connection, grant, &query).await?;
         }
     }
     Ok(())
@@ -252,9 +267,8 @@ impl Load {
         };
         self.grant.check_tables([&table])?;
         if let Some(sql) = equivalent_sql {
-            let analysis = lease.analyze(&sql).await?.analysis;
-            self.grant.check_analysis(&analysis)?;
-            footprint.extend(&Footprint::from_analysis(&analysis));
+            let statement = analyze_within_grant(&mut **lease, &self.grant, &sql).await?;
+            footprint.extend(&Footprint::from_analysis(&statement.analysis));
         }
         Ok((table, footprint))
     }
