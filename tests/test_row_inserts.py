@@ -125,6 +125,12 @@ def test_forms_equal_embedded_duckdb(shared_cluster, cursor, clauses, parameters
     assert get_metric(shared_cluster, "appended_rows") == appended_count + is_append
 
 
+def test_qualified_string_is_no_table_name(cursor, table_name):
+    for target in [cursor, connect_embedded()]:
+        target.execute(f"CREATE TABLE {table_name} (a INT)")
+        assert not try_statement(target, f"INSERT INTO main.'{table_name}' VALUES (1)")
+
+
 def test_a_repeated_statement_follows_the_table_and_the_session(cursor, table_name):
     insert = f"INSERT INTO {table_name} VALUES (1, 2)"
     with pytest.raises(Error, match="Catalog Error"):

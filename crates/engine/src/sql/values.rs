@@ -37,7 +37,8 @@ impl TokenCursor<'_> {
     pub fn find_row_insert(&self) -> Option<RowInsert> {
         let (target, values_index) = self.find_values_clause()?;
         let (name_end, row) = (target.name_range.end, values_index + 1);
-        if self.skip_group(row) != self.len() {
+        // DuckDB keeps the quotes of `schema.'table'` as a part of the name.
+        if self.skip_group(row) != self.len() || is_string(&self[name_end - 1]) {
             return None;
         }
         let values = match self.count_row_parameters(row) {
