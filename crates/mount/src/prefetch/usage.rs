@@ -11,7 +11,8 @@ use super::changes::BlockOwner;
 /// An owner is prefetched in full while one in this many of its new pages is read. A larger value
 /// trades bytes for fewer misses; see journal/page-deltas.md.
 const BUDGET_PER_READ: u32 = 2;
-/// Covers a small new table, whose first reader then has no miss.
+/// Covers a small new table, whose first reader then has no miss. Only owners that start with the
+/// first column get it: the others would fetch columns that no reader uses.
 const INITIAL_BUDGET: u32 = 2;
 /// Each seal that changes an owner takes this share of its budget, so one large scan is forgotten.
 const DECAY_DIVISOR: u32 = 16;
@@ -60,7 +61,10 @@ impl UsageTracker {
         if self.budgets.len() > MAX_ENTRY_COUNT {
             self.budgets.clear();
         }
-        self.budgets.entry(owner).or_insert(INITIAL_BUDGET)
+        self.budgets.entry(owner).or_insert(match owner {
+            BlockOwner::Column(_, 1..) | BlockOwner::Columns(_, 1..) => 0,
+            _ => INITIAL_BUDGET,
+        })
     }
 
     /// Returns how many of the owner's `page_count` new pages of one seal to fetch.
@@ -107,6 +111,15 @@ mod tests {
         let counts = Vec::from_iter((20_000..20_050).map(|index| run_seal(tracker, index, 0)));
         assert_eq!((counts[5], counts[49]), (10, 0));
         assert!(tracker.pages.len() <= MAX_ENTRY_COUNT);
+    }
+
+    #[test]
+    fn later_column_is_not_prefetched_before_its_first_read() {
+        let (mut tracker, owner) = (UsageTracker::default(), BlockOwner::Column((1, 0), 1));
+        tracker.record_owner(PageId::default(), owner);
+        assert_eq!(tracker.take_budget(owner, 10), 0);
+        tracker.record_read(PageId::default());
+        assert_eq!(tracker.take_budget(owner, 10), 2);
     }
 
     #[test]
