@@ -15,6 +15,7 @@ PROGRAMS = {
     "freight": ("bench.freight.commands", "the main benchmark: refreshes while loads run"),
     "herd": ("bench.reads.herd", "storage reads for each new page with many mounts"),
     "hosts": ("bench.dashboards.hosts", "`dashboards` on several four-core hosts of one machine"),
+    "interfaces": ("bench.interfaces", "a large fetch, file loads and an import, in one run"),
     "isolation": ("bench.isolation.commands", "the freight load beside one careless job"),
     "loading": ("bench.loading", "file loads against embedded DuckDB"),
     "merge-steps": ("bench.dashboards.merge", "many hosts' simultaneous dashboards, as one"),

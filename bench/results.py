@@ -69,6 +69,17 @@ class MemoryServer(flight.FlightServerBase):  # type: ignore[misc]
         return flight.RecordBatchStream(self.table)
 
 
+def create_reference_fetchers(cluster: Cluster, stack: contextlib.ExitStack) -> dict[str, Fetcher]:
+    reader = stack.enter_context(cluster.connect_reader())
+    server = stack.enter_context(MemoryServer(reader.sql(LARGE_QUERY).to_arrow_table(32_768)))
+    connection = flight_sql.connect(f"grpc://127.0.0.1:{server.port}", autocommit=True)
+    cursor = stack.enter_context(stack.enter_context(connection).cursor())
+    return {
+        "embedded": lambda sql: reader.sql(sql).to_arrow_table().num_rows,
+        "memory_flight": partial(fetch_unprepared, cursor.adbc_statement),
+    }
+
+
 def create_fetchers(cluster: Cluster, stack: contextlib.ExitStack) -> dict[str, Fetcher]:
     client = QueryClient(cluster)
     postgres = psycopg.connect(client.get_postgres_uri(), autocommit=True)
@@ -112,12 +123,7 @@ def main() -> None:
     with Cluster() as cluster, contextlib.ExitStack() as stack:
         cluster.execute(CREATE_TABLE.format(row_count=arguments.rows))
         cluster.seal()
-        reader, fetchers = cluster.connect_reader(), create_fetchers(cluster, stack)
-        fetchers["embedded"] = lambda sql: reader.sql(sql).to_arrow_table().num_rows
-        server = stack.enter_context(MemoryServer(reader.sql(LARGE_QUERY).to_arrow_table(32_768)))
-        connection = flight_sql.connect(f"grpc://127.0.0.1:{server.port}", autocommit=True)
-        cursor = stack.enter_context(stack.enter_context(connection).cursor())
-        fetchers["memory_flight"] = partial(fetch_unprepared, cursor.adbc_statement)
+        fetchers = create_fetchers(cluster, stack) | create_reference_fetchers(cluster, stack)
         large_ms: dict[str, list[int]] = {name: [] for name in fetchers}
         cached_ms: dict[str, list[float]] = {}
         for _ in range(arguments.repeats):

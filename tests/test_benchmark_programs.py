@@ -47,6 +47,7 @@ CASES = [
         ],
         '"error": null',
     ),
+    (["interfaces --rows=2000 --mebibytes=1"], "connect_parquet"),
     (["loading --rows=2000 --repeats=1 --formats csv"], "is_new_table"),
     (["merge-steps {directory}/steps {directory}/steps"], '"rate": 20, "count": 8, "p50_ms": 3.0'),
     (
