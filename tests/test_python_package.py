@@ -215,23 +215,25 @@ def test_writer_applies_each_write_once_across_a_failover(cluster):
 
 
 def test_writer_shortens_the_keepalive_of_only_its_sockets(shared_cluster):
-    def get_idle_seconds(descriptor):
+    def get_timeouts(descriptor):
         with socket.socket(fileno=os.dup(descriptor)) as duplicate:
             assert duplicate.getsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE)
-            return duplicate.getsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE)
+            options = [socket.TCP_KEEPIDLE, socket.TCP_USER_TIMEOUT]
+            return tuple(duplicate.getsockopt(socket.IPPROTO_TCP, option) for option in options)
 
     def list_sockets():
         return {entry for entry in psutil.Process().net_connections() if entry.raddr}
 
+    expected = (keepalive.IDLE_SECONDS, keepalive.TIMEOUT_MILLISECONDS)
     with (
         socket.create_server(("127.0.0.1", 0)) as server,
         socket.create_connection(server.getsockname()) as other,
         create_writer(shared_cluster) as writer,
     ):
         other.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
-        default_seconds, earlier_sockets = get_idle_seconds(other.fileno()), list_sockets()
+        defaults, earlier_sockets = get_timeouts(other.fileno()), list_sockets()
         writer.query("SELECT 1")
         new_sockets = list_sockets() - earlier_sockets
-        assert {get_idle_seconds(entry.fd) for entry in new_sockets} == {keepalive.IDLE_SECONDS}
-        assert get_idle_seconds(other.fileno()) == default_seconds != keepalive.IDLE_SECONDS
+        assert {get_timeouts(entry.fd) for entry in new_sockets} == {expected}
+        assert get_timeouts(other.fileno()) == defaults != expected
         assert os.get_blocking(other.fileno())

@@ -4,6 +4,7 @@ A gateway that loses power closes no connection, and Linux sends its first probe
 A long statement is unaffected, because the gateway's kernel answers the probes.
 """
 
+import _socket
 import contextlib
 import os
 import socket
@@ -13,7 +14,8 @@ import urllib.parse
 
 IDLE_SECONDS = 3
 PROBE_INTERVAL_SECONDS = 1
-PROBE_COUNT = 12
+# Applies to unanswered probes, and to unacknowledged data, during which no probe is sent.
+TIMEOUT_MILLISECONDS = 15_000
 # gRPC replaces a closed socket silently, so the search is repeated.
 SEARCH_INTERVAL_SECONDS = 10
 
@@ -41,15 +43,16 @@ class Keepalive:
 
     def _configure_socket(self, descriptor: int) -> None:
         # Closing a duplicate would release a file's POSIX locks, so the descriptor is borrowed.
-        # With SOCK_NONBLOCK, Python leaves its blocking mode alone.
+        # With SOCK_NONBLOCK, and without gevent's patches, its blocking mode stays unchanged.
         socket_type = socket.SOCK_STREAM | socket.SOCK_NONBLOCK
-        borrowed = socket.SocketType(type=socket_type, fileno=descriptor)
+        borrowed = _socket.socket(type=socket_type, fileno=descriptor)
         try:
             if borrowed.getpeername()[:2] in self._addresses:
-                borrowed.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, IDLE_SECONDS)
-                borrowed.setsockopt(
-                    socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, PROBE_INTERVAL_SECONDS
-                )
-                borrowed.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPCNT, PROBE_COUNT)
+                for option, value in [
+                    (socket.TCP_KEEPIDLE, IDLE_SECONDS),
+                    (socket.TCP_KEEPINTVL, PROBE_INTERVAL_SECONDS),
+                    (socket.TCP_USER_TIMEOUT, TIMEOUT_MILLISECONDS),
+                ]:
+                    borrowed.setsockopt(socket.IPPROTO_TCP, option, value)
         finally:
             borrowed.detach()
