@@ -248,15 +248,26 @@ pub struct RowGroup {
     pub columns: Vec<Pointer>,
 }
 
+fn parse_row_group(fields: &mut Fields) -> Option<RowGroup> {
+    let row_count = fields.read_field(101)?;
+    let column_count = fields.read_field(102).filter(|count| *count > 0)?;
+    let columns = (0..column_count).map(|_| fields.read_pointer());
+    let columns = columns.collect::<Option<_>>()?;
+    fields.expect_field(103)?;
+    Some(RowGroup { row_count, columns })
+}
+
 pub fn find_row_groups(table: &[u8]) -> impl Iterator<Item = RowGroup> {
-    find_records(table, |fields| {
-        let row_count = fields.read_field(101)?;
-        let column_count = fields.read_field(102).filter(|count| *count > 0)?;
-        let columns = (0..column_count).map(|_| fields.read_pointer());
-        let columns = columns.collect::<Option<_>>()?;
-        fields.expect_field(103)?;
-        Some(RowGroup { row_count, columns })
-    })
+    find_records(table, parse_row_group)
+}
+
+/// Returns a table's metadata from its first row group on.
+pub fn skip_statistics(table: &[u8]) -> &[u8] {
+    let mut records = find_records(table, |fields| {
+        let bytes = fields.0;
+        parse_row_group(fields).map(|_| bytes)
+    });
+    records.next().unwrap_or_default()
 }
 
 pub struct Segment {

@@ -6,7 +6,7 @@ use std::ops::Range;
 
 use pagelayer_client::duckdb_metadata::{
     MAX_CHAIN_PART_COUNT, MetadataBlocks, Pointer, RowGroup, find_named_tables, find_row_groups,
-    list_column_segments,
+    list_column_segments, skip_statistics,
 };
 use rustc_hash::{FxBuildHasher, FxHashMap};
 
@@ -14,6 +14,8 @@ use rustc_hash::{FxBuildHasher, FxHashMap};
 const MAX_SEGMENT_COUNT: usize = 1 << 17;
 /// A segment's offset counts from the end of the block's checksum.
 const BLOCK_HEADER_BYTES: u32 = 8;
+/// More than the metadata of one row group with 4,000 columns.
+const COMPARISON_CHUNK_BYTES: usize = 64 << 10;
 
 /// A hash of the table's name, and the number of earlier tables of that name in other schemas.
 type TableId = (u32, u32);
@@ -35,7 +37,7 @@ pub struct SnapshotMetadata {
 
 pub struct NewBlock {
     pub owner: BlockOwner,
-    /// The position in the table of the end of its last segment.
+    /// The end of its last segment, in rows. Only the order within a table is meaningful.
     pub end_row: u64,
     /// The blocks of the old snapshot that held its rows, each with a byte range.
     pub predecessors: Vec<(u64, Range<u32>)>,
@@ -80,8 +82,8 @@ impl SnapshotMetadata {
         entries.collect()
     }
 
-    fn list_row_groups(&self, (start, end): (Pointer, Option<Pointer>)) -> Vec<RowGroup> {
-        find_row_groups(&self.blocks.read_chain(start, end, MAX_CHAIN_PART_COUNT).0).collect()
+    fn read_table(&self, (start, end): (Pointer, Option<Pointer>)) -> Vec<u8> {
+        self.blocks.read_chain(start, end, MAX_CHAIN_PART_COUNT).0
     }
 
     /// Takes each row group with the position of its first row. Sorts by stream and row.
@@ -134,6 +136,17 @@ fn find_owners(table_id: TableId, segments: &[SegmentLocation]) -> FxHashMap<u64
     owners
 }
 
+/// Parses two versions of a table's metadata, without most of the row groups that both begin with.
+/// Parsing 300,000 row groups would delay the publication by over a second.
+fn parse_after_common_prefix(tables: [&[u8]; 2]) -> [Vec<RowGroup>; 2] {
+    let tables = tables.map(skip_statistics);
+    let [old, new] = tables.map(|table| table.chunks_exact(COMPARISON_CHUNK_BYTES));
+    let common_count = old.zip(new).take_while(|(old, new)| old == new).count();
+    // The first changed row group may begin in the last common chunk.
+    let offset = common_count.saturating_sub(1) * COMPARISON_CHUNK_BYTES;
+    tables.map(|table| find_row_groups(&table[offset..]).collect())
+}
+
 type PositionedRowGroups<'a> = Vec<(u64, &'a RowGroup)>;
 
 /// Returns the row groups that only `old` has and those that only `new` has, each with the position
@@ -162,12 +175,13 @@ impl BlockChanges {
         let old_tables = FxHashMap::from_iter(old.into_iter().flat_map(|old| old.list_tables()));
         let (mut changes, old) = (Self::default(), old.unwrap_or(new));
         for (table_id, extent) in new.list_tables() {
-            let old_row_groups = match old_tables.get(&table_id) {
+            let old_table = match old_tables.get(&table_id) {
                 Some((start, _)) if *start == extent.0 => continue,
-                Some(old_extent) => old.list_row_groups(*old_extent),
+                Some(old_extent) => old.read_table(*old_extent),
                 None => Vec::new(),
             };
-            let new_row_groups = new.list_row_groups(extent);
+            let [old_row_groups, new_row_groups] =
+                parse_after_common_prefix([&old_table, &new.read_table(extent)]);
             let [removed, added] = diff_row_groups(&old_row_groups, &new_row_groups);
             let old_segments = old.locate_segments(removed.into_iter().rev());
             changes.add_table(
@@ -234,5 +248,36 @@ mod tests {
         let positions = diff_row_groups(&old, &new)
             .map(|row_groups| Vec::from_iter(row_groups.iter().map(|(position, _)| *position)));
         assert_eq!(positions, [[0, 20], [20, 30]]);
+    }
+
+    /// Each row group has 10 rows and one column, whose metadata is in the given part.
+    fn serialize_table(statistics_bytes: usize, parts: impl Iterator<Item = u32>) -> Vec<u8> {
+        let mut bytes = vec![0; statistics_bytes];
+        for part in parts {
+            let digits = [part | 0x80, part >> 7 | 0x80, part >> 14].map(|digit| digit as u8);
+            bytes.extend([101, 0, 10, 102, 0, 1, 100, 0]);
+            bytes.extend(digits);
+            bytes.extend([0xff, 0xff, 103, 0, 0, 0]);
+        }
+        bytes
+    }
+
+    #[test]
+    fn common_prefix_is_skipped_without_losing_a_changed_row_group() {
+        // With 17 bytes for each, row group 11,565 spans the end of the third chunk.
+        for changed_part in [0, 11_564, 11_565, 11_566, 19_999] {
+            let old = serialize_table(5, 0..20_000);
+            let replace = |part| if part == changed_part { 50_000 } else { part };
+            let new = serialize_table(9, (0..20_001).map(replace));
+            let [old, new] = parse_after_common_prefix([&old, &new]);
+            let skipped_count = 20_000 - old.len();
+            assert!(skipped_count + 2 * COMPARISON_CHUNK_BYTES / 17 >= changed_part as usize);
+            let [removed, added] = diff_row_groups(&old, &new);
+            assert_eq!(removed[0].0, added[0].0);
+            let parts = [removed, added].map(|row_groups| {
+                Vec::from_iter(row_groups.iter().map(|(_, group)| group.columns[0].part))
+            });
+            assert_eq!(parts, [vec![u64::from(changed_part)], vec![50_000, 20_000]]);
+        }
     }
 }
