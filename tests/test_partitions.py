@@ -106,6 +106,22 @@ def test_random_statements_give_the_results_of_a_plain_table(start_cluster, seed
     assert [cluster.query(sql, cluster.seal()) for sql in OBSERVATIONS] == expected
 
 
+def test_qualified_string_resolves_as_on_a_plain_table(cluster):
+    plain = duckdb.connect()
+    setup = "CREATE TABLE t AS SELECT 1 AS id"
+    plain.execute(setup)
+    cluster.execute(setup, "ALTER TABLE t SET (partition_max_rows = 4)")
+    for script in [
+        "INSERT INTO main.'t' SELECT 2",
+        "DELETE FROM main.'t'",
+        "DROP TABLE main.'t'",
+        "UPDATE 't' SET id = 3",
+        "CREATE OR REPLACE TABLE main.'t' AS SELECT id + 1 AS id FROM t",
+    ]:
+        assert run_on_cluster(cluster, script) == run_on_plain_table(plain, script), script
+        assert cluster.execute("FROM t") == plain.execute("FROM t").fetchall(), script
+
+
 def fill_partitions(cluster, partition_count, row_count):
     cluster.execute("CREATE TABLE t (id BIGINT, version BIGINT DEFAULT 0)")
     cluster.run_cli("table", "partition", "t", "--max-rows", row_count)

@@ -2,7 +2,7 @@
 
 use pagelayer_engine_protocol::types::TableReference;
 
-use super::TokenCursor;
+use super::{TokenCursor, is_string};
 use crate::duckdb::Token;
 
 /// The object that a statement writes to.
@@ -89,7 +89,12 @@ impl TokenCursor<'_> {
             "create" => self.skip(object_type + 1, &["if", "not", "exists"]),
             _ => return None,
         };
-        let (reference, end) = self.parse_name(start)?;
+        let (mut reference, end) = self.parse_name(start)?;
+        // DuckDB keeps the quotes of `schema.'name'`, except in the name of a new object.
+        let is_new = self.is_at(verb_index, &["create"]) && !self.is_at(start - 1, &["on"]);
+        if reference.schema.is_some() && is_string(&self[end - 1]) && !is_new {
+            reference.name = self[end - 1].text.to_owned();
+        }
         Some(Target {
             verb_index,
             reference,

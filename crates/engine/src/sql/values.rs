@@ -37,8 +37,7 @@ impl TokenCursor<'_> {
     pub fn find_row_insert(&self) -> Option<RowInsert> {
         let (target, values_index) = self.find_values_clause()?;
         let (name_end, row) = (target.name_range.end, values_index + 1);
-        // DuckDB keeps the quotes of `schema.'table'` as a part of the name.
-        if self.skip_group(row) != self.len() || is_string(&self[name_end - 1]) {
+        if self.skip_group(row) != self.len() {
             return None;
         }
         let values = match self.count_row_parameters(row) {
