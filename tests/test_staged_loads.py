@@ -28,6 +28,9 @@ PARTITION_EVENTS = "ALTER TABLE events SET (partition_max_rows = 1000000)"
 SETUPS = {
     "missing": "SELECT 1",
     "plain": CREATE_EVENTS,
+    "keyed": CREATE_EVENTS.replace("NOT NULL", "PRIMARY KEY").replace(
+        "s');", "s', UNIQUE (note, id));"
+    ),
     "partitioned": f"{CREATE_EVENTS}; {PARTITION_EVENTS}",
 }
 DESCRIBE_EVENTS = """
@@ -98,6 +101,7 @@ def block_attach(cluster):
     [
         ("missing", "create"),
         ("plain", "append"),
+        ("keyed", "append"),
         ("partitioned", "create_append"),
         ("partitioned", "replace"),
     ],
@@ -135,7 +139,7 @@ def test_load_is_atomic_and_blocks_no_checkpoint_beside_upserts(start_cluster, l
     assert cluster.query(LIST_STAGING_TABLES, snapshot_id) == []
 
 
-@pytest.mark.parametrize("layout", ["plain", "partitioned"])
+@pytest.mark.parametrize("layout", ["plain", "keyed", "partitioned"])
 def test_append_keeps_the_definition_and_concurrent_rows(cluster, layout):
     cluster.execute(SETUPS[layout])
     definition = cluster.execute(DESCRIBE_EVENTS)
@@ -156,6 +160,32 @@ def test_append_keeps_the_definition_and_concurrent_rows(cluster, layout):
     if layout == "partitioned":
         definition += [("Events__pagelayer_partition_2", *row[1:]) for row in definition]
     assert cluster.query(DESCRIBE_EVENTS, snapshot_id) == definition
+
+
+def test_keys_hold_during_a_staged_load_and_after_its_replay(cluster):
+    cluster.execute(SETUPS["keyed"])
+    insert_row = "INSERT INTO events (id) VALUES ({})".format
+    with pytest.raises(Error, match='Duplicate key "id: -2"'):
+        cluster.ingest("events", create_rows(4, start=-2), "append")
+    with run_load(cluster) as load, contextlib.suppress(Error):
+        cluster.execute(insert_row(7))
+    # The insert or the load has failed, whichever committed later.
+    expected = (1, 7) if load.exception() else LOADED
+    assert cluster.execute(SUM_LOADED) == [expected]
+
+    cluster.execute("DELETE FROM events WHERE id >= 0")
+    staged_count = count_staged_loads(cluster)
+    with run_load(cluster) as load:
+        cluster.execute(insert_row(-3), "UPDATE events SET note = 'new' WHERE id = -1")
+    assert (load.result(), count_staged_loads(cluster)) == (ROW_COUNT, staged_count + 1)
+    cluster.execute("DELETE FROM events WHERE id = 5", insert_row(5))
+    cluster.restart_process(cluster.get_active_gateway())
+    for key in [-3, -1, 5, ROW_COUNT - 1]:
+        with pytest.raises(Error, match="Duplicate key"):
+            cluster.execute(insert_row(key))
+    snapshot_id = cluster.seal()
+    assert cluster.query("SELECT note FROM events WHERE id = -1", snapshot_id) == [("new",)]
+    assert cluster.query(SUM_LOADED, snapshot_id) == [LOADED]
 
 
 def test_rows_that_arrive_during_a_load_are_copied_in_steps(cluster):
@@ -269,7 +299,8 @@ def test_concurrent_loads_and_deferred_loads_are_staged(cluster):
 
 def test_table_that_cannot_be_rebuilt_is_loaded_in_one_transaction(cluster):
     setups = [
-        "CREATE TABLE events (id BIGINT PRIMARY KEY)",
+        "CREATE TABLE events (id BIGINT PRIMARY KEY, parent BIGINT REFERENCES events (id))",
+        "CREATE TABLE events (id BIGINT PRIMARY KEY, tags VARCHAR[])",
         "CREATE TABLE events (id BIGINT); CREATE INDEX by_id ON events (id)",
         "CREATE TABLE events (id BIGINT CHECK (events.id >= 0))",
         f"CREATE TABLE events (id BIGINT CHECK (events.id >= 0 OR true)); {PARTITION_EVENTS}",
@@ -280,9 +311,11 @@ def test_table_that_cannot_be_rebuilt_is_loaded_in_one_transaction(cluster):
         "CREATE TYPE mood AS ENUM ('calm'); CREATE TABLE events (id BIGINT, mood mood)",
         "CREATE TABLE events (id BIGINT); CREATE TABLE source (id BIGINT); CREATE TRIGGER copy "
         "AFTER INSERT ON source FOR EACH STATEMENT INSERT INTO events VALUES (-1)",
+        "CREATE TABLE events (id BIGINT PRIMARY KEY);"
+        "CREATE TABLE child (id BIGINT REFERENCES events (id))",
     ]
     for setup in setups:
-        cluster.execute("DROP TABLE IF EXISTS events", setup)
+        cluster.execute("DROP TABLE IF EXISTS source; DROP TABLE IF EXISTS events", setup)
         definition = cluster.execute(DESCRIBE_EVENTS)
         assert cluster.ingest("events", create_rows(4), "append") == ROW_COUNT
         assert cluster.execute(SUM_LOADED) == [LOADED]
@@ -372,7 +405,7 @@ def test_clone_and_restore_drop_the_staging_table(cluster):
         assert query_latest(endpoints, "SELECT id FROM events") == [(-1,), (-2,)]
 
 
-@pytest.mark.parametrize("layout", ["missing", "plain", "partitioned"])
+@pytest.mark.parametrize("layout", ["missing", "plain", "keyed", "partitioned"])
 def test_retry_after_a_crash_applies_once(cluster, layout):
     endpoints = cluster.endpoints
     with Writer(endpoints.flight_uris, endpoints.token) as writer:

@@ -76,6 +76,11 @@ fn count_needed_rows(
         return Ok((!definition.has_non_constant_defaults).then_some(0));
     }
     let hides_row_id = |column: &ColumnDescription| column.name.eq_ignore_ascii_case("rowid");
+    let can_copy_keys = !definition.has_keys || can_copy_from_sql(connection, &definition)?;
+    let definition = TableDefinition {
+        has_keys: !can_copy_keys,
+        ..definition
+    };
     if !definition.has_only_columns()
         || definition.columns.iter().any(hides_row_id)
         || has_dependencies(connection, table)?
@@ -83,6 +88,22 @@ fn count_needed_rows(
         return Ok(None);
     }
     count_rows(connection, table).map(Some)
+}
+
+/// Whether the table's SQL creates an equal table under another name. It loses the collations inside
+/// nested types, and a foreign key to the table itself would refer to the original.
+fn can_copy_from_sql(connection: &Connection, definition: &TableDefinition) -> EngineResult<bool> {
+    let Some(path) = find_path(connection, &definition.name)? else {
+        return Ok(false);
+    };
+    let may_hide_collation = |column: &ColumnDescription| {
+        column.duckdb_type.contains("VARCHAR") && column.duckdb_type != "VARCHAR"
+    };
+    let sql = format!(
+        "SELECT 1 FROM system.main.duckdb_constraints() {CATALOG_FILTER} AND constraint_type = 'FOREIGN KEY'"
+    );
+    Ok(!definition.columns.iter().any(may_hide_collation)
+        && catalog::query_catalog(connection, &sql, &path)?.is_empty())
 }
 
 /// Such as a named type, an owned sequence, or a trigger of another table that writes to it.
@@ -123,25 +144,42 @@ fn create_like(
     if let Some(partitioned) = partition::find_table(connection, table)? {
         partition::create_empty_copy(connection, &partitioned, &staging_sql)?;
     } else if let Some(path) = find_path(connection, table)? {
-        // The table's SQL would lose the collations inside nested types.
-        connection.run(&format!(
-            "CREATE TABLE {staging_sql} AS FROM {} LIMIT 0",
-            table.to_sql()
-        ))?;
-        for column in catalog::read_definition(connection, &path)?.columns {
-            let alter = format!(
-                "ALTER TABLE {staging_sql} ALTER {}",
-                quote_identifier(&column.name)
-            );
-            if let Some(expression) = column.default_expression {
-                connection.run(&format!("{alter} SET DEFAULT {expression}"))?;
-            }
-            if !column.is_nullable {
-                connection.run(&format!("{alter} SET NOT NULL"))?;
-            }
+        let definition = catalog::read_definition(connection, &path)?;
+        if !definition.has_keys {
+            copy_columns(connection, definition, &staging_sql)?;
+        } else if can_copy_from_sql(connection, &definition)? {
+            let columns = catalog::read_column_definitions(connection, &path)?;
+            connection.run(&format!("CREATE TABLE {staging_sql} {columns}"))?;
+        } else {
+            return Ok(None);
         }
     }
     Ok(find_matching_path(connection, table, staging)?.map(|_| 0))
+}
+
+/// Unlike the table's SQL, this keeps the collations inside nested types.
+fn copy_columns(
+    connection: &Connection,
+    definition: TableDefinition,
+    staging_sql: &str,
+) -> EngineResult<()> {
+    connection.run(&format!(
+        "CREATE TABLE {staging_sql} AS FROM {} LIMIT 0",
+        definition.name.to_sql()
+    ))?;
+    for column in definition.columns {
+        let alter = format!(
+            "ALTER TABLE {staging_sql} ALTER {}",
+            quote_identifier(&column.name)
+        );
+        if let Some(expression) = column.default_expression {
+            connection.run(&format!("{alter} SET DEFAULT {expression}"))?;
+        }
+        if !column.is_nullable {
+            connection.run(&format!("{alter} SET NOT NULL"))?;
+        }
+    }
+    Ok(())
 }
 
 /// Returns `None` if `table` has too few rows.

@@ -383,8 +383,11 @@ impl StagedLoad<'_> {
                     let max_bytes = loader.runtime.options.staging_threshold.as_u64() as usize;
                     let mut calls = (loader.runtime.row_group_writer)
                         .split_into_calls(load.rows.read_chunks(), max_bytes);
+                    calls.max_row_count = ROW_GROUP_ROWS;
                     while let Some(batches) = calls.take_rows(0).await? {
-                        self.run_step(lease.append(&staging, batches)).await?;
+                        let call = lease.append(&staging, batches);
+                        self.run_step(resize_step(&mut calls.max_row_count, call))
+                            .await?;
                     }
                 }
             }

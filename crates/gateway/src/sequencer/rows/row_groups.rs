@@ -75,6 +75,7 @@ impl RowGroupWriter {
                 .try_flatten()
                 .boxed(),
             max_bytes,
+            max_row_count: u64::MAX,
             has_ended: false,
             buffer: RowBuffer::default(),
         }
@@ -86,6 +87,8 @@ pub struct CallSplitter<'a> {
     permit: Option<SemaphorePermit<'a>>,
     batches: BoxStream<'a, Result<RecordBatch>>,
     max_bytes: usize,
+    /// Of one call. A multiple of `ROW_GROUP_ROWS`, or unlimited.
+    pub max_row_count: u64,
     has_ended: bool,
     buffer: RowBuffer,
 }
@@ -116,7 +119,7 @@ impl CallSplitter<'_> {
             0 => buffer.row_count - buffer.row_count % ROW_GROUP_ROWS,
             filled_count => buffer.row_count.min(ROW_GROUP_ROWS - filled_count),
         };
-        Ok(Some(buffer.take(row_count)))
+        Ok(Some(buffer.take(row_count.min(self.max_row_count))))
     }
 }
 
