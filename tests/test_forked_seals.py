@@ -1,6 +1,8 @@
 """No sealed snapshot has a WAL, also while a transaction blocks the checkpoint (I18)."""
 
 import contextlib
+import random
+import re
 from concurrent.futures import ThreadPoolExecutor
 
 import duckdb
@@ -92,6 +94,63 @@ def test_snapshots_beside_an_open_transaction_equal_embedded_duckdb(start_cluste
     writer.check_snapshot()
     assert cluster.query("FROM blocker") == [(1,)]
     cluster.run_cli("verify")
+
+
+@pytest.mark.parametrize("storage_version", ["v2.0.0", "v1.2.0"])
+def test_fork_merges_the_updates_of_every_type(start_cluster, storage_version):
+    cluster = start_cluster(f"--gateway-arg=--storage-version={storage_version}")
+    # Each is a function of `n`, which is 0 to 3 or NULL.
+    expressions = [
+        *(f"n::{name}" for name in ["BOOLEAN", "TINYINT", "UBIGINT", "HUGEINT", "DECIMAL(4, 1)"]),
+        *(f"['0.0', '-0.0', 'nan', '1'][n + 1]::{name}" for name in ["FLOAT", "DOUBLE"]),
+        "to_timestamp(n)",
+        "md5(n::VARCHAR)::UUID",
+        "['a', 'b', 'c', 'd'][n + 1]::ENUM('a', 'b', 'c', 'd')",
+        "repeat('é', n * n * 9)",
+        "repeat('a', n)::BLOB",
+        "if(n = 3, NULL, {'a': nullif(n, 1), 'b': {'c': n::VARCHAR}})",
+    ]
+
+    def get_expression(index, seed):
+        number = f"nullif(hash(id * 10000 + {seed * 20 + index}) % 5, 4)::INT"
+        return re.sub(r"\bn\b", number, expressions[index])
+
+    def select_rows(first_id, row_count):
+        values = (f"{get_expression(index, 0)} AS c{index}" for index in range(len(expressions)))
+        return (
+            f"SELECT id, {', '.join(values)} FROM range({first_id}, {first_id + row_count}) t(id)"
+        )
+
+    cluster.execute(
+        "CREATE TABLE blocker AS SELECT 0 AS value",
+        f"CREATE TABLE a AS SELECT 0 AS extra, * FROM ({select_rows(0, 5000)})",
+        f"CREATE TABLE b AS {select_rows(0, 130_000)}",
+    )
+    cluster.seal()
+    definitions = {
+        20: "ALTER TABLE a DROP COLUMN extra",
+        40: "ALTER TABLE a RENAME TO c; ALTER TABLE b RENAME TO a; ALTER TABLE c RENAME TO b",
+    }
+    query = " UNION ALL ".join(f"SELECT count(*), sum(hash({t}::VARCHAR)) FROM {t}" for t in "ab")
+    generator = random.Random(1)
+    with block_checkpoints(cluster) as connection:
+        for seed in range(1, 61):
+            table = generator.choice("ab")
+            indexes = generator.sample(range(len(expressions)), 6)
+            changes = ", ".join(f"c{index} = {get_expression(index, seed)}" for index in indexes)
+            update = f"UPDATE {table} SET {changes} WHERE hash(id + {seed}) % 200 < {seed % 4}**3"
+            other_statements = [
+                f"INSERT INTO {table} BY NAME {select_rows(seed * 1_000_000, 700)}",
+                f"DELETE FROM {table} WHERE id % 97 = {seed}",
+            ]
+            cluster.execute(f"{generator.choice(other_statements)}; {update}")
+            if seed in definitions:
+                cluster.execute(definitions[seed])
+            if seed % 15 == 0:
+                assert cluster.query(query, cluster.seal()) == cluster.execute(query)
+            with connection.cursor() as cursor:
+                cursor.execute("FROM blocker")
+    assert cluster.sum_metric(FORKED_SEALS, cluster.get_active_gateway()) == 4
 
 
 def test_many_pending_appends_enter_the_fork_and_not_the_wal(start_cluster):

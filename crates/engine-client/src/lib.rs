@@ -84,7 +84,8 @@ pub struct EngineTuning {
     pub memory_fraction: Option<f64>,
     /// The size of the row groups that it writes.
     pub row_group_rows: Option<u64>,
-    pub is_vacuum_disabled: bool,
+    /// It is discarded after one checkpoint, so it does not vacuum, and merges the WAL's updates.
+    pub is_fork: bool,
 }
 
 /// Dropping it kills the engine, and then frees `resources`.

@@ -165,7 +165,7 @@ impl ProcessLauncher {
             settings.memory_limit_bytes = ((limit_bytes as f64 * fraction) as u64)
                 .max(MIN_REDUCED_MEMORY_BYTES.min(limit_bytes));
         }
-        let vacuum_percent = match tuning.is_vacuum_disabled {
+        let vacuum_percent = match tuning.is_fork {
             true => 0,
             false => self
                 .options
@@ -178,6 +178,7 @@ impl ProcessLauncher {
             is_read_only: files.is_read_only,
             storage_version: self.options.storage_version.clone(),
             vacuum_share: f64::from(vacuum_percent) / 100.0,
+            is_fork: tuning.is_fork,
             row_group_rows: tuning.row_group_rows,
             reopen_row_count: self
                 .options

@@ -47,6 +47,7 @@ impl SnapshotEngine {
             storage_version: None,
             row_group_rows: None,
             vacuum_share: 0.0,
+            is_fork: false,
             reopen_row_count: u64::MAX,
             settings,
         });

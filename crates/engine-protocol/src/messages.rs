@@ -46,6 +46,8 @@ pub struct OpenOptions {
     /// `None` for DuckDB's default.
     pub row_group_rows: Option<u64>,
     pub vacuum_share: f64,
+    /// The WAL may be rewritten so that it replays faster.
+    pub is_fork: bool,
     pub reopen_row_count: u64,
     pub settings: InstanceSettings,
 }

@@ -137,7 +137,7 @@ fn open_file(options: &OpenOptions) -> EngineResult<Instance> {
     );
     if options.is_read_only {
         attach_options.push(("read_only", "true"));
-    } else if let Err(error) = crate::zero_updates::prepare_replay(database_file) {
+    } else if let Err(error) = prepare_replay(options) {
         return Err(EngineError::fatal(format!(
             "IO Error: cannot prepare the WAL: {error}"
         )));
@@ -165,6 +165,13 @@ fn open_file(options: &OpenOptions) -> EngineResult<Instance> {
         &[&SESSION_SETTINGS[..], &["memory_limit"]].concat(),
     )?;
     Ok(instance)
+}
+
+fn prepare_replay(options: &OpenOptions) -> std::io::Result<()> {
+    if options.is_fork {
+        crate::merged_updates::merge_updates(&options.database_file)?;
+    }
+    crate::zero_updates::prepare_replay(&options.database_file)
 }
 
 /// An instance without a database file, which exports Arrow without loss.

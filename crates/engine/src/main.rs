@@ -10,6 +10,7 @@ mod database;
 mod files;
 mod guard;
 mod interrupt;
+mod merged_updates;
 mod output;
 mod partition;
 mod reader;
@@ -24,6 +25,7 @@ mod statement_cache;
 mod tables;
 mod vacuum;
 mod wal_buffer;
+mod wal_format;
 mod zero_updates;
 
 use pagelayer_duckdb::{self as duckdb, cast};

@@ -9,18 +9,11 @@ use std::io::{self, BufReader, BufWriter, Read, Seek, Write};
 use std::ops::Range;
 use std::path::Path;
 
-/// An entry starts with the length and the checksum of its payload.
-const FRAME_BYTES: usize = 16;
-/// Field 100 with the entry type `UPDATE_TUPLE`.
-const UPDATE_PREFIX: [u8; 3] = [100, 0, 28];
-/// Field 100 with the entry type `WAL_VERSION`, and field 101 with the unencrypted version.
-const HEADER_PREFIX: [u8; 6] = [100, 0, 98, 101, 0, 2];
-const MAX_HEADER_BYTES: u64 = 128;
-const OBJECT_END: [u8; 2] = [255, 255];
+use crate::wal_format::*;
+
 const FLOAT_TYPE_ID: usize = 22;
 const DOUBLE_TYPE_ID: usize = 23;
-/// The checksum is the XOR of each 8-byte word times this factor, and of a hash of the remainder.
-const CHECKSUM_FACTOR: u64 = 0xbf58_476d_1ce4_e5b9;
+const MAX_HEADER_BYTES: u64 = 128;
 const BUFFER_BYTES: usize = 1 << 20;
 
 /// Call it before DuckDB opens `database_file` for writing. A second call changes nothing.
@@ -95,18 +88,12 @@ fn replace_zeros(entry: &[u8]) -> Option<Vec<u8>> {
             value[0] = 1;
         }
     }
-    // The row ids follow the values, so the remainder is unchanged. A wrong checksum stays wrong.
-    let mut checksum = read_word(entry, 1);
-    for index in FRAME_BYTES / 8..entry.len() / 8 {
-        checksum ^= read_word(entry, index).wrapping_mul(CHECKSUM_FACTOR)
-            ^ read_word(&copy, index).wrapping_mul(CHECKSUM_FACTOR);
-    }
+    // A wrong checksum stays wrong.
+    let checksum = read_word(entry, 1)
+        ^ compute_checksum(&entry[FRAME_BYTES..])
+        ^ compute_checksum(&copy[FRAME_BYTES..]);
     copy[8..FRAME_BYTES].copy_from_slice(&checksum.to_le_bytes());
     (copy != entry).then_some(copy)
-}
-
-fn read_word(bytes: &[u8], index: usize) -> u64 {
-    u64::from_le_bytes(bytes.as_chunks().0[index])
 }
 
 /// The bytes of the new values of a FLOAT or DOUBLE update, and the size of one value.
@@ -128,36 +115,4 @@ fn find_float_values(entry: &[u8]) -> Option<(Range<usize>, usize)> {
     let length = fields.read_number()?;
     let start = entry.len() - fields.0.len();
     Some((start..start.checked_add(length)?, value_bytes))
-}
-
-fn parse_header_length(bytes: &[u8]) -> Option<usize> {
-    let mut fields = Fields(bytes);
-    fields.skip(&HEADER_PREFIX)?;
-    // The database's identifier and checkpoint iteration, from storage version 1.3 on.
-    if fields.skip(&[102, 0]).is_some() {
-        fields.skip_numbers()?;
-        fields.skip(&[103, 0])?.read_number()?;
-    }
-    Some(bytes.len() - fields.skip(&OBJECT_END)?.0.len())
-}
-
-/// The unread part of an object in DuckDB's binary serialization.
-struct Fields<'a>(&'a [u8]);
-
-impl Fields<'_> {
-    fn skip(&mut self, prefix: &[u8]) -> Option<&mut Self> {
-        self.0 = self.0.strip_prefix(prefix)?;
-        Some(self)
-    }
-
-    /// Decodes LEB128.
-    fn read_number(&mut self) -> Option<usize> {
-        let length = self.0.iter().position(|byte| *byte < 0x80)? + 1;
-        let bytes = self.0.split_off(..length)?.iter();
-        Some(bytes.rfold(0, |number, byte| number << 7 | usize::from(byte & 0x7f)))
-    }
-
-    fn skip_numbers(&mut self) -> Option<()> {
-        (0..self.read_number()?).try_for_each(|_| self.read_number().map(drop))
-    }
 }

@@ -99,7 +99,7 @@ impl ForkLauncher for ProcessForkLauncher {
             (self.environment.run_blocking(mount_fork).await).map_err(EngineError::fatal)?;
         let tuning = EngineTuning {
             row_group_rows,
-            is_vacuum_disabled: true,
+            is_fork: true,
             ..EngineTuning::default()
         };
         Ok(SecondEngine {
