@@ -2,6 +2,7 @@
 
 import http.client
 import json
+import select
 import ssl
 import sys
 import time
@@ -33,6 +34,9 @@ def connect_http(uri: str, token: str, ca_file: Path | None) -> Query:
     headers = {"authorization": f"Bearer {token}"}
 
     def run_query(sql: str) -> tuple[Rows, int]:
+        # The service closes an idle connection. HTTP pools detect that in the same way.
+        if connection.sock and select.select([connection.sock], [], [], 0)[0]:
+            connection.close()
         try:
             connection.request("POST", "/v1/sql", sql.encode(), headers)
             response = connection.getresponse()
