@@ -20,7 +20,7 @@ the same schema, which then takes the target's place or joins its view.
 | **For a plain table, copy its rows to the staging table too** | Chosen while the table has no more rows than the load, which at most doubles the work. Up to ten times the rows are copied only after the WAL limit has cancelled the single transaction: without upserts that copy would be wasted |
 | Staging table, then `INSERT ... SELECT` into the target | Not built. The last transaction is still proportional to the load |
 | Partition a large plain table by itself, and merge it back later | Not built. `CREATE INDEX` and `rowid` would fail after a load that works today, and readers would see a view |
-| Rebuild a keyed table | Not built. Each checkpoint would write the growing index, and foreign keys refer to the table |
+| **Rebuild a keyed table** | Chosen later, unless it has foreign keys. The fear was that each checkpoint would write the growing index. With ascending keys, the longest took 1.2 s ([figures](careless-jobs.md#what-two-changes-gain-by-themselves)) |
 | Start in one transaction, and stage after the first refused checkpoint | Not built. That seal would wait for the rollback of up to 10 s of rows, whose pages were already uploaded |
 | Delay upserts during the commit | Not built. It is the stall that the gateway exists to avoid |
 
