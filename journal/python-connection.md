@@ -66,3 +66,10 @@ The spool takes only 0.3 to 0.5 s, whatever the streaming buffer, so the guess a
 
 Beside the freight load on a shared machine, refresh p99 during dbt builds was 7.8 s against 0.22 s, from one stall. On an idle machine it was 114 against 112 ms, and the slowest
 of 3,000 refreshes took 145 ms. That one run does not prove that other processes caused the stall.
+
+## Power loss of a gateway
+
+On separate machines, a dbt build hung after its gateway lost power: the driver's socket had the kernel's keepalive of two hours, and ADBC has no option for it.
+The package now finds its sockets to the gateway in `/proc/self/fd`, and shortens their keepalive. The first version set only that, but Linux sends no probe while data is
+unacknowledged, so it also sets `TCP_USER_TIMEOUT`. In a network namespace that dropped the gateway's packets, a statement moved to the standby after 8 to 16 s, against
+its call timeout of 40 s before. A socket that gRPC opens by itself, as after 30 idle minutes, is covered only from a later call.
