@@ -16,6 +16,7 @@ from adbc_driver_manager import Error
 
 from harness import wait_until
 from harness.commands import run_cli
+from harness.tools import is_listening
 from tests.conftest import create_cluster_factory
 
 DENIAL = 'token "job" is limited to'
@@ -355,3 +356,19 @@ def test_token_commands_show_and_validate_patterns(cluster, job):
     ]:
         arguments = ["token", "create", "invalid", "--role", role, "--allow", pattern]
         assert message in cluster.run_cli(*arguments, check=False).stderr
+
+
+def test_restarted_gateway_refuses_no_token_before_it_has_loaded_them(start_cluster, tmp_path):
+    cluster, path = start_cluster(), tmp_path / "job.toml"
+    cluster.run_cli("token", "create", "job", "--role", "writer", "--output", path)
+    job = dataclasses.replace(cluster.endpoints, token=tomllib.loads(path.read_text())["token"])
+    uri = urllib.parse.urlsplit(job.http_uris[0])
+    for name in cluster.get_process_names("metadata"):
+        cluster.pause_process(name)
+    cluster.restart_process("gateway-0")
+    wait_until(lambda: is_listening(uri.hostname, uri.port), "the port is open")
+    assert send(job, "/v1/sql", "SELECT 1")[0] == 503
+    for name in cluster.get_process_names("metadata"):
+        cluster.resume_process(name)
+    wait_until(lambda: send(job, "/v1/sql", "SELECT 1")[0] == 200, "the token is accepted")
+    assert send(dataclasses.replace(job, token="unknown"), "/v1/sql", "SELECT 1")[0] == 401

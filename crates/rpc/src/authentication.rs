@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use pagelayer_core::{Role, TablePattern, Token, TokenRecord};
 use parking_lot::RwLock;
@@ -58,17 +59,29 @@ impl Principal {
 pub struct Authenticator {
     tokens: Arc<RwLock<BTreeMap<String, TokenRecord>>>,
     revoked_names: watch::Sender<BTreeSet<String>>,
+    has_cluster_tokens: Arc<AtomicBool>,
 }
 
 impl Authenticator {
-    pub fn new(records: &[TokenRecord]) -> Self {
+    pub fn new(bootstrap_records: &[TokenRecord]) -> Self {
         let authenticator = Self::default();
-        authenticator.update_tokens(records);
+        authenticator.insert_tokens(bootstrap_records);
         authenticator
     }
 
-    /// Adds tokens and applies revocations. A revoked token never becomes valid again.
+    /// Adds the tokens of a cluster view, and applies its revocations.
     pub fn update_tokens(&self, records: &[TokenRecord]) {
+        self.insert_tokens(records);
+        self.has_cluster_tokens.store(true, Ordering::Release);
+    }
+
+    /// Until it is true, an unknown token may be valid.
+    pub(crate) fn has_cluster_tokens(&self) -> bool {
+        self.has_cluster_tokens.load(Ordering::Acquire)
+    }
+
+    /// A revoked token never becomes valid again.
+    fn insert_tokens(&self, records: &[TokenRecord]) {
         let mut tokens = self.tokens.write();
         for record in records {
             tokens

@@ -106,26 +106,25 @@ pub async fn connect_http2(tls: &Tls, address: &str) -> io::Result<SendRequest<B
 }
 
 /// Checks an `authorization` header. The error is 401 without a valid token and 403 with a lesser role.
+/// Clients retry neither, so an unknown token gets 503 until the cluster's tokens are loaded.
 pub fn authorize(
     authenticator: &Authenticator,
     authorization: Option<&str>,
     required_role: Role,
 ) -> Result<Principal, (StatusCode, String)> {
+    let may_be_missing = authorization.is_some() && !authenticator.has_cluster_tokens();
     authenticator
         .authorize_header(authorization, required_role)
-        .map_err(|error| {
-            let is_valid = authenticator
-                .authorize_header(authorization, Role::Reader)
-                .is_ok();
-            (
-                if is_valid {
-                    StatusCode::FORBIDDEN
-                } else {
-                    StatusCode::UNAUTHORIZED
-                },
-                error.to_string(),
-            )
-        })
+        .map_err(
+            |error| match authenticator.authorize_header(authorization, Role::Reader) {
+                Ok(_) => (StatusCode::FORBIDDEN, error.to_string()),
+                Err(_) if may_be_missing => (
+                    StatusCode::SERVICE_UNAVAILABLE,
+                    "this process has not loaded the tokens from the metadata nodes yet; the request had no effect".to_owned(),
+                ),
+                Err(_) => (StatusCode::UNAUTHORIZED, error.to_string()),
+            },
+        )
 }
 
 /// Middleware for `axum::middleware::from_fn_with_state` that applies [`authorize`], refuses a

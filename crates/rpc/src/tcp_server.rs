@@ -122,8 +122,12 @@ async fn read_hello(
             credentials.cluster_id
         ))));
     }
-    let principal = router
-        .authenticator()
-        .authorize(&credentials.token, Role::Reader);
+    let authenticator = router.authenticator();
+    let has_cluster_tokens = authenticator.has_cluster_tokens();
+    let principal = authenticator.authorize(&credentials.token, Role::Reader);
+    // The caller retries after a closed connection, but not after a refusal.
+    if principal.is_err() && !has_cluster_tokens {
+        return Err(io::Error::other("the cluster's tokens are not loaded yet"));
+    }
     Ok(principal.map(|principal| (credentials.token.hash().into(), principal.role)))
 }

@@ -88,10 +88,15 @@ async fn concurrent_calls_get_their_own_replies() {
 async fn unknown_lesser_revoked_and_foreign_credentials_are_refused() {
     let (context, address, _server) = start_server("127.0.0.1:0").await;
     let echo = Echo(Bytes::new());
+    let call_with_unknown_token = async || {
+        let client = create_client(create_config("other"));
+        client.call(&address, &echo, TIMEOUT).await
+    };
+    // Until the server has the cluster's tokens, an unknown one may be valid.
+    assert!(call_with_unknown_token().await.unwrap_err().is_retryable());
+    context.authenticator.update_tokens(&[]);
     assert!(matches!(
-        create_client(create_config("other"))
-            .call(&address, &echo, TIMEOUT)
-            .await,
+        call_with_unknown_token().await,
         Err(RpcError::Denied(_))
     ));
     let foreign_client = create_client(Config {
