@@ -115,3 +115,12 @@ A read-only engine cannot rewrite its WAL, so a long query waits for a snapshot 
 | Acknowledgment p99 | 20.8, 79.6, 22.6 | 17.2, 25.5, 24.8 |
 
 The host was busy during the second pair, whose 25.5 ms misses the limit of 25 ms.
+
+## Two differences that are DuckDB's own
+
+A model's review compared the gateway's engine with its forked snapshots after 240 random transactions on 19 column types, with and without
+the merge of a fork's updates. The merge added no difference in 11 runs. Five other runs failed, and their causes first looked like replay faults.
+Embedded DuckDB 2.0.1 shows both:
+
+- A checkpoint can store `-nan` as `nan`.
+- With storage version 1.2, an update of a `UNION` column of a keyed table, whose checkpointed values are all NULL, reads as NULL in the engine. The snapshot has the new value.
