@@ -119,7 +119,7 @@ The host was busy during the second pair, whose 25.5 ms misses the limit of 25 m
 ## Two differences that are DuckDB's own
 
 A model's review compared the gateway's engine with its forked snapshots after 240 random transactions on 19 column types, with and without
-the merge of a fork's updates. The merge added no difference in 11 runs. Five other runs failed, and their causes first looked like replay faults.
+the merge of a fork's updates. With the merge, 10 runs had no difference. Four of the five that had one were traced to rows, and first looked like replay faults.
 Embedded DuckDB 2.0.1 shows both:
 
 - A checkpoint can store `-nan` as `nan`.
