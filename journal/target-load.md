@@ -3,6 +3,36 @@
 docs/benchmarks.md has the method and the main figures. The VMs are AMD EPYC with 4 GiB for each core. Their network runs through tunnels that use their own cores, with a round trip of
 about 3 ms, and their speeds differ by up to 2x. Each figure is one run.
 
+## The target load
+
+The cluster had 346 cores: 3 two-core metadata nodes, 36 two-core storage nodes, 2 eight-core gateways, an eight-core ingest host, a four-core host for the other loads, and 60 four-core query hosts.
+Each query host ran 12 dashboards and 2 scanners. The run took 900 s on cb6b79b, and the database grew from 41 to 48 GB. DuckDB scanned 3.31 GB/s. Times are in ms.
+
+| Client, 20 hosts each | p50 / p99 | Floor p50 / p99 | p99 / floor | Warm p50 / p99 | First after a seal, p50 / p99 | Target |
+| --- | --- | --- | --- | --- | --- | --- |
+| Query service, result hit rate 29% | 39 / **199** | | | 36 / 213 | 42 / 185 | p99 100 |
+| `Reader` | 102 / 408 | 70 / 324 | **1.26** | 69 / 303 | 139 / 461 | 1.15 |
+| Stock connection | 178 / 571 | 130 / 485 | **1.18** | 179 / 600 | 176 / 540 | 1.15 |
+
+Each row has 43,000 refreshes.
+
+| Write | Achieved | p50 | p90 | p99 | Maximum | Target for p99 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Append | 150,055 rows/s | 18 | 36 | **80** | 744 | 50 |
+| Upsert of 2,500 rows, 1,800 times | 5,001 rows/s | 713 | 3,183 | **4,804** | 5,602 | 3,000 |
+| Seal to visible on every host, 87 times | | 4,685 | 6,779 | | 12,768 | |
+| Acknowledgment to visible | | 10,318 | 15,032 | **22,436** | 27,281 | 13,000 |
+
+A backfill streamed 18 million rows in one transaction, and committed 13 s after its last row. Nine dbt builds took 52 s at the median, and each equalled the same build on a local file.
+All 272,618 answers and 88 snapshots were right. All hosts showed a snapshot within 154 ms of each other.
+
+The report counts 223 violations, all of one kind and all in the first 5 s: a service client's first request failed, because its connection had been idle for over 60 s before the start, and the service had closed it.
+The benchmark's client now detects a closed connection, as HTTP pools do. A local run with an idle time of 65 s failed before that change and passed after it.
+
+The active gateway's memory rose from 4.1 to 9.9 GB with an engine limit of 8 GiB, and had not levelled off. A storage node peaked at 135 MB, and a mount with its service at 2.5 GB.
+
+A first start was abandoned after two minutes. With 46 s to prepare, 30 hosts had not finished their floor copies from empty caches, and the dbt project lacked pandas.
+
 ## The rehearsal
 
 Fifteen small VMs ran the phases briefly on f80a86a, with three-core gateways and 0.6 GB of history. No answer was wrong. The faults showed two defects:
