@@ -146,10 +146,12 @@ def run_reader(
         emit(Sample("refresh", time.time() - due_time))
 
 
-def run_service_reader(emit: Emit, period: Period, service: ServiceSource, phase: float) -> None:
-    sql = LAST_HOUR_SQL.replace("snapshot.", "")
+def run_service_reader(
+    emit: Emit, period: Period, service: ServiceSource, phase: float, is_unique: bool
+) -> None:
     for due_time in iterate_schedule(period, SERVICE_INTERVAL_SECONDS, phase):
-        check_last_hour(service.run_on_one_snapshot(lambda execute: execute(sql))[0])
+        source = f", {due_time} FROM " if is_unique else " FROM "
+        check_last_hour(service.run_query(LAST_HOUR_SQL.replace(" FROM snapshot.", source))[0])
         if due_time > period.start_time + SERVICE_WARM_UP_SECONDS:
             emit(Sample("refresh", time.time() - due_time))
 
@@ -237,7 +239,7 @@ def get_mean_step_seconds(metrics: dict[str, float], step: str) -> float:
 
 
 def measure_ingest(
-    cluster: Cluster, layout: str, duration_seconds: float, uses_service: bool
+    cluster: Cluster, layout: str, duration_seconds: float, uses_service: bool, is_unique: bool
 ) -> dict[str, Any]:
     endpoints, gateway = cluster.endpoints, cluster.get_active_gateway()
     source = FileSource(endpoints.mounts[0] / endpoints.database, endpoints.database, 1)
@@ -256,8 +258,9 @@ def measure_ingest(
     if uses_service:
         restrict_query_host(cluster)
         uri = cluster.description["query_services"][0]["http_uri"]
+        service = ServiceSource(uri, endpoints.token)
         tasks += [
-            Task(run_service_reader, (ServiceSource(uri, endpoints.token), index / READER_COUNT))
+            Task(run_service_reader, (service, index / READER_COUNT, is_unique))
             for index in range(READER_COUNT)
         ]
     else:
@@ -309,6 +312,7 @@ def main() -> None:
     parser.add_argument("--duration", type=float, default=300, help="seconds")
     parser.add_argument("--vacuum-percent", default="0")
     parser.add_argument("--service", action="store_true", help="refresh through the query service")
+    parser.add_argument("--unique", action="store_true", help="with --service: no cached results")
     parser.add_argument("--merge", action="store_true", help="roll and merge at each seal")
     arguments = parser.parse_args()
     path = get_path(arguments.directory, arguments.layout)
@@ -331,6 +335,6 @@ def main() -> None:
                 cluster.execute("CREATE TABLE other_events AS FROM events LIMIT 0")
                 cluster.run_cli("table", "partition", "other_events", "--max-rows", 1_000_000)
             result = measure_ingest(
-                cluster, arguments.layout, arguments.duration, arguments.service
+                cluster, arguments.layout, arguments.duration, arguments.service, arguments.unique
             )
     print(json.dumps(result))
