@@ -1,0 +1,67 @@
+# The query service
+
+## Problem
+
+After 0.1.0 a refresh on the mount took 1.0 to 1.1 times what it takes on a local file, and still had a p99 of 748 ms with stock connections and 296 ms with `Reader`.
+Every process opened each snapshot, loaded its row group lists and computed what its neighbour had just computed. A Python prototype with one instance for each host had
+a p99 of 69 ms at ten refreshes a second, and 49 ms with a result cache, where twelve `Reader`s had 257 ms. It served the old snapshot while it warmed the new one, which P3 forbids.
+
+## Design
+
+| Decision | Rejected | Why |
+| --- | --- | --- |
+| One engine process for each snapshot | Several snapshots attached to one instance | A view that names the catalog reads the wrong one. A process can also be killed, which frees its memory and fails only its queries |
+| Warm the staged snapshot, and let its [publication wait](publication-readiness.md) | Serve the old one until the new one is warm | A client could go back in time between a mount and a service |
+| Decide determinism from the names that a statement, its views and its macros reach | From the plan | DuckDB folds `now()` to a constant while binding |
+| Expire all results at each quarter hour | Only with the snapshot | A cast to `TIMETZ` uses the zone's present offset |
+| Warm one query of each template, and the literals that recur across snapshots | Every frequent text | A window's literals derive from one snapshot, so the first version spent its second on results that nobody asked for again |
+| Warm a slow query if it recurs | Skip queries of over a second | Every run on 300,000 row groups was cold and so slow, and that table was never warmed |
+| Warm at nice 19, two queries for each core | One query for four cores at the normal priority, which remains the fallback without `RLIMIT_NICE` | See below |
+| Direct I/O | The kernel's cache, which remains as `--buffered-io` | See below |
+
+## Each change by itself
+
+`python -m bench hosts`, 10 GB under ingest, 10 s seals, ten refreshes a second beside two scanners. Four hosts ran side by side, each pinned to four cores of a 32-core machine that
+compilers also used (load 45 to 140). One run each, so differences under 20% are noise. The values are p99 in ms; `*` marks 600 or 700 refreshes instead of 1,000.
+Compare only within a column. [dashboard-runs.md](dashboard-runs.md) has the runs at 40 GB on separate machines.
+
+| | Varied | Varied* | Varied* | Freight* | Unique |
+| --- | --- | --- | --- | --- | --- |
+| `Reader` on a local copy | 243 | 128 | 167 | 127 | 142 |
+| The service | 125 | 94 | 100 | 64 | 89 |
+| Without the result cache | 165 | | | | |
+| Without warm-up queries | 160 | | | | 116 |
+| Without the low priority | | 110 | | 80 | |
+| With `--buffered-io` | | 90 | | 62 | 107 |
+| Without `scheduler_process_partial` | | | 103 | | |
+| With glibc's huge pages and a larger thread cache | | | 126 | | |
+
+- **The result cache** also takes the varied p50 from 37 to 21 ms. **The warm-up** raises the hit rate from 46% to 58%, and costs 0.13 to 0.15 cores.
+- **The low priority** runs 131 warm-up queries instead of 93 on the varied mix, and 349 instead of 140 on freight. Without it, eight of freight's 14 slowest refreshes fell in a snapshot's first 0.2 s; with it, three.
+- **Direct I/O** gains no measurable latency or CPU time at this rate. At 40 varied refreshes a second with 256 MiB in the mount, the p99 was 201 against 264 ms and the warm-up took 1.5 against 2.1 s.
+  It stays because the kernel then holds no second copy of each snapshot. The guess that it saves a third of a first read's CPU time did not show in the service's total: 1.18 against 1.21 cores.
+  One cost: the mount does not read ahead a page that a stock reader has put in the kernel's cache of the same file, although a direct reader needs it.
+- **`--warm-up-time 3s`** changed that run's p99 from 201 to 191 ms, which does not pay for a later publication.
+- **Allocator tunables** gained nothing, also not for the open of 300,000 row groups (2.9 to 4.9 s with any).
+- The read-ahead's predictor now names a block once, however many small chunks it holds. This was not timed by itself.
+
+## Profile and roofline
+
+**The tail is now warm queries.** The 14 slowest varied refreshes were spread evenly over a snapshot's life, and nearly all were joins, or `now()` windows on the busiest tables. In embedded DuckDB, warm, the
+largest join costs 100 to 150 ms of CPU and such a window's top-N 67 ms. A `now()` window cannot be cached, and it is a third of the mix. So a refresh needs at least 25 to 40 ms on four idle cores, and about twice that beside a scan.
+The engine's profile is flat: bit unpacking, FSST and the aggregate's hash table lead, none with 7%. Disabling each optimizer in turn changed nothing beyond the noise.
+
+**Freight and unique.** A refresh is five queries in sequence. The windows' literals change with each snapshot, and at ten refreshes a second most tables are asked for once in it, so the p99 is a refresh of misses: on the busiest table,
+20 to 35 ms for each of two queries, as on the floor. The service removes only the floor's first refresh after a seal and its competing processes. That is about half of the floor's p99, so a third is out of reach at this rate.
+
+**A miss has a fixed cost.** A key lookup takes 1.0 ms of CPU in embedded DuckDB. Through the service it takes 2.4 ms in the engine and 0.8 ms in the front end. In the engine, 58% is DuckDB, 15% libc (mostly `malloc`) and 19% the kernel, mostly wake-ups.
+A statement is tokenized for the guard and bound twice, once for its signature, and takes two round trips (`Classify` and `Run`). Merging those could save at most 2 ms a query, or 10 ms of a unique refresh. It was not tried.
+
+**300,000 row groups.** The first query on the plain table takes 3.0 to 4.4 s of CPU on about one thread, a third of it in the kernel, and 1.5 GB. No other snapshot's engine can share that work. Each later query takes 120 to 210 ms of CPU, to prune the row groups.
+Publication waits until 12 s after the cut, and the checkpoint takes 2.6 s of that. When the open ends in time, a repeated query has a p99 of 22 ms. When the machine was overloaded and it did not, the p99 was 1.9 to 35 s, and every snapshot was still visible within 13.1 s.
+A unique query cannot reach 150 ms there, since the pruning alone takes that long.
+
+## What went wrong
+
+- A restarted service answered a valid token with 401 until its first cluster view arrived. It now accepts connections only after that.
+- Superset failed on any table with a `UNIQUE` constraint: SQLAlchemy 1.4 parses `indkey::varchar`, which DuckDB prints as a list. The regular tests have SQLAlchemy 2 only.
