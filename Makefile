@@ -104,7 +104,7 @@ check-prerequisites:
 
 .tools/superset/installed:
 	$(PYTHON) -m venv $(@D)
-	$(@D)/bin/pip install --quiet --disable-pip-version-check apache-superset==6.1.0 psycopg2-binary==2.9.13 rich cachetools
+	$(@D)/bin/pip install --quiet --disable-pip-version-check apache-superset==6.1.0 flask-caching==2.3.1 psycopg2-binary==2.9.13 rich cachetools
 	touch $@
 
 # Third-party repackagings of DuckDB's signed extensions, used only by tests and the benchmark.

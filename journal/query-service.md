@@ -65,3 +65,4 @@ A unique query cannot reach 150 ms there, since the pruning alone takes that lon
 
 - A restarted service answered a valid token with 401 until its first cluster view arrived. It now accepts connections only after that.
 - Superset failed on any table with a `UNIQUE` constraint: SQLAlchemy 1.4 parses `indkey::varchar`, which DuckDB prints as a list. The regular tests have SQLAlchemy 2 only.
+  Then every chart with a time range failed, on `TO_TIMESTAMP` with a format, and SQL Lab on `pg_backend_pid()`. All three are now translated; the last gives NULL, so SQL Lab cannot stop a query. Superset 6.1.0 does not start with Flask-Caching 2.5.

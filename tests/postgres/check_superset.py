@@ -26,6 +26,8 @@ tables = call_api(f"database/{database_id}/tables/?q=(schema_name:main)")["resul
 assert [table["value"] for table in tables] == ["carriers", "events", "prices", "shipments"]
 table = call_api(f"database/{database_id}/table_metadata/?name=shipments&schema=main")
 assert len(table["columns"]) == 7
+table = call_api(f"database/{database_id}/table_metadata/?name=carriers&schema=main")
+assert ["name"] in [index["column_names"] for index in table["indexes"]], table
 dataset_id = call_api("dataset/", database=database_id, schema="main", table_name="shipments")["id"]
 axis = {"columnType": "BASE_AXIS", "label": "month", "sqlExpression": "sent_at", "timeGrain": "P1M"}
 query = {

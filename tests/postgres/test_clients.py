@@ -5,6 +5,7 @@ from decimal import Decimal
 from pathlib import Path
 
 import adbc_driver_postgresql.dbapi as adbc_postgres
+import psycopg
 import pytest
 import sqlalchemy as sa
 
@@ -104,3 +105,28 @@ def test_adbc_browses_and_fetches(freight_cluster, postgres_uri, protocol):
             }
         cursor.execute("SELECT name, $2 FROM carriers WHERE id = $1", (2, "text"))
         assert cursor.fetchall() == [("South", "text")]
+
+
+def test_index_keys_have_the_text_that_sqlalchemy_1_parses(connection):
+    sql = """SELECT ix.indkey::varchar FROM pg_class t JOIN pg_index ix ON t.oid = ix.indrelid
+        WHERE t.relname = 'shipments'"""
+    assert connection.execute(sql).fetchall() == [("1 2",)]
+
+
+def test_time_filters_of_superset_use_the_zone_of_the_session(connection):
+    def count_shipments(bound):
+        return connection.execute(f"SELECT count(*) FROM shipments WHERE {bound}").fetchone()[0]
+
+    connection.execute("SET TimeZone = 'Asia/Tokyo'")
+    for microseconds, expected_count in [(0, 1), (1, 0)]:
+        bound = (
+            f"TO_TIMESTAMP('2026-01-02 12:04:05.00000{microseconds}', 'YYYY-MM-DD HH24:MI:SS.US')"
+        )
+        assert count_shipments(f"sent_at >= {bound}") == expected_count
+    assert count_shipments("sent_at < TO_DATE('2026-01-03', 'YYYY-MM-DD')") == 1
+    with pytest.raises(psycopg.Error, match="to_date"):
+        count_shipments("sent_at < TO_DATE('2026-03-01', 'YYYY-DD-MM')")
+
+
+def test_backend_has_no_process_id(connection):
+    assert connection.execute("SELECT pg_backend_pid()").fetchall() == [(None,)]

@@ -16,6 +16,7 @@ mod portal;
 mod session;
 mod settings;
 mod startup;
+mod time_filters;
 mod tokens;
 mod types;
 mod wire;

@@ -13,6 +13,7 @@ use super::catalog::Catalog;
 use super::error::*;
 use super::parameters::{BoundSql, Parameter};
 use super::settings::{SNAPSHOT_ID, Settings, parse_timeout};
+use super::time_filters::rewrite_time_filters;
 use super::tokens::tokenize_sql;
 use super::types::Type;
 use crate::{Backend, RequestContext, Rows, SessionScope};
@@ -210,8 +211,9 @@ impl Session {
     }
 
     async fn translate_sql(&mut self, sql: &str) -> Result<String> {
+        let sql = rewrite_time_filters(sql);
         (self.catalog)
-            .translate_query(&*self.backend, &self.context, &self.settings, sql)
+            .translate_query(&*self.backend, &self.context, &self.settings, &sql)
             .await
     }
 

@@ -141,6 +141,10 @@ impl Catalog {
         if sql.eq_ignore_ascii_case("select version()") {
             return rewrite_query(&tokenize_sql("SELECT version() AS version"));
         }
+        // Superset asks before each query. Given an id, it would cancel with `pg_terminate_backend`.
+        if sql.eq_ignore_ascii_case("select pg_backend_pid()") {
+            return Ok("SELECT NULL::INTEGER AS pg_backend_pid".to_owned());
+        }
         if !sql
             .as_bytes()
             .windows(3)

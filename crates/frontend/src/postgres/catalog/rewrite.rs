@@ -42,7 +42,7 @@ const TO_REGCLASS: &str = r#"coalesce(TRY_CAST(#0 AS BIGINT), if(suffix(#0::TEXT
     (SELECT first(_oid ORDER BY list_position(current_schemas(true), _schema)) FROM _pg_relations
     WHERE lower(replace(#0::TEXT, '"', '')) IN (lower(_schema || '.' || _name), if(list_contains(current_schemas(true), _schema), lower(_name), NULL))))"#;
 
-const PHRASES: [(&str, &str); 12] = [
+const PHRASES: [(&str, &str); 13] = [
     ("collate default", ""),
     ("operator ( ~ )", "~"),
     ("operator ( ! ~ )", "!~"),
@@ -53,6 +53,8 @@ const PHRASES: [(&str, &str); 12] = [
     ("regtype", "TEXT"),
     // JDBC takes an item of `indoption`, which SQLAlchemy needs as text.
     ("tmp . i_indoption [ tmp . ordinal_position - 1 ]", "0"),
+    // SQLAlchemy 1.4, which Superset uses, parses the text of an `int2vector`.
+    ("ix . indkey : : varchar", "array_to_string(ix.indkey, ' ')"),
     // ADBC compares the name of a function with an OID, and uses a table's alias as its column.
     ("typreceive ! = 0", "true"),
     ("typsend ! = 0", "true"),
