@@ -13,7 +13,8 @@ use fuser::{
     BackgroundSession, Errno, FileAttr, FileHandle, FileType, Filesystem, FopenFlags, Generation,
     INodeNo, InitFlags, KernelConfig, LockOwner, Mode, MountOption, OpenAccMode, OpenFlags, Owner,
     RenameFlags, ReplyAttr, ReplyCreate, ReplyData, ReplyDirectory, ReplyEmpty, ReplyEntry,
-    ReplyOpen, ReplyWrite, ReplyXattr, Request, SecurityContext, SetAttr, WriteFlags,
+    ReplyOpen, ReplyStatx, ReplyWrite, ReplyXattr, Request, SecurityContext, SetAttr, StatxMask,
+    WriteFlags,
 };
 use pagelayer_core::FileId;
 use tokio::runtime::Handle;
@@ -297,6 +298,18 @@ impl Filesystem for VolumeFileSystem {
 
     /// The kernel asks before a write, and stops asking after `ENOSYS`.
     fn getxattr(&self, _: &Request, _: INodeNo, _: &OsStr, _: u32, reply: ReplyXattr) {
+        reply.error(Errno::ENOSYS);
+    }
+
+    /// After `ENOSYS` the kernel uses `getattr`. The default implementation logs a warning.
+    fn statx(
+        &self,
+        _: &Request,
+        _: INodeNo,
+        _: Option<FileHandle>,
+        _: StatxMask,
+        reply: ReplyStatx,
+    ) {
         reply.error(Errno::ENOSYS);
     }
 
