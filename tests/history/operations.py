@@ -7,6 +7,8 @@ import pyarrow as pa
 # More than a row group, so DuckDB writes blocks instead of WAL records.
 BULK_ROW_COUNT = 130_000
 KEY_COUNT = 5000
+# Above every other key of the keyed table.
+FIRST_BULK_KEY = 1 << 40
 DELAY = "(SELECT count(sleep_ms(1000)))"
 PARTITION_CLAUSE = f"SET (partition_max_rows = {BULK_ROW_COUNT})"
 TABLE_SUFFIXES = ["log", "keyed", "bulk"]
@@ -65,8 +67,14 @@ def draw_operation(generator, prefix):
     incremented = f"SELECT * REPLACE (amount + 1 AS amount) FROM {bulk}"
     small_rows = create_rows(generator, generator.randrange(1, 500))
     new_key = pa.table({"id": [KEY_COUNT + value], "amount": [value]})
+    delete_keys = f"DELETE FROM {keyed} WHERE id % 7 = {value % 7} OR id >= {FIRST_BULK_KEY}"
 
     def create_bulk_load(mode):
+        if mode == "append keys":
+            # It is staged if `delete_keys` has removed the previous ones.
+            first_id = FIRST_BULK_KEY + value * BULK_ROW_COUNT
+            ids = pa.arange(first_id, first_id + BULK_ROW_COUNT)
+            return Operation(f"bulk {mode}", [], keyed, rows=pa.table({"id": ids, "amount": ids}))
         if mode == "append batches":
             # Each batch exceeds the staging threshold, and so is one step.
             rows = pa.concat_tables(create_rows(generator, BULK_ROW_COUNT // 2) for _ in range(4))
@@ -91,7 +99,7 @@ def draw_operation(generator, prefix):
         ),
         (5, Operation("update", [update])),
         (6, Operation("delete", [f"DELETE FROM {log} WHERE id % 3 = {value % 3}"])),
-        (3, Operation("delete keys", [f"DELETE FROM {keyed} WHERE id % 7 = {value % 7}"])),
+        (3, Operation("delete keys", [delete_keys])),
         (5, Operation("summarize", [summarize])),
         # A seal moves these two to a second engine.
         (1, Operation("long summarize", [f"{summarize}, {DELAY}"])),
@@ -161,6 +169,7 @@ def draw_operation(generator, prefix):
         (3, Operation("partition", [f"ALTER TABLE {bulk} {PARTITION_CLAUSE}", insert])),
         (1, "append"),
         (1, "append batches"),
+        (1, "append keys"),
         (2, "replace"),
     ]
     weights, operations = zip(*choices, strict=True)
