@@ -33,6 +33,28 @@ The active gateway's memory rose from 4.1 to 9.9 GB with an engine limit of 8 Gi
 
 A first start was abandoned after two minutes. With 46 s to prepare, 30 hosts had not finished their floor copies from empty caches, and the dbt project lacked pandas.
 
+## Faults at that load
+
+The same load ran for 250 s. From here on the gateways ran ef729f1, which differs only in the gateway and the engine. There was no violation and no failed read in 75,790 answers and 25 snapshots.
+
+| At, s | Fault | Write gap |
+| --- | --- | --- |
+| 30 | Power loss of the active gateway, restarted after 10 s | 3.3 s: 1.4 for the lease and 1.7 for the takeover |
+| 75 | The new active gateway paused for 12 s | 3.4 s: active after 2.1, but the jobs wait for their timeout of 3 s |
+| 115 | Power loss of a storage node, restarted after 20 s | Under 1 s |
+| 150 | The metadata leader partitioned for 18 s | Under 1 s |
+| 185 | A storage disk at 5 MiB/s for 30 s | Under 1 s |
+| 230 | One query service killed, restarted after 1 s | None. Its clients repeated their queries |
+
+| Client, 12,000 refreshes each | p50 / p99 | Floor p99 | p99 relative to the run without faults (target 1.25) |
+| --- | --- | --- | --- |
+| Query service | 39 / 200 | | 1.01 |
+| `Reader` | 104 / 419 | 344 | 1.03 |
+| Stock connection | 180 / 620 | 555 | 1.09 |
+
+The slowest append took 4.4 s. The slowest of 500 upserts took **6.5 s**, against a target of 5; upserts had a call timeout of 3 s. The record does not say which upsert that was, but even without faults the slowest took 5.6 s.
+The longest seal-to-visible was 7.3 s. The backfill restarted after each change of gateway, and both dbt builds passed at their first attempt.
+
 ## The rehearsal
 
 Fifteen small VMs ran the phases briefly on f80a86a, with three-core gateways and 0.6 GB of history. No answer was wrong. The faults showed two defects:
