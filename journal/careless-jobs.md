@@ -70,10 +70,14 @@ That load inflates every time, and in `open-update` neither upsert writer kept i
 | --- | --- | --- | --- | --- | --- |
 | Staging a keyed load | `keyed-load`, before | 126 | 29.4 | 36.6 | 6.0 |
 | | after | 182 | 3.7 | 12.8 | No fork |
+| | 50 million random keys, before | 238 | 92.6 | 99.3 | 8.5 |
+| | after | 426 | 4.7 | 13.7 | 3.1 |
 | Merging the WAL's updates | `open-update` for 240 s, before | 246 | 10.9 | 41.7 | 27.9 |
 | | after | 242 | 3.2 | 13.2 | 7.8 |
 
-The single commit of a keyed load stalled every other commit while DuckDB merged the index. Staging removes that stall, and makes the load itself 44% slower.
+The single commit of a keyed load stalled every other commit while DuckDB merged the index. Staging removes that stall, and makes the load itself 44 to 79% slower.
+Random keys (the benchmark's, multiplied by an odd constant) were expected to make each checkpoint write the whole index, but the longest took 3.0 s.
+That staged load outlasted the 290 s of measurement, so its last third and its commit had no upserts beside them. The load average varied from 50 to 160.
 
 DuckDB reads a whole vector to replay each update entry, and uniform upserts make one entry for each column and vector. The fork now replays only the last value of each cell.
 Its review found that the merge's memory was unbounded, about 9 GB for a WAL of 1 GiB of `BOOLEAN` updates. A transaction above 16 MiB of updates is now copied, and a merge ends at 4 million cells.
@@ -89,3 +93,17 @@ A comparison with embedded DuckDB, side by side on the shared machine at a load 
 
 The six scripts that showed these faults in 0.1.0 pass on ef729f1. That of the crashing statement no longer causes any failover, so it proves little; the `crash` scenario
 imports the value that crashes DuckDB.
+
+## Rounds of the history checker
+
+The checker had no staged load into a keyed table, and now draws one (`bulk append keys`). All four rounds ran on ef729f1, at load averages of 50 to 250.
+
+| Seed | Arguments | Faults | Result |
+| --- | --- | --- | --- |
+| 9100 | `--duration 120` | 74 | **Failed**: five clients gave up after 120 s. No snapshot for 145 s |
+| 9101 | `--mounts 2 --fault-kind crash_point --fault-kind kill_children` | 34 | **Failed**: seven clients gave up, and two session jobs never had a write acknowledged. No snapshot for 159 s |
+| 9102 | `--mounts 2 --jobs 8 --rows-per-second 4000 --fault-kind crash_point` | 32 | No violation |
+| 9103 | The same, with the new load 15 times as frequent | 36 | No violation; at least 7 staged loads and 2 forks |
+
+The failed rounds had no wrong answer and lost no write. A recovery took up to 10 s, so terms ended faster than a seal completed ([history-checker.md](history-checker.md#long-write-gaps)).
+Statements wait for a term's first seal, which took about 60 s after the last failover. Neither round was repeated, and nothing was changed for them: the two lighter rounds only test the new operation.
