@@ -41,3 +41,26 @@ appends that the snapshot holds, but it starts above the cut. The first test of 
 `'1 month'` to `'30 days'`, unless the vector has had another update. A rolled-back update gives it one that a replay lacks.
 
 **Open.** `integer = ANY($1)` with an undeclared array is an error, because the array is bound as text. A limited token's call of a sequence through a macro is refused only after binding.
+
+# The check before release 0.2.0
+
+A second model that had written none of the code read forked seals, intermediate checkpoints, staged loads, long queries, row inserts, sessions and the query service.
+Each doubt became a client of a local cluster, with embedded DuckDB or a model of the writes as the reference.
+
+| Area | Tried | Found |
+| --- | --- | --- |
+| Long queries | 42 forms of `INSERT` and `CREATE TABLE AS`, of which a seal moved 36, staged and not: untyped NULLs, collations, named types, duplicate names, `WITH`, conflict clauses | A query of `information_schema` stored a row for its own result table, and other sessions listed that result as a database. Both engines now attach it `HIDDEN` |
+| Table names | 113 spellings of a row insert, on a plain and a partitioned table, and 55 of a `DELETE` | DuckDB keeps the quotes of `main.'t'` in the name. On a partitioned table, an `INSERT` or `DELETE` that DuckDB refuses changed `t` |
+| Staged loads beside other writers | Plain, partitioned and keyed targets for 120 s each: 225 loads of 0.5 to 0.9 million rows, appends that rewrite tails, slow inserts, deletes, open transactions and 20 failovers | Nothing, in 234 snapshots and as many gateway queries |
+| Intermediate checkpoints | 200 s of appends, row inserts, updates and deletes: 64 checkpoints, and 21 kills, of which 7 at their crash point | Nothing in the final snapshot |
+| A source that fails | ADBC and Python streams that raise or are interrupted in the middle, a failover during an upload, truncated HTTP bodies | Nothing: no partial rows |
+
+**Gaps in the checkers.** The differential test reached neither staged loads nor the second engine. Every third program now runs with a staging threshold of one byte,
+a seal interrupts generated queries, and `scripts/plant-bugs` has a bug for each. The history checker counted no intermediate checkpoint in any round, not even with seals every 10 s and without its blocking
+job, so I removed that option again. One of its jobs nearly always has a transaction open, which is the likely cause. Only `tests/test_intermediate_checkpoints.py` and the run above cover them.
+
+**A round that failed.** With `--fault-kind kill_children` alone (seed 5010), the active engine was killed about every 5 s on overloaded cores. No snapshot appeared for 96 s, and three calls raised
+`OutcomeUnknownError`, because the Python package gives up after 8 ends of a term in one call. That is its bound for a crashing statement. No promise was violated, and the round was not repeated.
+
+**Wrong guesses.** A transaction on a dropped database seemed able to fill the query cache of a new one with that name, but the new one's snapshot ids start higher. The first
+generated long upserts differed in row order, which plain DuckDB does not keep for `INSERT OR REPLACE` either.
