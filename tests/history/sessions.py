@@ -22,6 +22,7 @@ from harness.endpoints import connect_flight
 from harness.proxy import MultiplexingProxy
 
 CALL_TIMEOUT_SECONDS = 10
+FINAL_WRITE_TIMEOUT_SECONDS = 120
 OPTIONS = {
     TIMEOUT_OPTION_PREFIX + name: str(CALL_TIMEOUT_SECONDS) for name in ["query", "fetch", "update"]
 }
@@ -61,6 +62,31 @@ class SessionRow(NamedTuple):
     position: int
 
 
+class JobProgress:
+    """A job ends with its first write that is acknowledged after `period`.
+
+    On overloaded cores, dropped connections can interrupt every attempt during the faults.
+    """
+
+    def __init__(self, emit, period, job_name):
+        self.emit, self.period, self.job_name = emit, period, job_name
+        self.acknowledged_at = 0
+
+    def record_write(self, position):
+        self.acknowledged_at = time.time()
+        self.emit(SessionWrite(self.job_name, position))
+
+    def is_finished(self):
+        if self.acknowledged_at > self.period.end_time:
+            return True
+        if time.time() > self.period.end_time + FINAL_WRITE_TIMEOUT_SECONDS:
+            raise TimeoutError(
+                f"no write of the job {self.job_name} was acknowledged in the "
+                f"{FINAL_WRITE_TIMEOUT_SECONDS} s after the period"
+            )
+        return False
+
+
 def create_row(job_name, position):
     return pa.table({"job_name": [job_name], "position": [position]})
 
@@ -89,8 +115,8 @@ def create_state(cursor, job_name, generator):
 
 def run_driver_job(emit, period, uri, token, job_name, generator):
     """Keeps its connection after every error but the loss of its session, as a naive job would."""
-    positions = itertools.count(1)
-    while time.time() < period.end_time:
+    positions, progress = itertools.count(1), JobProgress(emit, period, job_name)
+    while not progress.is_finished():
         time.sleep(0.05)
         with (
             contextlib.suppress(Error),
@@ -99,7 +125,7 @@ def run_driver_job(emit, period, uri, token, job_name, generator):
             with open_cursor(connection) as cursor:
                 create_state(cursor, job_name, generator)
             for position in itertools.islice(positions, generator.choice([2, 20, 200])):
-                if time.time() > period.end_time:
+                if progress.is_finished():
                     break
                 try:
                     with open_cursor(connection) as cursor:
@@ -108,7 +134,7 @@ def run_driver_job(emit, period, uri, token, job_name, generator):
                             cursor.adbc_ingest("session_rows", row, "append")
                         else:
                             cursor.execute(format_insert(job_name, position))
-                    emit(SessionWrite(job_name, position))
+                    progress.record_write(position)
                 except Error as error:
                     if parse_grpc_code(error) == SESSION_LOST_CODE:
                         emit(SessionLoss(job_name))
@@ -119,18 +145,18 @@ def run_driver_job(emit, period, uri, token, job_name, generator):
 
 
 def run_writer_job(emit, period, uri, token, generator):
-    positions = itertools.count(1)
+    positions, progress = itertools.count(1), JobProgress(emit, period, "writer")
     with pagelayer.Writer(uri, token, call_timeout_seconds=CALL_TIMEOUT_SECONDS) as writer:
-        while time.time() < period.end_time:
+        while not progress.is_finished():
             writer.close()
             try:
                 # The script's retry is a duplicate, which does not run `USE` again.
                 position = next(positions)
                 writer.execute(f"USE session_writer; {format_insert('writer', position)}")
-                emit(SessionWrite("writer", position))
+                progress.record_write(position)
                 for position in itertools.islice(positions, generator.choice([2, 50])):
                     writer.ingest("session_rows", create_row("writer", position))
-                    emit(SessionWrite("writer", position))
+                    progress.record_write(position)
                     time.sleep(generator.expovariate(20))
             except pagelayer.SessionLostError:
                 emit(SessionLoss("writer"))
@@ -148,8 +174,7 @@ def run_session_jobs(emit, period, endpoints, seed, mean_drop_interval_seconds=2
             for name in JOB_SCHEMAS
         ]
         while wait(jobs, generators["proxy"].expovariate(1 / mean_drop_interval_seconds)).not_done:
-            if time.time() < period.end_time:
-                proxy.drop_connections()
+            proxy.drop_connections()
         for job in jobs:
             job.result()
 
