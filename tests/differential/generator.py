@@ -194,6 +194,10 @@ class Generator:
         step = writes.ingest_rows(self.chooser, table, 40)
         if not is_valid(step):
             return
+        # The staging table replaces the table, so it needs its comments.
+        if self.random.random() < 0.3:
+            target = self.chooser.choose(f"TABLE {table.path}", f"COLUMN {table.path}.id")
+            yield Step("sql", f"COMMENT ON {target} IS 'staged'")
         if self.random.random() < 0.2:
             step = dataclasses.replace(step, crash_point=self.random.choice(STAGING_CRASH_POINTS))
         yield step
