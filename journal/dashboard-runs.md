@@ -1,6 +1,6 @@
 # One host's dashboards at 40 GB
 
-docs/benchmarks.md has the method and the ranges. These runs used the first version of the query service, over HTTP with TLS, with readiness and selective
+docs/benchmarks.md has the method and the ranges. The first runs used the first version of the query service, over HTTP with TLS, with readiness and selective
 prefetch, and without any change to the seal's stall. The same VM's speed drifted by up to 2x within 15 minutes, so each ratio uses the floor nearest in time.
 
 ## Runs
@@ -35,6 +35,40 @@ A stock connection's p99 on the mount was 1.16, 1.11 and 0.89 times its floor, a
   warm-up ran for 1.4 to 1.7 s on average against its limit of 1 s.
 - **300,000 row groups.** The plain table's p99 was 3,970, 3,519 and 2,434 ms, and the partitioned one's 3.3, 2.2 and 0.9 ms. Snapshots were published 1.5 to 2.5 s after the checkpoint, and the table takes 3 to 5 s to open,
   so the warm-up's limit is the likely cause. Each run had one eight-core VM, with the mount and the service on four of its cores.
+
+## The repeat with the final warm-up and direct I/O
+
+The `mixes` phase of [the large run](target-load.md) used cb6b79b, 50 to 54 GB and default caches. By mistake, 45 other hosts restarted with cold mounts and used these hosts as peers during nearly every step; only freight's service
+step was clear of that. Steal time was 2 to 10%. No answer was wrong. p99 in ms at ten refreshes a second beside two scanners:
+
+| Mix | Service | Hit rate | `Reader` floor | Stock floor |
+| --- | --- | --- | --- | --- |
+| freight | 340, 215, 240 | 38 to 40% | 720, 443, 402 | 2,162, 3,809, 3,513, saturated |
+| unique | 716, 643, 360 | 0% | 513, 437, 278 | |
+| varied | 5,657, overloaded, 2,225 | 46 to 51% | 279, 480, 562 | |
+
+The first unique refresh after a seal took 1.35, 1.17 and 1.05 times a warm one. No capacity step of unique or varied passed 250 ms, with either client. The service's memory peaked at 3.5 GB.
+
+**The varied result is unexplained.** The service used 0.6 to 0.7 cores of the 3.0 to 3.5 that were busy, so it mostly waited for the mount. The peers' reads can account for that. So could the new warm-up: it runs eight queries at once, and the mount
+serves their reads at the normal priority, beside those of the clients. At 10 GB on one machine the same code had 0.5 to 0.7 of the floor's p99 ([query-service.md](query-service.md)), but there the working set is a fifth as large.
+The next run should compare the default with `--warm-up-time 0s` and `--buffered-io` on undisturbed hosts.
+
+Freight's capacity was repeated on 15 warm, undisturbed hosts without scanners, at 55 GB:
+
+| Refreshes a second | p50 / p99 of all hosts, ms | Hosts with a p99 under 250 ms | Hit rate | Cores: service, host |
+| --- | --- | --- | --- | --- |
+| 34 | 17 / 105 | 15 | 53% | 0.8, 1.3 |
+| 60 | 16 / 106 | 15 | 56% | 1.1, 1.7 |
+| 120 | 16 / 226 | 11 | 62% | 1.4, 2.3 |
+| 200 | 25 / 2,270 | 4 | 66% | 1.6, 2.9 |
+
+That is half or less of the first runs' 238 to 476, on other VMs and with a larger database; whether the code has a part in it is not known. At 200 a refresh costs the host 14.5 ms, so four cores give at most 275.
+
+**300,000 row groups,** one run each on an idle eight-core VM (ef729f1), 1,199 refreshes: a repeated query has a p99 of 7.1 ms on the plain table and 3.5 ms on the partitioned one. A unique query has 47 ms on the partitioned table.
+On the plain one it falls behind at 13 a second (p50 30 s). The plain table's snapshots appeared 7.9 to 12.2 s after their cut once they were warmed, so there is little margin before the deadline.
+
+**Stock readers against 0.1.0** were alternated three times on a machine with a load average of 50 to 170, at 20 refreshes a second. The p50 relative to the floor was 2.4, 1.6 and overloaded on 0.1.0, and 1.7, 2.0 and overloaded now. That decides nothing.
+At the target load, the p99 was 571 ms and 1.18 times the floor, where 0.1.0 had 748 ms and 1.01 on other VMs.
 
 ## Writes beside them
 
