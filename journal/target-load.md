@@ -55,6 +55,72 @@ The same load ran for 250 s. From here on the gateways ran ef729f1, which differ
 The slowest append took 4.4 s. The slowest of 500 upserts took **6.5 s**, against a target of 5; upserts had a call timeout of 3 s. The record does not say which upsert that was, but even without faults the slowest took 5.6 s.
 The longest seal-to-visible was 7.3 s. The backfill restarted after each change of gateway, and both dbt builds passed at their first attempt.
 
+## Capacity
+
+Each host's service got Poisson arrivals of the freight mix from twelve local sessions, in steps of 30 s, beside the appends and without scanners. Every answer was checked. The database had 50 to 56 GB.
+
+| Run | Refreshes a second for each host: p50 / p99 over all hosts (median host's p99) |
+| --- | --- |
+| 60 hosts, 2 GB of disk cache, 40 s after the scanners had stopped | 60: 60 / 5,655 (717); 120: 25 / 1,127 (391); 200: 160 / 9,630 (1,036); 280 and 380: 7 and 30 hosts overloaded |
+| 30 hosts with restarted mounts, 2 GB | 30: 37 / 393 (547); 60: 65 / 2,900 (657) |
+| 15 more beside them, with `--buffered-io` | 30: 30 / 392 (492); 60: 49 / 1,056 (441) |
+| 15 hosts whose mounts had run for 15 minutes, default caches | 34: 17 / 105 (97); 60: 16 / 106 (87); **120: 16 / 226** (167); 200: 25 / 2,270 (500) |
+
+The target of 12,000 refreshes a second, or 200 for each of 60 hosts, is missed in every run. Only the last run passed 250 ms: 1,800 a second on 15 hosts, at a hit rate of 62%.
+Sixty such hosts would serve 7,200, but no run showed that. Some hosts of the first three runs started their steps up to 62 s late.
+
+| At a p99 of 250 ms | Refreshes a second | Cores | For each core | pagelayer's ratio (target 2) |
+| --- | --- | --- | --- | --- |
+| pagelayer, with 3 metadata nodes, 36 storage nodes and 2 gateways | 1,800 | 154 | 11.7 | |
+| One DuckDB server | 42 | 8 | 5.3 | 2.2 |
+| DuckLake, which needed 503 ms at its lowest rate | 26 | 20 | 1.3 | 9 or more |
+
+pagelayer's count includes the cores of its load generators on the query hosts, and servers that were sized for 60 hosts. Its query hosts alone serve 30 for each core. The peers ran on another day, with a tenth of the data.
+
+**Why the first three runs were worse.** The mounts were still filling their caches. In the second run, `perf` gave the engines 21% of a host's time, the mount and the service 21%, and the VM's network 17%.
+One mount fetched 2,769 pages in 10 s, against 819 in the last run, and served 2,857 to peers, against 463. It had read ahead 59,000 pages (14 GB) in three minutes, while its readers had read 7.8 GB.
+The likely cause is the benchmark's preparation, which reads 0.8 GB from the tails of all tables and took 43 s on cold hosts. That was not confirmed, and the smaller disk cache was not tested by itself. Wrong guess: direct I/O.
+
+**Roofline.** At 200 a second, a refresh costs the service 8.2 ms of CPU and the whole host 14 ms, with the Python clients, the mount and the tunnel. Four cores therefore allow 280 a second.
+The p99 fails earlier: the result cache starts nearly empty with each snapshot, the VMs' speeds differ by 2x, and the slowest host decides. The fastest host had 129 ms at 200.
+
+### The other mixes
+
+These ran on the 15 hosts with default caches, three hosts for each cell, **while the 45 restarted mounts above used them as peers**. Only the freight service's step came after that. Even the floors are 2 to 8 times those of dashboard-runs.md.
+
+| Mix | p99 at 10 a second beside two scanners: service; `Reader` floor | Saturation, refreshes a second: service; twelve `Reader`s |
+| --- | --- | --- |
+| Freight, hit rate 38 to 40% | 340, 215, 240; 720, 443, 402. Stock floor: 2,162 to 3,809 | |
+| Unique | 716, 643, 360; 513, 437, 278 | About 60 to 85; 34 to 48 |
+| Varied, hit rate 45 to 60% | 5,657, overloaded, 2,225; 279, 480, 562 | About 34 to 48; 24 to 34 |
+
+No step of these mixes passed 250 ms, so there is no clean comparison with the peers on the varied mix. The overloaded hosts held each publication up to its limit: seal-to-visible was 8.0 s at the median and 12.2 s at most.
+
+## Why the target load misses
+
+- **Service p99.** At 2.4 refreshes a second, only 29% of the queries hit the cache, and two scanners keep the host half busy. With no writes at all, the same load had a p99 of 129 ms. Without scanners, at 34 a second, it had 105.
+- **`Reader` and stock connections.** Without writes they were at 1.05 and 1.00 times the floor. So the excess comes with new snapshots: a `Reader`'s warm refreshes are at 1.09, and its first after a seal at 1.34.
+- **Acknowledgment to visible.** The interval of 10 s and a median seal-to-visible of 4.7 s already exceed 13 s. A plain seal took 2.9 s, of which the checkpoint on one core took 2.3; the rest is the wait for the hosts to prefetch and warm up.
+  During five of the nine dbt builds, overlapping transactions blocked a checkpoint. The fork then took 5.5 to 8.0 s to replay and 2.8 to 5.2 s to checkpoint. The one fork on ef729f1 took 3.8 and 1.7 s. With appends alone, the p99 was 16.0 s.
+- **Upserts** wait for the checkpoint, of up to 5.2 s, and the one upsert job then works off its queue. Without dbt and the backfill, the p90 was 2.7 s and the maximum 5.1 s.
+- **Appends** had a p99 of 40 and 58 ms alone, and 52 ms beside the upserts. The rest of the 80 ms came with dbt, the backfill and the scans, and was not profiled.
+
+## Large writes and short seals
+
+Both ran on 15 hosts with the target dashboards, default caches, appends and upserts, and without a violation.
+
+| | A load of 20 million rows or an update of 30 million every 30 s; 120 s | `seal_interval = "2s"`; 100 s |
+| --- | --- | --- |
+| Stock connection p99; floor | 805; 596 (1.35, target 1.5) | 900; 737 |
+| `Reader` p99; floor | 451; 332 | 508; 403 |
+| Service p99 | 278 | 264 |
+| Append p99 | 100 | 50 |
+| Upsert p50; maximum | 1,244; 6,503 | 1,125; 2,897 |
+| Seal to visible, p50; maximum | 4,883; 11,636 | 4,075; 8,404 |
+| Acknowledgment to visible, p99 | 17,669 | **9,290** (target 5,000) |
+
+Short seals came every 3.3 s, with a checkpoint of 1.8 s. In a first attempt both gateways failed to restart, because the script had not waited for the old processes to release their port and lock. That gave the figures without writes above.
+
 ## The rehearsal
 
 Fifteen small VMs ran the phases briefly on f80a86a, with three-core gateways and 0.6 GB of history. No answer was wrong. The faults showed two defects:
