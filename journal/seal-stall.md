@@ -111,6 +111,26 @@ so it is a fixed cost of the two calls. Its cause was not found.
 
 **A wrong choice of batch.** Batches of 500 rows would give 1,000 samples in half the time. But one takes as long as 1,000 rows do, so the client was 70% busy and never drained its queue between pauses.
 
+## Separate machines
+
+[The target load](target-load.md) has the method: an eight-core gateway and 41 to 56 GB. Each figure is one run, and was not alternated with 0.1.0, whose [figures](measurements-0.1.0.md#the-target-load) are from other VMs.
+The loads differ too: the new runs upsert 2,500 rows at a time instead of 10,000, and the first adds dbt builds. Times are in seconds.
+
+| | New | 0.1.0 | Target |
+| --- | --- | --- | --- |
+| Upsert p50; p90; maximum, on 60 hosts (new p99: **4.8**) | 0.7; 3.2; 5.6 | 0.5; 4.1; 6.1 | Half of the p99 |
+| The same without dbt builds and the backfill | 1.0; 2.7; 5.1 | | |
+| Seal to visible, p50; maximum | 4.7; **12.8** | 3.0; 4.9 | Half of the p99 |
+| Acknowledgment to visible with 2 s seals, p50; p99, on 15 hosts | 5.7; **9.3** | | 5 |
+| Stock refresh p99 beside a load of 20 million rows and an update of 30 million each minute, on 15 hosts | 0.805 for a floor of 0.596: 1.35 | 2.8 times the floor, with smaller writes | 1.5 |
+
+**A snapshot appears later than on 0.1.0.** The median checkpoint takes 2.3 s here, three times as long as on the idle 32-core machine. By subtraction, the publication then waits about 2 s for the hosts,
+where 0.1.0 waited a fixed time. Five forked seals during dbt builds took 10 to 12 s, and make the tail.
+
+With 2 s seals the checkpoint still takes 1.8 s, so nearly all of it is fixed cost. With the statements' third of the time, seals came every 3.3 s, and took 4.1 s to become visible at the median.
+One such interval and one checkpoint already exceed 5 s, so the target needs a cheaper checkpoint. What makes up that fixed cost was not profiled. Embedded DuckDB spends 35 µs on each old row group,
+which explains only about 0.4 s for the 10,000 row groups of 56 GB. Above a fixed cost of 1 s the gateway also omits intermediate checkpoints, which would explain why upserts gain so little here.
+
 ## 300,000 row groups
 
 `python -m bench partitions DIRECTORY ingest --layout plain --duration 80`. The shared machine's load average varied between 20 and 220 within minutes, so both builds ran at the same time instead of in turn.
