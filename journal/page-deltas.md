@@ -46,6 +46,28 @@ and add the encoding to each miss; that was not built.
 
 What remains is mostly new rows. A third of the prefetched bytes are blocks that hold all columns of a small table, which cannot be fetched in part.
 
+## The release against 0.1.0
+
+Commit ef729f1, alternated, at load averages of 40 to 210 on 32 cores. Freight ran for 130 s, so a run with fewer than 13 seals had late and therefore larger ones.
+The upserts ran for 50 s.
+
+| Load | 0.1.0, MB (seals) | 0.2.0, MB (seals) | Ratio |
+| --- | --- | --- | --- |
+| Freight | 94.0 (12) | 46.3 (10) | 0.49 |
+| | 93.3 (12) | 57.9 (8) | **0.62** |
+| | 108.2 (9) | 45.5 (11) | 0.42 |
+| Upserts | 208.4 (5) | 1.2 (4) | 0.006 |
+| | 202.7 (4) | 49.5 (4) | 0.24 |
+| | 211.4 (4) | 1.2 (4) | 0.006 |
+
+For each new page, the freight runs received 191 to 197 kB on 0.1.0 and 92 to 96 kB now. So the target of a half is met by a small margin, and only while seals keep their interval.
+An earlier pair at a load average of 150 to 195 is not in the table: 0.1.0 received 88.9 MB in 6 seals, and the new build had too few seals to be counted.
+Whether 0.2.0 seals less often than 0.1.0 on a starved machine was not separated from the changing load.
+
+In the upsert run with 49.5 MB, the counters show three prefetches for four seals; the cause was not found. A host that misses one prefetch reads that seal's pages whole.
+Earlier runs received 5.7 to 12 MB; the starved writer here probably upserted fewer rows.
+
 ## Idle clones
 
 Twice a second, each database's compaction task read the roots of all databases, which is quadratic. An idle database now starts no task.
+With 999 clones, the limit, all processes together used 2.0, 3.2 and 2.7 cores on 0.1.0, and 0.21, 0.20 and 0.18 now, in alternated samples of 30 s. Without clones they used 0.14 to 0.21.

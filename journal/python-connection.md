@@ -73,3 +73,10 @@ On separate machines, a dbt build hung after its gateway lost power: the driver'
 The package now finds its sockets to the gateway in `/proc/self/fd`, and shortens their keepalive. The first version set only that, but Linux sends no probe while data is
 unacknowledged, so it also sets `TCP_USER_TIMEOUT`. In a network namespace that dropped the gateway's packets, a statement moved to the standby after 8 to 16 s, against
 its call timeout of 40 s before. A socket that gRPC opens by itself, as after 30 idle minutes, is covered only from a later call.
+
+## Checks of the release
+
+At commit ef729f1, all 81 scripts of the differential test equal DuckDB, and so do the 71 without session state across a failover. The wheel runs the migration guide outside the checkout.
+`python -m bench connect dbt` built its project of over 20 models three times with results equal to a local build. Its timings are void: other work held the load average at 150 to 210 on 32 cores,
+the first build took 234 s, the freight jobs fell up to 128 s behind, and the load had ended before the second build. So the only valid ratio is still the 1.02 above, from earlier code.
+Later changes to loads are in [slow-interfaces.md](slow-interfaces.md).
