@@ -79,4 +79,11 @@ its call timeout of 40 s before. A socket that gRPC opens by itself, as after 30
 At commit ef729f1, all 81 scripts of the differential test equal DuckDB, and so do the 71 without session state across a failover. The wheel runs the migration guide outside the checkout.
 `python -m bench connect dbt` built its project of over 20 models three times with results equal to a local build. Its timings are void: other work held the load average at 150 to 210 on 32 cores,
 the first build took 234 s, the freight jobs fell up to 128 s behind, and the load had ended before the second build. So the only valid ratio is still the 1.02 above, from earlier code.
+
+At the median, the three small queries took 5.3, 2.6 and 6.0 ms more than ADBC's 25 to 27 ms at a load average of about 40, with 1,000 samples each. With 200 samples at a load average of 30
+they took 6.1, 3.2 and 6.1 ms more, and the two inserts 1.7 and 4.1 ms less. That misses the target of 2 ms, which the earlier 1.0 to 1.2 ms met. ADBC itself was slower than its 16 to 18 ms above.
+No idle machine was available to tell whether the load or a later change is the cause.
+
+Rolling upgrades from 0.1.0 under the history checker had no violation: seed 1 shortly before that commit, and seed 2 on it.
+
 Later changes to loads are in [slow-interfaces.md](slow-interfaces.md).
