@@ -64,3 +64,32 @@ job, so I removed that option again. One of its jobs nearly always has a transac
 
 **Wrong guesses.** A transaction on a dropped database seemed able to fill the query cache of a new one with that name, but the new one's snapshot ids start higher. The first
 generated long upserts differed in row order, which plain DuckDB does not keep for `INSERT OR REPLACE` either.
+
+## The runs
+
+All ran on a shared host of 32 cores. 81115b8 has the release's product code.
+
+| Check | Commit | Result |
+| --- | --- | --- |
+| `scripts/plant-bugs` | ef729f1 | All 31 found. The lost comments of a staged load were found at seed 24, after the generator had gained comments on a load's target |
+| `make simulate` | ef729f1 | No violation in 10,000 seeds with 186,441 faults |
+| `make differential` | 81115b8 | No difference in 72 programs: 14,470 statements, 596 failovers, 332 staged loads, 105 long queries, 104 forked seals |
+| The reproductions of 0.1.0's faults | 81115b8 | All 45 pass |
+| `make history`, 30 jobs at 20,000 rows/s | 81115b8 | No violation in seeds 6020 to 6022: 179 faults, 70 snapshots, write gaps of up to 30 s |
+| `make history`, full load | 81115b8 | No violation of P1 to P5 in 362 faults, but only 22 snapshots. **Four of six rounds failed**, because clients timed out |
+
+| Seed | Load average | Faults | Result |
+| --- | --- | --- | --- |
+| 6000 | 110 to 220 | 57 | Two clients timed out. No snapshot for 105 s |
+| 6001 | About 220 | 48 | Four clients timed out, and one session job had no write acknowledged. No snapshot for 130 s |
+| 6002 | 120 to 220 | 49 | No violation |
+| 9100, `--duration 120` | 120 to 140 | 74 | Four clients timed out. No snapshot for 127 s |
+| 9101, crash points and engine kills | About 100 | 42 | No violation. It had failed before, and nothing was changed for it |
+| 9100, repeated to separate overload from a livelock | 30 to 53 | 92 | Five clients failed. No snapshot for 136 s |
+
+**Open: repeated failovers starve seals.** Overload makes it worse, but is not the only cause. In the last round the gateway recovered 7 times in 92 s, and each recovery took 2 to 10 s.
+Appends are acknowledged in each term, so the next seal has more to apply, and no term lasted long enough for it. Statements wait for that seal, and passed their clients' timeout of 120 s.
+It is no livelock: the first undisturbed term sealed after 35 s, and after about 60 s on overloaded cores. It is not fixed. Applying the recovered backlog in steps, each with a checkpoint that moves the recovery point, would keep each term's progress; that was not tried.
+
+**A test that failed by chance.** At a load average of 200, the session job with a temporary table had no write acknowledged in a round of 45 s. It was not stuck: the log shows its statement cancelled by each of the proxy's
+dropped connections, 2 s apart on average. Each job now runs, with the drops continuing, until a write is acknowledged after the faults. A second model reviewed that change.
