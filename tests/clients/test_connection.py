@@ -135,6 +135,20 @@ def test_large_source_is_committed_whole_or_not_at_all(shared_cluster, table_nam
         assert connection.execute(query).fetchall() == [(row_count, row_count, True)]
 
 
+@pytest.mark.parametrize("id_type", ["BIGINT", "DOUBLE"])
+def test_copy_streams_parquet_above_memory_limit(shared_cluster, table_name, tmp_path, id_type):
+    """The rows have 96 MB and cannot spill. The directory's name must not become a column."""
+    path, row_count = tmp_path / "id=1" / "rows.parquet", 12_000_000
+    path.parent.mkdir()
+    duckdb.connect().execute(f"COPY (FROM range({row_count}) t(id)) TO '{path}'")
+    with connect(shared_cluster, memory_limit="64MB", temp_directory="") as connection:
+        connection.execute(f"CREATE TABLE {table_name} (id {id_type})")
+        assert connection.execute(f"COPY {table_name} FROM '{path}'").fetchall() == [(row_count,)]
+        total = connection.execute(f"SELECT sum(id) FROM {table_name}").fetchall()
+        assert total == [(row_count * (row_count - 1) // 2,)]
+        connection.execute(f"DROP TABLE {table_name}")
+
+
 def test_spool_is_replayed_whole_after_an_upload_that_stopped_early():
     batch = pa.record_batch({"value": pa.repeat(1, batches.TARGET_BATCH_BYTES // 8)})
     batch_count = 2 * batches.OVERLAP_THRESHOLD_BYTES // batch.nbytes

@@ -1,6 +1,7 @@
 """Runs the user's statements: resolves their Python names, and handles each kind of statement."""
 
 import contextlib
+import re
 import types
 from collections.abc import Mapping, Sequence
 from typing import Any
@@ -16,11 +17,19 @@ from pagelayer.dbapi.router import REFUSAL_ERRORS, Router
 from pagelayer.dbapi.session import Phase
 from pagelayer.dbapi.syntax import Syntax
 from pagelayer.dbapi.tokens import quote_identifier, quote_literal
-from pagelayer.dbapi.values import format_columns
+from pagelayer.dbapi.values import format_casts, format_columns
 
 SCANNED_PACKAGES = {"duckdb", "numpy", "pandas", "polars", "pyarrow"}
 LOCAL_STATEMENT_TYPES = (StatementType.ATTACH, StatementType.DETACH, StatementType.LOAD)
 STAGING_TABLE = "temp.main.pagelayer_copy"
+PARQUET_CLAUSE_PATTERN = re.compile(
+    r"""FROM \s* (?:
+        (?P<parquet_path> '(?:[^']|'')*\.parquet' )
+        | (?P<path> '(?:[^']|'')*' ) \s* (?:WITH \s*)? \( \s* FORMAT \s+ '?parquet'? \s* \)
+    )""",
+    re.IGNORECASE | re.VERBOSE,
+)
+NESTED_TYPE_IDS = {"array", "list", "map", "struct", "tuple", "union", "variant"}
 TABLE_COUNT_QUERY = """
     SELECT count(*) FROM (
         SELECT database_name, schema_name, table_name FROM system.main.duckdb_tables()
@@ -216,21 +225,46 @@ class Executor:
             return router.run(self.resolve_names(request, frame))
         if router.is_attached(syntax.target):
             return router.run_locally(request, is_write=True)
+        names, column_types = self.describe_query(Request(query))
+
+        def insert_rows(rows: duckdb.DuckDBPyRelation) -> Result:
+            sql = f"INSERT INTO {table} {column_list} FROM pagelayer_rows"
+            return router.run(Request(sql, objects={"pagelayer_rows": rows}))
+
+        if (rows := self._scan_parquet(file_clause, column_types)) is not None:
+            return insert_rows(rows.project(format_casts(names, column_types)))
         # COPY parses a file according to its target's columns.
-        columns = format_columns(*self.describe_query(Request(query)))
+        columns = format_columns(names, column_types)
         router.local.execute(f"CREATE OR REPLACE TEMPORARY TABLE {STAGING_TABLE} ({columns})")
         try:
             router.run_locally(
                 request.replace_sql(f"COPY {STAGING_TABLE} {file_clause}")
             ).fetchall()
-            objects = {"pagelayer_rows": router.local.sql(f"FROM {STAGING_TABLE}")}
-            return router.run(
-                Request(f"INSERT INTO {table} {column_list} FROM pagelayer_rows", objects=objects)
-            )
+            return insert_rows(router.local.sql(f"FROM {STAGING_TABLE}"))
         finally:
             # An error has aborted an open local transaction, whose rollback drops the table.
             with contextlib.suppress(duckdb.TransactionException):
                 router.local.execute(f"DROP TABLE {STAGING_TABLE}").fetchall()
+
+    def _scan_parquet(
+        self, file_clause: str, column_types: Sequence[str]
+    ) -> duckdb.DuckDBPyRelation | None:
+        """Returns a streaming scan, if casting it to `column_types` equals `COPY file_clause`."""
+        if not (match := PARQUET_CLAUSE_PATTERN.fullmatch(file_clause)):
+            return None
+        local, path_literal = self.router.local, match["path"] or match["parquet_path"]
+        rows = local.sql(f"FROM read_parquet({path_literal}, hive_partitioning = false)")
+        if len(rows.types) != len(column_types):
+            return None
+        pairs = zip(rows.types, column_types, strict=True)
+        cast_type_ids = {source.id for source, target in pairs if str(source) != target}
+        # COPY maps nested fields by its own rules, and casts each file directly to `column_types`.
+        if cast_type_ids and (
+            cast_type_ids & NESTED_TYPE_IDS
+            or len(local.sql(f"FROM glob({path_literal})").fetchall()) != 1
+        ):
+            return None
+        return rows
 
     def describe_query(self, request: Request) -> tuple[list[str], list[str]]:
         """Returns the names and the types of the query's columns."""
