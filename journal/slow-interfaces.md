@@ -56,10 +56,14 @@ Inserting into a staging table during the upload is the largest gain left. It wa
 
 Peak MB, one run on the shared machine, with 8 local threads. The gateway's figure is its own process's peak after both loads, without the engine.
 
-| Million rows | Client, `INSERT ... FROM 'file'` | Client, `COPY ... FROM` | Gateway |
+| Million rows | Client, `INSERT ... FROM 'file'` | Client, `COPY ... FROM` with a staging table | Gateway |
 | --- | --- | --- | --- |
 | 5 | 1,111 | 1,550 | 910 |
 | 15 | 1,316 | 2,797 | 1,234 |
 | 30 | 1,376 | 4,361 | 1,329 |
 
-`COPY` grows with the file until the local `memory_limit`, because it first fills a local table: only DuckDB's own `COPY` parses a file by its target's columns.
+`COPY` grew with the file until the local `memory_limit`, because it first filled a local table: only DuckDB's own `COPY` parses a file by its target's columns.
+
+For Parquet, `COPY` is a scan with casts by position, so the client now streams that. It peaked at 1,130 MB for 5 million rows and 1,312 MB for 30 million, with digests equal to
+DuckDB's (one run, load average 54 to 59). The staging table remains for CSV, JSON, options other than `FORMAT`, a path that is a parameter, and casts of nested types or of several files.
+An attached on-disk staging database was not tried: its blocks would share the instance's `memory_limit`, and a second instance would lack the user's secrets and file systems.
