@@ -86,7 +86,7 @@ The p99 fails earlier: the result cache starts nearly empty with each snapshot, 
 
 ### The other mixes
 
-These ran on the 15 hosts with default caches, three hosts for each cell, **while the 45 restarted mounts above used them as peers**. Only the freight service's step came after that. Even the floors are 2 to 8 times those of dashboard-runs.md.
+These ran on the 15 hosts with default caches, three hosts for each cell, **while the 45 restarted mounts above used them as peers**. Only the freight service's step came after that. Most floors are 2 to 8 times those of dashboard-runs.md.
 
 | Mix | p99 at 10 a second beside two scanners: service; `Reader` floor | Saturation, refreshes a second: service; twelve `Reader`s |
 | --- | --- | --- |
@@ -94,14 +94,14 @@ These ran on the 15 hosts with default caches, three hosts for each cell, **whil
 | Unique | 716, 643, 360; 513, 437, 278 | About 60 to 85; 34 to 48 |
 | Varied, hit rate 45 to 60% | 5,657, overloaded, 2,225; 279, 480, 562 | About 34 to 48; 24 to 34 |
 
-No step of these mixes passed 250 ms, so there is no clean comparison with the peers on the varied mix. The overloaded hosts held each publication up to its limit: seal-to-visible was 8.0 s at the median and 12.2 s at most.
+Whether the service has regressed on these two mixes is unresolved. No step passed 250 ms, so there is no clean comparison with the peers on the varied mix. The overloaded hosts held each publication up to its limit: seal-to-visible was 8.0 s at the median and 12.2 s at most.
 
 ## Why the target load misses
 
 - **Service p99.** At 2.4 refreshes a second, only 29% of the queries hit the cache, and two scanners keep the host half busy. With no writes at all, the same load had a p99 of 129 ms. Without scanners, at 34 a second, it had 105.
 - **`Reader` and stock connections.** Without writes they were at 1.05 and 1.00 times the floor. So the excess comes with new snapshots: a `Reader`'s warm refreshes are at 1.09, and its first after a seal at 1.34.
 - **Acknowledgment to visible.** The interval of 10 s and a median seal-to-visible of 4.7 s already exceed 13 s. A plain seal took 2.9 s, of which the checkpoint on one core took 2.3; the rest is the wait for the hosts to prefetch and warm up.
-  During five of the nine dbt builds, overlapping transactions blocked a checkpoint. The fork then took 5.5 to 8.0 s to replay and 2.8 to 5.2 s to checkpoint. The one fork on ef729f1 took 3.8 and 1.7 s. With appends alone, the p99 was 16.0 s.
+  During five of the nine dbt builds, overlapping transactions blocked a checkpoint. The fork then took 5.5 to 8.0 s to replay and 2.8 to 5.2 s to checkpoint. The one fork on ef729f1 took 3.8 and 1.7 s. With appends alone, the p99 was 16.0 s in the last capacity run and 19.2 s in the first.
 - **Upserts** wait for the checkpoint, of up to 5.2 s, and the one upsert job then works off its queue. Without dbt and the backfill, the p90 was 2.7 s and the maximum 5.1 s.
 - **Appends** had a p99 of 40 and 58 ms alone, and 52 ms beside the upserts. The rest of the 80 ms came with dbt, the backfill and the scans, and was not profiled.
 
@@ -121,12 +121,31 @@ Both ran on 15 hosts with the target dashboards, default caches, appends and ups
 
 Short seals came every 3.3 s, with a checkpoint of 1.8 s. In a first attempt both gateways failed to restart, because the script had not waited for the old processes to release their port and lock. That gave the figures without writes above.
 
+## Many small hosts
+
+Two clusters ran 81115b8 with the same servers: 3 metadata nodes, an eight-core gateway, 12 two-core storage nodes and an ingest host. The database had under 2 GB, and grew by 150,000 rows/s. Each query host had one core and one `Reader`,
+which refreshed as soon as `latest` changed. The larger cluster had 700 nodes, not 1,000: it took 8 minutes to start and 2.5 to receive the programs, and the remaining compute budget allowed no more. That also shortened its periods.
+
+| | 60 hosts, cold, 45 s | 683 hosts, cold, 26 s | 60 hosts, warm, 65 s | 683 hosts, warm, 46 s |
+| --- | --- | --- | --- | --- |
+| Refreshes; snapshots timed | 300; 4 | 2,049; 2 | 420; 6 | 3,415; 4 |
+| Refresh p50 / p99 / maximum | 239 / - / 864 | 351 / 924 / 1,106 | 204 / - / 734 | 225 / 651 / 1,299 |
+| Longest time from the first host to the last | 115 | 569 | 147 | 479 |
+| Longest seal to visible on every host | 3,531 | 4,774 | 4,093 | 4,852 |
+| Storage reads for each new page | 3.15 | **8.04** (2.6x) | 2.23 | 3.42 (1.5x) |
+| Of these: roots; demand; read-ahead; slow replica | 1.68; 0.83; 0.26; 0.03 | 3.52; 3.59; 0.20; 0.46 | 1.54; 0.18; 0.19; 0.02 | 2.09; 0.86; 0.27; 0.29 |
+
+No run had a violation. The busiest metadata node used 0.24 cores. The cold miss is mostly demand reads, and the shorter period divides them among fewer new pages. Each reader made one untimed refresh before the period,
+so a host's very first read is not in the cold figures. 0.1.0 had a warm p99 of 2.6 s and 10.7 reads on 560 hosts, but it ran on another database and other VMs.
+
 ## The rehearsal
 
 Fifteen small VMs ran the phases briefly on f80a86a, with three-core gateways and 0.6 GB of history. No answer was wrong. The faults showed two defects:
 
 - **A dbt build hung after the gateway's power loss.** Its request had arrived, so no packet was in flight to provoke a reset. `ss -o` showed the driver's socket with a keepalive timer of 116 minutes.
 - **A restarted query service answered a valid token with 401.** It opened its ports before it had read the tokens.
+
+645b8d5 and 9a99384 fixed them. Neither recurred with the faults at the target load, but no fault there is known to have hit a dbt statement.
 
 ## The peers
 
@@ -170,15 +189,15 @@ Run `pagelayer init --database freight --retention 2m` with all host names. The 
 start each host's role with it (mounts with `--disk-cache-size 2GB`, also on the ingest host), and run `generate` on the ingest host. Then, with one `SCHEDULE_START` on all hosts:
 
 ```sh
-RATES="100 140 200 280 400" bench/cluster-schedule ROLE target:0:900 faults:950:300 capacity:1290:215 mixes:1545:410 short-seals:1995:140
+RATES="60 120 200 280 380" bench/cluster-schedule ROLE target:0:900 faults:960:250 capacity:1250:215 mixes:1490:450 large-writes:1995:120 short-seals:2175:130
 python -m bench freight merge --clock-error 0.05 --loads target-loads.json target-*.json.gz    # also faults and short-seals
 python -m bench merge-steps capacity-freight-*.steps                                           # also mixes-varied and mixes-unique
 ```
 
-For many small hosts, run this on 60 query hosts and then on 1,000, and compare `storage_reads_per_new_page`. It has run only on five hosts, from empty caches, without a violation.
+Start the schedule 75 s ahead. The capacity phase needs a longer preparation than it has here. For many small hosts, run this with `HISTORY_SECONDS=200` on 60 query hosts and then on more, and compare `storage_reads_per_new_page`.
 
 ```sh
-bench/cluster-schedule ROLE herd-cold:0:70 herd-warm:120:70
+bench/cluster-schedule ROLE herd-cold:0:45 herd-warm:70:65
 ```
 
 For a peer, start `python -m bench.freight.peers.server DIRECTORY --uri URI`, with `--ducklake CATALOG DATA_PATH S3_ENDPOINT` for DuckLake. Give `--server-uri`, and for DuckLake `--ducklake-catalog` and `--s3-endpoint`,
