@@ -84,6 +84,20 @@ At the median, the three small queries took 5.3, 2.6 and 6.0 ms more than ADBC's
 they took 6.1, 3.2 and 6.1 ms more, and the two inserts 1.7 and 4.1 ms less. That misses the target of 2 ms, which the earlier 1.0 to 1.2 ms met. ADBC itself was slower than its 16 to 18 ms above.
 No idle machine was available to tell whether the load or a later change is the cause.
 
+Two later runs with 1,000 samples missed it too. Medians in ms, with the load average at the end of each case:
+
+| Case | Run 1: `connect`, ADBC | Load | Run 2: `connect`, ADBC | Load |
+| --- | --- | --- | --- | --- |
+| Query with a literal | 36.0, 30.0 | 45 | 36.5, 31.5 | 95 |
+| Query with a parameter | 32.8, 30.3 | 45 | 34.9, 31.8 | 83 |
+| Query of dates and decimals | 34.3, 29.4 | 60 | 26.5, 22.5 | 42 |
+| Insert with a literal | 17.0, 18.3 | 61 | 11.6, 12.5 | 32 |
+| Insert with a parameter | 9.9, 14.9 | 60 | 9.0, 12.0 | 30 |
+
+`python -m bench connect dbt --duration 150` gave no ratio either. The load average rose from 57 to a five-minute mean of 131, and refreshes fell 75 s behind. The three builds equalled
+a local build. Then the freight load's final audit failed with `FileNotFoundError` when it read the size of its snapshot. Probably a build that outlasted the load sealed a newer one,
+and the benchmark's retention of 1 s removed the audited one; that was not confirmed.
+
 Rolling upgrades from 0.1.0 under the history checker had no violation: seed 1 shortly before that commit, and seed 2 on it.
 
 Later changes to loads are in [slow-interfaces.md](slow-interfaces.md).
