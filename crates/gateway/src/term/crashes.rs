@@ -22,6 +22,7 @@ impl Gateway {
         if (term.signal.check()).is_err_and(|ended| ended.cause != EndCause::Other)
             && let Ok(exit) = timeout(EXIT_TIMEOUT, term.engine.wait_for_exit()).await
         {
+            tracing::warn!("{exit}");
             return (self.0.quarantine).record_crash(term.sequencer.get_epoch(), exit);
         }
         false
