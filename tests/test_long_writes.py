@@ -86,7 +86,8 @@ def test_seals_can_be_suspended_at_the_wal_limit(start_cluster):
     create_tables(cluster)
     with cluster.connect_writer(autocommit=False) as connection, connection.cursor() as cursor:
         cursor.execute("UPDATE totals SET total = 7")
-        cluster.ingest("events", create_rows(0, 40_000))
+        # An append would stay out of the WAL once the transaction counts as long.
+        cluster.execute("INSERT INTO events FROM range(40000)")
         assert "seals are suspended" in cluster.run_cli("seal", check=False).stderr
         connection.commit()
     assert count_rows(cluster, "events", cluster.seal()) == 40_000
