@@ -29,7 +29,7 @@ All 272,618 answers and 88 snapshots were right. All hosts showed a snapshot wit
 The report counts 223 violations, all of one kind and all in the first 5 s: a service client's first request failed, because its connection had been idle for over 60 s before the start, and the service had closed it.
 The benchmark's client now detects a closed connection, as HTTP pools do. A local run with an idle time of 65 s failed before that change and passed after it.
 
-The active gateway's memory rose from 4.1 to 9.9 GB with an engine limit of 8 GiB, and had not levelled off. A storage node peaked at 135 MB, and a mount with its service at 2.5 GB.
+The active gateway's memory rose from 4.1 to 9.9 GB with an engine limit of 8 GiB, and had not levelled off; [DuckDB's buffer pool](soak.md#the-gateways-memory) explains such growth on one machine. A storage node peaked at 135 MB, and a mount with its service at 2.5 GB.
 
 A first start was abandoned after two minutes. With 46 s to prepare, 30 hosts had not finished their floor copies from empty caches, and the dbt project lacked pandas.
 

@@ -94,7 +94,7 @@ It is no livelock: the first undisturbed term sealed after 35 s, and after about
 **A test that failed by chance.** At a load average of 200, the session job with a temporary table had no write acknowledged in a round of 45 s. It was not stuck: the log shows its statement cancelled by each of the proxy's
 dropped connections, 2 s apart on average. Each job now runs, with the drops continuing, until a write is acknowledged after the faults. A second model reviewed that change.
 
-**Reopens.** No checker covers them by default, so these runs added `--engine-reopen-rows=1`. They predate the trigger on memory growth, which ends in the same reopen.
+**Reopens.** No checker covers them by default, so these runs added `--engine-reopen-rows=1`.
 History, 8 jobs at 4,000 rows/s, seeds 7100 to 7102: no violation of P1 to P5 in 143 faults and at least 96 reopens. **Seed 7100 failed**, because one call reached the Python package's bound of 8 ends of a term, as in seed 5010. No term ended at a reopen, and the seed then passed with 50 reopens, and without the option.
 Differential: 6,237 statements, 303 failovers and at least 774 reopens. **3 of 32 programs differed** (7104, 7111, 7112), because DuckDB forgets `OWNED BY` at a reopen. All three pass with those statements replaced.
 The 95 tests of sessions, staged loads, forked seals, intermediate checkpoints, long statements and replay state pass with the option. In 92 probes, a reopen changed only `start_value` in `duckdb_sequences()`, which becomes the counter.

@@ -1,0 +1,48 @@
+# Hours of load with faults
+
+`python -m bench soak DIRECTORY --rows-per-second 15000` runs the freight load with eight readers, a rolling table with retention deletes, and one fault in each round of 10 minutes.
+The target is 36 rounds. **Only 11 ran,** in two parts on one data directory: rounds 1 to 4 on f80a86a, and the others on ef729f1. The 32-core machine had a load average of 50 to 250 from
+other work. The first part ran at nice -10, which did not protect it, and the second with real-time priority. Compare times only within a part.
+
+| Round | Fault | Write gap, s | Refresh p99, ms | Seal to visible p50, s | Database, GB | Gateways with engines: MB, threads, files | Mount, MB | Storage nodes: MB, files |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | kill-gateway | 1.9 | 854 | 1.2 | 1.6 | 3,003, 463, 201 | 1,142 | 342, 147 |
+| 2 | kill-storage | 0.3 | 397 | 1.4 | 2.4 | 4,394, 443, 197 | 1,163 | 432, 171 |
+| 3 | kill-metadata | 0.2 | 485 | 1.5 | 3.1 | 5,306, 466, 197 | 1,158 | 497, 212 |
+| 4 | pause-gateway | 3.8 | 2,778 | 3.5 | 4.2 | 4,219, 425, 165 | 1,159 | 546, 252 |
+| 5 | pause-storage | 0.2 | 244 | 2.0 | 5.5 | 4,403, 401, 113 | 1,157 | 445, 278 |
+| 6 | pause-metadata | 0.1 | 270 | 2.6 | 6.2 | 5,775, 404, 111 | 1,165 | 504, 314 |
+| 7 | terminate-gateway | 1.0 | 278 | 2.5 | 7.1 | 3,871, 408, 119 | 1,147 | 520, 349 |
+| 8 | kill-gateway | 2.2 | 279 | 2.6 | 8.5 | 4,024, 448, 201 | 1,147 | 559, 387 |
+| 9 | kill-storage | 0.3 | 317 | 3.0 | 9.3 | 6,062, 440, 197 | 1,147 | 498, 419 |
+| 10 | kill-metadata | 0.2 | 320 | 3.5 | 9.3 | 7,408, 448, 197 | 1,146 | 526, 448 |
+| 11 | pause-gateway | 3.4 | 317 | 3.0 | 10.1 | 4,064, 398, 97 | 1,146 | 557, 481 |
+
+No answer was wrong. Round 4 reported a failure: at a load average of 170, the check of every snapshot fell 140 s behind, and the retention of 2 minutes had removed the snapshot that it opened.
+
+**Level:** threads, the gateways' files, and the memory of the mount and the metadata nodes. **Not level:**
+
+- A seal. Sampled checkpoints took 0.7 to 1.0 s in the first half hour and up to 2.8 s in the last, and the refresh p99 rose by 30% in the second part. Neither was profiled. One guess is
+  the tail row groups of the small tables, which keep growing at this rate; another is the other work.
+- The storage nodes' open files, by about 13 for each node and GB of database.
+- The gateways' memory.
+
+## The gateway's memory
+
+It grew by 0.9 to 2.0 GB in a round, and fell at each failover. The engine's limit was 31 GB.
+
+Wrong guess: a leak outside that limit, from the 50 KB that DuckDB keeps for each row group, however small. The old engine had 5.9 GB resident while `duckdb_memory()` showed 0.4 GB, and with
+`--engine-reopen-rows=300000` and 1 s seals an engine stayed at 0.4 to 0.8 GB where the default grew by 13 MB a second. But that query had gone to the other gateway, since the first was paused.
+A trigger that reopens the database after 1 GiB of growth outside the limit was built, and had nothing to react to:
+
+| Seconds | 50 | 70 | 80 | 100 |
+| --- | --- | --- | --- | --- |
+| Resident, MB | 1,176 | 1,554 | 1,647 | 1,889 |
+| `BASE_TABLE` in `duckdb_memory()` a few seconds later, MB | 962 | 1,154 | 1,281 | 1,426 |
+
+The growth is DuckDB's buffer pool, which `--engine-memory-limit` bounds. The trigger was dropped. No run has yet lasted long enough to show the memory level at that limit.
+
+## An engine that ended without a cause
+
+In one run of the test suite, at a load average above 100, an engine's connection was reset while a statement was prepared, and the standby took over. The kernel logged no segmentation fault, and the engine
+printed nothing, which suggests a `SIGKILL` from other work on the machine. 483 repetitions of those statements did not reproduce it. The gateway now logs each engine's exit status.
