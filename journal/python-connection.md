@@ -101,3 +101,6 @@ and the benchmark's retention of 1 s removed the audited one; that was not confi
 Rolling upgrades from 0.1.0 under the history checker had no violation: seed 1 shortly before that commit, and seed 2 on it.
 
 Later changes to loads are in [slow-interfaces.md](slow-interfaces.md).
+
+A third run of small statements, at a load average of 9 to 15, gave these medians for `connect` and ADBC, in ms: 28.8 and 24.4 with a literal, 26.0 and 23.4 with a parameter, 28.9 and 25.3 for dates and decimals,
+and 17.4 and 19.2, and 16.3 and 23.9, for the inserts. So saturation does not explain the miss. The keepalive does not either: it searches the sockets once in 10 s.
