@@ -1,7 +1,8 @@
 """Runs `python -m bench dashboards` on several query hosts that share this machine.
 
 Each host is a mount, a query service and the clients, pinned to four cores of its own. The servers
-and the freight ingest get the remaining cores. The first run generates the database in DIRECTORY.
+and the freight ingest get the remaining cores. The first run generates the database in DIRECTORY,
+and later runs restore it to that state.
 """
 
 import argparse
@@ -24,6 +25,7 @@ from harness.tools import get_binary_path, is_listening
 
 HOST_CORE_COUNT = 4
 DATABASE_NAME = "freight"
+GENERATED_TAG = "generated"
 # The default of a host with 16 GiB.
 MEMORY_LIMIT = "8GiB"
 
@@ -108,10 +110,12 @@ def main() -> int:
         stack.callback(detach_mounts, cluster.data_directory)
         stack.enter_context(cluster)
         sink = GatewaySink(cluster.endpoints, cluster.get_active_gateway_index())
-        if not marker_path.exists():
+        if marker_path.exists():
+            cluster.run_cli("restore", GENERATED_TAG)
+        else:
             clients.create_tables(sink, dataclasses.replace(workload, history_seconds=0))
             generation.generate_history(sink, workload)
-            cluster.seal()
+            cluster.run_cli("snapshot", "tag", cluster.seal(), GENERATED_TAG)
             marker_path.touch()
         groups = filter(None, (workload.jobs[index::4] for index in range(4)))
         with run_in_background([Task(clients.run_jobs, (sink, workload, one)) for one in groups]):

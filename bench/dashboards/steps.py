@@ -2,6 +2,7 @@
 
 import json
 import math
+import os
 import time
 from collections import Counter
 from collections.abc import Callable, Sequence
@@ -26,8 +27,10 @@ Report = dict[str, Any]
 
 
 def read_busy_cpu_seconds() -> float:
-    times = psutil.cpu_times()
-    return float(sum(times) - times.idle - times.iowait)
+    """Counts only the cores on which this process may run."""
+    all_times = psutil.cpu_times(percpu=True)
+    core_times = [all_times[index] for index in os.sched_getaffinity(0)]
+    return float(sum(sum(times) - times.idle - times.iowait for times in core_times))
 
 
 @dataclass
