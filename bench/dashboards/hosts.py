@@ -26,8 +26,9 @@ from harness.tools import get_binary_path, is_listening
 HOST_CORE_COUNT = 4
 DATABASE_NAME = "freight"
 GENERATED_TAG = "generated"
-# The default of a host with 16 GiB.
+# For a host with 16 GiB.
 MEMORY_LIMIT = "8GiB"
+MEMORY_CACHE_SIZE = "3.2GiB"
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -41,7 +42,8 @@ def parse_arguments() -> argparse.Namespace:
         action="append",
         default=[],
         metavar="ARGUMENTS",
-        help="one host's arguments for `dashboards`, and --mount-arg, --query-arg and --binary",
+        help="one host's arguments for `dashboards`, and --mount-arg, --query-arg, --binary "
+        "and --memory-cache-size",
     )
     return parser.parse_args()
 
@@ -58,6 +60,7 @@ def start_host(
     parser = argparse.ArgumentParser(allow_abbrev=False)
     parser.add_argument("--mount-arg", action="append", default=[])
     parser.add_argument("--query-arg", action="append", default=[])
+    parser.add_argument("--memory-cache-size", default=MEMORY_CACHE_SIZE)
     parser.add_argument("--binary", default=get_binary_path())
     options, client_arguments = parser.parse_known_args(shlex.split(host_arguments))
     name, directory = f"host-{index}", cluster.directory / f"host-{index}"
@@ -69,7 +72,7 @@ def start_host(
         command += ["--name", name, "--data-dir", directory / role, *arguments, mount]
         return cluster.spawn_process(f"{name}-{role}", [*prefix, *command])
 
-    start_role("mount", *options.mount_arg)
+    start_role("mount", f"--memory-cache-size={options.memory_cache_size}", *options.mount_arg)
     wait_until((mount / DATABASE_NAME / "latest").exists, f"{name} is mounted", 120)
     service = start_role(
         "query",
