@@ -49,9 +49,9 @@ step was clear of that. Steal time was 2 to 10%. No answer was wrong. p99 in ms 
 
 The first unique refresh after a seal took 1.35, 1.17 and 1.05 times a warm one. No capacity step of unique or varied passed 250 ms, with either client. The service's memory peaked at 3.5 GB.
 
-**The varied result is unexplained.** The service used 0.6 to 0.7 cores of the 3.0 to 3.5 that were busy, so it mostly waited for the mount. The peers' reads can account for that. So could the new warm-up: it runs eight queries at once, and the mount
+**The varied result was unexplained.** The service used 0.6 to 0.7 cores of the 3.0 to 3.5 that were busy, so it mostly waited for the mount. The peers' reads can account for that. So could the new warm-up: it runs eight queries at once, and the mount
 serves their reads at the normal priority, beside those of the clients. At 10 GB on one machine the same code had 0.5 to 0.7 of the floor's p99 ([query-service.md](query-service.md)), but there the working set is a fifth as large.
-The next run should compare the default with `--warm-up-time 0s` and `--buffered-io` on undisturbed hosts.
+[A later comparison](query-service.md#the-varied-mix-at-40-gb) cleared the warm-up and direct I/O, and points to the mount's memory cache.
 
 Freight's capacity was repeated on 15 warm, undisturbed hosts without scanners, at 55 GB:
 
@@ -69,6 +69,48 @@ On the plain one it falls behind at 13 a second (p50 30 s). The plain table's sn
 
 **Stock readers against 0.1.0** were alternated three times on a machine with a load average of 50 to 170, at 20 refreshes a second. The p50 relative to the floor was 2.4, 1.6 and overloaded on 0.1.0, and 1.7, 2.0 and overloaded now. That decides nothing.
 At the target load, the p99 was 571 ms and 1.18 times the floor, where 0.1.0 had 748 ms and 1.01 on other VMs.
+
+## The final code on emulated hosts
+
+```text
+python -m bench hosts DIRECTORY --history-seconds 6400 \
+    --host '--mix varied --scanners 2 --service-warm-up-rate 30 --clients service' \
+    --host '--mix varied --scanners 2 --clients reader-floor'
+```
+
+Two hosts had four cores each of a 32-core AMD EPYC VM, and the servers and the ingest four more. Builds and tests used the other 20 cores (load average 11 to 217), which changed the speed by up to 2x. So the service and its floor ran
+at the same time instead of alternately, and swapped cores in the second run. Each run started from the same 40 GB. The mounts had 3.2 GiB of memory cache and 6 GiB of disk cache.
+
+Three copies did not fit on the disk, so the servers were a temporary build that stores each page once (36 GB) and repairs none. The hosts ran the unpatched code. The kernel could cache all of the storage nodes' files, and the network was loopback,
+so a miss was much cheaper than between machines. [query-service.md](query-service.md#the-varied-mix-at-40-gb) has the profile and the effect of slow misses. No answer was wrong.
+
+p99 in ms of 1,000 refreshes, at ten a second beside two scanners:
+
+| Mix | Service | `Reader` floor | Ratio | Hit rate | First after a seal relative to warm, p50 |
+| --- | --- | --- | --- | --- | --- |
+| freight | 61, 75, 49 | 132, 178, 146 | 0.46, 0.42, 0.34 | 45 to 46% | 1.41, 1.49, 1.61 |
+| unique | 77, 133, 105 | 119, 184, 150 | 0.65, 0.72, 0.70 | 0% | 0.99, 0.98, 0.93 |
+| varied | 65, 127, 96 | 110, 210, 161 | 0.59, 0.61, 0.59 | 55 to 61% | 1.19, 1.09, 1.01 |
+
+One more run had freight's stock floor, at 436 ms, beside the varied service with 1 GiB in the mount, at 109 ms. With fast misses, the larger cache therefore shows no gain beyond the noise.
+
+Refreshes a second at a p99 of 250 ms: three searches in one process, without scanners, with steps of at least 15 s and 1,000 refreshes. The twelve `Reader`s on the other host's mount were this release's, not 0.1.0's.
+Their search started too high: eight of the nine first steps missed 250 ms, so those ratios are lower bounds. One unique step at 71 a second had 270 ms.
+
+| Mix | Service | Hit rate | The `Reader`s' first rate, and its p99 | Ratio | Host CPU for each refresh, ms | Limit of four cores |
+| --- | --- | --- | --- | --- | --- | --- |
+| freight | 350, 350, 416 | 68 to 70% | 50: 230, 411, 347 | 7, 7, 8.3 | 7.1 to 8.8 | 455 to 565 |
+| unique | 83, 70, 70 | 0% | 50: 317, 592, 343 | 1.7, 1.4, 1.4 | 37 to 47 | 86 to 110 |
+| varied | 90, 107, 127 | 65 to 66% | 40: 268, 266, 345 | 2.2, 2.7, 3.2 | 25 to 30 | 131 to 162 |
+
+The service's memory peaked at 3.9 GB of 8 GiB.
+
+**300,000 row groups,** three runs of 106 s without the final failover. Four clusters ran at once, with their servers on the same four cores. The plain table's unique queries had their own host, and the other three shared one, which can only slow them.
+
+| Table | Repeated, p99 in ms | Unique | Longest seal to visible |
+| --- | --- | --- | --- |
+| Partitioned | 10, 10, 7 | 47, 46, 51 | 2.6 s |
+| Plain | 6, 10, 9 | 569, 612, 695 | 12.2 s |
 
 ## Writes beside them
 

@@ -61,6 +61,52 @@ A statement is tokenized for the guard and bound twice, once for its signature, 
 Publication waits until 12 s after the cut, and the checkpoint takes 2.6 s of that. When the open ends in time, a repeated query has a p99 of 22 ms. When the machine was overloaded and it did not, the p99 was 1.9 to 35 s, and every snapshot was still visible within 13.1 s.
 A unique query cannot reach 150 ms there, since the pruning alone takes that long.
 
+## The varied mix at 40 GB
+
+On separate VMs its p99 was 1.4 to 2.4 times the floor's, and 2.2 s or more when cold peers loaded the mounts. The suspects were the warm-up and direct I/O.
+These runs used [the emulated hosts](dashboard-runs.md#the-final-code-on-emulated-hosts), two side by side with the same arrivals, beside two scanners each.
+They are single runs of 500 to 1,200 refreshes, so "tail" is the fastest of the slowest 1%, in ms, and differences under 20% are noise.
+
+On one machine a miss of the mount's memory cache is nearly free, because the kernel caches the disk cache and the storage nodes' files. For the second column, a temporary patch in `PageCache::prefetch`
+queued all misses at 200 MB/s, about the VMs' link.
+
+| Ten refreshes a second | Fast misses | Misses at 200 MB/s |
+| --- | --- | --- |
+| `Reader` on a local copy | 129, 144 | |
+| `Reader` on the mount, 1 GiB | | 332 |
+| The service, 1 GiB in the mount | 84 | 259 |
+| With `--warm-up-time 0s` | 149 | 304 |
+| With `--buffered-io` | 96 | 330 |
+| With 3 GiB in the mount | | 133 |
+
+**Neither suspect is the cause.** The warm-up gains, also behind a slow mount, and direct I/O costs nothing.
+
+**The mount's memory cache was too small.** Each snapshot's engine starts empty, and two of them together reach 2.3 GB. With 1 GiB, of which scans take a quarter, the blocks of the rarer dashboards are misses after every seal.
+Behind the slow link 18 of the 30 slowest refreshes were then 30-day aggregates, at any age of the snapshot, and the tail was near that of the first runs on VMs (289 to 506).
+That this was the cause on the VMs is an inference: they were no longer available. Their first runs also had the old warm-up, and without any warm-up the ratio here is 1.1.
+
+**Profile** of the host's four cores with 1 GiB and fast misses: 71% idle, 13% the engines (9.3% DuckDB, 2.7% the kernel, 1.1% libc), 9% the scanners and clients, and 7% the mount and the front end. No symbol has 1%.
+Of the 25 slowest refreshes, 23 were joins and `now()` windows, which miss the result cache.
+
+**Roofline.** At 80 unique refreshes a second the service takes 30 ms of CPU for each, and the host 35 ms, so four cores give at most 116 a second. DuckDB and its `malloc` are 68% of the busy time, and our own code is 6%.
+So merging `Classify` and `Run` cannot reach a target. A fifth of the unique refreshes read the largest table, in 27 ms at best and 34 ms at the median. Beside a scan, which gets an equal share of the cores, that
+should double to 54 to 68 ms. Half of the floor's best p99 is 59 ms, so the unique target is at that limit, and freight's third is below it.
+
+Scheduling options, at 20 refreshes a second. Each row ran side by side:
+
+| Mix | Option: tail | Compared with: tail | Outcome |
+| --- | --- | --- | --- |
+| Unique | `SCHED_IDLE` for the warm-up: 87 | Nice 19: 84 | No gain |
+| Unique | That, and slices of 0.3 ms for the service: 96 | `SCHED_IDLE` alone: 103 | No gain |
+| Unique | Three warm-up queries at once: 88 | Eight: 94 | Noise |
+| Varied | Three, `SCHED_IDLE`, up to 2 s: 89 | The default: 100 | Noise. With 1 s behind the slow link, 332 against 259 |
+| Unique | `SCHED_IDLE`, and nine times the CPU weight for the service: 61 | `SCHED_IDLE`, three queries: 70 | The best run, but the warm-up would get that weight against stock readers too. Not a default |
+
+Eight of the 15 slowest unique refreshes of one run fell in a warm-up, so the guess was that the warm-up sets the tail. With three queries at once, the mean during a warm-up was 25 and 34 ms in two runs, against 42 and 31 ms with eight, and the tail stayed.
+
+**Huge pages** for DuckDB's blocks would spare 64 page faults for each. Its jemalloc is built without `thp:always`. `block_allocator_memory` with `MADV_HUGEPAGE` on its mapping cut a cold query's faults from 23,000 to 1,250, but not its time:
+this VM returns free huge pages to its host, so a first touch costs 1.4 to 2.6 s for each GiB, against 0.5 to 0.65 s with small pages.
+
 ## What went wrong
 
 - A restarted service answered a valid token with 401 until its first cluster view arrived. It now accepts connections only after that.
