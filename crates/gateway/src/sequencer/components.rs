@@ -91,7 +91,8 @@ impl Components {
         let unpublished_writes = Arc::<UnpublishedWrites>::default();
         unpublished_writes.record_recovered_writes(&runtime, log.get_last_commit_sequence());
         drop(runtime.run_task(unpublished_writes.clone().follow_publication(seals.clone())));
-        start_service(&runtime, "seal", Sealer::run(seal_context, seals.clone()));
+        let sealer = Sealer::start(seal_context, seals.clone()).await;
+        start_service(&runtime, "seal", sealer);
         start_service(&runtime, "apply", applier.run());
         start_service(&runtime, "compaction", partitions.clone().run_compaction());
         start_service(&runtime, "staging", staging.run_cleanup());

@@ -194,6 +194,30 @@ impl Backlog {
         }))
     }
 
+    /// Returns the fewest tables, and the lowest position, whose pending appends have `size_bytes`.
+    /// A smaller backlog is selected whole.
+    pub fn select_longest_queues(&self, size_bytes: usize) -> (TableSet, CommitSequence) {
+        let (mut tables, mut sizes, mut total_bytes) = (Vec::new(), BTreeMap::new(), 0);
+        for (table, appends) in self.list_appends(CommitSequence(u64::MAX)) {
+            if total_bytes >= size_bytes {
+                break;
+            }
+            tables.push(table);
+            for append in appends {
+                total_bytes += append.body.len();
+                sizes.insert(append.position, append.body.len());
+            }
+        }
+        let mut last_position = CommitSequence(0);
+        while let Some((position, append_bytes)) = sizes.pop_last() {
+            (last_position, total_bytes) = (position, total_bytes - append_bytes);
+            if total_bytes < size_bytes {
+                break;
+            }
+        }
+        (TableSet::new(&tables, false), last_position)
+    }
+
     /// Queues the append that `log_append` logs, and returns its position.
     pub(super) fn push(
         &self,
@@ -327,6 +351,34 @@ mod tests {
     use super::*;
 
     const MIB: usize = 1 << 20;
+
+    #[test]
+    fn selection_takes_the_longest_queues_up_to_the_size() {
+        let backlog = Backlog::new(0);
+        let create_name = |name: &str| TableName::new("freight", "main", name);
+        for (position, name) in (1..).zip(["a", "b", "c", "b", "c", "b"]) {
+            let append = PendingAppend {
+                position: CommitSequence(position),
+                row_count: 1,
+                key: None,
+                body: Bytes::from_static(&[0; 10]),
+            };
+            backlog
+                .push(&create_name(name), None, || Ok(append))
+                .unwrap();
+        }
+        for (size_bytes, names, position) in [
+            (1, "b", 2),
+            (20, "b", 4),
+            (30, "b", 6),
+            (31, "b c", 5),
+            (1000, "a b c", 6),
+        ] {
+            let tables = Vec::from_iter(names.split(' ').map(create_name));
+            let expected = (TableSet::new(&tables, false), CommitSequence(position));
+            assert_eq!(backlog.select_longest_queues(size_bytes), expected);
+        }
+    }
 
     #[test]
     fn lower_limit_withholds_the_space_of_applied_appends() {
