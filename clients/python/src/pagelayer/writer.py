@@ -40,7 +40,7 @@ FAILOVER_MESSAGE = "lost the active gateway"
 # A gateway that answers with an error gets this many attempts of a call before the others.
 MAXIMUM_ANSWERED_ATTEMPT_COUNT = 4
 # A gateway's reply when its term ends during a call. A call that keeps getting it may be the cause.
-TERM_END_MESSAGE = "outcome unknown: "
+TERM_END_MESSAGE = re.compile("outcome unknown: (?!the request has run|the storage nodes' disks)")
 MAXIMUM_TERM_END_COUNT = 8
 SESSION_LOST_CODE = "FailedPrecondition"
 # A session with state needs its connection. It counts as lost after this long without a gateway.
@@ -248,7 +248,7 @@ class Writer:
                 if self._has_state and code == "Unavailable":
                     timeout = min(timeout, RECONNECT_TIMEOUT_SECONDS)
                 has_timed_out = time.monotonic() - failed_at >= timeout
-                term_end_count += TERM_END_MESSAGE in str(error)
+                term_end_count += bool(TERM_END_MESSAGE.search(str(error)))
                 has_timed_out |= term_end_count >= MAXIMUM_TERM_END_COUNT
                 # The driver cannot use a connection after a failed commit.
                 is_unusable = self._is_in_transaction() or (
