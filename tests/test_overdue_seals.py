@@ -37,9 +37,16 @@ class Scenario:
                 self.cluster.ingest(name, rows)
             self.batch_count += 1
 
-    def make_seal_overdue(self):
+    def make_seal_overdue(self, interval_count=3):
         for name in self.gateway_names:
-            self.cluster.set_clock_offset(name, 3 * 3600)
+            self.cluster.set_clock_offset(name, interval_count * 3600)
+
+    def delay_crash_point(self, crash_point, seconds):
+        directories = map(self.cluster.create_crash_point_directory, self.gateway_names)
+        paths = [directory / f"{crash_point}.delay_seconds" for directory in directories]
+        for path in paths:
+            path.write_text(str(seconds))
+        return paths
 
     def find_logged_numbers(self, pattern):
         """Returns them in time order."""
@@ -63,10 +70,7 @@ def scenario(start_cluster):
 def test_next_term_continues_after_the_steps_of_an_unfinished_seal(scenario):
     cluster = scenario.cluster
     scenario.make_seal_overdue()
-    directories = map(cluster.create_crash_point_directory, scenario.gateway_names)
-    paths = [directory / "seal.before_checkpoint.delay_seconds" for directory in directories]
-    for path in paths:
-        path.write_text("600")
+    paths = scenario.delay_crash_point("seal.before_checkpoint", 600)
     cluster.restart_process(cluster.get_active_gateway())
     wait_until(lambda: len(scenario.find_logged_numbers(STEP_PATTERN)) == 3, "three steps", 120)
     gateway_name = cluster.get_active_gateway()
@@ -74,8 +78,9 @@ def test_next_term_continues_after_the_steps_of_an_unfinished_seal(scenario):
         lambda: cluster.sum_metric("pagelayer_gateway_dirty_bytes", gateway_name) == 0,
         "the steps are uploaded",
     )
-    # Appends do not wait for the seal.
+    # These do not wait for the seal.
     scenario.append_batches(1)
+    assert TABLE_NAMES[0] in cluster.run_cli("table", "list").stdout
 
     for path in paths:
         path.unlink()
@@ -97,8 +102,22 @@ def test_kill_during_a_step_loses_and_repeats_no_append(scenario, crash_point):
     cluster.arm_crash_point(standby_name, crash_point, "kill")
     cluster.kill_process(active_name)
     cluster.wait_for_process_state(standby_name, "exited")
+    assert scenario.find_logged_numbers(STEP_PATTERN)
     cluster.restart_process(active_name)
     scenario.check_snapshot()
+
+
+def test_appends_wait_for_the_steps_once_the_snapshot_is_six_intervals_old(scenario):
+    cluster = scenario.cluster
+    scenario.make_seal_overdue(7)
+    scenario.delay_crash_point("intermediate.after_step", 1)
+    cluster.restart_process(cluster.get_active_gateway())
+    wait_until(lambda: scenario.find_logged_numbers(STEP_PATTERN), "the first step")
+    scenario.append_batches(1)
+    assert len(scenario.find_logged_numbers(STEP_PATTERN)) == 3
+    scenario.check_snapshot()
+    metric_name = "pagelayer_gateway_backlog_limit_bytes"
+    assert cluster.sum_metric(metric_name, cluster.get_active_gateway()) >= 384 << 20
 
 
 def test_failover_before_the_seal_is_due_does_not_checkpoint(scenario):

@@ -4,6 +4,7 @@ mod cut;
 mod data_age;
 mod deadline;
 mod fork;
+mod overdue;
 mod partitions;
 mod progress;
 mod schedule;

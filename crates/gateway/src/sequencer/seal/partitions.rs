@@ -55,11 +55,20 @@ impl Partitions {
     pub async fn list_tables(&self) -> Result<Vec<TableSummary>> {
         let last_summaries = self.last_summaries.lock().clone();
         // The query's transaction could make DuckDB refuse a checkpoint.
-        let _guard = match (self.log.order.try_lock_shared(), last_summaries) {
+        let guard = match (self.log.order.try_lock_shared(), last_summaries) {
             (Some(guard), _) => guard,
             (None, Some(summaries)) => return Ok(summaries),
             (None, None) => self.log.order.lock_shared().await,
         };
+        self.read_summaries(&guard).await
+    }
+
+    /// Lets [`Self::list_tables`] answer while `guard` is held.
+    pub(super) async fn cache_summaries(&self, guard: &CommitGuard) -> Result<()> {
+        ignore_recoverable_error(self.read_summaries(guard).await, "list tables").map(drop)
+    }
+
+    async fn read_summaries(&self, _guard: &CommitGuard) -> Result<Vec<TableSummary>> {
         let mut connection = self.runtime.connections.acquire().await?;
         let summaries = connection.list_tables().await?;
         self.runtime.connections.release(connection);

@@ -5,8 +5,6 @@
 //! - Appends above the cut are logged and acknowledged meanwhile.
 //! - A cut that has become too old for P3 is captured only if no write follows it. Otherwise the seal
 //!   cuts again, and its last attempt suspends appends.
-//! - A term that finds a seal long overdue admits no statement before it, and logs a checkpoint after
-//!   each step towards it. So repeated failovers keep their progress (journal/repeated-failovers.md).
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -18,6 +16,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 use super::cut::{CANCELLATION_TIMEOUT, Cut, SealContext, WritePause};
 use super::deadline::SealDeadline;
 use super::fork::Forks;
+use super::overdue;
 use super::progress::{Seals, has_wal};
 use super::schedule::{Schedule, get_statement_period};
 use super::step_timer::StepTimer;
@@ -37,8 +36,6 @@ const MIN_BLOCKER_AGE: Duration = Duration::from_secs(1);
 const FORK_RETRY_DELAY: Duration = Duration::from_millis(200);
 /// How long appends stay out of an engine that cannot checkpoint. It bounds the log.
 const MAX_DEFERRAL_DURATION: Duration = Duration::from_secs(600);
-/// Each further step of an overdue seal is twice as large, which bounds the number of checkpoints.
-const FIRST_STEP_BYTES: usize = 64 << 20;
 /// A checkpoint compresses the WAL's rows on one core. Above this size a seal starts early, which
 /// bounds the time from the cut to the snapshot, and slows the writers through the backlog.
 const EARLY_SEAL_WAL_BYTES: u64 = 256 << 20;
@@ -74,8 +71,7 @@ impl Sealer<'_> {
         context: SealContext,
         seals: Arc<Seals>,
     ) -> impl Future<Output = Result<()>> + use<> {
-        let pause = is_seal_overdue(&context).then(|| context.pause_writes(false));
-        let pause = OptionFuture::from(pause).await;
+        let pause = overdue::pause_if_overdue(&context).await;
         Sealer::run(context, seals, pause)
     }
 
@@ -85,9 +81,9 @@ impl Sealer<'_> {
         mut overdue_pause: Option<WritePause>,
     ) -> Result<()> {
         let runtime = &context.runtime;
-        if overdue_pause.is_none() {
-            // It takes the commit lock, and gains only while statements run.
-            context.partitions.preload_large_tables().await?;
+        match &overdue_pause {
+            Some(pause) => overdue::checkpoint_in_steps(&context, &pause.guard).await?,
+            None => context.partitions.preload_large_tables().await?,
         }
         let mut requests = seals.subscribe_to_requests();
         let mut sealer = Sealer {
@@ -139,9 +135,6 @@ impl Sealer<'_> {
             admitted_count = context.admission.get_admitted_count();
             sealer.schedule.start_interval(Instant::now());
             seals.record_start();
-            if let Some(pause) = &overdue_pause {
-                sealer.checkpoint_in_steps(&pause.guard).await?;
-            }
             let pause = overdue_pause.take();
             let is_suspended = sealer.is_seal_needed() && !sealer.seal(pause).await?;
             seals.record_seal(served_request_number, is_suspended);
@@ -168,29 +161,6 @@ impl Sealer<'_> {
         let duration = timer.get_duration("intermediate_checkpoint");
         self.schedule
             .record_pause(paused_at, Instant::now(), duration);
-        Ok(())
-    }
-
-    /// Checkpoints the recovered WAL, and then the backlog except for one step.
-    async fn checkpoint_in_steps(&mut self, guard: &Arc<CommitGuard>) -> Result<()> {
-        let context @ SealContext { runtime, log, .. } = self.context;
-        let (backlog, mut timer) = (&context.applier.backlog, StepTimer::start());
-        let mut step_bytes = FIRST_STEP_BYTES;
-        while self.checkpoint().await? {
-            // The upload overlaps the next step.
-            drop(log.log_files().await?);
-            timer.record("overdue_checkpoint");
-            runtime.crash_point("intermediate.after_step").await;
-            let backlog_bytes = backlog.get_size_bytes();
-            tracing::info!(backlog_bytes, "checkpointed ahead of an overdue seal");
-            if backlog_bytes <= step_bytes {
-                break;
-            }
-            let (tables, position) = backlog.select_longest_queues(step_bytes);
-            (context.applier.apply_tables(guard, &tables, position)).await?;
-            timer.record("overdue_apply");
-            step_bytes = step_bytes.saturating_mul(2);
-        }
         Ok(())
     }
 
@@ -221,7 +191,6 @@ impl Sealer<'_> {
                 .is_some_and(|(refused_at, started_at)| started_at <= refused_at);
             let has_blocker_ended = self.refused_at.is_some() && !is_blocker_open;
             if has_blocker_ended {
-                first_pause = None;
                 context.applier.apply_pending(&TableSet::all()).await?;
                 timer.record("deferred_apply");
             }
@@ -486,17 +455,6 @@ async fn wait_for_large_wal(runtime: &Runtime) {
             return;
         }
     }
-}
-
-/// Whether a whole interval has passed without its seal, and more than one step is unsealed.
-fn is_seal_overdue(context: &SealContext) -> bool {
-    let (runtime, store) = (&context.runtime, &context.runtime.store);
-    let size_bytes = context.applier.backlog.get_size_bytes() + store.get_load().wal_bytes as usize;
-    size_bytes > FIRST_STEP_BYTES
-        && store.get_newest_snapshot().is_some_and(|snapshot| {
-            let age = (runtime.environment.wall_time()).duration_since(snapshot.sealed_at);
-            age / 2 >= runtime.seal_interval
-        })
 }
 
 /// Keeps the seal interval across a failover. A new database, or an imported WAL, is sealed at once.
