@@ -259,7 +259,9 @@ impl Load {
             }
             None => {
                 let table = self.resolve_new_table(lease).await?;
+                // No stored object can depend on a temporary table.
                 let replaces_table = self.mode == IngestMode::Replace
+                    && !table.is_temporary()
                     && lease.describe_table(&table.to_reference()).await?.is_some();
                 let sql = replaces_table.then(|| format!("DROP TABLE {}", table.to_sql()));
                 (table.clone(), Footprint::from_load(&table, true), sql)
