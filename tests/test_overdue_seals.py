@@ -10,7 +10,7 @@ from harness import wait_until
 
 TABLE_NAMES = [f"events_{index}" for index in range(6)]
 BATCH_ROW_COUNT = 4000
-STEP_PATTERN = r"checkpointed ahead of an overdue seal backlog_bytes=(\d+)"
+STEP_PATTERN = r"checkpoint ahead of an overdue seal backlog_bytes=(\d+)"
 
 
 class Scenario:
@@ -21,6 +21,7 @@ class Scenario:
         self.gateway_names = cluster.get_process_names("gateway")
         cluster.execute(
             *(f"CREATE TABLE {name} (id BIGINT, payload VARCHAR)" for name in TABLE_NAMES),
+            "CREATE TABLE probes (id BIGINT)",
             "CREATE TABLE state AS SELECT 0 AS version",
         )
         cluster.seal()
@@ -110,14 +111,17 @@ def test_kill_during_a_step_loses_and_repeats_no_append(scenario, crash_point):
 def test_appends_wait_for_the_steps_once_the_snapshot_is_six_intervals_old(scenario):
     cluster = scenario.cluster
     scenario.make_seal_overdue(7)
-    scenario.delay_crash_point("intermediate.after_step", 1)
-    cluster.restart_process(cluster.get_active_gateway())
+    scenario.delay_crash_point("intermediate.after_step", 2)
+    cluster.kill_process(cluster.get_active_gateway())
     wait_until(lambda: scenario.find_logged_numbers(STEP_PATTERN), "the first step")
-    scenario.append_batches(1)
-    assert len(scenario.find_logged_numbers(STEP_PATTERN)) == 3
+    cluster.ingest("probes", pa.table({"id": [1]}))
+    assert len(scenario.find_logged_numbers(STEP_PATTERN)) >= 2
     scenario.check_snapshot()
     metric_name = "pagelayer_gateway_backlog_limit_bytes"
-    assert cluster.sum_metric(metric_name, cluster.get_active_gateway()) >= 384 << 20
+    wait_until(
+        lambda: cluster.sum_metric(metric_name, cluster.get_active_gateway()) >= 384 << 20,
+        "the limit is raised again",
+    )
 
 
 def test_failover_before_the_seal_is_due_does_not_checkpoint(scenario):

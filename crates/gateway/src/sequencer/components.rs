@@ -142,6 +142,8 @@ impl Components {
                 .set(self.unpublished_writes.get_age());
             metrics::gauge!("pagelayer_gateway_backlog_bytes")
                 .set(self.backlog.get_size_bytes() as f64);
+            metrics::gauge!("pagelayer_gateway_backlog_limit_bytes")
+                .set(self.backlog.get_limit_bytes() as f64);
         }
     }
 }

@@ -43,15 +43,20 @@ pub async fn checkpoint_in_steps(context: &SealContext, guard: &Arc<CommitGuard>
     let (mut step_bytes, mut timer) = (FIRST_STEP_BYTES, StepTimer::start());
     loop {
         let step = runtime.start_engine_step();
+        let outcome = connection.checkpoint().await?;
         // After a refusal, the next checkpoint takes these rows.
-        if let CheckpointOutcome::Done = connection.checkpoint().await? {
+        if let CheckpointOutcome::Done = outcome {
             // The upload overlaps the next step.
             drop(context.log.log_files().await?);
         }
         drop(step);
         timer.record("overdue_checkpoint");
         let backlog_bytes = applier.backlog.get_size_bytes();
-        tracing::info!(backlog_bytes, "checkpointed ahead of an overdue seal");
+        tracing::info!(
+            backlog_bytes,
+            ?outcome,
+            "checkpoint ahead of an overdue seal"
+        );
         runtime.crash_point("intermediate.after_step").await;
         if backlog_bytes <= step_bytes {
             runtime.connections.release(connection);

@@ -359,8 +359,6 @@ impl Sealer<'_> {
             applied_bytes,
             duration,
         ));
-        metrics::gauge!("pagelayer_gateway_backlog_limit_bytes")
-            .set(backlog.get_limit_bytes() as f64);
     }
 
     async fn apply_up_to(&mut self, guard: &Arc<CommitGuard>, cut: CommitSequence) -> Result<()> {
