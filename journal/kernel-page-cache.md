@@ -56,7 +56,7 @@ read the newer snapshot. A recycled inode also had to keep its mtime, so `rsync 
 | Recycle only after the kernel has forgotten the old snapshot's directory, which every dentry of the file holds | Not built. It would cover bind mounts and `O_PATH`, but another process must hold the inode meanwhile, and the mtime stays |
 | Change the mtime of a recycled inode | Under `AUTO_INVAL_DATA` that drops every cached page, and lease expiry needs the flag |
 | Passthrough to a recycled backing file | Needs a complete file and privileges, and bypasses the lease |
-| A new inode, filled with the hot pages before the publication | Not built. The kernel knows an inode only after a lookup, which another process would have to make, and it hides which pages are hot. It is the next thing to try if first refreshes matter |
+| A new inode, filled with the hot pages before the publication | Added later, for unchanged pages that were read in two consecutive snapshots. A child process reads them, since the kernel knows an inode only after a lookup |
 | A new inode, filled by its readers | Chosen |
 | `direct_io` | Kept as `off` |
 
@@ -79,6 +79,20 @@ of 100 s, at load averages of 60 and 130 on 32 cores, so only the differences wi
 Only the first run's long-lived readers have enough samples for a p99 of recent-window refreshes (1,217): 236, 281 and 258 ms. The
 second run reverses that order, so these runs cannot show a loss of a fifth, nor exclude it. The quiet runs of 0.1.0 above do show
 one for `per-snapshot` on two cores, and a gain on one. `per-snapshot` is the default because it beat `off` on warm new connections in both runs.
+
+## Preloading new pages did not close the gap
+
+`Reader`'s median refresh is about 2 ms slower than on 0.1.0. The guess was the FUSE requests for each seal's new pages, which are prefetched but not preloaded. An experiment preloaded three quarters of them;
+the rest stayed visible, and a read of one earned four times the prefetch budget. `freight run --duration 60 --refresh-interval 2.5 --long-lived` on 12 cores, with other work on the others, 576 refreshes in each run:
+
+| | p50 relative to the floor | One mount in 20 s: pages that readers requested; of those, not in memory |
+| --- | --- | --- |
+| 0.1.0 | 1.18 | 83; 43 |
+| Unchanged | 1.27 | |
+| New pages preloaded | 1.26, 1.23, 1.27 | About 440; 100 |
+| And kept for four more snapshots | 1.25 | |
+
+The gain is within the noise, so the change was dropped. Readers still make five times the requests, and twice as many of those wait for storage, which is the price of [selective prefetch](page-deltas.md).
 
 ## Modification times
 

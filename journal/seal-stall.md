@@ -92,7 +92,8 @@ Both builds took 150,000 appended rows a second. The gain of 0.46 s in seal to v
 | The same relative to embedded DuckDB | 0.85; 0.78; 0.84 | 0.80; 0.82; 0.75 | |
 
 Embedded DuckDB inserts a row in 0.8 to 1.2 ms. An upsert through a staging table takes 4 to 9 ms longer than on 0.1.0. On the shared machine the difference was 5 to 6 ms at 500, 1,000 and 10,000 rows,
-so it is a fixed cost of the two calls. Its cause was not found.
+so it is a fixed cost of the two calls. The ingest described the temporary table that it replaces, and analyzed its `DROP`: 23 ms against 12 to 13 on 0.1.0. Without that, both take 9 to 13 ms.
+Three alternated runs of `writes upserts --duration 15` on 8 cores, with other work on the others, then gave 110,951, 98,944 and 103,574 rows/s, and 0.1.0 98,224, 99,888 and 82,616.
 
 ### Profile and roofline of the misses
 
@@ -169,3 +170,10 @@ The ranges overlap, so these runs show no change, and could not show one below a
 | Four columns, 8 cores | 1.1 (1.0 to 1.6) | 1.2 (0.6 to 1.6) | 0.91, 0.95 |
 | All columns, 2 cores | 8.4 (5.7 to 9.5) | 7.0 (5.7 to 8.5) | 3.84, 3.63 |
 | All columns, 8 cores | 4.3 (2.6 to 5.1) | 4.9 (1.8 to 5.8) | 3.46, 3.40 |
+
+Repeated with `--cores 2` on 8 cores that had no other work. Each figure is one run's median, in seconds:
+
+| Scan | 0.1.0 | New |
+| --- | --- | --- |
+| Four columns | 0.80; 0.88; 0.87 | 1.05; 0.82; 0.83 |
+| All columns | 3.33; 3.09; 2.61 | 3.21; 2.68; 3.07 |

@@ -27,6 +27,20 @@ No answer was wrong. Round 4 reported a failure: at a load average of 170, the c
 - The storage nodes' open files, by about 13 for each node and GB of database.
 - The gateways' memory.
 
+## Small row groups
+
+An accelerated run tested the first guess: every third table, 10 s of rows and one seal each second, and the vacuum's budget scaled to match. One run each on 4 cores, after 10 and 70 simulated minutes.
+Full row groups would number 50 and 179.
+
+| | Row groups | Checkpoint p50, s | Slowest checkpoint, s | A table's first query, p50, ms |
+| --- | --- | --- | --- | --- |
+| No failover | 1,030; 1,755 (2,092 at most) | 0.20; 0.27 | 0.37; 0.63 | 13; 7 |
+| A failover every 20 minutes | 980; 4,143 | 0.21; 0.26 | 0.34; 0.77 | 12; 9 |
+| The same with `--vacuum-percent 6` | 177; 917 (1,443 at most) | 0.25; 0.35 | 0.36; 0.93 | 8; 6 |
+
+Without failovers the count levels off after half an hour. A failover forgets the tails, which leaves them to the vacuum, and at this rate of failovers the count was still growing.
+That explains at most 40% more checkpoint time, not the soak's factor of three. A larger budget costs more than it saves, so the default stays. Recovering the tails' sizes at a takeover was not built.
+
 ## The gateway's memory
 
 It grew by 0.9 to 2.0 GB in a round, and fell at each failover. The engine's limit was 31 GB.

@@ -87,9 +87,9 @@ All ran on a shared host of 32 cores. 81115b8 has the release's product code.
 | 9101, crash points and engine kills | About 100 | 42 | No violation. It had failed before, and nothing was changed for it |
 | 9100, repeated to separate overload from a livelock | 30 to 53 | 92 | Five clients failed. No snapshot for 136 s |
 
-**Open: repeated failovers starve seals.** Overload makes it worse, but is not the only cause. In the last round the gateway recovered 7 times in 92 s, and each recovery took 2 to 10 s.
+**Repeated failovers starved seals.** Overload makes it worse, but is not the only cause. In the last round the gateway recovered 7 times in 92 s, and each recovery took 2 to 10 s.
 Appends are acknowledged in each term, so the next seal has more to apply, and no term lasted long enough for it. Statements wait for that seal, and passed their clients' timeout of 120 s.
-It is no livelock: the first undisturbed term sealed after 35 s, and after about 60 s on overloaded cores. It is not fixed. Applying the recovered backlog in steps, each with a checkpoint that moves the recovery point, would keep each term's progress; that was not tried.
+It is no livelock: the first undisturbed term sealed after 35 s, and after about 60 s on overloaded cores. [repeated-failovers.md](repeated-failovers.md) has the cause, the change and the later runs.
 
 **A test that failed by chance.** At a load average of 200, the session job with a temporary table had no write acknowledged in a round of 45 s. It was not stuck: the log shows its statement cancelled by each of the proxy's
 dropped connections, 2 s apart on average. Each job now runs, with the drops continuing, until a write is acknowledged after the faults. A second model reviewed that change.
