@@ -85,6 +85,9 @@ queued all misses at 200 MB/s, about the VMs' link.
 Behind the slow link 18 of the 30 slowest refreshes were then 30-day aggregates, at any age of the snapshot, and the tail was near that of the first runs on VMs (289 to 506).
 That this was the cause on the VMs is an inference: they were no longer available. Their first runs also had the old warm-up, and without any warm-up the ratio here is 1.1.
 
+A default of a fifth of the host's memory, from 1 to 4 GiB, was built and not kept. A stock connection may use 80% of the memory, so one large query and the mount would exceed a 16 GiB host,
+and the gain rests on one run with an artificial link. `--memory-cache-size` gives the same.
+
 **Profile** of the host's four cores with 1 GiB and fast misses: 71% idle, 13% the engines (9.3% DuckDB, 2.7% the kernel, 1.1% libc), 9% the scanners and clients, and 7% the mount and the front end. No symbol has 1%.
 Of the 25 slowest refreshes, 23 were joins and `now()` windows, which miss the result cache.
 
