@@ -20,6 +20,7 @@ One run for each seed, at 150,000 rows/s with 3 s seals. The cluster and all cli
 | | 5 | Seed 6001 twice: 90 and 35 | |
 | **The same, and appends wait once the snapshot is six intervals old** | 5 | 46, 28, 27 | 225 |
 | | 8 | 41, 27, 26 | 387 |
+| | 16 | 15, 15, 24 | 331 |
 
 - **Statements between the steps** undo them: the first script applies the rest. For that reason the appends that a blocked checkpoint has deferred are not applied in steps either.
 - **Without backpressure,** writers that catch up after the outage send about 50 MB/s, which is what the steps removed. The backlog stayed near 300 MB on 6 cores, and once grew to 677 MB on 5.
@@ -33,6 +34,15 @@ Two models that had not written the change reviewed it, with kills, pauses, rest
 a `table list` that waited for the whole seal, and a test with a race.
 
 `Writer` counted each "outcome unknown" towards its bound of 8 failovers, also that of full disks. That failed one round, and is fixed.
+
+## The checks after the change
+
+| Check | Result |
+| --- | --- |
+| `make history` on 16 cores: seeds 6000 to 6007, and 9100 with `--duration 120` | All pass: 605 faults, 190 snapshots, write gaps of up to 12.6 s. Eight rounds ran steps |
+| `make differential`, seeds from 12000 | No difference in 72 programs: 14,475 statements, 616 failovers |
+| `make simulate` | No violation in 10,000 seeds |
+| `scripts/plant-bugs` | All 31 found |
 
 ## What still fails
 
