@@ -55,7 +55,11 @@ followed by a request that expects `s` cannot be told from two correct scripts.
 
 It cannot read reply headers through ADBC. Choosing its own id and sharing it between connections was rejected on paper: closing a
 connection closes the session, and a transaction left by one connection would capture the next one's ingests. It asks `GetSessionOptions`
-after SQL that has a keyword such as `SET`, and from then on keeps its connection.
+after each statement until the answer is yes, and from then on keeps its connection.
+
+At first it asked only after a keyword such as `SET`, and `connect()` had a list of its own. A later review found `Writer.ingest("temp.orders")`, `PRAGMA search_path = ...` and `setseed()` on
+neither: after a failover, `DELETE FROM orders` emptied the stored table. `connect()` now lists the statements that create no state, and asks after any other. It cannot always ask, because its
+uploads and time zone are state too, so it still misses a seed that a stored macro sets.
 
 ## Checks
 

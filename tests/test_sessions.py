@@ -207,6 +207,7 @@ def test_client_without_a_session_id_has_state_only_inside_a_script(shared_clust
     for statement in [
         f"USE {table_name}",
         "SET VARIABLE day = 1",
+        f"PRAGMA search_path = '{table_name}'",
         f"INSERT INTO {table_name} VALUES (1); -- stage\nCREATE TEMP TABLE stage (id BIGINT)",
     ]:
         with pytest.raises(pa.ArrowInvalid, match="no session id"):
@@ -228,7 +229,26 @@ def test_client_without_a_session_id_has_state_only_inside_a_script(shared_clust
     assert count_twin_rows(shared_cluster, table_name) == (2, 3)
 
 
-@pytest.mark.parametrize("statement", ["USE {name}", "RESET search_path"])
+@pytest.mark.parametrize("name", ["temp.stage", "TEMP.main.stage"])
+def test_load_into_a_temporary_table_is_refused(shared_cluster, tmp_path, name):
+    path = tmp_path / "rows.csv"
+    path.write_text("id\n5\n")
+    assert "no session id" in shared_cluster.run_cli("load", name, path, check=False).stderr
+
+
+def test_ingest_into_a_temporary_table_logs_its_sequence_values(start_cluster):
+    cluster = start_cluster(seal_interval="1h")
+    cluster.execute("CREATE SEQUENCE numbers")
+    with cluster.connect_writer() as connection, connection.cursor() as cursor:
+        cursor.execute("CREATE TEMP TABLE stage (id BIGINT, number INT DEFAULT nextval('numbers'))")
+        cursor.adbc_ingest("stage", ROWS, "append", temporary=True)
+    fail_over(cluster)
+    assert cluster.execute("SELECT nextval('numbers') > 1") == [(True,)]
+
+
+@pytest.mark.parametrize(
+    "statement", ["USE {name}", "RESET search_path", "PRAGMA search_path = '{name}'"]
+)
 def test_duplicate_keeps_a_session_only_if_it_has_the_state_of_that_script(
     shared_cluster, table_name, statement
 ):

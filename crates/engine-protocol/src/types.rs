@@ -153,7 +153,7 @@ impl TableName {
 
     /// Whether the object belongs to one connection and is never stored.
     pub fn is_temporary(&self) -> bool {
-        self.catalog == "temp"
+        self.catalog.eq_ignore_ascii_case("temp")
     }
 
     pub fn to_reference(&self) -> TableReference {

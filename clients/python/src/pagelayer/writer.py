@@ -45,8 +45,6 @@ MAXIMUM_TERM_END_COUNT = 8
 SESSION_LOST_CODE = "FailedPrecondition"
 # A session with state needs its connection. It counts as lost after this long without a gateway.
 RECONNECT_TIMEOUT_SECONDS = 5
-# SQL without these words creates no session state, so the gateway is not asked whether it did.
-STATE_KEYWORDS = re.compile(r"\b(use|set|reset|pragma|prepare|temp|temporary)\b", re.IGNORECASE)
 
 Value = TypeVar("Value")
 
@@ -185,9 +183,13 @@ class Writer:
                 table, open_stream(), mode, catalog_name=catalog, db_schema_name=schema
             )
 
+        # Only a qualified name can be that of a new temporary table.
+        may_create_state = schema is not None and mode != "append"
         with open_replayable(data) as (open_stream, get_size_bytes):
             # A cursor would keep the schema for later ingests.
-            self._write(send_stream, idempotency_key, "", is_cursor_shared=schema is None)
+            self._write(
+                send_stream, idempotency_key, may_create_state, is_cursor_shared=schema is None
+            )
 
     def execute(
         self,
@@ -197,9 +199,7 @@ class Writer:
         idempotency_key: str | None = None,
     ) -> None:
         """Runs one statement, or several separated by semicolons as one transaction."""
-        self._write(
-            lambda cursor: cursor.execute(statement, parameters), idempotency_key, statement
-        )
+        self._write(lambda cursor: cursor.execute(statement, parameters), idempotency_key)
 
     def query(self, statement: str, parameters: Sequence[Any] | None = None) -> pa.Table:
         """Reads on the gateway, which sees every acknowledged write, sealed or not."""
@@ -208,7 +208,7 @@ class Writer:
             cursor.execute(statement, parameters)
             return cursor.fetch_arrow_table()
 
-        return self._write(fetch_rows, None, statement)
+        return self._write(fetch_rows, None)
 
     def call_with_retries(
         self,
@@ -235,6 +235,8 @@ class Writer:
                 self._keepalive.configure_sockets()
                 value = self._call_with_cursor(self._connection, call, is_cursor_shared)
                 if may_create_state and not self._has_state:
+                    # An error from here on does not mean that the call had no effect.
+                    is_outcome_unknown = True
                     self._has_state = fetch_has_state(self._connection)
                 return value
             except flight_sql.Error as error:
@@ -319,7 +321,7 @@ class Writer:
         self,
         call: Callable[[flight_sql.Cursor], Value],
         idempotency_key: str | None,
-        statement: str,
+        may_create_state: bool = True,
         is_cursor_shared: bool = False,
     ) -> Value:
         key = idempotency_key or str(uuid.uuid4())
@@ -331,7 +333,6 @@ class Writer:
             return call(cursor)
 
         try:
-            may_create_state = STATE_KEYWORDS.search(statement) is not None
             return self.call_with_retries(call_with_key, is_cursor_shared, may_create_state)
         except (OutcomeUnknownError, SessionLostError) as error:
             error.idempotency_key = key

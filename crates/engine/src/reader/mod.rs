@@ -164,7 +164,7 @@ impl ReaderSession {
                     is_deterministic: false,
                     template_hash: hash_template(&cursor),
                 },
-                StatementKind::Session if cursor.creates_session_state() => {
+                StatementKind::Session if cursor.is_any_at(0, &["use", "set", "reset"]) => {
                     ReaderStatementKind::Setting
                 }
                 _ => ReaderStatementKind::Temporary,

@@ -110,6 +110,7 @@ impl TokenCursor<'_> {
     /// Whether the statement changes a setting or a variable, or creates a temporary object.
     pub fn creates_session_state(&self) -> bool {
         self.is_any_at(0, &["use", "set", "reset"])
+            || (self.is_at(0, &["pragma"]) && self.iter().any(|token| token.text == "="))
             || (self.is_at(0, &["create"])
                 && (1..self.find_object_type())
                     .any(|index| self[index].is_any(&["temp", "temporary"])))

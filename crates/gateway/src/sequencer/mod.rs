@@ -228,7 +228,11 @@ impl Sequencer {
         schema: SchemaRef,
         batches: BatchStream,
     ) -> Result<Outcome> {
-        if target.is_temporary && context.session.get_scope() != SessionScope::Persistent {
+        // As in SQL, a single qualifier may name a catalog.
+        let qualifier = (target.catalog.iter().chain(&target.schema)).find(|name| !name.is_empty());
+        let is_temporary =
+            target.is_temporary || qualifier.is_some_and(|name| name.eq_ignore_ascii_case("temp"));
+        if is_temporary && context.session.get_scope() != SessionScope::Persistent {
             return Err(create_missing_session_error());
         }
         let prefix = target.schema.as_ref().map(|schema| format!("{schema}."));

@@ -20,7 +20,7 @@ from pagelayer.dbapi.local import PURE_TABLE_FUNCTIONS, LocalInstance
 from pagelayer.dbapi.request import Request, create_replacement, get_token_range
 from pagelayer.dbapi.results import SUCCESS_TABLE, GatewayResult, Result, create_count_table
 from pagelayer.dbapi.session import IngestMode, Phase, Session, Upload
-from pagelayer.dbapi.syntax import WRITE_WORDS, Reference, Syntax
+from pagelayer.dbapi.syntax import QUERY_WORDS, WRITE_WORDS, Reference, Syntax
 from pagelayer.dbapi.tokens import quote_identifier, quote_literal
 from pagelayer.dbapi.values import (
     PLAIN_TYPES,
@@ -33,6 +33,13 @@ from pagelayer.dbapi.values import (
 # A table that a local statement reads is copied whole into this process's memory.
 MAXIMUM_DOWNLOAD_ROW_COUNT = 10_000_000
 READ_BATCH_ROWS = 122_880
+# These create no session state, except through setseed() or a temporary object.
+STATELESS_VERBS = {*QUERY_WORDS, *WRITE_WORDS, "create", "alter", "drop", "comment"} | {
+    "describe",
+    "explain",
+    "show",
+    "summarize",
+}
 # The statement itself is wrong, and had no effect.
 REFUSAL_ERRORS = (duckdb.ProgrammingError, duckdb.DataError, duckdb.IntegrityError)
 
@@ -138,16 +145,14 @@ class Router:
                     for index, (name, cast) in enumerate(zip(names, casts, strict=True))
                 }
             )
-        creates_state = (
-            syntax.is_temporary
-            or syntax.verb in ("set", "use", "reset")
-            or (syntax.verb == "create" and syntax.target[0].lower() == "temp")
+        may_create_state = (
+            syntax.verb not in STATELESS_VERBS or "setseed" in syntax.names or syntax.is_temporary
         )
         has_returning = syntax.tokens.find_word(0, "returning") < len(syntax.tokens)
         if batch is not None and syntax.verb in WRITE_WORDS and not (has_returning or uploads):
             row_count = self.session.run_update(sql, batch)
             return self.create_result(create_count_table(row_count), row_count)
-        table, row_count = self.session.run_statement(sql, batch, uploads, creates_state)
+        table, row_count = self.session.run_statement(sql, batch, uploads, may_create_state)
         if table.num_columns:
             return self.create_result(table)
         if syntax.verb in WRITE_WORDS or (syntax.object_type == "table" and syntax.source):
@@ -302,6 +307,8 @@ class Router:
             and self.session.phase is Phase.AUTOCOMMIT
             and not self.session.has_state
             and len(syntax.target) <= 3
+            # Unlike CREATE TABLE, an ingest would create a temporary table.
+            and "temp" not in map(str.lower, syntax.target[:-1])
         )
 
     def _find_create_mode(

@@ -35,6 +35,7 @@ from pagelayer.writer import (
     SessionLostError,
     Writer,
     close_cursor,
+    fetch_has_state,
     parse_grpc_code,
 )
 
@@ -90,11 +91,18 @@ class Session(Writer):
         sql: str,
         parameters: pa.RecordBatch | None = None,
         uploads: Sequence[Upload] = (),
-        creates_state: bool = False,
+        may_create_state: bool = False,
     ) -> tuple[pa.Table, int]:
         """Returns the rows, and the number of changed rows or -1."""
-        result = self._call(lambda cursor: execute_query(cursor, sql, parameters), uploads)
-        self._has_state |= creates_state
+
+        def execute_statement(cursor: flight_sql.Cursor) -> tuple[tuple[pa.Table, int], bool]:
+            result = execute_query(cursor, sql, parameters)
+            # The gateway cannot tell the user's state from uploads and the time zone.
+            return result, self._has_state or (
+                may_create_state and fetch_has_state(cursor.connection)
+            )
+
+        result, self._has_state = self._call(execute_statement, uploads)
         self._remove_uploads()
         return result
 
@@ -199,7 +207,9 @@ class Session(Writer):
     def _is_key_committed(self, key: str) -> bool:
         """If the key is not committed, this takes it, so that a delayed commit cannot."""
         try:
-            self._write(lambda cursor: execute_query(cursor, EMPTY_WRITE), key, "")
+            self._write(
+                lambda cursor: execute_query(cursor, EMPTY_WRITE), key, may_create_state=False
+            )
         except (flight_sql.Error, OutcomeUnknownError) as error:
             if REUSED_KEY_MESSAGE in str(error):
                 return True
@@ -262,7 +272,9 @@ class Session(Writer):
         key, had_state = str(uuid.uuid4()), self._has_state
         for _ in range(MAXIMUM_REPLACEMENT_COUNT):
             try:
-                return self._write(call, key, "", is_cursor_shared)
+                return self._write(
+                    call, key, may_create_state=False, is_cursor_shared=is_cursor_shared
+                )
             except SessionLostError:
                 if had_state:
                     raise

@@ -254,6 +254,8 @@ impl Load {
                 let table = definition.name.clone();
                 let mut footprint = Footprint::from_load(&table, false);
                 footprint.uses_sequences = definition.has_non_constant_defaults;
+                // A temporary table's default may advance a stored sequence.
+                footprint.writes_database |= footprint.uses_sequences;
                 let sql = format!("INSERT INTO {} DEFAULT VALUES", table.to_sql());
                 (table, footprint, definition.has_triggers.then_some(sql))
             }
