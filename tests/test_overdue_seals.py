@@ -117,6 +117,7 @@ def test_appends_wait_for_the_steps_once_the_snapshot_is_six_intervals_old(scena
     cluster.ingest("probes", pa.table({"id": [1]}))
     assert len(scenario.find_logged_numbers(STEP_PATTERN)) >= 2
     scenario.check_snapshot()
+    assert cluster.query("FROM probes") == [(1,)]
     metric_name = "pagelayer_gateway_backlog_limit_bytes"
     wait_until(
         lambda: cluster.sum_metric(metric_name, cluster.get_active_gateway()) >= 384 << 20,
