@@ -59,7 +59,10 @@ after each statement until the answer is yes, and from then on keeps its connect
 
 At first it asked only after a keyword such as `SET`, and `connect()` had a list of its own. A later review found `Writer.ingest("temp.orders")`, `PRAGMA search_path = ...` and `setseed()` on
 neither: after a failover, `DELETE FROM orders` emptied the stored table. `connect()` now lists the statements that create no state, and asks after any other. It cannot always ask, because its
-uploads and time zone are state too, so it still misses a seed that a stored macro sets.
+uploads and time zone are state too, so it still misses a seed that a stored macro or `query()` sets. Asking adds 1.5 ms to a statement of `Writer` that took 7.1 ms (one run).
+
+The next review found that a script which was skipped as a duplicate could have renamed, filled or dropped a temporary table. Any skipped script now ends a session that has state.
+A skipped `setseed()` in a session without state still goes unnoticed.
 
 ## Checks
 

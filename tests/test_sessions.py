@@ -12,7 +12,7 @@ from urllib.parse import urlsplit
 import pagelayer
 import pyarrow as pa
 import pytest
-from adbc_driver_manager import Error
+from adbc_driver_manager import AdbcStatusCode, Error
 from pagelayer.writer import IDEMPOTENCY_KEY_OPTION, close_cursor
 from pyarrow import flight
 
@@ -270,6 +270,41 @@ def test_duplicate_keeps_a_session_only_if_it_has_the_state_of_that_script(
     with pytest.raises(pa.ArrowException, match="session has lost"):
         execute_with_key(insert, "third")
     assert sorted(count_twin_rows(shared_cluster, table_name)) == [0, 3]
+
+
+def test_new_session_never_silently_skips_a_change_of_a_temporary_table(shared_cluster, table_name):
+    shared_cluster.execute(f"CREATE TABLE {table_name} (id BIGINT)")
+    endpoints = shared_cluster.endpoints
+    script = f"INSERT INTO {table_name} VALUES (1); ALTER TABLE stage RENAME TO {table_name}"
+
+    def run_job():
+        with pagelayer.Writer(endpoints.flight_uris, endpoints.token) as writer:
+            writer.execute("CREATE TEMP TABLE stage (id BIGINT, tag UUID DEFAULT uuid())")
+            writer.ingest("stage", ROWS, idempotency_key=f"{table_name} ingest")
+            assert writer.query("FROM stage").num_rows == 1
+            writer.execute(script, idempotency_key=f"{table_name} script")
+            writer.execute(f"DELETE FROM {table_name}")
+
+    run_job()
+    with pytest.raises(pagelayer.SessionLostError):
+        run_job()
+    assert shared_cluster.execute(f"FROM {table_name}") == [(1,)]
+
+
+def test_writer_keeps_returned_rows_if_it_retries_after_them(
+    shared_cluster, table_name, monkeypatch
+):
+    def fail_once(_connection):
+        monkeypatch.undo()
+        raise Error("connection reset (Unavailable; ", status_code=AdbcStatusCode.IO)
+
+    shared_cluster.execute(f"CREATE TABLE {table_name} (id BIGINT)")
+    endpoints = shared_cluster.endpoints
+    monkeypatch.setattr(pagelayer.writer, "fetch_has_state", fail_once)
+    with pagelayer.Writer(endpoints.flight_uris, endpoints.token) as writer:
+        rows = writer.query(f"INSERT INTO {table_name} VALUES (1) RETURNING id")
+        assert (rows.to_pylist(), writer.attempt_count) == ([{"id": 1}], 2)
+    assert shared_cluster.execute(f"FROM {table_name}") == [(1,)]
 
 
 def test_http_header_and_cookie_name_a_session_of_one_token(shared_cluster, table_name):

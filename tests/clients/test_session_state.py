@@ -45,8 +45,8 @@ def test_delete_after_a_failover_never_reaches_the_stored_table(cluster):
                 connection.execute(f"CREATE TABLE {name} AS FROM ORDER_ROWS")
             connection.execute(f"CREATE TEMP TABLE {name} AS FROM ORDER_ROWS")
         assert cluster.execute("SELECT count(*) FROM orders") == [(100,)]
-        stateless = stack.enter_context(connect(cluster))
-        stateless.execute("PRAGMA table_info('orders')")
+        stateless = stack.enter_context(connect(cluster, TimeZone="Asia/Tokyo"))
+        stateless.execute("PRAGMA table_info('orders'); PRAGMA show_tables; DESC orders; ANALYZE")
 
         fail_over(cluster)
         for label, client in clients.items():

@@ -203,10 +203,15 @@ class Writer:
 
     def query(self, statement: str, parameters: Sequence[Any] | None = None) -> pa.Table:
         """Reads on the gateway, which sees every acknowledged write, sealed or not."""
+        rows = pa.table({})
 
         def fetch_rows(cursor: flight_sql.Cursor) -> pa.Table:
+            nonlocal rows
             cursor.execute(statement, parameters)
-            return cursor.fetch_arrow_table()
+            # The reply to a duplicate has no columns.
+            if (table := cursor.fetch_arrow_table()).num_columns:
+                rows = table
+            return rows
 
         return self._write(fetch_rows, None)
 

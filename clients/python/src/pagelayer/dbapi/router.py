@@ -34,11 +34,11 @@ from pagelayer.dbapi.values import (
 MAXIMUM_DOWNLOAD_ROW_COUNT = 10_000_000
 READ_BATCH_ROWS = 122_880
 # These create no session state, except through setseed() or a temporary object.
-STATELESS_VERBS = {*QUERY_WORDS, *WRITE_WORDS, "create", "alter", "drop", "comment"} | {
-    "describe",
-    "explain",
-    "show",
-    "summarize",
+STATELESS_VERBS = {
+    *QUERY_WORDS,
+    *WRITE_WORDS,
+    *("create", "alter", "drop", "comment", "analyze", "vacuum"),
+    *("call", "desc", "describe", "explain", "show", "summarize"),
 }
 # The statement itself is wrong, and had no effect.
 REFUSAL_ERRORS = (duckdb.ProgrammingError, duckdb.DataError, duckdb.IntegrityError)
@@ -145,8 +145,11 @@ class Router:
                     for index, (name, cast) in enumerate(zip(names, casts, strict=True))
                 }
             )
+        is_pragma_call = syntax.verb == "pragma" and syntax.tokens.get_word(2) in ("(", ";", "")
         may_create_state = (
-            syntax.verb not in STATELESS_VERBS or "setseed" in syntax.names or syntax.is_temporary
+            not (syntax.verb in STATELESS_VERBS or is_pragma_call)
+            or "setseed" in syntax.names
+            or syntax.is_temporary
         )
         has_returning = syntax.tokens.find_word(0, "returning") < len(syntax.tokens)
         if batch is not None and syntax.verb in WRITE_WORDS and not (has_returning or uploads):

@@ -150,7 +150,9 @@ impl Requests {
                 _ => create_missing_session_error(),
             });
         }
-        let changes_state = (statements.iter()).any(|statement| statement.creates_session_state);
+        // A script is not bound in advance, so any of its statements may change a temporary object.
+        let changes_state = (statements.len() > 1 && session.has_state())
+            || (statements.iter()).any(|statement| statement.creates_session_state);
         let execution = self.execute(
             context,
             sql,

@@ -26,10 +26,14 @@ impl WriteRequest {
         &self,
         transaction: Transaction,
         lease: &mut ConnectionLease,
-
         mut outcome: Outcome,
     ) -> Result<Outcome> {
-        let keys = Vec::from_iter(self.create_key_record(&outcome));
+        // A new session must repeat a write to a temporary table, even one that advanced a sequence.
+        let footprint = &transaction.footprint;
+        let is_temporary = footprint.changes_session
+            && footprint.get_written().is_empty()
+            && !(footprint.changes_catalog || footprint.sets_sequences);
+        let keys = Vec::from_iter(self.create_key_record(&outcome).filter(|_| !is_temporary));
         outcome.commit_sequence = transaction
             .commit(&mut **lease, keys, &self.cancellation)
             .await?;
