@@ -64,6 +64,21 @@ uploads and time zone are state too, so it still misses a seed that a stored mac
 The next review found that a script which was skipped as a duplicate could have renamed, filled or dropped a temporary table. Any skipped script now ends a session that has state.
 A skipped `setseed()` in a session without state still goes unnoticed.
 
+## Open: a proxy can repeat a write
+
+History seed 731905 stored one row twice. Stock ADBC had sent it once, without a key, through a standby that was killed during the call. To reproduce it, delay `commit.before_acknowledgment` by 1 s
+and kill the standby after 0.5 s. Four inserts for each row, of which some went directly to the active gateway:
+
+| Client and HAProxy 2.6 | Stored twice | Errors |
+| --- | --- | --- |
+| ADBC, `mode http` | 1 | 0 |
+| The same with `http-reuse never` | 2 | 0 |
+| ADBC, `mode tcp` as in `deploy/haproxy.cfg` | 0 | 1 |
+| `Writer`, `mode http` | 0 | 0 |
+
+HAProxy's source resets a stream that has no reply yet with `REFUSED_STREAM`, which tells gRPC that the request was not processed; the frames were not captured. The gateway cannot tell
+the second request from a new one. Not tried: a number in the `authorization` header that changes with each reply, as the key of a write that has none.
+
 ## Checks
 
 tests/history/sessions.py runs five jobs through haproxy, which is killed at random. A round of 60 s with 34 faults had 1,294 acknowledged writes, 12 reported
