@@ -62,6 +62,7 @@ neither: after a failover, `DELETE FROM orders` emptied the stored table. `conne
 uploads and time zone are state too, so it still misses a seed that a stored macro or `query()` sets. Asking adds 1.5 ms to a statement of `Writer` that took 7.1 ms (one run).
 
 The next review found that a script which was skipped as a duplicate could have renamed, filled or dropped a temporary table. Any skipped script now ends a session that has state.
+A third review found that a retry repeated a write to a temporary table, whose key is not committed. The session now remembers its last one.
 A skipped `setseed()` in a session without state still goes unnoticed.
 
 ## Open: a proxy can repeat a write

@@ -280,8 +280,12 @@ def test_new_session_never_silently_skips_a_change_of_a_temporary_table(shared_c
     def run_job():
         with pagelayer.Writer(endpoints.flight_uris, endpoints.token) as writer:
             writer.execute("CREATE TEMP TABLE stage (id BIGINT, tag UUID DEFAULT uuid())")
-            writer.ingest("stage", ROWS, idempotency_key=f"{table_name} ingest")
-            assert writer.query("FROM stage").num_rows == 1
+            # The second call of each is a retry after a lost reply.
+            for _ in range(2):
+                writer.ingest("stage", ROWS, idempotency_key=f"{table_name} ingest")
+            for _ in range(2):
+                writer.execute("INSERT INTO stage (id) VALUES (2)", idempotency_key=table_name)
+            assert writer.query("FROM stage")["id"].to_pylist() == [1, 2]
             writer.execute(script, idempotency_key=f"{table_name} script")
             writer.execute(f"DELETE FROM {table_name}")
 

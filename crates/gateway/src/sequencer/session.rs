@@ -9,6 +9,7 @@ use parking_lot::Mutex;
 use tokio::sync::OwnedMutexGuard;
 use tokio::time::Instant;
 
+use super::commit::KeyRecord;
 use super::connections::Connection;
 use super::error::{Result, SequencerError};
 use super::runtime::Runtime;
@@ -37,6 +38,8 @@ struct SessionStatus {
     is_in_transaction: bool,
     /// The idempotency key of the last script that changed the state.
     state_key: Option<String>,
+    /// The key of the last autocommit write that changed the state, which the log may not have.
+    last_key_record: Option<KeyRecord>,
 }
 
 pub struct WeakSession(Weak<SessionInner>);
@@ -199,6 +202,16 @@ pub struct ConnectionLease {
 impl ConnectionLease {
     pub fn has_state(&self) -> bool {
         self.slot.is_some()
+    }
+
+    pub fn get_last_key_record(&self) -> Option<KeyRecord> {
+        self.session.0.upgrade()?.status.lock().last_key_record
+    }
+
+    pub fn set_last_key_record(&self, record: Option<KeyRecord>) {
+        if let Some(session) = self.session.0.upgrade() {
+            session.status.lock().last_key_record = record;
+        }
     }
 
     /// Makes other requests of the session fail instead of waiting for this lease.

@@ -22,6 +22,19 @@ impl WriteRequest {
         Some(claim.create_record(outcome.row_count.unwrap_or(0)))
     }
 
+    /// Returns the earlier outcome if this request repeats the session's last change of its state.
+    pub fn find_duplicate(&self, lease: &ConnectionLease) -> Option<Outcome> {
+        let earlier = lease.get_last_key_record()?;
+        let outcome = Outcome {
+            row_count: Some(earlier.row_count),
+            is_duplicate: true,
+            ..Outcome::default()
+        };
+        let record = self.create_key_record(&outcome)?;
+        ((record.hash, record.fingerprint) == (earlier.hash, earlier.fingerprint))
+            .then_some(outcome)
+    }
+
     pub async fn commit(
         &self,
         transaction: Transaction,
@@ -33,10 +46,15 @@ impl WriteRequest {
         let is_temporary = footprint.changes_session
             && footprint.get_written().is_empty()
             && !(footprint.changes_catalog || footprint.sets_sequences);
-        let keys = Vec::from_iter(self.create_key_record(&outcome).filter(|_| !is_temporary));
+        let (record, changes_session) =
+            (self.create_key_record(&outcome), footprint.changes_session);
+        let keys = Vec::from_iter(record.filter(|_| !is_temporary));
         outcome.commit_sequence = transaction
             .commit(&mut **lease, keys, &self.cancellation)
             .await?;
+        if changes_session {
+            lease.set_last_key_record(record);
+        }
         Ok(outcome)
     }
 }
