@@ -63,6 +63,7 @@ uploads and time zone are state too, so it still misses a seed that a stored mac
 
 The next review found that a script which was skipped as a duplicate could have renamed, filled or dropped a temporary table. Any skipped script now ends a session that has state.
 A third review found that a retry repeated a write to a temporary table, whose key is not committed. The session now remembers its last one.
+Still open: such a write runs again if it returns rows, and `Writer.query` returns an empty table when a lost reply held the `RETURNING` rows of a stored table.
 A skipped `setseed()` in a session without state still goes unnoticed.
 
 ## Open: a proxy can repeat a write

@@ -285,7 +285,13 @@ def test_new_session_never_silently_skips_a_change_of_a_temporary_table(shared_c
                 writer.ingest("stage", ROWS, idempotency_key=f"{table_name} ingest")
             for _ in range(2):
                 writer.execute("INSERT INTO stage (id) VALUES (2)", idempotency_key=table_name)
-            assert writer.query("FROM stage")["id"].to_pylist() == [1, 2]
+            for query in ["USE main; FROM stage", "SELECT setseed(0.5), id FROM stage"]:
+                for _ in range(2):
+                    cursor = writer._connection.cursor()
+                    cursor.adbc_statement.set_options(**{IDEMPOTENCY_KEY_OPTION: "query"})
+                    with cursor:
+                        cursor.execute(query)
+                        assert cursor.fetch_arrow_table()["id"].to_pylist() == [1, 2]
             writer.execute(script, idempotency_key=f"{table_name} script")
             writer.execute(f"DELETE FROM {table_name}")
 

@@ -53,7 +53,8 @@ impl WriteRequest {
             .commit(&mut **lease, keys, &self.cancellation)
             .await?;
         if changes_session {
-            lease.set_last_key_record(record);
+            // The reply to a duplicate has no rows, so a request with a result runs again.
+            lease.set_last_key_record(record.filter(|_| outcome.rows.is_none()));
         }
         Ok(outcome)
     }
