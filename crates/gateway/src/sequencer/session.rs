@@ -9,11 +9,11 @@ use parking_lot::Mutex;
 use tokio::sync::OwnedMutexGuard;
 use tokio::time::Instant;
 
-use super::commit::KeyRecord;
 use super::connections::Connection;
 use super::error::{Result, SequencerError};
 use super::runtime::Runtime;
 use crate::engine::EngineConnection;
+use crate::volume::sequencer_record::KeyRecord;
 
 const MAX_STATEFUL_SESSIONS: usize = 1024;
 
