@@ -72,6 +72,7 @@ enum Command {
 }
 
 fn main() -> ExitCode {
+    pagelayer_core::panics::install_abort_hook();
     let Arguments { global, command } = Arguments::parse();
     if matches!(
         command,

@@ -12,6 +12,7 @@ mod identifiers;
 pub mod memory_disk;
 pub mod mount_table;
 mod page;
+pub mod panics;
 mod snapshot;
 mod table_pattern;
 mod table_summary;

@@ -40,6 +40,7 @@ use pagelayer_engine_protocol::messages::{
 };
 
 fn main() {
+    pagelayer_core::panics::install_abort_hook();
     let version = std::env::args()
         .nth(1)
         .and_then(|argument| argument.parse::<u32>().ok());

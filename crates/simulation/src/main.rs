@@ -37,7 +37,7 @@ fn main() -> anyhow::Result<ExitCode> {
             if let Some(filter) = log {
                 logging::enable_logging(&filter);
             }
-            // A debug build unwinds, and tokio would hide the panic of a task.
+            // Tokio would hide the panic of a task.
             let print_panic = std::panic::take_hook();
             std::panic::set_hook(Box::new(move |panic| {
                 print_panic(panic);
