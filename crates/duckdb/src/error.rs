@@ -38,6 +38,10 @@ fn find_cause(message: &str) -> Option<ErrorCause> {
         "FATAL" | "INTERNAL" => ErrorCause::Crash,
         "Catalog" if reason.starts_with("Cannot CHECKPOINT: an index") => ErrorCause::UnboundIndex,
         "Catalog" if reason.starts_with("Type with name") => ErrorCause::MissingType,
+        "TransactionContext" if reason.starts_with("Failed to commit: ") => {
+            ErrorCause::FailedCommit
+        }
+        "Out of Memory" if !reason.starts_with("Allocation failure") => ErrorCause::MemoryLimit,
         _ if reason.contains("no transaction is active") => ErrorCause::NoTransaction,
         _ if reason.ends_with("attached in read-only mode!") => ErrorCause::ReadOnly,
         _ => return None,

@@ -6,6 +6,7 @@ use pagelayer_engine_protocol::types::EngineResult;
 use super::{Connection, Owned, constraints, scan};
 
 /// Never destroyed, because closing a database may write to it. The process exits instead.
+#[derive(Clone)]
 pub struct Instance {
     handle: duckdb_v2_instance_handle,
     catalog: String,
@@ -56,6 +57,19 @@ impl Instance {
             .run("SET GLOBAL arrow_lossless_conversion = true")?;
         self.converts_results = true;
         Ok(())
+    }
+
+    /// As `SET GLOBAL`, but it runs no query, so it needs none of the memory under DuckDB's limit.
+    pub fn set_option(&self, name: &str, value: &str) -> EngineResult<()> {
+        // SAFETY: the config is borrowed from the instance, and the strings outlive the call.
+        unsafe {
+            call!(duckdb_v2_config_set_option_text(
+                get!(duckdb_v2_instance_get_config(self.handle))?,
+                &name.into(),
+                &value.into(),
+                DUCKDB_V2_SETTING_SCOPE::DUCKDB_V2_SETTING_SCOPE_GLOBAL
+            ))
+        }
     }
 
     /// No connection may have a transaction.

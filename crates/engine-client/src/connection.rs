@@ -2,7 +2,7 @@
 
 use std::io::{self, IoSlice};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use pagelayer_engine_protocol::frame::{Frame, Rows, decode_frame};
 use pagelayer_engine_protocol::messages::{ControlMessage, Reply, Request};
@@ -24,6 +24,8 @@ pub(super) struct ProcessConnection {
     /// The client's query from which generated ones derive. Their own texts change with the clock
     /// and the snapshot, so the quarantine would never recognize them.
     pub(super) rewritten_query: Option<Arc<StatementIdentity>>,
+    /// Shared by the engine's connections.
+    is_checkpoint_due: Arc<AtomicBool>,
 }
 
 struct Calls {
@@ -64,6 +66,7 @@ impl ProcessConnection {
         connection_id: u64,
         control: Arc<ControlSocket>,
         quarantine: Option<Arc<Quarantine>>,
+        is_checkpoint_due: Arc<AtomicBool>,
     ) -> Self {
         let runtime = tokio::runtime::Handle::current();
         let calls = Arc::new(Calls {
@@ -73,6 +76,7 @@ impl ProcessConnection {
             running_call: AtomicU64::new(0),
         });
         Self {
+            is_checkpoint_due,
             socket: BufReader::new(socket),
             call_count: 0,
             calls,
@@ -168,7 +172,11 @@ impl ProcessConnection {
         loop {
             let mut segment = vec![0_u8; self.socket.read_u64_le().await? as usize];
             if segment.is_empty() {
-                return decode_frame(segments);
+                let (reply, streams): (EngineResult<Reply>, _) = decode_frame(segments)?;
+                if (reply.as_ref()).is_err_and(|error| error.has_cause(ErrorCause::IndexMemory)) {
+                    self.is_checkpoint_due.store(true, Ordering::Relaxed);
+                }
+                return Ok((reply, streams));
             }
             self.socket.read_exact(&mut segment).await?;
             segments.push(segment.into());
@@ -393,6 +401,7 @@ impl EngineConnection for ProcessConnection {
     async fn checkpoint(&mut self, vacuum_mode: VacuumMode) -> EngineResult<CheckpointOutcome> {
         match self.call(Request::Checkpoint(vacuum_mode), &[]).await?.0 {
             Reply::Checkpoint(outcome, has_reopened) => {
+                self.is_checkpoint_due.store(false, Ordering::Relaxed);
                 metrics::counter!("pagelayer_gateway_engine_reopens_total")
                     .increment(has_reopened.into());
                 Ok(outcome)

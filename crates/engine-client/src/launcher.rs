@@ -3,9 +3,10 @@
 use std::io;
 use std::path::Path;
 
-use pagelayer_engine_protocol::messages::{InstanceSettings, OpenOptions, Request, WriterOptions};
+use pagelayer_engine_protocol::messages::{
+    InstanceSettings, OpenOptions, Request, SEAL_MEMORY_FACTOR, WriterOptions,
+};
 
-use super::memory_reserve::RESERVE_FACTOR;
 use super::process::{BINARY_NAME, LIBRARY_NAME};
 use super::*;
 
@@ -212,7 +213,7 @@ impl ProcessLauncher {
 
 /// For an engine of the gateway, whose limit a seal can raise.
 fn add_memory_ceiling(mut options: OpenOptions) -> OpenOptions {
-    let raised_bytes = (options.settings.memory_limit_bytes).saturating_mul(RESERVE_FACTOR);
+    let raised_bytes = (options.settings.memory_limit_bytes).saturating_mul(SEAL_MEMORY_FACTOR);
     options.memory_ceiling_bytes = Some(raised_bytes.saturating_add(UNTRACKED_MEMORY_BYTES));
     options
 }
@@ -259,10 +260,7 @@ impl StartingEngine {
             Err(error) if is_service => tracing::warn!(%error, "queries that spill may fail"),
             result => result?,
         }
-        let (is_writer, limit_bytes) = (
-            options.writer.is_some(),
-            options.settings.memory_limit_bytes,
-        );
+        let is_writer = options.writer.is_some();
         let mut connection = process.open_first_connection().await?;
         if let Err(error) = connection.call(Request::Open(options), &[]).await {
             // The caller of a read-only engine makes a fatal error retryable.
@@ -277,9 +275,6 @@ impl StartingEngine {
                 cause: Some(ErrorCause::Open),
                 message: format!("the engine cannot open the database: {error}"),
             });
-        }
-        if !is_service {
-            process.create_memory_reserve(limit_bytes).await?;
         }
         Ok(process)
     }

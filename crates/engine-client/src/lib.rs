@@ -13,7 +13,6 @@ mod exit;
 mod file_reader;
 mod launcher;
 mod local_cast;
-mod memory_reserve;
 mod process;
 mod quarantine;
 mod reader_connection;
@@ -29,7 +28,6 @@ pub use file_reader::{FileReaders, FileRows, Upload};
 use futures::StreamExt;
 use futures::stream::BoxStream;
 pub use launcher::{EngineFiles, EngineRole, ProcessLauncher, StartingEngine, get_memory_bytes};
-pub use memory_reserve::RaisedMemoryLimit;
 pub use pagelayer_engine_protocol::constraints::CONSTRAINTS_SQL;
 pub use pagelayer_engine_protocol::files::*;
 pub use pagelayer_engine_protocol::search_path::{
@@ -101,6 +99,11 @@ impl Drop for QueryResult {
     }
 }
 
+/// Dropping it restores the limit, as soon as the statements use less than that.
+pub struct RaisedMemoryLimit {
+    _connection: connection::ProcessConnection,
+}
+
 /// One DuckDB instance. Dropping it kills the process.
 #[async_trait]
 pub trait Engine: Send + Sync + 'static {
@@ -120,9 +123,14 @@ pub trait Engine: Send + Sync + 'static {
     /// Makes later connections report writers' statements to `quarantine`, and obey its refusals.
     fn set_quarantine(&self, _quarantine: Arc<Quarantine>) {}
 
-    /// Gives the engine memory beyond its limit. A second call waits until the first result is dropped.
+    /// Gives the engine memory beyond its limit. Open transactions may have filled it.
     async fn raise_memory_limit(&self) -> Option<RaisedMemoryLimit> {
         None
+    }
+
+    /// Whether the engine refuses writes until its next checkpoint.
+    fn is_checkpoint_due(&self) -> bool {
+        false
     }
 
     /// Returns once the process has answered. Never waits for a statement or a checkpoint.

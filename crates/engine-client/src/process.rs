@@ -7,7 +7,7 @@ use std::io::{self};
 use std::os::fd::AsFd;
 use std::process::Stdio;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use arrow::array::RecordBatch;
 use async_trait::async_trait;
@@ -23,7 +23,6 @@ use super::connection::ProcessConnection;
 use super::control::ControlSocket;
 use super::exit::read_oom_kill_count;
 use super::local_cast::cast_locally;
-use super::memory_reserve::MemoryReserve;
 use super::*;
 
 /// The default of 208 KiB wakes both processes for each such piece of a batch. The kernel limits the
@@ -44,7 +43,7 @@ pub struct EngineProcess {
     /// For casts and pings.
     idle_connections: Mutex<Vec<ProcessConnection>>,
     cast_permits: Semaphore,
-    memory_reserve: std::sync::OnceLock<MemoryReserve>,
+    is_checkpoint_due: Arc<AtomicBool>,
     kill_request: CancellationToken,
     exit_cause: watch::Receiver<Option<EngineExit>>,
 }
@@ -99,7 +98,7 @@ impl EngineProcess {
             quarantine: Default::default(),
             idle_connections: Mutex::default(),
             cast_permits: Semaphore::new(MAX_CONCURRENT_CASTS),
-            memory_reserve: Default::default(),
+            is_checkpoint_due: Default::default(),
             kill_request,
             exit_cause,
         })
@@ -135,13 +134,6 @@ impl EngineProcess {
             limit.current = Some(1);
         }
         rustix::process::prlimit(Some(process_id), Resource::Data, limit)?;
-        Ok(())
-    }
-
-    /// Enables [`Engine::raise_memory_limit`].
-    pub(super) async fn create_memory_reserve(&self, limit_bytes: u64) -> EngineResult<()> {
-        let reserve = MemoryReserve::new(self.connect().await?, limit_bytes);
-        self.memory_reserve.get_or_init(|| reserve);
         Ok(())
     }
 
@@ -184,6 +176,7 @@ impl EngineProcess {
             connection_id,
             self.control.clone(),
             self.quarantine.get().cloned(),
+            self.is_checkpoint_due.clone(),
         ))
     }
 
@@ -263,7 +256,20 @@ impl Engine for EngineProcess {
     }
 
     async fn raise_memory_limit(&self) -> Option<RaisedMemoryLimit> {
-        Some(self.memory_reserve.get()?.raise_limit().await)
+        let raise_limit = async {
+            let mut connection = self.open_connection().await?;
+            connection.call(Request::RaiseMemoryLimit, &[]).await?;
+            EngineResult::Ok(RaisedMemoryLimit {
+                _connection: connection,
+            })
+        };
+        (raise_limit.await)
+            .inspect_err(|error| tracing::warn!(%error, "cannot raise the engine's memory limit"))
+            .ok()
+    }
+
+    fn is_checkpoint_due(&self) -> bool {
+        self.is_checkpoint_due.load(Ordering::Relaxed)
     }
 
     async fn ping(&self) -> EngineResult<()> {

@@ -15,6 +15,7 @@ pub const PROTOCOL_VERSION: u32 = 3;
 /// The engine exits with this status after it has printed a fatal error.
 pub const ERROR_EXIT_STATUS: i32 = 1;
 pub const HOST_FAILURE_EXIT_STATUS: i32 = 75;
+pub const SEAL_MEMORY_FACTOR: u64 = 2;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum ControlMessage {
@@ -99,6 +100,8 @@ pub enum Request {
     /// Only for a process without a database. `FetchBatch` then returns the rows in groups.
     ReadFile(Box<ReadFile>),
     Reader(ReaderRequest),
+    /// Multiplies a writer's memory limit by [`SEAL_MEMORY_FACTOR`] until this connection closes.
+    RaiseMemoryLimit,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -64,6 +64,12 @@ pub enum ErrorCause {
     /// A checkpoint cannot bind an index that has replayed writes.
     UnboundIndex,
     MissingType,
+    /// COMMIT has rolled the transaction back.
+    FailedCommit,
+    /// An allocation would exceed DuckDB's memory limit.
+    MemoryLimit,
+    /// Indexes fill the memory until the next checkpoint.
+    IndexMemory,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]

@@ -5,6 +5,8 @@
 //!   connection's time zone and search path, and the engine's own memory, thread and vacuum
 //!   settings, can change.
 
+pub mod memory_limit;
+
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
@@ -16,6 +18,7 @@ use pagelayer_engine_protocol::types::{
     quote_identifier, quote_string,
 };
 
+use self::memory_limit::{MemoryLimit, ReserveKind};
 use crate::checkpoint_threads::{CheckpointThreads, THREADS_SETTING};
 use crate::duckdb::{Connection, Instance, STREAMING_SETTING, convert_path};
 use crate::guard::{Guard, SESSION_SETTINGS};
@@ -42,6 +45,7 @@ pub struct WriterState {
     pub vacuum: Vacuum,
     pub checkpoint_threads: CheckpointThreads,
     pub reopener: Reopener,
+    pub memory_limit: MemoryLimit,
     pub file_check: FileCheck,
     pub view_comments: ViewComments,
 }
@@ -118,7 +122,11 @@ impl Database {
             let cast_thread =
                 scope.spawn(|| cast_parts.map_or_else(|| create_cast_instance(settings), Ok));
             let instance = instance.map_or_else(|| create_instance(settings, &[]), Ok)?;
+            let memory_limit = MemoryLimit::new(&instance, settings.memory_limit_bytes);
+            let reserve =
+                (options.writer.is_some()).then(|| memory_limit.reserve(ReserveKind::Checkpoint));
             let instance = open_file(instance, options)?;
+            drop(reserve);
             let (guard, cast_instance) = cast_thread
                 .join()
                 .expect("opening an instance does not panic")?;
@@ -126,6 +134,7 @@ impl Database {
                 EngineResult::Ok(WriterState {
                     checkpoint_threads: CheckpointThreads::new(&instance.connect()?)?,
                     reopener: Reopener::new(convert_path(database_file)?, options.reopen_row_count),
+                    memory_limit,
                     file_check: FileCheck {
                         database_file: database_file.to_owned(),
                         settings: InstanceSettings {

@@ -1,6 +1,8 @@
 //! Approves and runs the statements of one DuckDB connection, for writers and for readers.
 
-use std::cell::OnceCell;
+mod commit;
+
+use std::cell::{OnceCell, RefCell};
 use std::collections::VecDeque;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -10,13 +12,14 @@ use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use pagelayer_engine_protocol::frame::Rows;
 use pagelayer_engine_protocol::types::*;
 
+use self::commit::TransactionWrites;
 use crate::bulk_insert::{BulkInsert, restore_parameter_types};
 use crate::cast::Caster;
 use crate::database::Database;
 use crate::duckdb::{Connection, Parameters, QueryResult, TypedName};
 use crate::guard::{ApprovedStatement, Guard, mark_transaction_as_writing};
 use crate::interrupt::CallState;
-use crate::memory_ceiling::{Activity, run_activity, run_planning, run_write};
+use crate::memory_ceiling::run_planning;
 use crate::new_views::NewViews;
 use crate::output::Output;
 use crate::partition;
@@ -49,6 +52,7 @@ pub struct StatementExecutor {
     pub has_failed: bool,
     pub is_in_transaction: bool,
     pub new_views: NewViews,
+    pub writes: RefCell<TransactionWrites>,
     has_changed_settings: bool,
     has_temporary_definitions: bool,
 }
@@ -69,6 +73,7 @@ impl StatementExecutor {
             has_failed: false,
             is_in_transaction: false,
             new_views: NewViews::default(),
+            writes: RefCell::default(),
             has_changed_settings: false,
             has_temporary_definitions: false,
         })
@@ -119,6 +124,11 @@ impl StatementExecutor {
         let _change = approved
             .may_change_catalog()
             .then(|| self.cache.start_change(self.is_in_transaction));
+        let analysis = &approved.analysis;
+        // A definition, such as DROP TABLE, can release an index.
+        if analysis.writes_database && analysis.kind != StatementKind::Definition {
+            self.admit_write(&analysis.written_tables, analysis.writes_unknown_tables)?;
+        }
         let result = self.execute(approved, parameters)?;
         if self.is_in_transaction {
             let view_change = approved.view_change.as_ref();
@@ -323,38 +333,5 @@ impl StatementExecutor {
         };
         self.result = result.filter(|_| batch.is_some());
         Ok(batch)
-    }
-
-    /// Runs several statements in the open transaction, or in a new one.
-    pub fn run_atomically<T>(&self, work: impl FnOnce() -> EngineResult<T>) -> EngineResult<T> {
-        if self.is_in_transaction {
-            return work();
-        }
-        self.connection.run("BEGIN")?;
-        match work() {
-            Ok(value) => self.commit().map(|()| value),
-            Err(error) => self.rollback().and(Err(error)),
-        }
-    }
-
-    pub fn commit(&self) -> EngineResult<()> {
-        // COMMIT of an aborted transaction would roll it back and report success.
-        let sql = if self.has_failed {
-            "SELECT 1; COMMIT"
-        } else {
-            "COMMIT"
-        };
-        let result = run_write(|| self.connection.run(sql));
-        if result.as_ref().is_err_and(|error| !error.is_fatal()) {
-            self.rollback()?;
-        }
-        result.map(drop)
-    }
-
-    pub fn rollback(&self) -> EngineResult<()> {
-        match run_activity(Activity::Exempt, || self.connection.run("ROLLBACK")) {
-            Err(error) if !error.has_cause(ErrorCause::NoTransaction) => Err(error),
-            _ => Ok(()),
-        }
     }
 }

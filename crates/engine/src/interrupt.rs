@@ -40,6 +40,14 @@ impl CallState {
         self.0.lock().running_call = call_number;
     }
 
+    /// Keeps interrupts from DuckDB during `work`. [`Self::check_interrupt`] reports them afterwards.
+    pub fn run_uninterrupted<T>(&self, work: impl FnOnce() -> T) -> T {
+        let handle = self.0.lock().handle.take();
+        let result = work();
+        self.0.lock().handle = handle;
+        result
+    }
+
     /// Releases the DuckDB connection, so that its transaction ends now.
     pub fn close(&self) {
         let handle = self.0.lock().handle.take();

@@ -43,9 +43,10 @@ impl Reopener {
             .fetch_add(row_count, Ordering::Relaxed);
     }
 
-    /// Call it right after a checkpoint, when there is no WAL to replay. Returns whether it reopened.
-    pub fn reopen_if_due(&self, instance: &Instance) -> EngineResult<bool> {
-        if self.written_row_count.load(Ordering::Relaxed) < self.max_row_count {
+    /// Call it right after a checkpoint, when there is no WAL to replay. With `is_due`, the count
+    /// of written rows is ignored. Returns whether it reopened.
+    pub fn reopen_if_due(&self, instance: &Instance, is_due: bool) -> EngineResult<bool> {
+        if !is_due && self.written_row_count.load(Ordering::Relaxed) < self.max_row_count {
             return Ok(false);
         }
         let Some(_lock) = self.use_lock.try_write_for(LOCK_TIMEOUT) else {

@@ -18,6 +18,7 @@ use parking_lot::Mutex;
 use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, recvmsg};
 
 use crate::data_limit::raise_data_limit;
+use crate::database::memory_limit::{MemoryReserve, ReserveKind};
 use crate::database::{Database, EmptyInstances};
 use crate::files::{FileReader, open_file};
 use crate::interrupt::CallState;
@@ -122,6 +123,7 @@ struct ConnectionState {
     session: Option<Session>,
     reader_session: Option<ReaderSession>,
     file_reader: Option<FileReader>,
+    memory_reserve: Option<MemoryReserve<'static>>,
 }
 
 fn serve_connection<'scope>(
@@ -257,6 +259,11 @@ fn handle_request(
     calls.check_interrupt()?;
     match request {
         Request::Ping => {}
+        Request::RaiseMemoryLimit => {
+            let writer = DATABASE.get().and_then(|database| database.writer.as_ref());
+            state.memory_reserve =
+                writer.map(|writer| writer.memory_limit.reserve(ReserveKind::Seal));
+        }
         Request::ReadFile(request) => {
             let reader = state.file_reader.insert(open_file(*request)?);
             let reply = Reply::FileOpened {

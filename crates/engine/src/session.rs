@@ -6,7 +6,7 @@ use pagelayer_engine_protocol::frame::Rows;
 use pagelayer_engine_protocol::messages::{Reply, Request};
 use pagelayer_engine_protocol::types::*;
 
-use crate::database::Database;
+use crate::database::{Database, WriterState};
 use crate::duckdb::StatementType::*;
 use crate::executor::{MAX_SHORT_INSERT_BYTES, StatementExecutor};
 use crate::guard::{check_spelling, check_table_is_writable, get_control_kind};
@@ -48,6 +48,10 @@ impl Session {
         }
         let only_counts = matches!(request, Request::Staging(StagingCommand::CountRows { .. }));
         let is_begin = matches!(request, Request::Begin);
+        let may_load_index = matches!(
+            request,
+            Request::Execute(_) | Request::Append(_) | Request::Staging(_)
+        );
         self.executor.refresh_cache();
         let _change = match request {
             Request::Commit | Request::Rollback => {
@@ -88,6 +92,14 @@ impl Session {
             (&result, only_counts, writer)
         {
             writer.reopener.record_written_rows(*row_count);
+            if self.executor.is_in_transaction {
+                self.executor.writes.get_mut().row_count += row_count;
+            }
+        }
+        let is_out_of_memory =
+            (result.as_ref()).is_err_and(|error| error.kind == EngineErrorKind::ResourceExhausted);
+        if let Some(writer) = writer.filter(|_| may_load_index || is_out_of_memory) {
+            writer.memory_limit.update(is_out_of_memory);
         }
         if !self.executor.is_in_transaction && !self.executor.has_running_query() {
             self.database_use = None;
@@ -113,6 +125,7 @@ impl Session {
             Request::Initialize(_)
             | Request::Open(_)
             | Request::Ping
+            | Request::RaiseMemoryLimit
             | Request::ReadFile(_)
             | Request::Reader(_) => {
                 return Err(EngineError::fatal(
@@ -171,12 +184,13 @@ impl Session {
                 }
                 Reply::Done
             }
-            Request::Begin => connection.run("BEGIN").map(|_| Reply::Done)?,
+            Request::Begin => self.executor.begin().map(|()| Reply::Done)?,
             Request::Commit => self.executor.commit().map(|()| Reply::Done)?,
             Request::Rollback => self.executor.rollback().map(|()| Reply::Done)?,
             Request::DescribeTable(table) => self.describe_table(&table, &mut streams)?,
             Request::ResolveTable(table) => Reply::Name(tables::resolve_table(connection, &table)?),
             Request::Append(table) => {
+                (self.executor).admit_write(std::slice::from_ref(&table), false)?;
                 Reply::RowCount(self.append_rows(&table, require_rows(rows)?)?)
             }
             Request::RewriteLastRows(table, row_count) => {
@@ -267,12 +281,23 @@ impl Session {
     }
 
     fn checkpoint(&self, vacuum_mode: VacuumMode) -> EngineResult<Reply> {
-        let reopener = &self.database.get_writer()?.reopener;
+        let WriterState {
+            reopener,
+            memory_limit,
+            ..
+        } = self.database.get_writer()?;
+        let _reserve = memory_limit.reserve_for_checkpoint();
         match (self.database).run_checkpoint(&self.executor.connection, vacuum_mode) {
-            Ok(()) => Ok(Reply::Checkpoint(
-                CheckpointOutcome::Done,
-                reopener.reopen_if_due(&self.database.instance)?,
-            )),
+            Ok(()) => {
+                memory_limit.record_checkpoint();
+                let instance = &self.database.instance;
+                let has_reopened =
+                    reopener.reopen_if_due(instance, memory_limit.is_reopen_due())?;
+                if has_reopened {
+                    memory_limit.measure_indexes();
+                }
+                Ok(Reply::Checkpoint(CheckpointOutcome::Done, has_reopened))
+            }
             Err(EngineError {
                 kind: EngineErrorKind::Conflict,
                 message: reason,

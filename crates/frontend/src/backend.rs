@@ -200,6 +200,12 @@ pub trait Backend: Send + Sync + 'static {
         transaction_id: TransactionId,
     ) -> Result<()>;
 
+    /// A commit of the transaction fails unless [`Self::finish_request`] has been called since.
+    fn start_request(&self, _transaction_id: TransactionId) {}
+
+    /// An `error` fails the transaction.
+    async fn finish_request(&self, _transaction_id: TransactionId, _error: Option<RequestError>) {}
+
     /// Also returns the snapshot that a query with `context` would read. Its transaction keeps it.
     async fn get_schema_version(
         &self,

@@ -50,7 +50,7 @@ pub enum RequestError {
     Invalid(String),
     /// The request had no effect, and every later request of its session fails too.
     #[error(
-        "the session has lost its settings and temporary objects: the gateway failed over, --session-idle-timeout passed, it was closed, or the script that creates them was skipped as a duplicate; this request had no effect: open a new connection or session, and create them again"
+        "the session has lost its settings and temporary objects: the gateway failed over, --session-idle-timeout passed, it was closed, a commit that also changed them failed, or the script that creates them was skipped as a duplicate; this request had no effect: open a new connection or session, and create them again"
     )]
     SessionLost,
     /// The request had no effect, because its token may not do this.

@@ -101,6 +101,14 @@ impl Backend for Sequencer {
         self.rollback_transaction(transaction_id).await
     }
 
+    fn start_request(&self, transaction_id: TransactionId) {
+        self.start_request(transaction_id);
+    }
+
+    async fn finish_request(&self, transaction_id: TransactionId, error: Option<RequestError>) {
+        self.finish_request(transaction_id, error).await;
+    }
+
     fn is_read_only(&self) -> bool {
         false
     }

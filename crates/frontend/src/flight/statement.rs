@@ -92,14 +92,14 @@ impl Statement {
         }
     }
 
+    pub fn get_transaction_id(&self) -> Option<TransactionId> {
+        self.transaction_id.map(TransactionId)
+    }
+
     async fn analyze(&self, call: &Call) -> Result<Description, Status> {
-        Ok(call
-            .backend
-            .describe(
-                &call.create_context(self.transaction_id.map(TransactionId))?,
-                &self.sql,
-            )
-            .await?)
+        let context = call.create_context(self.get_transaction_id())?;
+        let describe = async { Ok(call.backend.describe(&context, &self.sql).await?) };
+        (call.run_in_transaction(context.transaction_id, describe)).await
     }
 
     /// Runs the statement once for each row of `parameters`, or else of the bound parameters.
@@ -108,20 +108,20 @@ impl Statement {
         call: &Call,
         parameters: Option<Vec<RecordBatch>>,
     ) -> Result<Reply, Status> {
-        let parameters = match (parameters, &self.parameters) {
-            (Some(parameters), _) => parameters,
-            (None, Some(stream)) => decode_stream(stream).map_err(create_invalid_status)?,
-            (None, None) => Vec::new(),
+        let context = call.create_context(self.get_transaction_id())?;
+        let execute = async {
+            let parameters = match (parameters, &self.parameters) {
+                (Some(parameters), _) => parameters,
+                (None, Some(stream)) => decode_stream(stream).map_err(create_invalid_status)?,
+                (None, None) => Vec::new(),
+            };
+            let parameters = match call.java_client {
+                Some(_) => jdbc::narrow_integers(parameters).map_err(create_invalid_status)?,
+                None => parameters,
+            };
+            Ok((call.backend.execute(&context, &self.sql, parameters)).await?)
         };
-        let context = call.create_context(self.transaction_id.map(TransactionId))?;
-        let parameters = match call.java_client {
-            Some(_) => jdbc::narrow_integers(parameters).map_err(create_invalid_status)?,
-            None => parameters,
-        };
-        let mut reply = call
-            .backend
-            .execute(&context, &self.sql, parameters)
-            .await?;
+        let mut reply = (call.run_in_transaction(context.transaction_id, execute)).await?;
         if call.java_client.is_some() {
             reply.outcome.rows = reply.outcome.rows.map(jdbc::adapt_rows);
         }

@@ -24,7 +24,7 @@ use tonic::{Response, Status};
 use super::Call;
 use crate::session::flight_state::{Announcement, ClientState, Receipt};
 use crate::session::{ClientSession, SessionHandle, SessionId, SessionKey};
-use crate::{KeyLifetime, RequestContext, TransactionId};
+use crate::{KeyLifetime, RequestContext, RequestError, TransactionId};
 
 /// A header cannot hold a line feed, so no client's idempotency key equals this one.
 pub(super) fn format_begin_key(session_id: SessionId) -> String {
@@ -155,6 +155,40 @@ impl Call {
                 "this connection has used transactions, and was interrupted or passes a multiplexing proxy, so its open transaction is unknown; the request had no effect: roll back and start again, or open a new connection if autocommit is on",
             )),
         }
+    }
+
+    /// The transaction that the session began last, unless it has ended.
+    pub(super) fn get_announced_transaction(&self) -> Option<TransactionId> {
+        match self
+            .client
+            .session
+            .flight
+            .last_announcement
+            .lock()
+            .as_ref()?
+            .state
+        {
+            ClientState::Open(transaction_id) => Some(transaction_id),
+            _ => None,
+        }
+    }
+
+    /// Runs `request` as a part of a transaction, which can commit only if the request succeeds. The
+    /// ADBC driver does not end an upload whose source has failed, so an error is not the only failure.
+    pub(super) async fn run_in_transaction<T>(
+        &self,
+        transaction_id: Option<TransactionId>,
+        request: impl Future<Output = Result<T, Status>>,
+    ) -> Result<T, Status> {
+        let Some((transaction_id, _)) = transaction_id.map(|id| self.find_transaction(id)) else {
+            return request.await;
+        };
+        self.backend.start_request(transaction_id);
+        let result = request.await;
+        let error = result.as_ref().err();
+        let error = error.map(|status| RequestError::Invalid(status.message().to_owned()));
+        self.backend.finish_request(transaction_id, error).await;
+        result
     }
 
     pub(super) async fn begin_transaction(&self) -> Result<TransactionId, Status> {

@@ -18,7 +18,7 @@ use super::ipc::prepare_message;
 use super::statement::Statement;
 use super::transaction::decode_transaction_id;
 use super::{Call, MAX_MESSAGE_BYTES, create_response, decode_command};
-use crate::{BatchStream, IngestMode, IngestTarget, Outcome, RequestError};
+use crate::{BatchStream, IngestMode, IngestTarget, Outcome, RequestContext, RequestError};
 
 /// Parameters are held in memory, unlike ingested rows.
 const MAX_PARAMETER_BYTES: usize = MAX_MESSAGE_BYTES;
@@ -28,12 +28,17 @@ pub(super) async fn handle_upload(
     call: &Call,
     mut messages: Streaming<FlightData>,
 ) -> Result<Response<Bytes>, Status> {
-    let mut first_message = messages.message().await?.ok_or_else(|| {
-        Status::invalid_argument(
-            "the upload has no message, so its table and mode are unknown and nothing was written. \
-             ADBC sends none for data without a record batch: pass a RecordBatch with 0 rows",
-        )
-    })?;
+    let receive_first_message = async {
+        messages.message().await?.ok_or_else(|| {
+            Status::invalid_argument(
+                "the upload has no message, so its table and mode are unknown and nothing was written. \
+                 ADBC sends none for data without a record batch: pass a RecordBatch with 0 rows",
+            )
+        })
+    };
+    let transaction_id = call.get_announced_transaction();
+    let mut first_message =
+        (call.run_in_transaction(transaction_id, receive_first_message)).await?;
     let descriptor = first_message
         .flight_descriptor
         .take()
@@ -46,7 +51,12 @@ pub(super) async fn handle_upload(
         messages.try_filter(|message| future::ready(!message.data_header.is_empty())),
     );
     let outcome = match decode_command(&descriptor.cmd)? {
-        Command::CommandStatementIngest(command) => ingest(call, command, decoder).await?,
+        Command::CommandStatementIngest(command) => {
+            let transaction_id = decode_transaction_id(command.transaction_id.as_deref())?;
+            let context = call.create_context(transaction_id)?;
+            let ingest = ingest(call, &context, command, decoder);
+            (call.run_in_transaction(context.transaction_id, ingest)).await?
+        }
         Command::CommandStatementUpdate(command) => {
             Statement::new(call, command.query, command.transaction_id.as_deref())?
                 .execute(call, None)
@@ -55,7 +65,7 @@ pub(super) async fn handle_upload(
         }
         Command::CommandPreparedStatementUpdate(command) => {
             let statement = Statement::from_handle(call, &command.prepared_statement_handle)?;
-            match collect_parameters(decoder).await? {
+            match receive_parameters(call, &statement, decoder).await? {
                 Some((_, batches)) if batches.iter().all(|batch| batch.num_rows() == 0) => {
                     Outcome {
                         row_count: Some(0),
@@ -72,7 +82,7 @@ pub(super) async fn handle_upload(
         }
         Command::CommandPreparedStatementQuery(command) => {
             let mut statement = Statement::from_handle(call, &command.prepared_statement_handle)?;
-            if let Some((schema, batches)) = collect_parameters(decoder).await? {
+            if let Some((schema, batches)) = receive_parameters(call, &statement, decoder).await? {
                 statement.bind_parameters(&schema, &batches)?;
             }
             let result = DoPutPreparedStatementResult {
@@ -102,6 +112,7 @@ pub(super) async fn handle_upload(
 
 async fn ingest(
     call: &Call,
+    context: &RequestContext,
     command: CommandStatementIngest,
     decoder: FlightDataDecoder,
 ) -> Result<Outcome, Status> {
@@ -122,7 +133,6 @@ async fn ingest(
             "unknown ingest option {name:?}"
         )));
     }
-    let context = call.create_context(decode_transaction_id(command.transaction_id.as_deref())?)?;
     let target = IngestTarget {
         catalog: command.catalog.filter(|name| !name.is_empty()),
         schema: command.schema.filter(|name| !name.is_empty()),
@@ -135,7 +145,7 @@ async fn ingest(
         .ok_or_else(|| Status::invalid_argument("the ingest stream has no schema"))?;
     Ok(call
         .backend
-        .ingest(&context, target, schema, batches)
+        .ingest(context, target, schema, batches)
         .await?)
 }
 
@@ -154,6 +164,15 @@ async fn open_batch_stream(
         }
     }
     Ok(None)
+}
+
+async fn receive_parameters(
+    call: &Call,
+    statement: &Statement,
+    decoder: FlightDataDecoder,
+) -> Result<Option<(SchemaRef, Vec<RecordBatch>)>, Status> {
+    let collect = async { Ok(collect_parameters(decoder).await?) };
+    (call.run_in_transaction(statement.get_transaction_id(), collect)).await
 }
 
 /// Returns `None` if the client sent no parameter columns.

@@ -222,6 +222,26 @@ impl Sequencer {
             .commit_sequence)
     }
 
+    pub fn start_request(&self, transaction_id: TransactionId) {
+        self.0.explicit.start_request(transaction_id);
+    }
+
+    pub async fn finish_request(
+        &self,
+        transaction_id: TransactionId,
+        error: Option<SequencerError>,
+    ) {
+        if error.is_none() {
+            return self.0.explicit.finish_request(transaction_id, None).await;
+        }
+        let finish = self.run_request(async move |parts, _| {
+            parts.explicit.finish_request(transaction_id, error).await;
+            Ok(())
+        });
+        // It fails only if the term has ended, and the transaction with it.
+        drop(finish.await);
+    }
+
     pub async fn rollback_transaction(&self, transaction_id: TransactionId) -> Result<()> {
         self.run_request(async move |parts, _| {
             parts.explicit.rollback_transaction(transaction_id).await;

@@ -221,6 +221,13 @@ impl ConnectionLease {
         }
     }
 
+    /// Closes the session if `error` is `SessionLost`.
+    pub fn record_commit_error(&self, error: &SequencerError) {
+        if let (SequencerError::SessionLost, Some(session)) = (error, self.session.0.upgrade()) {
+            session.status.lock().is_closed = true;
+        }
+    }
+
     /// Makes other requests of the session fail instead of waiting for this lease.
     pub fn mark_in_transaction(&self) {
         if let (Some(_), Some(session)) = (&self.slot, self.session.0.upgrade()) {

@@ -90,6 +90,8 @@ pub struct Footprint {
     pub sets_sequences: bool,
     /// Leaves temporary objects or settings on its connection.
     pub changes_session: bool,
+    /// The part of `changes_session` that is not a setting.
+    pub writes_temporary_objects: bool,
 }
 
 impl Footprint {
@@ -99,6 +101,8 @@ impl Footprint {
             analysis.kind,
             StatementKind::CreateTableAs | StatementKind::Definition
         );
+        let writes_temporary_objects = analysis.defines_temporary_object()
+            || analysis.written_tables.iter().any(TableName::is_temporary);
         let mut footprint = Self {
             read: TableSet::new(&analysis.read_tables, analysis.reads_unknown_tables),
             changes_catalog: is_definition && analysis.writes_database,
@@ -106,9 +110,8 @@ impl Footprint {
             needs_checkpoint: analysis.needs_checkpoint && analysis.writes_database,
             uses_sequences: analysis.uses_sequences,
             sets_sequences: analysis.sets_sequences,
-            changes_session: analysis.kind == StatementKind::Session
-                || analysis.defines_temporary_object()
-                || analysis.written_tables.iter().any(TableName::is_temporary),
+            changes_session: analysis.kind == StatementKind::Session || writes_temporary_objects,
+            writes_temporary_objects,
             ..Self::default()
         };
         if !analysis.writes_database {
@@ -131,6 +134,7 @@ impl Footprint {
             changes_catalog: creates_table && !table.is_temporary(),
             writes_database: !table.is_temporary(),
             changes_session: table.is_temporary(),
+            writes_temporary_objects: table.is_temporary(),
             ..Self::default()
         };
         if creates_table {
@@ -166,5 +170,6 @@ impl Footprint {
         self.uses_sequences |= other.uses_sequences;
         self.sets_sequences |= other.sets_sequences;
         self.changes_session |= other.changes_session;
+        self.writes_temporary_objects |= other.writes_temporary_objects;
     }
 }

@@ -186,8 +186,17 @@ impl CommitLog {
 
     /// Delays a reply that derives from engine state until that state is durable and current.
     /// A commit that this request logged already proves both.
-    pub async fn confirm_reply(&self, result: Result<Outcome>) -> Result<Outcome> {
-        match &result {
+    pub async fn confirm_reply(&self, mut result: Result<Outcome>) -> Result<Outcome> {
+        match &mut result {
+            // A duplicate logs nothing, so only this check notices that the gateway was replaced.
+            Ok(outcome) if outcome.is_duplicate => {
+                self.confirm_visible_state().await?;
+                // Releases up to 0.3.0 imported keys without moving the log above their sequences.
+                if outcome.commit_sequence > Some(self.get_last_position()) {
+                    let snapshot = self.runtime.store.get_newest_snapshot();
+                    outcome.commit_sequence = snapshot.map(|snapshot| snapshot.commit_sequence);
+                }
+            }
             Ok(Outcome {
                 commit_sequence: Some(commit_sequence),
                 ..

@@ -64,6 +64,14 @@ impl Entry {
 
 type SharedEntry = Arc<tokio::sync::Mutex<Entry>>;
 
+struct Registration {
+    entry: SharedEntry,
+    /// Interrupts the running request.
+    rollback: Cancellation,
+    /// The client's requests that have not ended. One that the client abandons never ends.
+    unfinished_request_count: usize,
+}
+
 pub struct ExplicitTransactions {
     runtime: Arc<Runtime>,
     catalog: Arc<Catalog>,
@@ -71,7 +79,7 @@ pub struct ExplicitTransactions {
     sessions: Arc<Sessions>,
     transactions: Arc<Transactions>,
     writer: Arc<Writer>,
-    entries: Mutex<BTreeMap<TransactionId, (SharedEntry, Cancellation)>>,
+    entries: Mutex<BTreeMap<TransactionId, Registration>>,
 }
 
 impl ExplicitTransactions {
@@ -101,13 +109,16 @@ impl ExplicitTransactions {
 
     /// True also while a request of the transaction runs.
     pub fn holds_resources(&self, id: TransactionId) -> bool {
-        (self.entries.lock().get(&id)).is_some_and(|(entry, _)| {
+        (self.entries.lock().get(&id)).is_some_and(|Registration { entry, .. }| {
             (entry.try_lock().ok()).is_none_or(|entry| entry.holds_resources())
         })
     }
 
     fn get_entry(&self, id: TransactionId) -> Result<(SharedEntry, Cancellation)> {
-        self.entries.lock().get(&id).cloned().ok_or_else(|| {
+        let entries = self.entries.lock();
+        let registration = entries.get(&id);
+        let parts = registration.map(|found| (found.entry.clone(), found.rollback.clone()));
+        parts.ok_or_else(|| {
             SequencerError::Conflict(
                 "the transaction is not open: it has ended, or the gateway failed over; roll back and start again".to_owned(),
             )
@@ -117,13 +128,15 @@ impl ExplicitTransactions {
     pub fn begin_transaction(&self) -> Result<TransactionId> {
         let mut registry = self.entries.lock();
         if registry.len() >= MAX_TRANSACTIONS {
-            let unused = registry.iter().filter_map(|(id, (entry, _))| {
-                let entry = entry
-                    .try_lock()
-                    .ok()
-                    .filter(|entry| !entry.holds_resources())?;
-                Some((entry.last_used_at, *id))
-            });
+            let unused = registry
+                .iter()
+                .filter_map(|(id, Registration { entry, .. })| {
+                    let entry = entry
+                        .try_lock()
+                        .ok()
+                        .filter(|entry| !entry.holds_resources())?;
+                    Some((entry.last_used_at, *id))
+                });
             let Some((_, id)) = unused.min() else {
                 return Err(SequencerError::ResourceExhausted(format!(
                     "{MAX_TRANSACTIONS} transactions are open, which is the limit"
@@ -139,8 +152,30 @@ impl ExplicitTransactions {
             session: None,
             last_used_at: Instant::now(),
         };
-        registry.insert(id, (Arc::new(entry.into()), Cancellation::default()));
+        let registration = Registration {
+            entry: Arc::new(entry.into()),
+            rollback: Cancellation::default(),
+            unfinished_request_count: 0,
+        };
+        registry.insert(id, registration);
         Ok(id)
+    }
+
+    /// The transaction cannot commit until [`Self::finish_request`] is called.
+    pub fn start_request(&self, id: TransactionId) {
+        if let Some(registration) = self.entries.lock().get_mut(&id) {
+            registration.unfinished_request_count += 1;
+        }
+    }
+
+    /// As in DuckDB, any `error` fails the transaction.
+    pub async fn finish_request(&self, id: TransactionId, error: Option<SequencerError>) {
+        if let Some(error) = error {
+            self.cancel_transaction(id, error).await;
+        }
+        if let Some(registration) = self.entries.lock().get_mut(&id) {
+            registration.unfinished_request_count -= 1;
+        }
     }
 
     /// Runs `work` on the connection that sees the transaction's uncommitted changes.
@@ -312,6 +347,25 @@ impl ExplicitTransactions {
         key: Option<&str>,
         cancellation: &Cancellation,
     ) -> Result<Outcome> {
+        let is_incomplete = (self.entries.lock().get(&id))
+            .is_some_and(|registration| registration.unfinished_request_count > 0);
+        if is_incomplete {
+            let reason = "the client did not complete one of its statements or ingests";
+            let error = SequencerError::Cancelled(reason.to_owned());
+            self.cancel_transaction(id, error).await;
+        }
+        let result = self.try_commit_transaction(id, key, cancellation).await;
+        self.rollback_transaction(id).await;
+        result
+    }
+
+    /// It may leave the transaction open.
+    async fn try_commit_transaction(
+        &self,
+        id: TransactionId,
+        key: Option<&str>,
+        cancellation: &Cancellation,
+    ) -> Result<Outcome> {
         // The retry of a commit may name a transaction that has ended, or that has failed on the
         // rows of the first attempt.
         let (mut values_hash, mut table_names) = (None, None);
@@ -326,12 +380,11 @@ impl ExplicitTransactions {
         {
             KeyCheck::New(claim) => claim,
             KeyCheck::Duplicate(outcome) => {
-                self.rollback_transaction(id).await;
                 self.log.keys.check_not_discarded(&outcome, table_names)?;
                 return Ok(outcome);
             }
         };
-        let Some((entry, _)) = self.entries.lock().remove(&id) else {
+        let Some(Registration { entry, .. }) = self.entries.lock().remove(&id) else {
             return Err(SequencerError::OutcomeUnknown(
                 "the transaction is not open: an earlier commit may have ended it, or the gateway failed over".to_owned(),
             ));
@@ -359,6 +412,7 @@ impl ExplicitTransactions {
                         .map(|claim| claim.create_record(entry.row_count)),
                 );
                 let result = transaction.commit(&mut *lease, keys, cancellation).await;
+                let result = result.inspect_err(|error| lease.record_commit_error(error));
                 self.sessions.release_connection(lease);
                 Ok(Outcome {
                     commit_sequence: result?,
@@ -411,7 +465,10 @@ impl ExplicitTransactions {
 
     /// Interrupts the transaction's running statement. An unknown transaction is rolled back already.
     pub async fn rollback_transaction(&self, id: TransactionId) {
-        let Some((entry, rollback)) = self.entries.lock().remove(&id) else {
+        let Some(Registration {
+            entry, rollback, ..
+        }) = self.entries.lock().remove(&id)
+        else {
             return;
         };
         let error = SequencerError::Cancelled("the transaction was rolled back".to_owned());
@@ -433,7 +490,7 @@ impl ExplicitTransactions {
             .entries
             .lock()
             .values()
-            .map(|(entry, _)| entry.clone())
+            .map(|registration| registration.entry.clone())
             .collect();
         for entry in entries {
             if let Ok(mut entry) = entry.try_lock()

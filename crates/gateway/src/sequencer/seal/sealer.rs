@@ -181,7 +181,7 @@ impl Sealer<'_> {
             biased;
             () = self.seals.wait_for_request() => false,
             () = wait_for_interval => true,
-            () = wait_for_large_wal(runtime), if self.refused_at.is_none() => true,
+            () = wait_until_checkpoint_due(runtime), if self.refused_at.is_none() => true,
             Some(()) = intermediate_time => return SealStage::Intermediate,
         };
         self.start_interval();
@@ -324,6 +324,7 @@ impl Sealer<'_> {
         // records lie above its cut: one more seal, which adds no snapshot, trims them from the log.
         let last_position = self.context.log.get_last_position();
         self.refused_at.is_some()
+            || self.context.runtime.engine.is_checkpoint_due()
             || self
                 .committed
                 .is_none_or(|seal| last_position > seal.commit_sequence)
@@ -537,10 +538,12 @@ fn apply_backpressure_if_due(
     }
 }
 
-async fn wait_for_large_wal(runtime: &Runtime) {
+async fn wait_until_checkpoint_due(runtime: &Runtime) {
     loop {
         sleep(WAL_POLL_INTERVAL).await;
-        if runtime.store.get_load().wal_bytes > EARLY_SEAL_WAL_BYTES {
+        if runtime.store.get_load().wal_bytes > EARLY_SEAL_WAL_BYTES
+            || runtime.engine.is_checkpoint_due()
+        {
             return;
         }
     }

@@ -309,7 +309,8 @@ impl Transaction {
     }
 
     /// Returns the commit sequence once it is logged, not yet durable, or `None` if the
-    /// transaction did not write to the database. After an error it is rolled back.
+    /// transaction did not write to the database. After an error it is rolled back, but after
+    /// `SessionLost` its temporary objects are not: close the session.
     pub async fn commit(
         self,
         connection: &mut dyn EngineConnection,
@@ -380,6 +381,17 @@ impl Transaction {
         let result = log.commit(&guard, connection, &written, keys).await;
         catalog.finish_commit(&self.footprint);
         self.manager.applier.backlog.forget_tails(&written);
-        result
+        result.map_err(|error| match error {
+            // DuckDB commits the temporary objects first, and keeps them if the database's commit fails.
+            SequencerError::Conflict(_)
+            | SequencerError::ResourceExhausted(_)
+            | SequencerError::Invalid(_)
+                if self.footprint.writes_temporary_objects =>
+            {
+                tracing::warn!(%error, "a failed commit has changed temporary objects");
+                SequencerError::SessionLost
+            }
+            error => error,
+        })
     }
 }

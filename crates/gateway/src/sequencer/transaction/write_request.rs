@@ -57,7 +57,8 @@ impl WriteRequest {
         );
         outcome.commit_sequence = transaction
             .commit(&mut **lease, keys, &self.cancellation)
-            .await?;
+            .await
+            .inspect_err(|error| lease.record_commit_error(error))?;
         if let (true, Some(record)) = (changes_session, record) {
             lease.set_last_key_record(record);
         }

@@ -1,0 +1,156 @@
+//! Begins and ends a connection's transaction, with an exact outcome.
+//!
+//! DuckDB runs BEGIN, COMMIT and ROLLBACK as queries, which can run out of memory before or after
+//! they take effect. Callers repeat a write whose commit has failed, so an error that is not fatal
+//! must prove that the transaction is rolled back.
+
+use std::collections::BTreeSet;
+
+use pagelayer_engine_protocol::types::*;
+
+use crate::database::memory_limit::{MemoryLimit, ReserveKind};
+use crate::duckdb::Connection;
+use crate::executor::StatementExecutor;
+use crate::memory_ceiling::{Activity, run_activity, run_write};
+
+/// What the open transaction has written.
+#[derive(Default)]
+pub struct TransactionWrites {
+    tables: BTreeSet<TableName>,
+    has_unknown_tables: bool,
+    pub row_count: u64,
+}
+
+/// Whether one of `tables` has a key or an index.
+fn has_index<'a>(
+    connection: &Connection,
+    tables: impl IntoIterator<Item = &'a TableName>,
+) -> EngineResult<bool> {
+    let sql = "SELECT database_name, schema_name, table_name FROM system.main.duckdb_tables() WHERE index_count > 0";
+    let paths = connection.query_strings(sql, &[])?;
+    let indexed_tables = BTreeSet::from_iter(
+        (paths.iter()).map(|[catalog, schema, name]| TableName::new(catalog, schema, name)),
+    );
+    Ok((tables.into_iter()).any(|table| indexed_tables.contains(table)))
+}
+
+impl StatementExecutor {
+    fn get_memory_limit(&self) -> Option<&'static MemoryLimit> {
+        (self.database.writer.as_ref()).map(|writer| &writer.memory_limit)
+    }
+
+    /// Call it before a statement changes rows of `tables`, or of others if `has_unknown_tables`.
+    pub fn admit_write(&self, tables: &[TableName], has_unknown_tables: bool) -> EngineResult<()> {
+        let mut writes = self.writes.borrow_mut();
+        writes.tables.extend(tables.iter().cloned());
+        writes.has_unknown_tables |= has_unknown_tables;
+        self.get_memory_limit().map_or(Ok(()), |limit| {
+            limit.admit_write(|| Ok(has_unknown_tables || has_index(&self.connection, tables)?))
+        })
+    }
+
+    /// Runs several statements in the open transaction, or in a new one.
+    pub fn run_atomically<T>(&self, work: impl FnOnce() -> EngineResult<T>) -> EngineResult<T> {
+        if self.is_in_transaction {
+            return work();
+        }
+        self.begin()?;
+        match work() {
+            Ok(value) => self.commit().map(|()| value),
+            Err(error) => self.rollback().and(Err(error)),
+        }
+    }
+
+    pub fn begin(&self) -> EngineResult<()> {
+        match self.connection.run("BEGIN") {
+            Err(error) if !error.is_fatal() && !self.is_in_transaction => {
+                self.rollback().and(Err(error))
+            }
+            result => result.map(drop),
+        }
+    }
+
+    /// After an error that is not fatal, the transaction has not changed the database.
+    pub fn commit(&self) -> EngineResult<()> {
+        let writes = self.writes.take();
+        let prepare = || {
+            if self.has_failed {
+                // COMMIT of an aborted transaction would roll it back and report success.
+                self.connection.run("SELECT 1")?;
+            }
+            let Some(limit) = self.get_memory_limit() else {
+                return Ok(None);
+            };
+            limit.reserve_for_commit(writes.row_count, || {
+                Ok(writes.has_unknown_tables || has_index(&self.connection, &writes.tables)?)
+            })
+        };
+        let _reserve = match run_activity(Activity::Exempt, prepare) {
+            Ok(reserve) => reserve,
+            Err(error) if error.is_fatal() => return Err(error),
+            Err(error) => return self.rollback().and(Err(error)),
+        };
+        match run_write(|| self.run_uninterrupted("COMMIT")) {
+            Ok(()) => Ok(()),
+            Err(error) if error.is_fatal() => Err(error),
+            Err(error) => self.resolve_commit(error),
+        }
+    }
+
+    /// Returns the outcome of a COMMIT that has returned `error`.
+    fn resolve_commit(&self, error: EngineError) -> EngineResult<()> {
+        let Some(limit) = self.get_memory_limit() else {
+            return self.rollback().and(Err(error));
+        };
+        if error.has_cause(ErrorCause::FailedCommit) || error.has_cause(ErrorCause::NoTransaction) {
+            return Err(error);
+        }
+        // Only the first ROLLBACK shows whether the transaction was still open.
+        let _reserve = limit.reserve(ReserveKind::ControlStatement);
+        match self.run_rollback() {
+            Ok(()) => Err(error),
+            // COMMIT has ended the transaction without "Failed to commit", so it has committed, and
+            // could not allocate its result.
+            Err(rollback_error)
+                if rollback_error.has_cause(ErrorCause::NoTransaction)
+                    && error.has_cause(ErrorCause::MemoryLimit) =>
+            {
+                Ok(())
+            }
+            Err(rollback_error) => Err(EngineError {
+                kind: EngineErrorKind::Fatal,
+                cause: error.cause,
+                message: format!(
+                    "the outcome of COMMIT is unknown: {error}; ROLLBACK then returned: {rollback_error}"
+                ),
+            }),
+        }
+    }
+
+    /// A writer's connection has no transaction afterwards, unless the error is fatal.
+    pub fn rollback(&self) -> EngineResult<()> {
+        self.writes.take();
+        let end_transaction = || match self.run_rollback() {
+            Err(error) if error.has_cause(ErrorCause::NoTransaction) => Ok(()),
+            result => result,
+        };
+        match (end_transaction(), self.get_memory_limit()) {
+            (Err(error), Some(limit)) if !error.is_fatal() => {
+                let _reserve = limit.reserve(ReserveKind::ControlStatement);
+                end_transaction().map_err(|error| EngineError {
+                    kind: EngineErrorKind::Fatal,
+                    ..error
+                })
+            }
+            (result, _) => result,
+        }
+    }
+
+    fn run_rollback(&self) -> EngineResult<()> {
+        run_activity(Activity::Exempt, || self.run_uninterrupted("ROLLBACK"))
+    }
+
+    fn run_uninterrupted(&self, sql: &str) -> EngineResult<()> {
+        (self.calls).run_uninterrupted(|| self.connection.run(sql).map(drop))
+    }
+}
