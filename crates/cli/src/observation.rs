@@ -12,6 +12,7 @@ use pagelayer_rpc::protocol::health::{
     DroppedIndex, GatewayHealth, GetHealth, ListDroppedIndexes, TermHealth,
 };
 use pagelayer_rpc::protocol::metadata::*;
+use pagelayer_rpc::protocol::storage::GetReport;
 use pagelayer_rpc::{Request, RpcClient, RpcError};
 
 /// `status` must answer while nodes are paused.
@@ -178,7 +179,7 @@ pub async fn observe_cluster(
             Err(ClientError::Rejected(_)) => Vec::new(),
             result => result?,
         };
-        let status = status?;
+        let mut status = status?;
         if cluster.view().version < status.view.version {
             cluster.refresh_view().await?;
         }
@@ -189,7 +190,11 @@ pub async fn observe_cluster(
             observe_database(cluster, viewer, database, log)
         });
         let databases = databases.buffered(CONCURRENT_DATABASE_COUNT);
-        Ok((status, databases.collect::<Vec<_>>().await))
+        let (databases, ()) = tokio::join!(
+            databases.collect::<Vec<_>>(),
+            confirm_storage_reports(cluster, &mut status)
+        );
+        Ok((status, databases))
     };
     let (result, (mut reports, _), health) = tokio::join!(
         observe_databases,
@@ -213,6 +218,32 @@ pub async fn observe_cluster(
         health_reports: health.processes,
         databases,
     })
+}
+
+/// Asks each storage node for its own count of missing pages, because the leader's report may be
+/// that of a process that has died since. The count is unknown unless both have one.
+async fn confirm_storage_reports(cluster: &Cluster, status: &mut ClusterStatus) {
+    let nodes = (status.view.storage_nodes.iter()).filter(|(_, node)| node.is_up);
+    let calls = nodes.map(|(node_id, node)| async move {
+        let reply = cluster.call_node(*node_id, &GetReport, NODE_TIMEOUT).await;
+        (*node_id, node.boot_id, reply)
+    });
+    for (node_id, expected_boot_id, reply) in join_all(calls).await {
+        let own_report = match reply {
+            Ok((boot_id, report)) => (boot_id == expected_boot_id).then_some(report),
+            // During a rolling upgrade, the node may not know the request yet.
+            Err(error) if error == RpcError::unknown_method(GetReport::METHOD) => continue,
+            Err(_) => None,
+        };
+        if let Some(report) = status.storage_reports.get_mut(&node_id) {
+            let own_count = own_report.and_then(|report| report.missing_page_count);
+            report.missing_page_count = (report.missing_page_count.zip(own_count))
+                .map(|(count, own_count)| count.max(own_count));
+        } else if let Some(mut report) = own_report {
+            report.missing_page_count = None;
+            status.storage_reports.insert(node_id, report);
+        }
+    }
 }
 
 async fn observe_database(

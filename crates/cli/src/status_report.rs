@@ -283,7 +283,8 @@ pub fn list_storage_nodes(status: &ClusterStatus) -> impl Iterator<Item = NodeRe
 }
 
 /// A node that is down, or has not yet compared its disk with the index, counts as missing its
-/// share of the pages. That share is estimated from the fullest placement groups elsewhere.
+/// share of the pages. That share is estimated from the fullest placement groups elsewhere,
+/// and is at least 1, because operators wait for a count of 0.
 fn count_missing_copies(status: &ClusterStatus) -> u64 {
     let count_groups = |node_id| {
         status
@@ -304,7 +305,11 @@ fn count_missing_copies(status: &ClusterStatus) -> u64 {
         let report = status.storage_reports.get(node_id).filter(|_| node.is_up);
         report
             .and_then(|report| report.missing_page_count)
-            .unwrap_or_else(|| (pages_per_group * count_groups(node_id)).ceil() as u64)
+            .unwrap_or_else(|| {
+                let group_count = count_groups(node_id);
+                let estimate = (pages_per_group * group_count).ceil() as u64;
+                estimate.max(u64::from(group_count > 0.0))
+            })
     });
     missing_counts.sum()
 }

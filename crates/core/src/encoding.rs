@@ -38,6 +38,11 @@ pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, DecodeError> {
     postcard::from_bytes_exact(bytes).map_err(|error| DecodeError::Malformed(error.to_string()))
 }
 
+/// Decodes the value at the start of `bytes`, and returns it with the remaining bytes.
+pub fn decode_prefix<T: DeserializeOwned>(bytes: &[u8]) -> Result<(T, &[u8]), DecodeError> {
+    postcard::take_from_bytes(bytes).map_err(|error| DecodeError::Malformed(error.to_string()))
+}
+
 /// A stored format: a little-endian `u16` version, then postcard.
 #[derive(Clone, Copy, Debug)]
 pub struct StoredFormat {

@@ -13,7 +13,7 @@ use pagelayer_rpc::{ListenOptions, ProcessContext};
 
 use crate::engine::{EngineOptions, FileReaders, ProcessLauncher};
 use crate::snapshot_files::{self, SnapshotFileOptions};
-use crate::term::{Gateway, GatewayContext, LocalHost, TermOptions};
+use crate::term::{Gateway, GatewayContext, GatewayState, LocalHost, TermOptions};
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct Options {
@@ -120,9 +120,17 @@ pub async fn run(context: ProcessContext, options: Options) -> anyhow::Result<()
         file_router,
         gateway.watch_state(),
     );
+    let mark_joined = async {
+        let has_joined = |state: &_| !matches!(state, GatewayState::Starting);
+        // The gateway holds the sender.
+        drop(gateway.watch_state().wait_for(has_joined).await);
+        context.mark_joined();
+        std::future::pending().await
+    };
     tokio::select! {
         biased;
         result = gateway.run() => result,
+        never = mark_joined => never,
         _ = front_ends => Err(anyhow!("the Flight SQL and HTTP servers have stopped")),
     }
 }

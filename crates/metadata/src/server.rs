@@ -4,6 +4,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Context, anyhow};
+use openraft::RaftMetrics;
 use pagelayer_core::config::MetadataNode;
 use pagelayer_core::disk::{Disk, LocalDisk};
 use pagelayer_rpc::listener::Listener;
@@ -13,9 +14,9 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::raft::election::run_election_timer;
 use crate::raft::log_store::{Identity, LogStore};
-use crate::raft::routes;
 use crate::raft::startup_check::StartupCheck;
 use crate::raft::state_machine::StateMachine;
+use crate::raft::{routes, startup_tokens};
 use crate::service::{self, Service};
 
 #[derive(Clone, Debug, clap::Args)]
@@ -119,6 +120,7 @@ pub(crate) async fn start_node(
     };
     let ((log_store, log_writer), state_machine) =
         context.environment.run_blocking(open_storage).await?;
+    startup_tokens::accept_administrators(&context, &log_store, &state_machine);
     let startup_check =
         StartupCheck::new(node_id, context.clone(), log_store, state_machine.clone());
     let startup_check = Arc::new(startup_check);
@@ -134,15 +136,26 @@ pub(crate) async fn start_node(
     let task = tokio::spawn({
         let startup_check = startup_check.clone();
         async move {
-            let environment = context.environment;
+            let environment = context.environment.clone();
             let serve_requests = async {
                 let raft = startup_check.start_raft(trusts_disk).await?;
+                let min_log_id = startup_check.get_min_log_id();
+                let join_cluster = async {
+                    let has_applied = |metrics: &RaftMetrics<_>| metrics.last_applied >= min_log_id;
+                    if (raft.wait(None).metrics(has_applied, "catch up").await).is_ok() {
+                        // The state machine has inserted the tokens.
+                        context.authenticator.update_tokens(&[]);
+                        context.mark_joined();
+                    }
+                    std::future::pending().await
+                };
                 let run_elections = async {
                     startup_check.wait_until_caught_up().await;
                     run_election_timer(raft, &environment).await;
                 };
                 tokio::select! {
                     biased;
+                    () = join_cluster => {}
                     () = service.run(raft, read_receiver) => {}
                     () = run_elections => {}
                 }

@@ -109,6 +109,7 @@ pub async fn run(context: ProcessContext, mut options: Options) -> anyhow::Resul
     });
     // The first clients' queries already go to their owners.
     peers.announce_service().await;
+    context.mark_joined();
     let front_ends = pagelayer_frontend::serve(
         context.authenticator.clone(),
         service.clone(),

@@ -21,9 +21,9 @@ pub struct Principal {
     pub statement_timeout: Option<std::time::Duration>,
 }
 
-/// What a limited token needs to find its gateway and to seal. None of them returns a page, a
+/// What a limited token needs to find its gateway, to seal and for `status`. None of them returns a page, a
 /// value of a table or another token's SQL, or pins a snapshot.
-const LIMITED_TOKEN_METHODS: [&str; 8] = [
+const LIMITED_TOKEN_METHODS: [&str; 9] = [
     "gateway.seal",
     "metadata.get_active_gateway",
     "metadata.get_gateway_silence",
@@ -32,6 +32,7 @@ const LIMITED_TOKEN_METHODS: [&str; 8] = [
     "metadata.list_gateways",
     "metadata.list_snapshots",
     "metadata.watch_cluster",
+    "storage.get_report",
 ];
 
 impl Principal {
@@ -63,6 +64,8 @@ impl Principal {
 #[derive(Clone, Default)]
 pub struct Authenticator {
     tokens: Arc<RwLock<BTreeMap<String, TokenRecord>>>,
+    /// Unknown tokens that are accepted only until the cluster's tokens are loaded.
+    provisional_tokens: Arc<RwLock<Vec<TokenRecord>>>,
     revoked_names: watch::Sender<BTreeSet<String>>,
     has_cluster_tokens: Arc<AtomicBool>,
 }
@@ -85,8 +88,14 @@ impl Authenticator {
         self.has_cluster_tokens.load(Ordering::Acquire)
     }
 
-    /// A revoked token never becomes valid again.
-    fn insert_tokens(&self, records: &[TokenRecord]) {
+    /// Accepts `records` until the first [`Self::update_tokens`].
+    pub fn set_provisional_tokens(&self, records: Vec<TokenRecord>) {
+        *self.provisional_tokens.write() = records;
+    }
+
+    /// Like [`Self::update_tokens`], for a view that may be old. A revoked token never becomes
+    /// valid again.
+    pub fn insert_tokens(&self, records: &[TokenRecord]) {
         let mut tokens = self.tokens.write();
         for record in records {
             tokens
@@ -140,7 +149,11 @@ impl Authenticator {
         token_hash: &str,
         required_role: Role,
     ) -> Result<Principal, RpcError> {
-        let reason = match self.tokens.read().get(token_hash) {
+        let is_loading = !self.has_cluster_tokens();
+        let (tokens, provisional_tokens) = (self.tokens.read(), self.provisional_tokens.read());
+        let is_match = |record: &&TokenRecord| is_loading && record.hash == token_hash;
+        let record = (tokens.get(token_hash)).or_else(|| provisional_tokens.iter().find(is_match));
+        let reason = match record {
             None => "unknown token".to_owned(),
             Some(record) if record.is_revoked => format!("token {:?} is revoked", record.name),
             Some(record) if !record.role.includes(required_role) => {

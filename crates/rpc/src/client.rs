@@ -7,7 +7,8 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use pagelayer_core::encoding;
 
-use crate::{Lane, Request, RpcError};
+use crate::recipient::{ADDRESSED_METHOD, encode_addressed};
+use crate::{Lane, Recipient, Request, RpcError};
 
 /// Carries encoded requests, under one token, to the [`crate::Router`] at an address.
 #[async_trait]
@@ -37,12 +38,44 @@ impl RpcClient {
         request: &R,
         timeout: Duration,
     ) -> Result<R::Response, RpcError> {
-        let reply = self.0.send(
-            address,
-            request.lane(),
-            R::METHOD,
-            encoding::encode(request).into(),
-        );
+        Self::receive_reply::<R>(address, self.send_request(address, request), timeout).await
+    }
+
+    /// Like [`Self::call`], but another process than `recipient` at `address` counts as unreachable.
+    pub async fn call_recipient<R: Request>(
+        &self,
+        recipient: &Recipient,
+        address: &str,
+        request: &R,
+        timeout: Duration,
+    ) -> Result<R::Response, RpcError> {
+        let reply = async {
+            let body = encode_addressed(recipient, request);
+            match (self.0.send(address, request.lane(), ADDRESSED_METHOD, body)).await {
+                // During a rolling upgrade from 0.3.0, whose servers cannot check the recipient.
+                Err(error) if error == RpcError::unknown_method(ADDRESSED_METHOD) => {
+                    self.send_request(address, request).await
+                }
+                reply => reply,
+            }
+        };
+        Self::receive_reply::<R>(address, reply, timeout).await
+    }
+
+    async fn send_request<R: Request>(
+        &self,
+        address: &str,
+        request: &R,
+    ) -> Result<Bytes, RpcError> {
+        let body = encoding::encode(request).into();
+        self.0.send(address, request.lane(), R::METHOD, body).await
+    }
+
+    async fn receive_reply<R: Request>(
+        address: &str,
+        reply: impl Future<Output = Result<Bytes, RpcError>>,
+        timeout: Duration,
+    ) -> Result<R::Response, RpcError> {
         let body =
             tokio::time::timeout(timeout, reply)
                 .await

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use pagelayer_core::{Config, Environment};
 use tokio_util::sync::CancellationToken;
@@ -21,6 +22,7 @@ pub struct ProcessContext {
     pub tls: Tls,
     /// Cancelled on SIGINT and SIGTERM. A role then stops cleanly and returns.
     pub shutdown: CancellationToken,
+    has_joined: Arc<AtomicBool>,
 }
 
 impl ProcessContext {
@@ -44,7 +46,18 @@ impl ProcessContext {
             authenticator,
             tls: Tls::default(),
             shutdown: CancellationToken::new(),
+            has_joined: Arc::default(),
         }
+    }
+
+    /// Records that the cluster knows this process. Until then, the cluster's status under its name
+    /// describes its predecessor.
+    pub fn mark_joined(&self) {
+        self.has_joined.store(true, Ordering::Release);
+    }
+
+    pub fn has_joined(&self) -> bool {
+        self.has_joined.load(Ordering::Acquire)
     }
 
     /// Serves `router` until the returned handle is dropped.

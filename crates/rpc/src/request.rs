@@ -65,6 +65,11 @@ impl RpcError {
         matches!(self, Self::Unreachable { .. } | Self::Timeout { .. })
     }
 
+    /// The reply of a server that lacks `method`, as one of an earlier release does.
+    pub fn unknown_method(method: &str) -> Self {
+        Self::Protocol(format!("this server has no method {method:?}"))
+    }
+
     pub fn unreachable(address: &str, reason: impl ToString) -> Self {
         Self::Unreachable {
             address: address.to_owned(),

@@ -8,7 +8,8 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use pagelayer_core::{Role, encoding};
 
-use crate::{Authenticator, Principal, Request, RpcError};
+use crate::recipient::{ADDRESSED_METHOD, decode_addressed};
+use crate::{Authenticator, Principal, Recipient, Request, RpcError};
 
 type Handler =
     dyn Fn(Principal, Bytes) -> BoxFuture<'static, Result<Bytes, RpcError>> + Send + Sync;
@@ -16,6 +17,7 @@ type Handler =
 #[derive(Clone)]
 pub struct Router {
     authenticator: Authenticator,
+    identity: Option<Recipient>,
     routes: BTreeMap<&'static str, (Role, Arc<Handler>)>,
 }
 
@@ -23,7 +25,16 @@ impl Router {
     pub fn new(authenticator: Authenticator) -> Self {
         Self {
             authenticator,
+            identity: None,
             routes: BTreeMap::new(),
+        }
+    }
+
+    /// Accepts the requests that are addressed to `identity`.
+    pub fn with_identity(self, identity: Recipient) -> Self {
+        Self {
+            identity: Some(identity),
+            ..self
         }
     }
 
@@ -81,10 +92,25 @@ impl Router {
         method: &str,
         body: Bytes,
     ) -> Result<Bytes, RpcError> {
-        let (required_role, handler) = self
-            .routes
-            .get(method)
-            .ok_or_else(|| RpcError::Protocol(format!("this server has no method {method:?}")))?;
+        if method != ADDRESSED_METHOD {
+            return self.run_handler(token_hash, method, body).await;
+        }
+        let (recipient, method, body) = decode_addressed(&body)?;
+        if self.identity.as_ref() != Some(&recipient) {
+            let reason = "another process answers at its address";
+            return Err(RpcError::unreachable(&recipient.to_string(), reason));
+        }
+        self.run_handler(token_hash, &method, body).await
+    }
+
+    async fn run_handler(
+        &self,
+        token_hash: &str,
+        method: &str,
+        body: Bytes,
+    ) -> Result<Bytes, RpcError> {
+        let (required_role, handler) =
+            (self.routes.get(method)).ok_or_else(|| RpcError::unknown_method(method))?;
         let principal = (self.authenticator).authorize_hash(token_hash, *required_role)?;
         principal.check_method(method)?;
         handler(principal, body).await

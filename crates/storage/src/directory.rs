@@ -37,6 +37,8 @@ pub enum FileName {
     Fence(SegmentId, Epoch),
     /// The directory was created empty, and does not have its `Inherited` files yet.
     New,
+    /// The directory was created empty, and no node has registered with it yet.
+    Unregistered,
     /// The log segment was open when the directory was created, and has not been copied yet.
     Inherited(SegmentId),
 }
@@ -53,6 +55,7 @@ impl fmt::Display for FileName {
             }
             Self::Fence(id, epoch) => write!(formatter, "fence-{id}-{epoch}"),
             Self::New => write!(formatter, "new"),
+            Self::Unregistered => write!(formatter, "unregistered"),
             Self::Inherited(id) => write!(formatter, "inherited-{id}"),
         }
     }
@@ -70,6 +73,7 @@ impl FileName {
             }
             ["fence", id, epoch] => Self::Fence(id.parse().ok()?, epoch.parse().ok()?),
             ["new"] => Self::New,
+            ["unregistered"] => Self::Unregistered,
             ["inherited", id] => Self::Inherited(id.parse().ok()?),
             _ => return None,
         };
@@ -133,12 +137,15 @@ impl Directory {
             ),
             None => {
                 ensure!(
-                    files.iter().all(|file| *file == FileName::New),
+                    (files.iter())
+                        .all(|file| matches!(file, FileName::New | FileName::Unregistered)),
                     "the data directory has data files but no `{IDENTITY_PREFIX}...` file: restore that file or empty the directory"
                 );
-                self.disk.open(&FileName::New.to_string())?;
+                files = vec![FileName::New, FileName::Unregistered];
+                for file in &files {
+                    self.disk.open(&file.to_string())?;
+                }
                 self.disk.sync_directory()?;
-                files = vec![FileName::New];
                 self.disk.open(&format!(
                     "{IDENTITY_PREFIX}{DIRECTORY_FORMAT_VERSION}+{cluster_id}+{node_name}"
                 ))?;

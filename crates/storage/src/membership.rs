@@ -1,15 +1,21 @@
 //! Registers the node with the metadata service, and sends its heartbeats.
+//!
+//! Invariant: only a new data directory adds a member, or takes the name of a running process. A
+//! node that was removed or replaced therefore stays out, however often it is restarted.
 
 use std::sync::Arc;
 use std::time::Duration;
 
+use anyhow::{Context, bail, ensure};
 use pagelayer_client::{ClientError, Cluster};
 use pagelayer_core::NodeId;
 use pagelayer_rpc::protocol::metadata::{
-    MetadataError, RegisterStorageNode, ReportStorageNode, StorageReport,
+    DrainStorageNode, MetadataError, RegisterStorageNode, ReportStorageNode,
 };
+use pagelayer_rpc::protocol::storage::GetReport;
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
 
+use crate::directory::FileName;
 use crate::options::NodeOptions;
 use crate::service::Service;
 
@@ -18,8 +24,62 @@ const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(2);
 /// After this long without a heartbeat, the metadata leader marks the node as down.
 const DISCONNECTION_TIME: Duration = Duration::from_millis(1500);
 
-/// Retries until the metadata service accepts or refuses the node.
-pub async fn register_node(
+/// Registers a node whose data directory has never been a member's.
+pub async fn register_new_node(
+    service: &Service,
+    cluster: &Cluster,
+    options: &NodeOptions,
+) -> anyhow::Result<NodeId> {
+    let node_id = send_registration(service, cluster, options).await?;
+    let disk = service.disk.clone();
+    let remove_marker = move || {
+        disk.remove(&FileName::Unregistered.to_string())?;
+        disk.sync_directory()
+    };
+    (service.environment.run_blocking(remove_marker).await)
+        .context("cannot record the registration in the data directory")?;
+    Ok(node_id)
+}
+
+/// Registers a node whose data directory has been a member's, unless it was removed or replaced.
+pub async fn register_known_node(
+    service: &Service,
+    cluster: &Cluster,
+    options: &NodeOptions,
+) -> anyhow::Result<NodeId> {
+    let name = &options.name;
+    let describe_removal = || {
+        format!(
+            "storage node {name} was removed from the cluster: to add it again, start it with an empty --data-dir"
+        )
+    };
+    let view = retry_registration(name, || cluster.refresh_view()).await?;
+    let mut nodes = view.storage_nodes.iter();
+    let (&node_id, node) =
+        (nodes.find(|(_, node)| node.name == *name)).with_context(describe_removal)?;
+    if node.address != options.address {
+        let reply = cluster
+            .call_node(node_id, &GetReport, HEARTBEAT_TIMEOUT)
+            .await;
+        ensure!(
+            !reply.is_ok_and(|(boot_id, _)| boot_id != service.boot_id),
+            "another process runs as storage node {name} at {}: stop this one, or that one first",
+            node.address
+        );
+    }
+    if send_registration(service, cluster, options).await? != node_id {
+        // The removal came after the view was read, so the registration has added a member.
+        let request = DrainStorageNode {
+            name: name.clone(),
+            is_draining: true,
+        };
+        retry_registration(name, || cluster.call(request.clone())).await?;
+        bail!(describe_removal());
+    }
+    Ok(node_id)
+}
+
+async fn send_registration(
     service: &Service,
     cluster: &Cluster,
     options: &NodeOptions,
@@ -30,11 +90,19 @@ pub async fn register_node(
         failure_domain: options.failure_domain.clone(),
         boot_id: service.boot_id,
     };
+    retry_registration(&options.name, || cluster.call(request.clone())).await
+}
+
+/// Repeats a step of the registration until the metadata service accepts or refuses it.
+async fn retry_registration<T, F>(name: &str, call: impl Fn() -> F) -> anyhow::Result<T>
+where
+    F: Future<Output = Result<T, ClientError>>,
+{
     loop {
-        match cluster.call(request.clone()).await {
-            Ok(node_id) => return Ok(node_id),
+        match call().await {
+            Ok(value) => return Ok(value),
             Err(error) if error.is_retryable() => tracing::warn!(%error, "cannot register yet"),
-            Err(error) => anyhow::bail!("cannot register storage node {}: {error}", options.name),
+            Err(error) => bail!("cannot register storage node {name}: {error}"),
         }
         sleep(HEARTBEAT_INTERVAL).await;
     }
@@ -60,7 +128,7 @@ pub async fn send_heartbeats(
         let request = ReportStorageNode {
             node_id,
             boot_id: service.boot_id,
-            report: create_report(&service).await,
+            report: service.create_report().await,
         };
         match cluster.call_with_timeout(request, HEARTBEAT_TIMEOUT).await {
             Ok(()) => acknowledged_at = Instant::now(),
@@ -78,34 +146,11 @@ pub async fn send_heartbeats(
                 }
                 // This process holds the address, so the other one is dead.
                 tracing::warn!("a predecessor's registration arrived late: registering again");
-                if let Err(error) = register_node(&service, &cluster, options).await {
+                if let Err(error) = register_known_node(&service, &cluster, options).await {
                     return error;
                 }
             }
             Err(error) => tracing::debug!(%error, "heartbeat failed"),
         }
-    }
-}
-
-async fn create_report(service: &Service) -> StorageReport {
-    let disk = service.disk.clone();
-    let (usage, available_bytes) = service
-        .run_on_pages(move |pages| (pages.get_usage(), disk.available_bytes()))
-        .await;
-    let (log_bytes, available_bytes) = (service.log.get_used_bytes(), available_bytes.unwrap_or(0));
-    metrics::gauge!("pagelayer_storage_pages").set(usage.page_count as f64);
-    metrics::gauge!("pagelayer_storage_live_page_bytes").set(usage.live_bytes as f64);
-    metrics::gauge!("pagelayer_storage_allocated_page_bytes").set(usage.allocated_bytes as f64);
-    metrics::gauge!("pagelayer_storage_log_bytes").set(log_bytes as f64);
-    metrics::gauge!("pagelayer_storage_available_bytes").set(available_bytes as f64);
-    let status = service.status.lock();
-    StorageReport {
-        page_count: usage.page_count,
-        used_bytes: usage.allocated_bytes + log_bytes,
-        available_bytes,
-        missing_page_count: (status.missing_page_count.zip(status.missing_segment_count))
-            .map(|(page_count, segment_count)| page_count + segment_count),
-        surplus_page_count: status.surplus_page_count,
-        cluster_version: status.counted_version,
     }
 }

@@ -10,7 +10,7 @@ use pagelayer_rpc::{ProcessContext, Router};
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::directory::Directory;
+use crate::directory::{Directory, FileName};
 use crate::log::LogStore;
 use crate::options::{NodeOptions, Options};
 use crate::pages::PageStore;
@@ -23,6 +23,7 @@ use crate::{maintenance, membership};
 pub struct StorageNode {
     service: Arc<Service>,
     router: Router,
+    is_unregistered: bool,
     tasks: Vec<AbortOnDropHandle<()>>,
     membership_task: Option<AbortOnDropHandle<anyhow::Error>>,
 }
@@ -76,14 +77,20 @@ pub async fn start(
     let mut node = open(context.clone(), disk, options.clone()).await?;
     let (service, cluster) = (node.service.clone(), Cluster::connect(&context));
     let is_new_disk = service.log.start_joining();
+    let is_unregistered = node.is_unregistered;
     let membership = async move {
         if is_new_disk && let Err(error) = inherit_open_segments(&service, &cluster).await {
             return anyhow::Error::new(error).context("cannot initialize the data directory");
         }
-        let node_id = match membership::register_node(&service, &cluster, &options).await {
+        let registration = match is_unregistered {
+            true => membership::register_new_node(&service, &cluster, &options).await,
+            false => membership::register_known_node(&service, &cluster, &options).await,
+        };
+        let node_id = match registration {
             Ok(node_id) => node_id,
             Err(error) => return error,
         };
+        context.mark_joined();
         tracing::info!(name = options.name, %node_id, address = options.address, "storage node has registered");
         let reconciliation = run_reconciliation(
             service.clone(),
@@ -131,7 +138,8 @@ pub async fn open(
 
     let service = Arc::new(Service::new(environment, disk, boot_id, pages, log));
     let mut node = StorageNode {
-        router: service.create_router(context.authenticator.clone()),
+        router: service.create_router(options.name, context.authenticator.clone()),
+        is_unregistered: files.contains(&FileName::Unregistered),
         service: service.clone(),
         tasks: vec![writer_task],
         membership_task: None,

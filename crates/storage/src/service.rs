@@ -4,12 +4,13 @@ use std::sync::Arc;
 
 use pagelayer_core::disk::Disk;
 use pagelayer_core::{BootId, EncodedPage, Environment, PageId, PageRef};
+use pagelayer_rpc::protocol::metadata::StorageReport;
 use pagelayer_rpc::protocol::storage::{
-    AppendLog, CheckPages, CopyState, FenceLog, GetPageDelta, GetPages, GetUnpopularPage,
-    InspectLog, MAX_READ_BYTES, MAX_REQUEST_PAGE_COUNT, PageDelta, PutPages, ReadLog, ReadPriority,
-    RepairLog, StorageError, UnpopularPageReply, VerifyPages,
+    AppendLog, CheckPages, CopyState, FenceLog, GetPageDelta, GetPages, GetReport,
+    GetUnpopularPage, InspectLog, MAX_READ_BYTES, MAX_REQUEST_PAGE_COUNT, PageDelta, PutPages,
+    ReadLog, ReadPriority, RepairLog, StorageError, UnpopularPageReply, VerifyPages,
 };
-use pagelayer_rpc::{Authenticator, Router};
+use pagelayer_rpc::{Authenticator, Recipient, Router};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
@@ -76,9 +77,12 @@ impl Service {
         }
     }
 
-    pub fn create_router(self: &Arc<Self>, authenticator: Authenticator) -> Router {
-        let mut router = Router::new(authenticator);
+    pub fn create_router(self: &Arc<Self>, name: String, authenticator: Authenticator) -> Router {
+        let mut router = Router::new(authenticator).with_identity(Recipient::StorageNode { name });
         router
+            .add_route(self, |service, GetReport| async move {
+                (service.boot_id, service.create_report().await)
+            })
             .add_route(self, Self::put_pages)
             .add_route(self, Self::get_pages)
             .add_route(self, Self::get_page_delta)
@@ -125,6 +129,30 @@ impl Service {
     ) -> T {
         let _permit = self.read_permits[priority as usize].acquire().await;
         self.run_on_pages(read).await
+    }
+
+    pub async fn create_report(&self) -> StorageReport {
+        let disk = self.disk.clone();
+        let (usage, available_bytes) = self
+            .run_on_pages(move |pages| (pages.get_usage(), disk.available_bytes()))
+            .await;
+        let (log_bytes, available_bytes) =
+            (self.log.get_used_bytes(), available_bytes.unwrap_or(0));
+        metrics::gauge!("pagelayer_storage_pages").set(usage.page_count as f64);
+        metrics::gauge!("pagelayer_storage_live_page_bytes").set(usage.live_bytes as f64);
+        metrics::gauge!("pagelayer_storage_allocated_page_bytes").set(usage.allocated_bytes as f64);
+        metrics::gauge!("pagelayer_storage_log_bytes").set(log_bytes as f64);
+        metrics::gauge!("pagelayer_storage_available_bytes").set(available_bytes as f64);
+        let status = self.status.lock();
+        StorageReport {
+            page_count: usage.page_count,
+            used_bytes: usage.allocated_bytes + log_bytes,
+            available_bytes,
+            missing_page_count: (status.missing_page_count.zip(status.missing_segment_count))
+                .map(|(page_count, segment_count)| page_count + segment_count),
+            surplus_page_count: status.surplus_page_count,
+            cluster_version: status.counted_version,
+        }
     }
 
     async fn put_pages(self: Arc<Self>, request: PutPages) -> Result<(), StorageError> {

@@ -137,6 +137,10 @@ pub async fn start(
     if monitor.sends_reports() {
         tasks.spawn(activity::report_activity(monitor.clone()));
     }
+    if let ProcessRole::Metadata = monitor.role {
+        // With an empty directory, only the leader's view tells it the tokens that its peers use.
+        monitor.get_cluster();
+    }
     if let Some(address) = address {
         let listener = Listener::bind(address, &context.tls, HTTP_ALPN_PROTOCOLS).await?;
         tasks.spawn(serve_http(listener, create_router(monitor.clone())));

@@ -58,12 +58,17 @@ async fn check_readiness(monitor: &Monitor) -> Readiness {
     if monitor.context.shutdown.is_cancelled() {
         return Err("stopping");
     }
+    // Read before the status, so that the status describes this process.
+    let has_joined = monitor.context.has_joined();
     let call = (monitor.get_cluster()).call_with_timeout(GetStatus, LEADER_TIMEOUT);
     let status = call.await.map_err(|_| "no metadata leader answers")?;
     if let ProcessRole::Mount { mount_point } = &monitor.role {
         let path = tokio::fs::canonicalize(mount_point).await;
         let is_mounted = path.and_then(|path| Ok(list_fuse_mounts(&path)?.contains(&path)));
         return (is_mounted.unwrap_or(false).then_some("mounted")).ok_or("not mounted");
+    }
+    if !has_joined {
+        return Err("joining");
     }
     if let ProcessRole::Query { mount_point, .. } = &monitor.role {
         return check_service_mount(monitor, mount_point).await;

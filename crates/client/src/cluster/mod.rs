@@ -15,7 +15,7 @@ use pagelayer_rpc::protocol::gateway::GatewayError;
 use pagelayer_rpc::protocol::metadata::{
     ClusterView, GetActiveGateway, MetadataError, MetadataResult, WatchCluster,
 };
-use pagelayer_rpc::{ProcessContext, Request, RpcError};
+use pagelayer_rpc::{ProcessContext, Recipient, Request, RpcError};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 use tokio_util::task::AbortOnDropHandle;
@@ -186,11 +186,12 @@ impl Cluster {
                     "the database has no active gateway".to_owned()
                 }
                 Some(gateway) => {
+                    let recipient = self.find_gateway_recipient(database_id).await?;
                     let remaining = deadline.saturating_duration_since(Instant::now());
                     let rpc = &self.context().rpc;
                     tokio::select! {
                         biased;
-                        reply = rpc.call(&gateway.rpc_address, &request, remaining) => match reply {
+                        reply = rpc.call_recipient(&recipient, &gateway.rpc_address, &request, remaining) => match reply {
                             Ok(Ok(value)) => return Ok(value),
                             Ok(Err(GatewayError::Rejected(reason))) => return Err(ClientError::Rejected(reason)),
                             Ok(Err(error)) => error.to_string(),
@@ -211,6 +212,19 @@ impl Cluster {
             }
             sleep(RETRY_DELAY).await;
         }
+    }
+
+    async fn find_gateway_recipient(&self, database_id: DatabaseId) -> Result<Recipient> {
+        let find_name = |view: Arc<ClusterView>| {
+            let mut databases = view.databases.iter();
+            databases.find_map(|(name, id)| (*id == database_id).then(|| name.clone()))
+        };
+        let database_name = match find_name(self.view()) {
+            Some(name) => name,
+            None => find_name(self.refresh_view().await?)
+                .ok_or_else(|| MetadataError::NotFound(format!("database {database_id}")))?,
+        };
+        Ok(Recipient::Gateway { database_name })
     }
 
     /// Returns once another gateway is active and `name` has had time to deliver its reply.
@@ -239,8 +253,14 @@ impl Cluster {
             let name = format!("storage node {node_id}");
             return Err(RpcError::unreachable(&name, "not in the cluster view"));
         };
-        let rpc = &self.context().rpc;
-        rpc.call(&node.address, request, timeout).await
+        let (rpc, name) = (&self.context().rpc, node.name.clone());
+        rpc.call_recipient(
+            &Recipient::StorageNode { name },
+            &node.address,
+            request,
+            timeout,
+        )
+        .await
     }
 
     pub(crate) fn health(&self) -> &NodeHealth {

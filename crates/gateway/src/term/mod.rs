@@ -122,7 +122,9 @@ impl Gateway {
     }
 
     pub fn create_router(&self) -> Router {
-        let mut router = Router::new(self.cluster().context().authenticator.clone());
+        let database_name = self.0.context.database_name.clone();
+        let mut router = Router::new(self.cluster().context().authenticator.clone())
+            .with_identity(pagelayer_rpc::Recipient::Gateway { database_name });
         router
             .add_route(
                 self,

@@ -178,6 +178,13 @@ impl LogStore {
         })
     }
 
+    /// Calls `visit` with each entry after `log_id`, in order.
+    pub fn visit_entries_after(&self, log_id: Option<LogId>, visit: impl FnMut(&Entry)) {
+        let log = self.log.lock();
+        let entries = log.entries.range(log_id.map_or(0, |id| id.index + 1)..);
+        entries.map(|(_, entry)| entry).for_each(visit);
+    }
+
     pub async fn append_durably(&self, entry: Entry) -> io::Result<()> {
         self.write_durably(Record::Entry(entry)).await
     }

@@ -7,6 +7,7 @@ pub mod network;
 mod record_file;
 pub mod routes;
 pub mod startup_check;
+pub mod startup_tokens;
 pub mod state_machine;
 #[cfg(test)]
 mod tests;

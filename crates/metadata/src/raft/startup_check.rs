@@ -163,6 +163,11 @@ impl StartupCheck {
         *self.min_log_id.lock() = None;
     }
 
+    /// The best log that the peers have reported, or `None` once this node has caught up with it.
+    pub fn get_min_log_id(&self) -> Option<LogId> {
+        *self.min_log_id.lock()
+    }
+
     pub fn is_caught_up(&self) -> bool {
         self.get_last_log_id() >= *self.min_log_id.lock()
     }

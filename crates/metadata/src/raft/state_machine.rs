@@ -138,7 +138,7 @@ impl StateMachine {
         };
         let state = &self.0.applied.read().state;
         if send_version(&self.0.cluster_version, state.cluster.view.version) {
-            (self.0.authenticator).update_tokens(&state.cluster.view.tokens);
+            (self.0.authenticator).insert_tokens(&state.cluster.view.tokens);
         }
         let versions = state.databases.values().map(|database| database.version);
         send_version(&self.0.database_versions, versions.sum());

@@ -74,7 +74,14 @@ impl Service {
                         (state.cluster.view.storage_nodes.get(id))
                             .is_some_and(|node| node.boot_id == heartbeat.boot_id)
                     })
-                    .map(|(id, heartbeat)| (*id, heartbeat.report.clone()))
+                    .map(|(id, heartbeat)| {
+                        let mut report = heartbeat.report.clone();
+                        // A count under an earlier placement omits the node's new groups.
+                        if report.cluster_version < state.cluster.placement_version {
+                            report.missing_page_count = None;
+                        }
+                        (*id, report)
+                    })
                     .collect(),
                 databases,
             })

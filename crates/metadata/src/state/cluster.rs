@@ -117,7 +117,7 @@ impl Cluster {
         self.view.tokens.iter().any(|token| token.hash == hash)
     }
 
-    pub(super) fn add_bootstrap_tokens(&mut self, records: Vec<TokenRecord>) {
+    pub fn add_bootstrap_tokens(&mut self, records: Vec<TokenRecord>) {
         for record in records {
             if !self.has_token(&record.hash) {
                 self.view.tokens.push(record);
@@ -126,7 +126,7 @@ impl Cluster {
         }
     }
 
-    pub(super) fn create_token(&mut self, record: TokenRecord) -> MetadataResult<()> {
+    pub fn create_token(&mut self, record: TokenRecord) -> MetadataResult<()> {
         validate_name("token", &record.name).map_err(MetadataError::Invalid)?;
         (record.validate_allowed_tables()).map_err(MetadataError::Invalid)?;
         if self.has_token(&record.hash) {
@@ -145,7 +145,7 @@ impl Cluster {
         Ok(())
     }
 
-    pub(super) fn revoke_token(&mut self, name: &str) -> MetadataResult<()> {
+    pub fn revoke_token(&mut self, name: &str) -> MetadataResult<()> {
         let tokens = &mut self.view.tokens;
         if !tokens.iter().any(|token| token.name == name) {
             return Err(MetadataError::NotFound(format!("token {name:?}")));
