@@ -1,0 +1,25 @@
+# `Writer.ingest` of over 4 MiB with a union or list view column always fails
+
+- Id: new
+- Section: clients
+- Rank: 3
+- Status: open
+- Found by: a model that tested the clients and connectors
+- Test: `tests/regressions/test_large_union_ingest_has_an_unknown_outcome.py`
+- Known issue: `Writer.ingest` raises `OutcomeUnknownError` and stores nothing if a batch of over 4 MiB, or a sliced one, has an Arrow union or list view column. Pass smaller batches that are not slices.
+
+## Symptom
+
+A table of 600,000 rows with a sparse union or a list view raises `OutcomeUnknownError (driver_failed): arrow/ipc: unknown error while writing: ... slice bounds out of range`, at each repeat. The same rows in small batches of their own are stored. A sliced dense union fails too. No wrong value was seen, over 14 nestings of 13 types.
+
+## Cause
+
+`split_batches` (clients/python/src/pagelayer/batches.py:28) halves a batch with `slice`, and the IPC writer in ADBC 1.13's Go driver panics on a union or list view with an offset.
+
+## Fix
+
+Not attempted yet. Copy a slice that has such a type before sending it, for example with `pa.concat_batches`.
+
+## Cost
+
+Not measured.
