@@ -73,6 +73,8 @@ def test_only_unlisted_changes_take_a_checkpoint(cluster):
         "CREATE TABLE indexed (id INT, note TEXT, mass INT); CREATE INDEX by_id ON indexed (id)",
         "UPDATE indexed SET note = 'x'",
         "CREATE TABLE terms (length INTERVAL); UPDATE terms SET length = '30 days'",
+        "ALTER TABLE terms ADD COLUMN extra BIGINT",
+        "ALTER TABLE terms DROP COLUMN extra",
         "CREATE VIEW aliased (a) AS SELECT 1; COMMENT ON COLUMN aliased.a IS 'a'",
         "CREATE VIEW IF NOT EXISTS aliased AS SELECT 1 AS a; COMMENT ON COLUMN aliased.a IS 'b'",
     ]
@@ -86,7 +88,7 @@ def test_only_unlisted_changes_take_a_checkpoint(cluster):
         "CREATE SCHEMA IF NOT EXISTS marts",
         "CREATE TABLE marts.model__tmp AS FROM keyed",
         "DROP TABLE IF EXISTS marts.model CASCADE; ALTER TABLE marts.model__tmp RENAME TO model",
-        "ALTER TABLE marts.model ADD COLUMN extra BIGINT",
+        "ALTER TABLE marts.model RENAME note TO extra",
         "COMMENT ON TABLE marts.model IS 'a model'",
         "CREATE OR REPLACE VIEW marts.report AS FROM marts.model",
         *["CREATE OR REPLACE MACRO marts.list_rows() AS TABLE FROM keyed"] * 2,

@@ -361,6 +361,11 @@ impl EngineConnection for ProcessConnection {
         }
     }
 
+    async fn count_uncommitted_rows(&mut self, table: &TableName) -> EngineResult<u64> {
+        self.call_for_count(Request::CountUncommittedRows(table.clone()), &[])
+            .await
+    }
+
     async fn rewrite_last_rows(&mut self, table: &TableName, row_count: u64) -> EngineResult<u64> {
         self.call_for_count(Request::RewriteLastRows(table.clone(), row_count), &[])
             .await

@@ -214,6 +214,10 @@ pub trait EngineConnection: Send + 'static {
         Ok(())
     }
 
+    /// The rows that the open transaction has inserted into `table`, or an upper bound. Of a
+    /// partitioned table, those of the partition that has gained the most.
+    async fn count_uncommitted_rows(&mut self, table: &TableName) -> EngineResult<u64>;
+
     /// Deletes up to `row_count` rows from the end of `table` and inserts them again, so that they
     /// share a row group with the rows that the transaction appends next. Returns their count.
     async fn rewrite_last_rows(&mut self, table: &TableName, row_count: u64) -> EngineResult<u64>;

@@ -82,6 +82,7 @@ pub enum Request {
     /// The rows.
     Append(TableName),
     RewriteLastRows(TableName, u64),
+    CountUncommittedRows(TableName),
     /// The schema.
     CreateTable(TableReference, CreateMode),
     /// One batch.

@@ -327,6 +327,10 @@ pub struct StatementAnalysis {
     pub writes_database: bool,
     /// Its WAL entries are not known to replay exactly, so only a checkpoint makes it durable (I13).
     pub needs_checkpoint: bool,
+    /// It may change values of rows without deleting and inserting them.
+    pub updates_in_place: bool,
+    /// It may write to one table more than once, as through a trigger.
+    pub repeats_write: bool,
     pub uses_temporary_objects: bool,
     pub uses_sequences: bool,
     /// It may call `setval`, which can move a counter back.
@@ -412,6 +416,8 @@ pub struct TableDefinition {
     pub has_generated_columns: bool,
     pub has_non_constant_defaults: bool,
     pub has_triggers: bool,
+    /// DuckDB can misread its new rows until a checkpoint holds them (I13).
+    pub inserts_need_checkpoint: bool,
     /// The largest mean row size of an append that the engine can apply within its memory limit.
     /// 0 if the table has too many columns for that, or one whose type the log does not preserve.
     pub max_append_row_bytes: u64,
@@ -436,6 +442,7 @@ impl TableDefinition {
             has_generated_columns: false,
             has_non_constant_defaults: false,
             has_triggers: false,
+            inserts_need_checkpoint: false,
             max_append_row_bytes: 0,
         }
     }
@@ -501,6 +508,8 @@ impl StatementAnalysis {
             reads_unknown_tables: false,
             writes_database: false,
             needs_checkpoint: false,
+            updates_in_place: false,
+            repeats_write: false,
             uses_temporary_objects: false,
             uses_sequences: false,
             sets_sequences: false,

@@ -213,11 +213,12 @@ fn open_file(mut instance: Instance, options: &OpenOptions) -> EngineResult<Inst
             .as_deref()
             .map(|count| ("row_group_size", count)),
     );
-    match writer {
-        Some(writer) => prepare_replay(database_file, writer).map_err(|error| {
-            EngineError::fatal(format!("IO Error: cannot prepare the WAL: {error}"))
-        })?,
-        None => attach_options.push(("read_only", "true")),
+    let replay = writer.map_or(Ok(false), |writer| prepare_replay(database_file, writer));
+    let has_removed_comments = replay.map_err(|error| {
+        EngineError::fatal(format!("IO Error: cannot prepare the WAL: {error}"))
+    })?;
+    if writer.is_none() {
+        attach_options.push(("read_only", "true"));
     }
     if settings.uses_direct_io {
         attach_options.push(("io_mode", "DIRECT_IO"));
@@ -240,14 +241,19 @@ fn open_file(mut instance: Instance, options: &OpenOptions) -> EngineResult<Inst
         &[&SESSION_SETTINGS[..], &["memory_limit"]].concat(),
     )?;
     bind_indexes(&instance)?;
+    if has_removed_comments {
+        crate::partition_comments::restore_column_comments(&instance)?;
+    }
     Ok(instance)
 }
 
-fn prepare_replay(database_file: &Path, options: &WriterOptions) -> std::io::Result<()> {
+/// Returns whether the replay will lack comments of partitions.
+fn prepare_replay(database_file: &Path, options: &WriterOptions) -> std::io::Result<bool> {
     if options.is_fork {
         crate::wal_rewrite::merge_updates(database_file)?;
     }
-    crate::wal_rewrite::preserve_zero_signs(database_file)
+    crate::wal_rewrite::preserve_zero_signs(database_file)?;
+    crate::wal_rewrite::remove_partition_comments(database_file)
 }
 
 /// An instance without a database file, which exports Arrow without loss.

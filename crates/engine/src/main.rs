@@ -19,6 +19,7 @@ mod memory_ceiling;
 mod new_views;
 mod output;
 mod partition;
+mod partition_comments;
 mod reader;
 mod reopen;
 mod replay;

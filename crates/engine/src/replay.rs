@@ -1,16 +1,20 @@
 //! Lists the changes that DuckDB replays exactly from its WAL (I13). The gateway
 //! acknowledges any other only once a checkpoint holds it.
 //!
-//! Inserts and deletes always replay exactly. Add a kind here only together with its statements in
-//! tests/test_wal_replay.py.
+//! Deletes always replay exactly. Add a kind here only together with its statements in
+//! tests/test_wal_replay.py and tests/replay.
+//!
+//! DuckDB misreads an *extended* row group, which has new rows after compressed ones, until the next
+//! checkpoint (journal/wal-replay.md). So no statement and no vacuum may meet one that has a struct.
 
 use pagelayer_engine_protocol::constraints::CONSTRAINTS_SQL;
-use pagelayer_engine_protocol::types::EngineResult;
+use pagelayer_engine_protocol::types::{EngineResult, TableName};
 use serde_json::Value;
 
-use crate::catalog::{INDEXED_TABLES_SQL, create_table_name, get_items, get_path};
+use crate::catalog::{INDEXED_TABLES_SQL, create_table_name, get_items, get_path, query_number};
 use crate::duckdb::Connection;
 use crate::index_listing::has_index;
+use crate::partition;
 
 /// Whether every WAL entry of the DDL statement with this plan is of a listed kind.
 pub fn replays_exactly(connection: &Connection, plan: &Value) -> EngineResult<bool> {
@@ -65,15 +69,13 @@ pub fn may_call_functions(connection: &Connection, path: &[&str]) -> EngineResul
     Ok(path.len() == 3 && connection.has_rows(sql, path)?)
 }
 
-/// None of these evaluates an expression.
+/// None of these evaluates an expression or replaces the table's row groups. After a column is added
+/// or dropped, the next insert would extend the last row group.
 fn is_listed_table_change(info: &Value) -> bool {
-    match info["alter_table_type"].as_str().unwrap_or_default() {
-        "RENAME_TABLE" | "RENAME_COLUMN" | "REMOVE_COLUMN" | "SET_NOT_NULL" | "DROP_NOT_NULL" => {
-            true
-        }
-        "ADD_COLUMN" => info["new_column"]["expression"].is_null(),
-        _ => false,
-    }
+    matches!(
+        info["alter_table_type"].as_str(),
+        Some("RENAME_TABLE" | "RENAME_COLUMN" | "SET_NOT_NULL" | "DROP_NOT_NULL")
+    )
 }
 
 /// Whether the object that a `CREATE ... IF NOT EXISTS` names exists.
@@ -125,6 +127,14 @@ fn has_macro_dependencies(connection: &Connection, path: &[&str]) -> EngineResul
 /// The types that DuckDB may store with `DICT_FSST`, which keeps NULL among the values.
 const STRING_TYPES: [&str; 6] = ["VARCHAR", "BLOB", "BIT", "BIGNUM", "GEOMETRY", "VARIANT"];
 
+/// The indexes of the stored columns that this write operator updates in place.
+pub fn list_updated_columns(node: &Value) -> impl Iterator<Item = &Value> {
+    let actions = (get_items(&node["actions"]).iter()).flat_map(|entry| get_items(&entry["value"]));
+    (actions.chain([node]))
+        .filter(|update| update["update_is_del_and_insert"] != true)
+        .flat_map(|update| get_items(&update["columns"]))
+}
+
 /// Whether the in-place updates of this `UPDATE` or `MERGE` operator replay exactly.
 pub fn updates_replay_exactly(connection: &Connection, node: &Value) -> EngineResult<bool> {
     let table = &node["table_info"];
@@ -132,10 +142,7 @@ pub fn updates_replay_exactly(connection: &Connection, node: &Value) -> EngineRe
     let stored_columns: Vec<_> = (get_items(&table["columns"]["columns"]).iter().enumerate())
         .filter(|(_, column)| column["category"] != "GENERATED")
         .collect();
-    let actions = (get_items(&node["actions"]).iter()).flat_map(|entry| get_items(&entry["value"]));
-    let updated_columns: Vec<_> = (actions.chain([node]))
-        .filter(|update| update["update_is_del_and_insert"] != true)
-        .flat_map(|update| get_items(&update["columns"]))
+    let updated_columns: Vec<_> = list_updated_columns(node)
         .filter_map(|index| stored_columns.get(index.as_u64()? as usize))
         .collect();
     // A replay skips a value that equals the stored one, as '30 days' equals '1 month'.
@@ -159,7 +166,9 @@ pub fn all_updates_replay_exactly(connection: &Connection, path: &[&str]) -> Eng
         AND system.main.lower(schema_name) = system.main.lower($2)
         AND system.main.lower(table_name) = system.main.lower($3)
         AND system.main.contains(data_type, 'INTERVAL')";
-    Ok(!connection.has_rows(sql, path)? && !extends_row_groups(connection, path, true)?)
+    Ok(!connection.has_rows(sql, path)?
+        && !extends_row_groups(connection, path, true)?
+        && !inserts_need_checkpoint(connection, path)?)
 }
 
 /// Whether a replay adds rows to a checkpointed row group of the table at `path`. It then loses an
@@ -178,4 +187,72 @@ fn extends_row_groups(
             AND {has_keys} AND tags['storage_version'] BETWEEN 'v1.3' AND 'v2'"
     );
     Ok(path.len() != 3 || connection.has_rows(&sql, path)?)
+}
+
+/// The types that DuckDB stores as a struct, with their `data_type_id`.
+const STRUCT_TYPES: [(&str, u8); 3] = [("STRUCT", 100), ("UNION", 107), ("TUPLE", 110)];
+
+/// Whether this write operator may extend a row group that has a struct.
+pub fn may_extend_structs(connection: &Connection, node: &Value) -> EngineResult<bool> {
+    let may_insert = match node["type"].as_str().unwrap_or_default() {
+        "LOGICAL_DELETE" => false,
+        "LOGICAL_UPDATE" => node["update_is_del_and_insert"] == true,
+        _ => true,
+    };
+    let table = &node["table_info"];
+    let has_struct = (get_items(&table["columns"]["columns"]).iter())
+        .any(|column| (STRUCT_TYPES.iter()).any(|(name, _)| column["type"]["id"] == *name));
+    Ok(may_insert && has_struct && inserts_need_checkpoint(connection, &get_path(table))?)
+}
+
+/// Whether an insert into the table at `path` extends a row group that has a struct. Before storage
+/// version 2.0, each insert into a table with a key or an index extends its last row group.
+pub fn inserts_need_checkpoint(connection: &Connection, path: &[&str]) -> EngineResult<bool> {
+    let sql = "SELECT 1 FROM system.main.duckdb_databases()
+        WHERE database_name = $1 AND tags['storage_version'] < 'v2'";
+    if !connection.has_rows(sql, &[path.first().unwrap_or(&connection.get_catalog())])? {
+        return Ok(false);
+    }
+    let sql = format!(
+        "SELECT 1 FROM system.main.duckdb_columns() WHERE data_type_id IN {:?} AND table_oid IN (
+            SELECT table_oid FROM system.main.duckdb_tables() WHERE index_count > 0 AND database_name = $1
+                AND system.main.lower(schema_name) = system.main.lower($2)
+                AND system.main.lower(table_name) = system.main.lower($3)
+        )",
+        STRUCT_TYPES.map(|(_, id)| id)
+    );
+    Ok(path.len() != 3 || connection.has_rows(&sql, path)?)
+}
+
+/// The row id of the first row that a transaction inserts into a table, until it commits.
+const FIRST_UNCOMMITTED_ROW_ID: u64 = 36_028_797_018_960_000;
+
+/// The most rows that the connection's transaction has inserted into `name`, or into one of its
+/// partitions. 0 if it is no table.
+pub fn count_uncommitted_rows(connection: &Connection, name: &TableName) -> EngineResult<u64> {
+    let tables = match connection.find_table(&name.to_reference())? {
+        Some(_) => vec![name.to_sql()],
+        None => partition::find_table(connection, name)?.map_or(Vec::new(), |table| {
+            Vec::from_iter(
+                table
+                    .numbers
+                    .iter()
+                    .map(|number| table.get_partition_sql(number)),
+            )
+        }),
+    };
+    let mut max_row_count = 0;
+    for table in tables {
+        let schema = connection.query(&format!("FROM {table} LIMIT 0"))?.schema;
+        // A column of this name hides the row id, so every row counts.
+        let filter = match (schema.fields().iter())
+            .any(|field| field.name().eq_ignore_ascii_case("rowid"))
+        {
+            true => String::new(),
+            false => format!("WHERE rowid >= {FIRST_UNCOMMITTED_ROW_ID}"),
+        };
+        let sql = format!("SELECT system.main.count(*) FROM {table} {filter}");
+        max_row_count = max_row_count.max(query_number(connection, &sql)?);
+    }
+    Ok(max_row_count)
 }

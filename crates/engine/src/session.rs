@@ -46,7 +46,10 @@ impl Session {
         {
             self.database_use = writer.map(|writer| writer.reopener.start_use());
         }
-        let only_counts = matches!(request, Request::Staging(StagingCommand::CountRows { .. }));
+        let only_counts = matches!(
+            request,
+            Request::Staging(StagingCommand::CountRows { .. }) | Request::CountUncommittedRows(_)
+        );
         let is_begin = matches!(request, Request::Begin);
         let may_load_index = matches!(
             request,
@@ -68,6 +71,7 @@ impl Session {
             | Request::ResolveTable(_)
             | Request::Append(_)
             | Request::RewriteLastRows(..)
+            | Request::CountUncommittedRows(_)
             | Request::CastBatch(..)
             | Request::ListTables
             | Request::CheckFile
@@ -200,6 +204,9 @@ impl Session {
                         .vacuum
                         .rewrite_last_rows(connection, &table, row_count)
                 })?)
+            }
+            Request::CountUncommittedRows(table) => {
+                Reply::RowCount(crate::replay::count_uncommitted_rows(connection, &table)?)
             }
             Request::CreateTable(table, mode) => {
                 let schema = require_rows(rows)?.schema;

@@ -83,6 +83,7 @@ fn count_needed_rows(
         ..definition
     };
     if !definition.has_only_columns()
+        || definition.inserts_need_checkpoint
         || definition.columns.iter().any(hides_row_id)
         || has_dependencies(connection, table)?
     {

@@ -16,7 +16,7 @@ use crate::catalog::{
 use crate::duckdb::map_extensions::{find_field, has_map, restore_map_extensions};
 use crate::duckdb::{Connection, Input};
 use crate::partition::{self, find_partitioned_table};
-use crate::replay::may_call_functions;
+use crate::replay::{inserts_need_checkpoint, may_call_functions};
 
 /// The table's name, and the path of the base table that has its definition.
 pub fn find_table(
@@ -88,6 +88,8 @@ pub fn describe_table(
         .columns
         .iter()
         .all(|column| caster.has_constant_default(column));
+    definition.inserts_need_checkpoint = (definition.has_keys || definition.has_indexes)
+        && inserts_need_checkpoint(connection, &[&path[0], &path[1], &path[2]])?;
     let base_table = TableName::new(&path[0], &path[1], &path[2]).to_reference();
     definition.max_append_row_bytes = get_max_row_bytes(
         &connection.get_column_types(&base_table)?,

@@ -4,7 +4,8 @@ use std::fs::{self, File};
 use std::io::{self, BufReader, BufWriter};
 use std::path::{Path, PathBuf};
 
-use pagelayer_duckdb_format::wal::{MergeableWal, ZeroUpdateCopies};
+use pagelayer_duckdb_format::wal::{ColumnCommentEntries, MergeableWal, ZeroUpdateCopies};
+use pagelayer_engine_protocol::types::PARTITION_INFIX;
 
 const BUFFER_BYTES: usize = 1 << 20;
 
@@ -23,18 +24,42 @@ pub fn merge_updates(database_file: &Path) -> io::Result<()> {
 /// I13. Call it before DuckDB opens `database_file` for writing. A second call changes nothing.
 pub fn preserve_zero_signs(database_file: &Path) -> io::Result<()> {
     for path in get_wal_paths(database_file) {
-        let mut reader = match File::open(&path) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => continue,
-            file => BufReader::with_capacity(BUFFER_BYTES, file?),
-        };
-        let file_bytes = reader.get_ref().metadata()?.len();
-        if let Some(copies) = ZeroUpdateCopies::find_missing(&mut reader, file_bytes)? {
+        if let Some((mut reader, file_bytes)) = open_wal(&path)?
+            && let Some(copies) = ZeroUpdateCopies::find_missing(&mut reader, file_bytes)?
+        {
             replace_wal(database_file, &path, |writer| {
                 copies.write_wal(&mut reader, writer)
             })?;
         }
     }
     Ok(())
+}
+
+/// I13. Call it before DuckDB opens `database_file` for writing. Returns whether it removed a comment.
+pub fn remove_partition_comments(database_file: &Path) -> io::Result<bool> {
+    let mut has_removed = false;
+    for path in get_wal_paths(database_file) {
+        if let Some((mut reader, file_bytes)) = open_wal(&path)?
+            && let Some(entries) =
+                ColumnCommentEntries::find(&mut reader, file_bytes, PARTITION_INFIX)?
+        {
+            replace_wal(database_file, &path, |writer| {
+                entries.write_wal(&mut reader, writer)
+            })?;
+            has_removed = true;
+        }
+    }
+    Ok(has_removed)
+}
+
+/// Also returns its size. `None` if it does not exist.
+fn open_wal(path: &Path) -> io::Result<Option<(BufReader<File>, u64)>> {
+    let reader = match File::open(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+        file => BufReader::with_capacity(BUFFER_BYTES, file?),
+    };
+    let file_bytes = reader.get_ref().metadata()?.len();
+    Ok(Some((reader, file_bytes)))
 }
 
 fn get_wal_paths(database_file: &Path) -> [PathBuf; 2] {

@@ -1,9 +1,12 @@
 //! Rewrites DuckDB's WAL before a replay.
 
+mod column_comments;
+mod entries;
 mod fields;
 mod merged_updates;
 mod zero_updates;
 
+pub use column_comments::ColumnCommentEntries;
 pub use fields::{FRAME_BYTES, parse_header_length};
 pub use merged_updates::MergeableWal;
 pub use zero_updates::ZeroUpdateCopies;

@@ -7,11 +7,10 @@
 use std::io::{self, BufReader, Read, Seek, Write};
 use std::ops::Range;
 
+use super::entries::{visit_entries, write_with_replacements};
 use super::fields::*;
 use crate::checksum::compute_checksum;
 use crate::types::type_id;
-
-const MAX_HEADER_BYTES: u64 = 128;
 
 /// The copies that a WAL lacks, each with the offset of the entry that it must precede.
 pub struct ZeroUpdateCopies(Vec<(u64, Vec<u8>)>);
@@ -32,14 +31,8 @@ impl ZeroUpdateCopies {
         reader: &mut (impl Read + Seek),
         writer: &mut impl Write,
     ) -> io::Result<()> {
-        reader.rewind()?;
-        let mut copied_bytes = 0;
-        for (offset, entry) in self.0 {
-            io::copy(&mut reader.take(offset - copied_bytes), writer)?;
-            writer.write_all(&entry)?;
-            copied_bytes = offset;
-        }
-        io::copy(reader, writer).map(drop)
+        let insertions = (self.0.into_iter()).map(|(offset, entry)| (offset..offset, entry));
+        write_with_replacements(reader, writer, insertions)
     }
 }
 
@@ -47,34 +40,13 @@ fn list_insertions(
     reader: &mut BufReader<impl Read + Seek>,
     file_bytes: u64,
 ) -> io::Result<Vec<(u64, Vec<u8>)>> {
-    let (mut header, mut insertions) = (Vec::new(), Vec::new());
-    reader.take(MAX_HEADER_BYTES).read_to_end(&mut header)?;
-    let Some(header_bytes) = parse_header_length(&header) else {
-        return Ok(insertions);
-    };
-    reader.seek_relative(header_bytes as i64 - header.len() as i64)?;
-    let (mut offset, mut previous_update) = (header_bytes as u64, Vec::new());
-    let mut start = [0; FRAME_BYTES + UPDATE_PREFIX.len()];
-    while file_bytes - offset >= start.len() as u64 {
-        reader.read_exact(&mut start)?;
-        let entry_bytes = read_word(&start, 0).saturating_add(FRAME_BYTES as u64);
-        // DuckDB ignores a torn tail, and reports corruption.
-        if !(start.len() as u64..=file_bytes - offset).contains(&entry_bytes) {
-            break;
-        }
-        if start.ends_with(&UPDATE_PREFIX) {
-            let mut entry = start.to_vec();
-            entry.resize(entry_bytes as usize, 0);
-            reader.read_exact(&mut entry[start.len()..])?;
-            let copy = replace_zeros(&entry).filter(|copy| *copy != previous_update);
-            insertions.extend(copy.map(|copy| (offset, copy)));
-            previous_update = entry;
-        } else {
-            reader.seek_relative(entry_bytes as i64 - start.len() as i64)?;
-            previous_update.clear();
-        }
-        offset += entry_bytes;
-    }
+    let (mut insertions, mut previous_end, mut previous_update) = (Vec::new(), 0, Vec::new());
+    visit_entries(reader, file_bytes, UPDATE_PREFIX, |offset, entry| {
+        let copy =
+            replace_zeros(&entry).filter(|copy| offset != previous_end || *copy != previous_update);
+        insertions.extend(copy.map(|copy| (offset, copy)));
+        (previous_end, previous_update) = (offset + entry.len() as u64, entry);
+    })?;
     Ok(insertions)
 }
 

@@ -19,6 +19,8 @@ mod statement;
 pub use compaction::compact_partitions;
 pub use execution::execute;
 pub use layout::{attach_partition, create_empty_copy, drop_table, list_full_tables, roll_table};
-pub use registry::{find_partitioned_table, find_table, replace_partition_names};
+pub use registry::{
+    PartitionedTable, find_partitioned_table, find_table, list_tables, replace_partition_names,
+};
 pub use sizes::summarize_tables;
 pub use statement::{Action, PartitionStatement, Rewrite, find_statement};

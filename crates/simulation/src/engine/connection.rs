@@ -192,6 +192,7 @@ fn describe_table(name: &str) -> TableDescription {
             has_generated_columns: false,
             has_non_constant_defaults: false,
             has_triggers: false,
+            inserts_need_checkpoint: false,
             max_append_row_bytes: u64::MAX,
         },
         schema: create_id_batch(&[]).schema(),
@@ -305,6 +306,10 @@ impl EngineConnection for ModelConnection {
         let rows = batches.iter().flat_map(convert_to_rows).collect();
         self.insert_rows(&table.name, rows).await?;
         Ok(batches.iter().map(|batch| batch.num_rows() as u64).sum())
+    }
+
+    async fn count_uncommitted_rows(&mut self, table: &TableName) -> EngineResult<u64> {
+        unreachable!("no simulated statement updates {table} in place")
     }
 
     /// As in DuckDB, the rows end up behind those of any transaction that commits meanwhile.

@@ -69,6 +69,8 @@ impl<'a> Statement<'a> {
         };
         StatementAnalysis {
             needs_checkpoint: false,
+            updates_in_place: false,
+            repeats_write: false,
             sets_sequences: false,
             sequence_arguments: Vec::new(),
             kind,

@@ -86,6 +86,7 @@ pub struct Footprint {
     pub writes_database: bool,
     /// Its commit is acknowledged only once a checkpoint holds it (I13).
     pub needs_checkpoint: bool,
+    pub updates_in_place: bool,
     pub uses_sequences: bool,
     pub sets_sequences: bool,
     /// Leaves temporary objects or settings on its connection.
@@ -108,6 +109,7 @@ impl Footprint {
             changes_catalog: is_definition && analysis.writes_database,
             writes_database: analysis.writes_database,
             needs_checkpoint: analysis.needs_checkpoint && analysis.writes_database,
+            updates_in_place: analysis.updates_in_place,
             uses_sequences: analysis.uses_sequences,
             sets_sequences: analysis.sets_sequences,
             changes_session: analysis.kind == StatementKind::Session || writes_temporary_objects,
@@ -167,6 +169,7 @@ impl Footprint {
         self.changes_catalog |= other.changes_catalog;
         self.writes_database |= other.writes_database;
         self.needs_checkpoint |= other.needs_checkpoint;
+        self.updates_in_place |= other.updates_in_place;
         self.uses_sequences |= other.uses_sequences;
         self.sets_sequences |= other.sets_sequences;
         self.changes_session |= other.changes_session;

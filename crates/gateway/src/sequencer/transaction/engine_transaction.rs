@@ -25,6 +25,7 @@ use crate::sequencer::commit::{
     CommitLog, KeyRecord, LockMode, LockOwner, TableLock, UNKNOWN_SEQUENCE,
 };
 use crate::sequencer::error::{Result, SequencerError};
+use crate::sequencer::rows::ROW_GROUP_ROWS;
 use crate::sequencer::runtime::Runtime;
 use crate::sequencer::session::ConnectionLease;
 
@@ -145,6 +146,7 @@ impl Transactions {
                 exclusive_tables: exclusive_tables.clone(),
                 readable_tables: TableSet::default(),
                 applied_tables: TableSet::default(),
+                updated_tables: TableSet::default(),
                 catalog_version: None,
                 checkpoint_lock: None,
                 _priority: None,
@@ -168,6 +170,8 @@ pub struct Transaction {
     readable_tables: TableSet,
     /// The tables whose earlier appends its snapshot holds.
     applied_tables: TableSet,
+    /// The tables in which it may have updated rows that it has inserted itself.
+    updated_tables: TableSet,
     /// The catalog of its snapshot, if that is known.
     catalog_version: Option<CatalogVersion>,
     checkpoint_lock: Option<tokio::sync::OwnedMutexGuard<()>>,
@@ -259,6 +263,15 @@ impl Transaction {
         plan: &Plan,
         cancellation: &Cancellation,
     ) -> Result<Outcome> {
+        let written = plan.footprint.get_written();
+        let follows_write =
+            operation.repeats_write(plan) || written.intersects(&self.footprint.get_written());
+        // A rename writes the old and the new name.
+        if (plan.footprint.updates_in_place && follows_write)
+            || written.intersects(&self.updated_tables)
+        {
+            self.updated_tables.extend(&written);
+        }
         self.footprint.extend(&plan.footprint);
         self.ticket.record_operation(operation.describe());
         if !plan.footprint.read.is_subset(&self.readable_tables)
@@ -304,6 +317,22 @@ impl Transaction {
         cancellation.run_interruptibly(&interrupter, work).await
     }
 
+    /// Sets `needs_checkpoint` if it has inserted a row group into a table, and may have updated those
+    /// rows. DuckDB keeps their first values under a NULL, and logs no value for a later update that
+    /// restores one. The WAL has only their last values (I13). Call it only after the last operation.
+    pub async fn check_updated_inserts(
+        &mut self,
+        connection: &mut dyn EngineConnection,
+    ) -> Result<()> {
+        let tables = std::mem::take(&mut self.updated_tables);
+        self.footprint.needs_checkpoint |= tables.is_all;
+        for table in &tables.names {
+            self.footprint.needs_checkpoint = self.footprint.needs_checkpoint
+                || connection.count_uncommitted_rows(table).await? >= ROW_GROUP_ROWS;
+        }
+        Ok(())
+    }
+
     pub async fn rollback(self, connection: &mut dyn EngineConnection) -> Result<()> {
         Ok(connection.rollback().await?)
     }
@@ -312,7 +341,7 @@ impl Transaction {
     /// transaction did not write to the database. After an error it is rolled back, but after
     /// `SessionLost` its temporary objects are not: close the session.
     pub async fn commit(
-        self,
+        mut self,
         connection: &mut dyn EngineConnection,
         keys: Vec<KeyRecord>,
         cancellation: &Cancellation,
@@ -335,11 +364,12 @@ impl Transaction {
     }
 
     async fn commit_write(
-        &self,
+        &mut self,
         connection: &mut dyn EngineConnection,
         keys: Vec<KeyRecord>,
         cancellation: &Cancellation,
     ) -> Result<CommitSequence> {
+        self.check_updated_inserts(connection).await?;
         let Transactions { catalog, log, .. } = &*self.manager;
         let (changed, locked) = (&self.footprint.exclusive, &self.exclusive_tables);
         assert!(

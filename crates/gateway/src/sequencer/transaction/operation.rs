@@ -87,6 +87,15 @@ impl Operation {
         }
     }
 
+    /// Whether it may write to one table more than once.
+    pub fn repeats_write(&self, plan: &Plan) -> bool {
+        let (Self::Statement(statement), Some(analysis)) = (self, &plan.analysis) else {
+            return true;
+        };
+        let row_counts = statement.parameters.iter().map(RecordBatch::num_rows);
+        analysis.repeats_write || row_counts.sum::<usize>() > 1
+    }
+
     /// Plans outside a transaction.
     pub async fn plan(&self, lease: &mut ConnectionLease, catalog: &Catalog) -> Result<Plan> {
         self.plan_with_cache(lease, Some(catalog)).await
@@ -253,6 +262,7 @@ impl Load {
                 let definition = &description.definition;
                 let table = definition.name.clone();
                 let mut footprint = Footprint::from_load(&table, false);
+                footprint.needs_checkpoint = definition.inserts_need_checkpoint;
                 footprint.uses_sequences = definition.has_non_constant_defaults;
                 // A temporary table's default may advance a stored sequence.
                 footprint.writes_database |= footprint.uses_sequences;
