@@ -1,0 +1,36 @@
+"""Writes and seals continue while at least two storage nodes are up, in a cluster of any size."""
+
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from harness import wait_until
+
+DOWN_NODE_NAMES = ["storage-1", "storage-3"]
+# About 60 pages. Of all placement groups, 30% have both down nodes.
+ROW_COUNT = 2_000_000
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="a page is uploaded only to the three nodes of its placement group",
+)
+def test_write_commits_with_three_of_five_storage_nodes(start_cluster):
+    cluster = start_cluster(storage_nodes=5, mounts=0, rereplication_delay="1h")
+    gateway_name = cluster.get_active_gateway()
+    for name in DOWN_NODE_NAMES:
+        cluster.kill_process(name)
+
+    def write_and_seal():
+        cluster.execute(f"CREATE TABLE events AS SELECT hash(range) AS id FROM range({ROW_COUNT})")
+        cluster.seal()
+
+    def has_stalled():
+        return "no page became durable" in cluster.read_log(gateway_name)
+
+    with ThreadPoolExecutor(1) as executor:
+        write = executor.submit(write_and_seal)
+        wait_until(lambda: write.done() or has_stalled(), "the write ends or stalls", 120)
+        assert not has_stalled(), "the term ended although three storage nodes are up"
+        write.result()
