@@ -1,5 +1,7 @@
 //! Reads DuckDB's catalog and plans. It knows nothing of partitioned tables.
 
+pub mod entries;
+
 use pagelayer_engine_protocol::constraints::CONSTRAINTS_SQL;
 use pagelayer_engine_protocol::types::*;
 use serde::Deserialize;
@@ -155,15 +157,19 @@ pub fn serialize_query(connection: &Connection, sql: &str) -> EngineResult<Optio
 /// `None` if the result of `query` for the parameter `sql` is not JSON.
 fn query_json(connection: &Connection, query: &str, sql: &str) -> EngineResult<Option<Value>> {
     let text = connection.query_value(query, &[sql])?.unwrap_or_default();
-    let mut deserializer = serde_json::Deserializer::from_str(&text);
+    Ok(parse_json(&text))
+}
+
+fn parse_json(text: &str) -> Option<Value> {
+    let mut deserializer = serde_json::Deserializer::from_str(text);
     // DuckDB bounds the depth, and connection threads have a large stack.
     deserializer.disable_recursion_limit();
     let reply = match Value::deserialize(&mut deserializer) {
         Ok(reply) => Ok(reply),
         // DuckDB writes non-finite constants as bare words.
-        Err(_) => serde_json::from_str(&replace_non_finite_numbers(&text)),
+        Err(_) => serde_json::from_str(&replace_non_finite_numbers(text)),
     };
-    Ok(reply.ok())
+    reply.ok()
 }
 
 fn replace_non_finite_numbers(text: &str) -> String {

@@ -16,7 +16,7 @@ use self::commit::TransactionWrites;
 use crate::bulk_insert::{BulkInsert, restore_parameter_types};
 use crate::cast::Caster;
 use crate::database::Database;
-use crate::duckdb::{Connection, Parameters, QueryResult, TypedName};
+use crate::duckdb::{Connection, Parameters, QueryResult, StatementType, TypedName};
 use crate::guard::{ApprovedStatement, Guard, mark_transaction_as_writing};
 use crate::interrupt::CallState;
 use crate::memory_ceiling::run_planning;
@@ -55,6 +55,7 @@ pub struct StatementExecutor {
     pub writes: RefCell<TransactionWrites>,
     has_changed_settings: bool,
     has_temporary_definitions: bool,
+    may_have_pivot_types: bool,
 }
 
 impl StatementExecutor {
@@ -76,6 +77,7 @@ impl StatementExecutor {
             writes: RefCell::default(),
             has_changed_settings: false,
             has_temporary_definitions: false,
+            may_have_pivot_types: false,
         })
     }
 
@@ -98,6 +100,22 @@ impl StatementExecutor {
     pub fn discard_result(&mut self) {
         self.has_failed |= self.has_running_query();
         self.result = None;
+    }
+
+    /// DuckDB keeps the values of a PIVOT without an IN list in a temporary type, which the
+    /// connection's next user could read. Call it after the result has ended.
+    #[expect(dead_code)]
+    pub fn drop_pivot_types(&mut self) -> EngineResult<()> {
+        if self.may_have_pivot_types {
+            let sql = "SELECT type_name FROM system.main.duckdb_types()
+                WHERE database_name = 'temp' AND system.main.starts_with(type_name, '__pivot_enum_')";
+            for [name] in self.connection.query_strings(sql, &[])? {
+                (self.connection)
+                    .run(&format!("DROP TYPE temp.main.{}", quote_identifier(&name)))?;
+            }
+            self.may_have_pivot_types = false;
+        }
+        Ok(())
     }
 
     /// Also returns the parameter schema and the result schema.
@@ -264,6 +282,8 @@ impl StatementExecutor {
         }
         self.has_changed_settings |= analysis.kind == StatementKind::Session;
         self.has_temporary_definitions |= analysis.defines_temporary_object();
+        self.may_have_pivot_types |=
+            approved.statement.get_type()? == StatementType::DUCKDB_V2_STATEMENT_TYPE_MULTI;
         let restore_types = |batch| restore_parameter_types(&self.caster, approved, batch);
         let parameters = parameters.map(restore_types).transpose()?;
         if let Some(batch) = &parameters
@@ -305,7 +325,8 @@ impl StatementExecutor {
                 None => (parameter_rows.iter()).try_for_each(|parameters| {
                     output.run(&approved.statement, parameters).map(drop)
                 }),
-            }
+            }?;
+            approved.check_effect(&self.connection)
         })?;
         let changed_row_count = if analysis.kind == StatementKind::Query {
             0

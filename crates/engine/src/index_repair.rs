@@ -1,5 +1,5 @@
-//! Repairs an index that names a type that [`crate::indexes`] cannot resolve. With replayed writes
-//! such an index prevents every checkpoint (journal/named-types.md).
+//! Repairs an index that [`crate::indexes`] cannot bind as it was created. With replayed writes such
+//! an index prevents every checkpoint (journal/named-types.md), or every start.
 //!
 //! The transaction that drops an index also creates a view that records it. `status` reports that
 //! view, so no constraint is lost silently.
@@ -7,9 +7,13 @@
 use std::collections::BTreeMap;
 
 use pagelayer_engine_protocol::types::*;
+use serde_json::Value;
 
+use crate::catalog::entries::{QueryFormatter, list_entries};
+use crate::catalog::{get_items, get_path, get_plan};
 use crate::duckdb::{Connection, Instance};
-use crate::indexes::{bind_indexes, connect_to_table};
+use crate::indexes::keys::{find_unstable_conversion, list_column_names};
+use crate::indexes::{bind_indexes, connect_to_table, retain_connection};
 
 /// One row for each expression. DuckDB puts all but a column in parentheses.
 const EXPRESSIONS_SQL: &str =
@@ -57,6 +61,85 @@ pub fn repair_indexes(instance: &Instance, checkpoint_error: &EngineError) -> En
     Ok(!dropped_indexes.is_empty())
 }
 
+/// Drops each index whose stored keys may differ from those that it would compute now: binding it
+/// fails fatally at a replayed delete. An imported file can have one, as can a database of release 0.3.0.
+/// A UNIQUE index that kept its meaning is built again. Call it before the indexes are bound.
+#[expect(dead_code)]
+pub fn repair_unstable_indexes(instance: &Instance) -> EngineResult<()> {
+    let connection = instance.connect()?;
+    // A field access is listed as a plain column if its struct has the table's name.
+    let sql = "SELECT 1 FROM system.main.duckdb_indexes() AS indexes
+        JOIN system.main.duckdb_tables() AS tables USING (table_oid)
+        WHERE system.main.contains(expressions, '(') OR system.main.len(system.main.string_split(
+            system.main.lower(system.main.replace(tables.sql, '\"', '')),
+            system.main.lower(system.main.replace(tables.table_name, '\"', '')))) > 2";
+    if !connection.has_rows(sql, &[])? {
+        return Ok(());
+    }
+    let entries = list_entries(&connection, &["TABLE_ENTRY", "INDEX_ENTRY"])?;
+    let formatter = QueryFormatter::new()?;
+    let mut unique_indexes = Vec::new();
+    for entry in entries
+        .iter()
+        .filter(|entry| entry["type"] == "INDEX_ENTRY")
+    {
+        let Some(index) = Index::from_entry(&connection, &formatter, entry) else {
+            continue;
+        };
+        let (connection, _) = connect_to_table(instance, &index.schema, &index.table)?;
+        let added_column = find_added_column(&entries, entry, connection.get_catalog());
+        let cause = if let Some(column) = added_column {
+            format!("its expression now names the column {column}, which was added later")
+        } else if let Some(conversion) = get_plan(&connection, &index.query)?
+            .and_then(|plan| find_unstable_conversion(&plan["expressions"]))
+        {
+            format!("it uses {conversion}, so its keys can depend on a session's time zone")
+        } else {
+            continue;
+        };
+        index.replace_with_record(&connection, &EngineError::invalid(&cause))?;
+        let name = index.format_name(&index.name);
+        crate::print_error(&format!("dropped index {name}, because {cause}"));
+        if added_column.is_none() && entry["constraint_type"] == "UNIQUE" {
+            unique_indexes.push((index, connection));
+        }
+    }
+    // CREATE INDEX may bind the table's other indexes.
+    bind_indexes(instance)?;
+    for (index, connection) in unique_indexes {
+        let name = index.format_name(&index.name);
+        match index.create(&connection) {
+            Ok(()) => {
+                retain_connection(connection);
+                crate::print_error(&format!("rebuilt index {name}"));
+            }
+            Err(error) if error.is_fatal() => return Err(error),
+            Err(error) => crate::print_error(&format!("cannot rebuild index {name}: {error}")),
+        }
+    }
+    Ok(())
+}
+
+/// A column that `index` names, although it follows all columns that the index was created on.
+fn find_added_column<'a>(entries: &[Value], index: &'a Value, catalog: &str) -> Option<&'a str> {
+    let table = entries.iter().find(|entry| {
+        entry["type"] == "TABLE_ENTRY"
+            && entry["table"] == index["table"]
+            && get_path(entry).get(1) == get_path(index).get(1)
+    })?;
+    let column_ids = get_items(&index["column_ids"]).iter();
+    let last_column_id = column_ids.filter_map(Value::as_u64).max()?;
+    let later_columns = (get_items(&table["columns"]["columns"]).iter())
+        .filter(|column| column["category"] != "GENERATED")
+        .skip(last_column_id as usize + 1);
+    let later_names = Vec::from_iter(later_columns.filter_map(|column| column["name"].as_str()));
+    (list_column_names(index, catalog).into_iter()).find(|name| {
+        later_names
+            .iter()
+            .any(|other| other.eq_ignore_ascii_case(name))
+    })
+}
+
 fn list_indexes(connection: &Connection) -> EngineResult<Vec<Index>> {
     let mut expressions = BTreeMap::<_, Vec<_>>::new();
     for [key @ .., expression] in connection.query_strings::<6>(EXPRESSIONS_SQL, &[])? {
@@ -79,6 +162,42 @@ fn list_indexes(connection: &Connection) -> EngineResult<Vec<Index>> {
 }
 
 impl Index {
+    fn from_entry(
+        connection: &Connection,
+        formatter: &QueryFormatter,
+        entry: &Value,
+    ) -> Option<Self> {
+        let (&[_, schema, name], Some(table)) = (&get_path(entry)[..], entry["table"].as_str())
+        else {
+            return None;
+        };
+        let format_expression =
+            |tree| Some(format!("({})", formatter.format_expression(tree).ok()?));
+        let trees = get_items(&entry["parsed_expressions"]).iter();
+        let expressions = Option::<Vec<_>>::from_iter(trees.map(format_expression))?.join(", ");
+        let path = [connection.get_catalog(), schema, table].map(quote_identifier);
+        let modifier = if entry["constraint_type"] == "UNIQUE" {
+            "UNIQUE "
+        } else {
+            ""
+        };
+        Some(Self {
+            schema: schema.to_owned(),
+            table: table.to_owned(),
+            name: name.to_owned(),
+            statement: format!(
+                "CREATE {modifier}INDEX {} ON {} ({expressions})",
+                quote_identifier(name),
+                path[1..].join(".")
+            ),
+            comment: entry["comment"]["value"]
+                .as_str()
+                .unwrap_or_default()
+                .to_owned(),
+            query: format!("SELECT {expressions} FROM {}", path.join(".")),
+        })
+    }
+
     fn format_name(&self, name: &str) -> String {
         [&self.schema, name].map(quote_identifier).join(".")
     }
@@ -137,12 +256,18 @@ impl Index {
                 settings.len()
             )));
         };
-        let record_path = self.format_record_path(&connection);
-        connection.run(&format!("{setting}; BEGIN; DROP VIEW {record_path}"))?;
+        connection.run(setting)?;
+        self.create(&connection)
+    }
+
+    /// Replaces its record.
+    fn create(&self, connection: &Connection) -> EngineResult<()> {
+        let record_path = self.format_record_path(connection);
+        connection.run(&format!("BEGIN; DROP VIEW {record_path}"))?;
         connection.run(&self.statement)?;
         connection.run("COMMIT")?;
         if !self.comment.is_empty() {
-            let path = self.format_path(&connection, &self.name);
+            let path = self.format_path(connection, &self.name);
             connection.run(&format!(
                 "COMMENT ON INDEX {path} IS {}",
                 quote_string(&self.comment)

@@ -4,14 +4,31 @@
 //! of that connection. A checkpoint has only `main`: it fails if it cannot bind an index with
 //! replayed writes, and would use another type of the same name (journal/named-types.md).
 
+pub mod keys;
+
 use std::collections::BTreeSet;
 
 use pagelayer_engine_protocol::types::*;
+use parking_lot::Mutex;
 
 use crate::duckdb::{Connection, Instance};
 use crate::index_listing::list_index_types;
 
-/// Call it after each attach, before any other statement.
+/// Some bound expressions keep a pointer to the connection that bound them. The process has one database.
+static BINDING_CONNECTIONS: Mutex<Vec<Connection>> = Mutex::new(Vec::new());
+
+/// Keeps `connection` open until the database is attached again.
+pub fn retain_connection(connection: Connection) {
+    BINDING_CONNECTIONS.lock().push(connection);
+}
+
+/// Call it after the database is detached and attached again, before any other statement.
+pub fn rebind_indexes(instance: &Instance) -> EngineResult<()> {
+    BINDING_CONNECTIONS.lock().clear();
+    bind_indexes(instance)
+}
+
+/// Call it after the first attach, before any client's statement.
 pub fn bind_indexes(instance: &Instance) -> EngineResult<()> {
     let sql = "SELECT schema_name, table_name FROM system.main.duckdb_indexes()
         WHERE system.main.contains(expressions, '(')";
@@ -19,9 +36,11 @@ pub fn bind_indexes(instance: &Instance) -> EngineResult<()> {
         // A scan with one filter binds the table's indexes. Statistics cannot remove this filter.
         let result =
             connect_to_table(instance, &schema, &table).and_then(|(connection, table_sql)| {
-                connection.run(&format!(
+                let result = connection.run(&format!(
                     "SELECT 1 FROM {table_sql} WHERE system.main.hash(rowid) <> 0 LIMIT 1"
-                ))
+                ));
+                retain_connection(connection);
+                result
             });
         match result {
             Err(error) if error.is_fatal() => return Err(error),

@@ -8,7 +8,7 @@ use pagelayer_engine_protocol::types::{EngineError, EngineResult};
 use parking_lot::{RwLock, RwLockReadGuard};
 
 use crate::duckdb::Instance;
-use crate::indexes::bind_indexes;
+use crate::indexes::rebind_indexes;
 
 /// How long a reopen waits for the other connections' requests. The next checkpoint tries again.
 const LOCK_TIMEOUT: Duration = Duration::from_millis(20);
@@ -55,7 +55,7 @@ impl Reopener {
         self.written_row_count.store(0, Ordering::Relaxed);
         match instance
             .reattach(&self.path)
-            .and_then(|()| bind_indexes(instance))
+            .and_then(|()| rebind_indexes(instance))
         {
             Ok(()) => Ok(true),
             Err(error) => Err(EngineError::fatal(format!(

@@ -9,6 +9,7 @@ use std::collections::BTreeSet;
 use pagelayer_engine_protocol::types::*;
 use parking_lot::Mutex;
 
+use crate::catalog::entries::restore_view_statements;
 use crate::duckdb::{Connection, Instance};
 
 /// Schema, view, column and comment.
@@ -86,7 +87,12 @@ fn replace_view(
     let path = [connection.get_catalog(), schema, view];
     let sql = "SELECT sql, comment FROM system.main.duckdb_views()
         WHERE database_name = $1 AND schema_name = $2 AND view_name = $3";
-    for [statement, comment] in connection.query_strings(sql, &path)? {
+    for [mut statement, comment] in connection.query_strings(sql, &path)? {
+        if statement.is_empty() {
+            statement = restore_view_statements(connection)?
+                .remove(&[schema, view].map(str::to_owned))
+                .ok_or_else(|| EngineError::invalid("its query has no SQL spelling"))?;
+        }
         connection.run(&statement.replacen("CREATE ", "CREATE OR REPLACE ", 1))?;
         let name = path.map(quote_identifier).join(".");
         let column_comments = (comments.iter())

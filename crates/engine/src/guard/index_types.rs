@@ -1,11 +1,68 @@
-//! Refuses an index whose types [`crate::indexes`] could not resolve after a restart.
+//! Refuses the statements after which [`crate::indexes`] could not bind an index as it was created.
 
 use pagelayer_engine_protocol::types::*;
 use serde_json::Value;
 
-use crate::catalog::{get_items, get_path};
+use super::references::normalize_name;
+use crate::catalog::entries::list_entries;
+use crate::catalog::{CATALOG_FILTER, INDEXED_TABLES_SQL, get_items, get_path, query_catalog};
 use crate::duckdb::Connection;
 use crate::index_listing::list_index_types;
+use crate::indexes::keys::{find_unstable_conversion, list_column_names};
+use crate::sql::TokenCursor;
+
+/// `expressions` are the bound keys of a CREATE INDEX.
+pub fn check_index_keys(expressions: &Value) -> EngineResult<()> {
+    find_unstable_conversion(expressions).map_or(Ok(()), |conversion| {
+        Err(EngineError::invalid(format!(
+            "an index cannot use {conversion}: DuckDB computes its keys with the connection that created the index, and in that connection's time zone; store the value in a column, and index that"
+        )))
+    })
+}
+
+/// Refuses an ADD COLUMN whose name an index of the table uses for something else.
+pub fn check_added_column(connection: &Connection, cursor: &TokenCursor) -> EngineResult<()> {
+    let Some(target) = cursor.find_target(0).filter(|target| {
+        cursor.is_at(0, &["alter", "table"]) && cursor.is_at(target.name_range.end, &["add"])
+    }) else {
+        return Ok(());
+    };
+    let start = cursor.skip(target.name_range.end + 1, &["column"]);
+    let start = cursor.skip(start, &["if", "not", "exists"]);
+    let (Some(path), Some(token)) = (connection.find_table(&target.reference)?, cursor.get(start))
+    else {
+        return Ok(());
+    };
+    let sql = format!("SELECT 1 FROM {INDEXED_TABLES_SQL} {CATALOG_FILTER}");
+    if path[0] != connection.get_catalog() || query_catalog(connection, &sql, &path)?.is_empty() {
+        return Ok(());
+    }
+    super::literals::check_name_is_plain(cursor, start..start + 1)?;
+    let column = normalize_name(token.text);
+    let is_column = |name: &str| normalize_name(name) == column;
+    let definition = crate::catalog::read_definition(connection, &path)?;
+    if definition
+        .columns
+        .iter()
+        .any(|other| is_column(&other.name))
+    {
+        return Ok(());
+    }
+    for index in list_entries(connection, &["INDEX_ENTRY"])? {
+        if index["table"] == *path[2]
+            && get_path(&index).get(1) == Some(&&*path[1])
+            && list_column_names(&index, &path[0])
+                .into_iter()
+                .any(is_column)
+        {
+            return Err(EngineError::invalid(format!(
+                "table {} cannot get the column {}: after a restart, that name in its index {} would mean the new column; drop the index first",
+                path[2], token.text, index["name"]
+            )));
+        }
+    }
+    Ok(())
+}
 
 /// `info` is that of the plan of a CREATE INDEX.
 pub fn check_index_types(connection: &Connection, info: &Value) -> EngineResult<()> {

@@ -13,6 +13,7 @@
 
 mod builtins;
 mod definition;
+mod expansion;
 mod index_types;
 mod literals;
 mod macros;
@@ -21,6 +22,7 @@ mod reader;
 mod references;
 mod seed;
 mod syntax;
+mod type_depth;
 mod unplanned;
 mod views;
 
@@ -30,9 +32,10 @@ use pagelayer_engine_protocol::types::*;
 
 pub use self::builtins::SESSION_SETTINGS;
 use self::builtins::*;
+use self::expansion::Definitions;
 use self::plan::Inspector;
 pub use self::reader::VolatileTables;
-use self::references::{Definitions, Reference, References, Scanner};
+use self::references::{Reference, References, Scanner};
 use self::seed::{SEED_FUNCTION, check_seed_calls, create_seed_error};
 pub use self::syntax::{check_spelling, get_control_kind};
 use crate::duckdb::StatementType::*;
@@ -58,6 +61,7 @@ pub struct ApprovedStatement {
     /// Runs instead of `statement`.
     pub partition_statement: Option<PartitionStatement>,
     pub view_change: Option<ViewChange>,
+    has_plan: bool,
 }
 
 impl ApprovedStatement {
@@ -74,6 +78,18 @@ impl ApprovedStatement {
         }
     }
 
+    /// Makes the checks that need the statement's effect. Call it in the statement's transaction.
+    pub fn check_effect(&self, connection: &Connection) -> EngineResult<()> {
+        let may_add_columns = !self.has_plan
+            && matches!(
+                self.analysis.kind,
+                StatementKind::CreateTableAs | StatementKind::Definition
+            );
+        (self.analysis.written_tables.iter())
+            .filter(|_| may_add_columns)
+            .try_for_each(|table| type_depth::check_column_depth(connection, table))
+    }
+
     /// Approves `sql`, which must differ only in literal rows. `None` if it needs its own analysis.
     pub fn substitute(&self, connection: &Connection, sql: &str) -> Option<Self> {
         if self.partition_statement.is_some() || self.names_sequence_function {
@@ -87,6 +103,7 @@ impl ApprovedStatement {
             names_sequence_function: false,
             partition_statement: None,
             view_change: None,
+            has_plan: true,
         })
     }
 }
@@ -144,6 +161,7 @@ impl Guard {
             names_sequence_function: false,
             partition_statement: None,
             view_change: None,
+            has_plan: true,
         };
         if control_kind.is_some() {
             return Ok(approved);
@@ -151,6 +169,7 @@ impl Guard {
         if kind != StatementKind::Query {
             syntax::check_protected_schema(&cursor, kind)?;
         }
+        index_types::check_added_column(connection, &cursor)?;
         approved.partition_statement = partition::find_statement(connection, &cursor)?;
         // A statement on a partitioned table is analyzed as if it named the newest partition.
         let planned_sql = match &approved.partition_statement {
@@ -218,7 +237,7 @@ impl Guard {
             let mut definitions = self.definitions.write().expect("no holder panics");
             let definitions = definitions.as_mut().expect("`expand` has loaded them");
             self.scanner
-                .record_definition(definitions, &cursor, &references);
+                .record_definition(definitions, &cursor, &references, analysis);
         }
         Ok(approved)
     }
@@ -279,6 +298,7 @@ impl Guard {
             names_sequence_function: explained.names_sequence_function,
             partition_statement: None,
             view_change: None,
+            has_plan: true,
         })
     }
 
@@ -335,6 +355,7 @@ impl Guard {
             self.complete_rewrite(rewrite, &inspector)?;
         }
         approved.view_change = inspector.view_change.take();
+        approved.has_plan = inspector.has_plan;
         approved.analysis = inspector.finish()?;
         Ok(())
     }
@@ -348,6 +369,7 @@ impl Guard {
         if inspector.inspect_plan(cursor.sql)? {
             return Ok(());
         }
+        inspector.has_plan = false;
         let reached = self.expand(inspector.connection, references)?;
         self.check_definitions(inspector.connection, references, &reached)?;
         inspector.inspect_names(cursor, &reached, &self.scanner)
@@ -380,17 +402,21 @@ impl Guard {
         // The shared definitions include dropped ones, so only the catalog itself can refuse.
         reached.check_is_allowed().or_else(|_| {
             let definitions = self.scanner.load_definitions(connection)?;
-            definitions.expand(references).check_is_allowed()
+            definitions
+                .expand(connection, references)?
+                .check_is_allowed()
         })
     }
 
     fn expand(&self, connection: &Connection, references: &References) -> EngineResult<References> {
         if let Some(definitions) = &*self.definitions.read().expect("no holder panics") {
-            return Ok(definitions.expand(references));
+            return definitions.expand(connection, references);
         }
         let loaded = self.scanner.load_definitions(connection)?;
         let mut definitions = self.definitions.write().expect("no holder panics");
-        Ok(definitions.get_or_insert(loaded).expand(references))
+        definitions
+            .get_or_insert(loaded)
+            .expand(connection, references)
     }
 }
 

@@ -6,7 +6,9 @@ use pagelayer_engine_protocol::types::*;
 use serde_json::Value;
 
 use super::builtins::*;
+use super::index_types::check_index_keys;
 use super::references::{Reference, References, normalize_name};
+use super::type_depth::check_type_depth;
 use super::{create_file_error, create_protected_error};
 pub use crate::catalog::get_items;
 use crate::catalog::{create_table_name, get_path, get_plan};
@@ -40,6 +42,12 @@ fn has_late_scan(node: &Value, path: &[&str], is_late: bool) -> bool {
         })
 }
 
+pub fn create_late_scan_error() -> EngineError {
+    EngineError::invalid(
+        "DuckDB can insert rows twice if an INSERT or MERGE with RETURNING reads its own table in a UNION ALL: omit RETURNING, or store the query's result first",
+    )
+}
+
 /// Collects the analysis of one statement.
 pub struct Inspector<'a> {
     pub connection: &'a Connection,
@@ -52,9 +60,12 @@ pub struct Inspector<'a> {
     /// For a SET, the statement with the value that was checked. Its expression could give another.
     pub constant_setting: Option<String>,
     pub view_change: Option<ViewChange>,
+    pub has_plan: bool,
     is_in_index: bool,
     /// The target of an INSERT or MERGE with RETURNING, if a scan of it could see the inserted rows.
     late_scanned_table: Option<TableName>,
+    /// The targets of each INSERT or MERGE that returns its rows, to a client or to a trigger.
+    pub returning_tables: Vec<TableName>,
 }
 
 impl<'a> Inspector<'a> {
@@ -67,8 +78,10 @@ impl<'a> Inspector<'a> {
             references: References::default(),
             constant_setting: None,
             view_change: None,
+            has_plan: true,
             is_in_index: false,
             late_scanned_table: None,
+            returning_tables: Vec::new(),
         }
     }
 
@@ -84,9 +97,7 @@ impl<'a> Inspector<'a> {
         if (self.late_scanned_table.as_ref())
             .is_some_and(|table| self.analysis.read_tables.contains(table))
         {
-            return Err(EngineError::invalid(
-                "DuckDB can insert rows twice if an INSERT or MERGE with RETURNING reads its own table in a UNION ALL: omit RETURNING, or store the query's result first",
-            ));
+            return Err(create_late_scan_error());
         }
         Ok(true)
     }
@@ -155,6 +166,10 @@ impl<'a> Inspector<'a> {
                     self.analysis.kind = StatementKind::CreateTableAs;
                 }
                 self.is_in_index = operator == "CREATE_INDEX";
+                if self.is_in_index {
+                    check_index_keys(&node["unbound_expressions"])?;
+                }
+                check_type_depth(&node["info"])?;
                 self.visit_definition(operator, &node["info"])?;
             }
             "VACUUM" => {
@@ -185,9 +200,11 @@ impl<'a> Inspector<'a> {
         if matches!(operator, "INSERT" | "MERGE_INTO")
             && node["return_chunk"] == true
             && self.target.is_none()
-            && has_late_scan(node, &path, false)
         {
-            self.late_scanned_table = create_table_name(&path);
+            self.returning_tables.extend(create_table_name(&path));
+            if has_late_scan(node, &path, false) {
+                self.late_scanned_table = create_table_name(&path);
+            }
         }
         let constraints = &node["table_info"]["constraints"];
         // The check of a foreign key reads the other table.

@@ -72,7 +72,13 @@ impl Guard {
         let only_reads = reached.0.iter().all(|reference| {
             matches!(
                 reference,
-                Reference::Name(_) | Reference::Call(_) | Reference::ImplicitCall
+                Reference::Name(_)
+                    | Reference::Keyword(_)
+                    | Reference::Schema(_)
+                    | Reference::View(..)
+                    | Reference::Description
+                    | Reference::Call(_)
+                    | Reference::ImplicitCall
             )
         });
         if !only_reads
@@ -92,6 +98,7 @@ impl Guard {
             names_sequence_function: false,
             partition_statement: None,
             view_change: None,
+            has_plan: true,
         };
         Ok(Some((
             approved,
@@ -105,12 +112,14 @@ impl Guard {
         volatile_tables: &VolatileTables,
     ) -> Determinism {
         let judge_reference = |reference: &Reference| match reference {
-            Reference::Name(name) | Reference::Call(name)
+            Reference::Name(name) | Reference::Keyword(name) | Reference::Call(name)
                 if VOLATILE_WORDS.contains(&&**name) || volatile_tables.0.contains(name) =>
             {
                 Determinism::Volatile
             }
-            Reference::Name(name) if CLOCK_WORDS.contains(&&**name) => Determinism::ReadsClock,
+            Reference::Name(name) | Reference::Keyword(name) if CLOCK_WORDS.contains(&&**name) => {
+                Determinism::ReadsClock
+            }
             Reference::Call(name) if CLOCK_FUNCTIONS.iter().any(|(other, _)| other == name) => {
                 Determinism::ReadsClock
             }
@@ -120,7 +129,12 @@ impl Guard {
             {
                 Determinism::Deterministic
             }
-            Reference::Name(_) | Reference::ImplicitCall => Determinism::Deterministic,
+            Reference::Name(_)
+            | Reference::Keyword(_)
+            | Reference::Schema(_)
+            | Reference::View(..)
+            | Reference::Description
+            | Reference::ImplicitCall => Determinism::Deterministic,
             _ => Determinism::Volatile,
         };
         reached

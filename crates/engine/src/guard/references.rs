@@ -3,7 +3,7 @@
 //! They show what a plan cannot: the binder evaluates some expressions and keeps only their values,
 //! and some statements have no plan. They are a superset of what the statement uses.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use pagelayer_engine_protocol::types::*;
 
@@ -12,7 +12,7 @@ use super::literals::{
     TextArgument, check_name_is_plain, read_encoded_strings, read_text_argument,
 };
 pub use super::syntax::normalize_name;
-use crate::duckdb::Connection;
+use crate::duckdb::{Connection, TokenType};
 use crate::sql::{TokenCursor, get_plain_string, is_number, is_string};
 
 /// Each ambiguous name costs one more parse of the statement.
@@ -25,6 +25,14 @@ const MAX_TEXT_DEPTH: usize = 16;
 pub enum Reference {
     /// A word or a string, which may name a table or a view.
     Name(String),
+    /// A reserved word or an operator, which names nothing.
+    Keyword(String),
+    /// The schema of the statement's target, in which the names of its body may resolve.
+    Schema(String),
+    /// The definition of the view with this schema and name.
+    View(String, String),
+    /// DESCRIBE, SHOW or SUMMARIZE, whose operand is not read as other table names are.
+    Description,
     Call(String),
     /// A write to this table, which fires its triggers.
     Write(String),
@@ -45,14 +53,21 @@ pub enum Reference {
 #[derive(Clone, Default)]
 pub struct References(pub BTreeSet<Reference>);
 
-/// What each view, macro and trigger mentions. Entries are only added, so they cover the catalog
-/// of every connection and transaction.
-#[derive(Clone, Default)]
-pub struct Definitions(BTreeMap<Reference, BTreeSet<Reference>>);
+/// `text` and each of its dot-separated parts, normalized.
+pub fn split_name(text: &str) -> impl Iterator<Item = String> {
+    text.split('.').chain([text]).map(normalize_name)
+}
 
 impl References {
     pub fn has(&self, reference: &Reference) -> bool {
         self.0.contains(reference)
+    }
+
+    /// Whether `word` occurs in any role.
+    pub fn has_word(&self, word: &str) -> bool {
+        [Reference::Name, Reference::Keyword, Reference::Call]
+            .iter()
+            .any(|variant| self.has(&variant(word.to_owned())))
     }
 
     pub fn calls_any(&self, names: &[&str]) -> bool {
@@ -84,14 +99,18 @@ pub struct Scanner {
     /// Every built-in table function that is not on an allow-list, and the denied scalar functions.
     denied_functions: BTreeSet<String>,
     builtin_functions: BTreeSet<String>,
+    reserved_words: BTreeSet<String>,
 }
 
 impl Scanner {
     pub fn new(connection: &Connection) -> EngineResult<Self> {
+        let sql = "SELECT keyword_name FROM duckdb_keywords() WHERE keyword_category = 'reserved'";
+        let reserved_words = connection.query_strings::<1>(sql, &[])?;
         let sql = "SELECT DISTINCT function_name, function_type FROM duckdb_functions()";
         let mut scanner = Self {
             denied_functions: DENIED_SCALAR_FUNCTIONS.map(str::to_owned).into(),
             builtin_functions: BTreeSet::new(),
+            reserved_words: BTreeSet::from_iter(reserved_words.into_iter().flatten()),
         };
         let allowed = [
             PURE_TABLE_FUNCTIONS,
@@ -131,6 +150,8 @@ impl Scanner {
         let mut probe_count = 0;
         // Naming the target is no read.
         let target = cursor.find_target(cursor.find_verb(0));
+        let target_schema = target.iter().flat_map(|target| &target.reference.schema);
+        references.extend(target_schema.map(|schema| Reference::Schema(normalize_name(schema))));
         let target_range = target.map_or(0..0, |target| target.name_range);
         check_name_is_plain(cursor, target_range.clone())?;
         if cursor.is_at(target_range.end, &["rename", "to"]) {
@@ -148,8 +169,22 @@ impl Scanner {
                 references.insert(Reference::Write(normalize_name(&target.reference.name)));
             }
             let name = normalize_name(token.text);
+            let previous = cursor.get_text(index.saturating_sub(1)..index);
+            // After a dot, a reserved word is a name.
+            let is_keyword = !previous.ends_with('.')
+                && (self.reserved_words).contains(&token.text.to_ascii_lowercase());
+            if is_keyword
+                && (token.is_any(&["describe", "show", "summarize"])
+                    || (token.is("desc") && (index == 0 || previous == "(")))
+            {
+                references.insert(Reference::Description);
+            }
             if !cursor.is_at(index + 1, &["("]) {
-                references.insert(Reference::Name(name));
+                let is_operator = token.token_type == TokenType::DUCKDB_V2_TOKEN_TYPE_OPERATOR;
+                references.insert(match is_keyword || is_operator {
+                    true => Reference::Keyword(name),
+                    false => Reference::Name(name),
+                });
                 continue;
             }
             let end = cursor.skip_group(index + 1);
@@ -180,8 +215,7 @@ impl Scanner {
                 };
                 for text in texts {
                     // Unlike in SQL, a name in query_table() needs no quotes.
-                    let parts = text.split('.').chain([&*text]).map(normalize_name);
-                    references.extend(parts.map(Reference::Name));
+                    references.extend(split_name(&text).map(Reference::Name));
                     let prefix = if name == "query" { "" } else { "FROM " };
                     let sql = format!("{prefix}{text}");
                     connection.check_nesting(&sql)?;
@@ -204,6 +238,14 @@ impl Scanner {
             }));
             references.insert(Reference::Call(name));
         }
+        // These statements split a string or a quoted identifier into a schema and a table.
+        if references.contains(&Reference::Description) {
+            for reference in references.clone() {
+                if let Reference::Name(name) = reference {
+                    references.extend(split_name(&name).map(Reference::Name));
+                }
+            }
+        }
         // An expression can start with the name `copy`. Any later TO counts, whatever precedes it.
         let is_copy = |index| {
             cursor.is_at(index, &["copy"]) && cursor[index..].iter().any(|token| token.is("to"))
@@ -212,105 +254,5 @@ impl Scanner {
             references.insert(Reference::Denied("run COPY".to_owned()));
         }
         Ok(References(references))
-    }
-
-    /// The definitions that `connection` sees, with DuckDB's own.
-    pub fn load_definitions(&self, connection: &Connection) -> EngineResult<Definitions> {
-        let sql = "SELECT 'view', view_name, sql, internal FROM system.main.duckdb_views()
-            UNION ALL SELECT 'trigger', table_name, sql, false FROM system.main.duckdb_triggers()
-            UNION ALL SELECT function_type, function_name, macro_definition, internal
-                FROM system.main.duckdb_functions() WHERE macro_definition IS NOT NULL";
-        let mut definitions = Definitions::default();
-        for [object_type, name, sql, is_internal] in connection.query_strings(sql, &[])? {
-            let sql = match object_type.as_str() {
-                "macro" => format!("SELECT {sql}"),
-                _ => sql,
-            };
-            let references = TokenCursor::new(connection, &sql)
-                .and_then(|cursor| self.scan(connection, &cursor))
-                .unwrap_or_else(|error| {
-                    References([Reference::Denied(format!("use {name} ({error})"))].into())
-                });
-            self.define(
-                &mut definitions,
-                &object_type,
-                &name,
-                &references,
-                is_internal == "true",
-            );
-        }
-        Ok(definitions)
-    }
-
-    /// Adds what the statement in `cursor`, which has the direct `references`, defines or renames.
-    pub fn record_definition(
-        &self,
-        definitions: &mut Definitions,
-        cursor: &TokenCursor,
-        references: &References,
-    ) {
-        let Some(target) = cursor.find_target(0) else {
-            return;
-        };
-        let name = &target.reference.name;
-        if cursor[0].is("create") {
-            let object_type = cursor[cursor.find_object_type()].text.to_ascii_lowercase();
-            self.define(definitions, &object_type, name, references, false);
-        } else if cursor.is_at(target.name_range.end, &["rename", "to"]) {
-            let new_name = normalize_name(cursor.get_suffix(target.name_range.end + 2));
-            for variant in [Reference::Name, Reference::Write] {
-                let old_key = variant(normalize_name(name));
-                if let Some(references) = definitions.0.get(&old_key).cloned() {
-                    definitions.add(variant(new_name.clone()), references);
-                }
-            }
-        }
-    }
-
-    fn define(
-        &self,
-        definitions: &mut Definitions,
-        object_type: &str,
-        name: &str,
-        references: &References,
-        is_internal: bool,
-    ) {
-        let name = normalize_name(name);
-        let (key, caller) = match object_type {
-            "view" => (Reference::Name(name), Some(Reference::ComputedTable)),
-            "trigger" => (Reference::Write(name), None),
-            "macro" | "table_macro" | "function" => {
-                if name == "list_value" {
-                    definitions.add(Reference::TableList, [Reference::ComputedTable].into());
-                }
-                let is_builtin = self.builtin_functions.contains(&name);
-                (
-                    Reference::Call(name),
-                    is_builtin.then_some(Reference::ImplicitCall),
-                )
-            }
-            _ => return,
-        };
-        if let Some(caller) = caller.filter(|_| !is_internal) {
-            definitions.add(caller, [key.clone()].into());
-        }
-        definitions.add(key, references.0.clone());
-    }
-}
-
-impl Definitions {
-    fn add(&mut self, key: Reference, references: BTreeSet<Reference>) {
-        self.0.entry(key).or_default().extend(references);
-    }
-
-    /// `references` with all that they reach.
-    pub fn expand(&self, references: &References) -> References {
-        let mut reached = references.0.clone();
-        let mut pending = Vec::from_iter(&references.0);
-        while let Some(reference) = pending.pop() {
-            let nested = self.0.get(reference).into_iter().flatten();
-            pending.extend(nested.filter(|&nested| reached.insert(nested.clone())));
-        }
-        References(reached)
     }
 }

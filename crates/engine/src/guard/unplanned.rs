@@ -1,13 +1,14 @@
 //! Analyzes a statement for which DuckDB serializes no plan: a PIVOT without an IN list, an ADD
 //! COLUMN that expands into several statements, or one with parameters of undetermined types.
 //!
-//! It reads every table whose name it reaches, in any schema. Its writes are those of simpler
-//! statements on the same targets, and of their triggers.
+//! It reads every table whose name it reaches, in each schema that it can reach. Its writes are those
+//! of simpler statements on the same targets, and of their triggers.
 
 use pagelayer_engine_protocol::types::*;
 
 use super::builtins::*;
-use super::plan::Inspector;
+use super::expansion::SearchPath;
+use super::plan::{Inspector, create_late_scan_error};
 use super::references::{Reference, References, Scanner, normalize_name};
 use super::syntax::QUERY_VERBS;
 use crate::sql::TokenCursor;
@@ -37,7 +38,7 @@ impl Inspector<'_> {
         for verb in std::iter::once(cursor.find_verb(0)).chain(nested_writes) {
             target_names.extend(self.inspect_target(cursor, verb)?);
         }
-        let reaches_trigger = reached.has(&Reference::Name("trigger".to_owned()));
+        let reaches_trigger = reached.has_word("trigger");
         let sql =
             "SELECT database_name, schema_name, table_name, sql FROM system.main.duckdb_tables()";
         let rows = self.connection.query_strings(sql, &[])?;
@@ -45,14 +46,17 @@ impl Inspector<'_> {
             |[catalog, schema, name, _]: &[String; 4]| TableName::new(catalog, schema, name);
         let mut visible_names = Vec::from_iter(rows.iter().map(create_name));
         crate::partition::replace_partition_names(self.connection, &mut visible_names)?;
+        let (mut search_path, mut named_tables) = (SearchPath::new(self.connection), Vec::new());
         for ([catalog, schema, name, sql], visible_name) in rows.into_iter().zip(visible_names) {
             let table = TableName::new(&catalog, &schema, &name);
             let key = normalize_name(&visible_name.name);
-            let is_read = reached.has(&Reference::Name(key.clone()))
-                || reached.has(&Reference::Name(normalize_name(&name)));
+            let is_read = (reached.has(&Reference::Name(key.clone()))
+                || reached.has(&Reference::Name(normalize_name(&name))))
+                && search_path.may_resolve_in(&normalize_name(&schema), reached)?;
             // A trigger can write to a table with its own table's name in another schema.
             let is_trigger_target = reached.has(&Reference::Write(key.clone()))
-                && (!target_names.contains(&key) || (is_read && reaches_trigger));
+                && (!target_names.contains(&key) || (is_read && reaches_trigger))
+                && search_path.may_resolve_in(&normalize_name(&schema), reached)?;
             if is_trigger_target || (is_read && sql.contains("GENERATED ALWAYS")) {
                 let cursor = TokenCursor::new(self.connection, &sql)?;
                 let references = scanner.scan(self.connection, &cursor)?.0.into_iter();
@@ -65,9 +69,11 @@ impl Inspector<'_> {
                 self.analysis.written_tables.push(table.clone());
             }
             if is_read {
-                self.analysis.read_tables.push(table);
+                named_tables.push(table);
             }
         }
+        self.check_late_scans(reached, &named_tables)?;
+        self.analysis.read_tables.append(&mut named_tables);
         if self.analysis.kind == StatementKind::Modify {
             for TableName {
                 catalog,
@@ -81,12 +87,29 @@ impl Inspector<'_> {
                 )?;
             }
         }
-        self.analysis.reads_unknown_tables |= reached.calls_any(CATALOG_TABLE_FUNCTIONS);
+        self.analysis.reads_unknown_tables |=
+            reached.calls_any(CATALOG_TABLE_FUNCTIONS) || reached.has(&Reference::Description);
         self.is_volatile |= reached.calls_any(VOLATILE_FUNCTIONS)
-            || ["sample", "tablesample"].iter().any(|word| {
-                reached.has(&Reference::Name((*word).to_owned())) || reached.calls_any(&[word])
-            });
+            || ["sample", "tablesample"]
+                .iter()
+                .any(|word| reached.has_word(word));
         Ok(())
+    }
+
+    /// Without a plan, any union may scan any of `named_tables` after the first rows are inserted.
+    fn check_late_scans(
+        &self,
+        reached: &References,
+        named_tables: &[TableName],
+    ) -> EngineResult<()> {
+        let is_computed = reached.has(&Reference::ComputedTable);
+        let has_union = (reached.has_word("union") && reached.has_word("all"))
+            || reached.has(&Reference::TableList);
+        let is_scanned_late = |table| is_computed || (has_union && named_tables.contains(table));
+        match self.returning_tables.iter().any(is_scanned_late) {
+            true => Err(create_late_scan_error()),
+            false => Ok(()),
+        }
     }
 
     /// Returns the target's name, if the statement at `verb` has a target.
@@ -119,7 +142,14 @@ impl Inspector<'_> {
                         // Scans the table, and the tables whose foreign keys reference it.
                         self.inspect_plan(&format!("DELETE FROM {table}"))?;
                     }
-                    format!("INSERT INTO {table} DEFAULT VALUES")
+                    let returns_inserted_rows = cursor.is_any_at(verb, &["insert", "merge"])
+                        && cursor.find_clause(verb, &["returning"]).is_some();
+                    let clause = if returns_inserted_rows {
+                        "RETURNING 1"
+                    } else {
+                        ""
+                    };
+                    format!("INSERT INTO {table} DEFAULT VALUES {clause}")
                 }
                 _ => String::new(),
             };

@@ -69,6 +69,16 @@ impl PartitionedTable {
             && stem.is_some_and(|stem| stem.eq_ignore_ascii_case(&self.stem))
     }
 
+    /// Whether the view of this name reads the newest partition. In a database that release 0.3.0
+    /// wrote, the row of a dropped table can have the stem of another table's partitions.
+    fn has_view(&self, connection: &Connection) -> EngineResult<bool> {
+        let sql = "SELECT 1 FROM system.main.duckdb_views()
+            WHERE database_name = $1 AND schema_name = $2 AND view_name = $3
+                AND system.main.contains(system.main.replace(sql, '\"', ''), $4)";
+        let partition = (self.get_partition_name(self.get_newest_number())).replace('"', "");
+        connection.has_rows(sql, &[&self.catalog, &self.schema, &self.name, &partition])
+    }
+
     pub fn insert_row(&self, connection: &Connection) -> EngineResult<()> {
         let registry = get_registry(&self.catalog).to_sql();
         if connection
@@ -95,10 +105,13 @@ impl PartitionedTable {
             self.max_row_count,
             self.numbers
         );
-        // An earlier row is stale if DROP SCHEMA removed its table.
-        self.delete_row(connection)?;
+        // An earlier row with this name or this stem is stale: DROP SCHEMA has removed its table.
+        let [key, schema, _, stem] = &texts;
         connection
-            .run(&format!("INSERT INTO {registry} VALUES ({row})"))
+            .run(&format!(
+                "DELETE FROM {registry} WHERE key = {key} OR (schema_name = {schema} AND stem = {stem});
+                INSERT INTO {registry} VALUES ({row})"
+            ))
             .map(drop)
     }
 
@@ -140,11 +153,14 @@ pub fn list_tables(
         return Ok(Vec::new());
     }
     let sql = format!(
-        "SELECT format_version, schema_name, table_name, stem, max_rows, partition_numbers::VARCHAR FROM {} WHERE {condition}",
+        "SELECT format_version, schema_name, table_name, stem, max_rows, partition_numbers::VARCHAR,
+            system.main.count_star() OVER (PARTITION BY system.main.lower(schema_name), system.main.lower(stem)) > 1
+        FROM {} QUALIFY {condition}",
         get_registry(connection.get_catalog()).to_sql()
     );
     let mut tables = Vec::new();
-    for [version, schema, name, stem, max_rows, numbers] in connection.query_strings(&sql, &[])? {
+    for row in connection.query_strings(&sql, &[])? {
+        let [version, schema, name, stem, max_rows, numbers, shares_stem] = row;
         if version != FORMAT_VERSION {
             return Err(EngineError::invalid(format!(
                 "partitioned table {name} has format version {version}, but this release supports version {FORMAT_VERSION}"
@@ -167,6 +183,7 @@ pub fn list_tables(
         if connection
             .find_table(&table.get_newest_reference())?
             .is_some()
+            && (shares_stem == "false" || table.has_view(connection)?)
         {
             tables.push(table);
         }

@@ -242,6 +242,14 @@ fn create_rewrite(
             return refuse("it has no rowid");
         }
         "insert" => Action::Insert,
+        // The statement runs once for each partition.
+        "update" | "delete" | "merge" | "truncate"
+            if (cursor.find_nested_verbs()).any(|verb| cursor.is_write_verb(verb)) =>
+        {
+            return refuse(
+                "an UPDATE, DELETE or MERGE of it cannot have a write in its WITH clause",
+            );
+        }
         "update" | "delete" | "merge" | "truncate" => {
             Action::Modify(Modification::parse(cursor, &target))
         }

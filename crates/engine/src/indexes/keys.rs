@@ -1,0 +1,61 @@
+//! Finds the index expressions that can give a row another key when DuckDB binds them again.
+
+use serde_json::Value;
+
+use crate::catalog::{get_items, get_path};
+
+/// `node` and all values in it.
+fn list_nodes(node: &Value) -> Vec<&Value> {
+    let mut nodes = vec![node];
+    let mut index = 0;
+    while let Some(&node) = nodes.get(index) {
+        let fields = node.as_object().into_iter().flat_map(|map| map.values());
+        nodes.extend(fields.chain(get_items(node)));
+        index += 1;
+    }
+    nodes
+}
+
+/// Describes a conversion in the bound `expressions` that follows the time zone of the connection that
+/// bound it, or keeps a pointer to that connection. DuckDB 2.0.1 accepts these in an index.
+pub fn find_unstable_conversion(expressions: &Value) -> Option<&'static str> {
+    let contains = |logical_type: &Value, key: &str, text: &str| {
+        (list_nodes(logical_type).iter()).any(|node| node[key] == text)
+    };
+    list_nodes(expressions).into_iter().find_map(|node| {
+        let (target, source) = (&node["return_type"], &node["children"][0]["return_type"]);
+        if contains(target, "id", "VARIANT") {
+            Some("a VARIANT value")
+        } else if node["type"] != "OPERATOR_CAST" {
+            None
+        } else if contains(target, "alias", "JSON") && source["id"] != "VARCHAR" {
+            Some("a cast to JSON")
+        } else if contains(source, "alias", "JSON")
+            && (contains(target, "id", "TIMESTAMP WITH TIME ZONE")
+                || contains(target, "id", "TIME WITH TIME ZONE"))
+        {
+            Some("a cast from JSON to a type with a time zone")
+        } else {
+            None
+        }
+    })
+}
+
+/// The names that DuckDB first looks up among the table's columns, when it binds the serialized `index`.
+/// Without such a column, `address.city` on the table `address` is a field of its column `address`.
+pub fn list_column_names<'a>(index: &'a Value, catalog: &str) -> Vec<&'a str> {
+    let table = index["table"].as_str().unwrap_or_default();
+    let schema = get_path(index).into_iter().nth_back(1).unwrap_or_default();
+    let get_name = |node: &'a Value| {
+        let parts =
+            Vec::from_iter((get_items(&node["column_names"]).iter()).filter_map(Value::as_str));
+        let is_qualifier =
+            |part: &&&str| part.eq_ignore_ascii_case(catalog) || part.eq_ignore_ascii_case(schema);
+        let qualifier_count = parts.iter().take(2).take_while(is_qualifier).count();
+        let pair = (parts.windows(2).take(qualifier_count + 1))
+            .find(|pair| pair[0].eq_ignore_ascii_case(table));
+        pair.map(|pair| pair[1]).or(parts.first().copied())
+    };
+    let nodes = list_nodes(&index["parsed_expressions"]).into_iter();
+    nodes.filter_map(get_name).collect()
+}
