@@ -74,6 +74,10 @@ impl Autocommit {
         };
         let result = write.run(path).await;
         if let Some(settings) = write.saved_settings {
+            // The client may send a failed script again, and it must start from the same settings.
+            if result.is_err() && settings.restore(&mut **write.lease).await.is_err() {
+                (write.lease).record_commit_error(&SequencerError::SessionLost);
+            }
             settings.discard(&mut **write.lease).await?;
         }
         if let Some(long_query) = write.long_query {
