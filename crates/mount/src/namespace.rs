@@ -197,13 +197,14 @@ impl Namespace {
             }
             Node::InDatabase(database_id, DatabaseNode::SpillLink(directory)) => {
                 self.read_spill_link(*database_id, *directory, thread_id, user_id)
+                    .await
             }
             _ => Err(Errno::EINVAL),
         }
     }
 
     /// Refuses wherever two DuckDB instances could end up in one directory.
-    fn read_spill_link(
+    async fn read_spill_link(
         &self,
         database_id: DatabaseId,
         directory: DirectoryName,
@@ -221,10 +222,14 @@ impl Namespace {
                     .count()
                     > 1
             });
-        if is_shared {
+        if is_shared
+            || self
+                .may_have_two_old_instances(database_id, directory.snapshot_id, process)
+                .await?
+        {
             tracing::warn!(
                 thread_id,
-                "refusing a spill directory for snapshots/{directory} that two DuckDB instances could share; connect through a link or set temp_directory"
+                "refusing a spill directory for snapshots/{directory} that two DuckDB instances could share; give each instance its own temp_directory"
             );
             return Err(Errno::EBUSY);
         }
@@ -235,6 +240,26 @@ impl Namespace {
                 tracing::error!(%error, "cannot create a spill directory");
                 error.into()
             })
+    }
+
+    /// Instances of DuckDB 1.5 use the same names for their spill files, unlike those of 2.0.
+    /// FUSE shows neither the path of an open file nor the instance behind a request, so this counts
+    /// the open files of `process`. All callers outside the PID namespace count as one process.
+    async fn may_have_two_old_instances(
+        &self,
+        database_id: DatabaseId,
+        snapshot_id: SnapshotId,
+        process: Option<ProcessId>,
+    ) -> Result<bool, Errno> {
+        let second_file = (self.open_files.read().values())
+            .filter(|file| (file.database.id, file.pin.snapshot_id()) == (database_id, snapshot_id))
+            .filter(|file| (file.reader.as_ref()).is_some_and(|reader| reader.process == process))
+            .nth(1)
+            .cloned();
+        match second_file {
+            Some(file) => file.allows_old_readers(&self.services).await,
+            None => Ok(false),
+        }
     }
 
     pub async fn list_directory(&self, node: &Node) -> Result<Vec<(String, FileType)>, Errno> {
@@ -362,7 +387,7 @@ impl Namespace {
             OpenFile {
                 _record: record,
                 is_preloading,
-                _reader: (inode.file == FileId::Database && !is_preloading)
+                reader: (inode.file == FileId::Database && !is_preloading)
                     .then(|| crate::readers::ReaderRegistration::new(&pin, thread_id)),
                 database: database.clone(),
                 target,

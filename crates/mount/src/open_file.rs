@@ -8,6 +8,7 @@ use fuser::Errno;
 use futures::future::try_join_all;
 use pagelayer_client::{ClientError, Result, SnapshotPin};
 use pagelayer_core::{DatabaseId, PageSpan, SnapshotId};
+use pagelayer_duckdb_format::Header;
 use pagelayer_rpc::protocol::storage::ReadPriority;
 use tokio::time::Instant;
 
@@ -19,6 +20,7 @@ use crate::read_ahead::FileReadAhead;
 use crate::resume_table::RecordSlot;
 use crate::services::Services;
 
+const DATABASE_HEADER_BYTES: u32 = 3 * 4096;
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 /// One failed read can break an open DuckDB until it is reopened, so an outage is waited out.
 const UNAVAILABLE_TIMEOUT: Duration = Duration::from_secs(300);
@@ -37,12 +39,18 @@ pub struct OpenFile {
     pub is_preloading: bool,
     pub read_ahead: FileReadAhead,
     /// Set for a database file that was opened through this mount process.
-    pub _reader: Option<crate::readers::ReaderRegistration>,
+    pub reader: Option<crate::readers::ReaderRegistration>,
 }
 
 impl OpenFile {
     pub fn is_open_by(&self, key: (DatabaseId, SnapshotId, ProcessId)) -> bool {
         (self.database.id, self.pin.snapshot_id(), self.process) == (key.0, key.1, Some(key.2))
+    }
+
+    /// Whether a DuckDB release before 2.0 may be able to open this database file.
+    pub async fn allows_old_readers(&self, services: &Services) -> Result<bool, Errno> {
+        let headers = self.read(services, 0, DATABASE_HEADER_BYTES, true).await?;
+        Ok(!Header::parse(&headers.concat()).is_ok_and(|header| header.storage_version >= "2.0"))
     }
 
     /// Returns the bytes in order. Completes without waiting if they are all in memory.

@@ -17,7 +17,11 @@ const QUERY_SERVICE_COMMANDS: [&str; 2] = ["pagelayer", "pagelayer-engin"];
 static READERS: Mutex<BTreeMap<u64, (ReaderProcess, Instant)>> = Mutex::new(BTreeMap::new());
 
 /// Lists a reader until it is dropped.
-pub struct ReaderRegistration(u64);
+pub struct ReaderRegistration {
+    number: u64,
+    /// `None` outside the mount's PID namespace.
+    pub process: Option<ProcessId>,
+}
 
 impl ReaderRegistration {
     pub fn new(pin: &SnapshotPin, thread_id: u32) -> Self {
@@ -32,13 +36,13 @@ impl ReaderRegistration {
         let mut readers = READERS.lock();
         let number = readers.last_key_value().map_or(0, |(number, _)| number + 1);
         readers.insert(number, (reader, Instant::now()));
-        Self(number)
+        Self { number, process }
     }
 }
 
 impl Drop for ReaderRegistration {
     fn drop(&mut self) {
-        let entry = READERS.lock().remove(&self.0);
+        let entry = READERS.lock().remove(&self.number);
         // A query service and its engines keep the file open between queries.
         if let Some((reader, opened_at)) = entry
             && !QUERY_SERVICE_COMMANDS.contains(&reader.command.as_deref().unwrap_or_default())

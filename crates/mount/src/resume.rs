@@ -112,7 +112,7 @@ async fn restore_lease(
             pin,
             process: None,
             is_preloading: false,
-            _reader: None,
+            reader: None,
             read_ahead: database.read_ahead.open_file(),
         };
         namespace.insert_open_file(handle.handle, file);
