@@ -1,16 +1,20 @@
 """Turns a user's data into Arrow batches that fit a message and can be sent again."""
 
 import contextlib
+import functools
 import itertools
 import math
 import os
-import sys
 import tempfile
 import threading
+import weakref
 from collections.abc import Callable, Iterable, Iterator, Sized
-from typing import Any
+from typing import Any, NamedTuple
 
 import pyarrow as pa
+
+from pagelayer.cancellation import POLL_INTERVAL_SECONDS, Cancellation, get_cancellation
+from pagelayer.frames import check_column_types, convert_to_table
 
 TARGET_BATCH_BYTES = 4 << 20
 # A smaller stream is spooled before its upload, whose timeout then follows its exact size.
@@ -41,12 +45,10 @@ def create_messages(stream: pa.RecordBatchReader) -> Iterator[pa.RecordBatch]:
     yield from batches
 
 
-def convert_to_table(data: Any) -> pa.Table:
-    pandas = sys.modules.get("pandas")
-    if pandas is not None and isinstance(data, pandas.DataFrame):
-        # A named index is data. An unnamed one holds row numbers.
-        return pa.Table.from_pandas(data, preserve_index=all(data.index.names))
-    return pa.table(data)
+class Replayable(NamedTuple):
+    # Returns all rows as a new stream.
+    open_stream: Callable[[], pa.RecordBatchReader]
+    get_size_bytes: Callable[[], int]
 
 
 class Spool:
@@ -61,7 +63,7 @@ class Spool:
         self._file = pa.OSFile(path, "w")
         self._writer = pa.ipc.new_stream(self._file, self.schema)
         self._progress = threading.Condition()
-        self._batch_count = self._size_bytes = 0
+        self._batch_count = self._size_bytes = self.row_count = 0
         self.is_complete = self._was_estimated = False
         self.error: BaseException | None = None
 
@@ -70,6 +72,7 @@ class Spool:
         while self._size_bytes < limit_bytes and not (self.is_complete or self.error):
             if (batch := next(self._batches, None)) is not None:
                 self._writer.write_batch(batch)
+                self.row_count += batch.num_rows
             with self._progress:
                 self._batch_count += batch is not None
                 self._size_bytes, self.is_complete = self._file.tell(), batch is None
@@ -91,23 +94,31 @@ class Spool:
         """Any call but the first waits for the whole source, so that no retry times out on it."""
         with self._progress:
             if self._was_estimated:
-                self._progress.wait_for(lambda: self.is_complete or self.error)
+                self._wait_for_batch(math.inf, get_cancellation())
             self._was_estimated = True
             return self._size_bytes + (0 if self.is_complete else UNKNOWN_SIZE_BYTES)
 
     def open_stream(self) -> pa.RecordBatchReader:
-        return pa.RecordBatchReader.from_batches(self.schema, self._read_batches())
+        return pa.RecordBatchReader.from_batches(
+            self.schema, self._read_batches(get_cancellation())
+        )
 
     def close(self) -> None:
+        """Releases the source. The batches so far stay readable."""
+        self._batches = iter(())
         self._file.close()
 
-    def _read_batches(self) -> Iterator[pa.RecordBatch]:
+    def _wait_for_batch(self, index: float, cancellation: Cancellation) -> None:
+        while index >= self._batch_count and not (self.is_complete or self.error):
+            cancellation.check()
+            self._progress.wait(POLL_INTERVAL_SECONDS)
+
+    def _read_batches(self, cancellation: Cancellation) -> Iterator[pa.RecordBatch]:
         with pa.OSFile(self._path) as file:
             reader = pa.ipc.open_stream(file)
             for index in itertools.count():
                 with self._progress:
-                    while index == self._batch_count and not (self.is_complete or self.error):
-                        self._progress.wait()
+                    self._wait_for_batch(index, cancellation)
                     if self.error:
                         raise OSError("the source of the rows has failed")
                     if index == self._batch_count:
@@ -117,34 +128,28 @@ class Spool:
 
 @contextlib.contextmanager
 def open_replayable(
-    data: Any, interrupt_source: Callable[[], None] | None = None
-) -> Iterator[tuple[Callable[[], pa.RecordBatchReader], Callable[[], int]]]:
-    """Yields two functions, which return all of `data` as a new stream, and its size in bytes.
+    source: pa.RecordBatchReader, interrupt_source: Callable[[], None] | None = None
+) -> Iterator[Replayable]:
+    """Spools `source` to a temporary file.
 
-    Data without a length is a stream that can be read once, so it is spooled to a temporary file.
     With `interrupt_source`, another thread spools the rest of a large stream during the upload. Its
     exception then replaces that of the `with` block.
     """
-    if not hasattr(data, "__arrow_c_stream__") or isinstance(data, Sized):
-        table = convert_to_table(data)
-        batches = list(create_messages(table.to_reader()))
-        yield lambda: pa.RecordBatchReader.from_batches(table.schema, batches), lambda: table.nbytes
-        return
     with (
         contextlib.ExitStack() as cleanup,
         tempfile.NamedTemporaryFile(prefix="pagelayer-") as file,
-        contextlib.closing(Spool(pa.RecordBatchReader.from_stream(data), file.name)) as spool,
+        contextlib.closing(Spool(source, file.name)) as spool,
     ):
         spool.write_batches(OVERLAP_THRESHOLD_BYTES if interrupt_source else math.inf)
         if spool.is_complete or interrupt_source is None:
-            yield spool.open_stream, spool.estimate_size_bytes
+            yield Replayable(spool.open_stream, spool.estimate_size_bytes)
             return
         # The last close of the unlinked file frees its blocks, in about 0.3 s for each gigabyte.
         cleanup.callback(threading.Thread(target=os.close, args=[os.dup(file.fileno())]).start)
         thread = threading.Thread(target=spool.write_remaining_batches)
         thread.start()
         try:
-            yield spool.open_stream, spool.estimate_size_bytes
+            yield Replayable(spool.open_stream, spool.estimate_size_bytes)
         except Exception:
             if spool.error is None:
                 raise
@@ -154,3 +159,51 @@ def open_replayable(
                 spool.fail(OSError("the upload has ended"))
                 interrupt_source()
             thread.join()
+
+
+# Each reader that an ingest has read. Its spool stays until an ingest of it succeeds.
+_spools_by_reader = weakref.WeakKeyDictionary[pa.RecordBatchReader, Spool | None]()
+
+
+def spool_stream(data: Any) -> Spool:
+    """Returns a complete spool, whose file lasts until it is dropped."""
+    # The C stream interface would turn KeyboardInterrupt into an Arrow error.
+    is_reader = isinstance(data, pa.RecordBatchReader)
+    source = data if is_reader else pa.RecordBatchReader.from_stream(data)
+    check_column_types(data, source.schema)
+    with contextlib.ExitStack() as stack:
+        file = stack.enter_context(tempfile.NamedTemporaryFile(prefix="pagelayer-"))
+        with contextlib.closing(Spool(source, file.name)) as spool:
+            spool.write_batches()
+        weakref.finalize(spool, stack.pop_all().close)
+    return spool
+
+
+def ingest_replayable(data: Any, ingest: Callable[[Replayable, int], None]) -> None:
+    """Calls `ingest` with all rows of `data` and their count, also if an earlier call has failed.
+
+    Data without a length is a stream, which may be readable only once.
+    """
+    if not hasattr(data, "__arrow_c_stream__") or isinstance(data, Sized):
+        table = convert_to_table(data)
+        check_column_types(data, table.schema)
+        open_stream = functools.partial(
+            pa.RecordBatchReader.from_batches,
+            table.schema,
+            list(create_messages(table.to_reader())),
+        )
+        ingest(Replayable(open_stream, lambda: table.nbytes), table.num_rows)
+        return
+    is_reader = isinstance(data, pa.RecordBatchReader)
+    if not is_reader:
+        spool = spool_stream(data)
+    elif data not in _spools_by_reader:
+        _spools_by_reader[data] = None
+        spool = _spools_by_reader[data] = spool_stream(data)
+    elif (kept_spool := _spools_by_reader[data]) is not None:
+        spool = kept_spool
+    else:
+        raise ValueError("an earlier ingest has consumed this RecordBatchReader: open a new one")
+    ingest(Replayable(spool.open_stream, spool.estimate_size_bytes), spool.row_count)
+    if is_reader:
+        _spools_by_reader[data] = None

@@ -29,8 +29,7 @@ class AdapterConnection(Connection):
     def _execute(self, query: Any, parameters: Any, variables: Variables) -> Self:
         if parameters or not isinstance(query, str) or not self._reads_attached_catalog(query):
             return super()._execute(query, parameters, variables)
-        self._discard_result()
-        with self._guard_call(is_execute=True):
+        with self._lock, self._guard_call(is_execute=True, discards_result=True):
             self._result = self._router.run_locally(Request(query))
         return self
 

@@ -66,26 +66,40 @@ def list_gateways(config: ClusterConfig) -> list[Gateway]:
     deadline = time.monotonic() + DISCOVERY_TIMEOUT_SECONDS
     reasons: dict[str, str] = {}
     while time.monotonic() < deadline:
-        addresses = list(config.metadata_addresses)
-        for address in addresses:
-            try:
-                reply = call_list_gateways(config, address)
-            except (OSError, struct.error) as error:
-                reasons[address] = str(error)
-                continue
-            if read_integer(reply) == 0:
-                fields = [[read_text(reply) for _ in range(4)] for _ in range(read_integer(reply))]
-                if fields:
-                    return [Gateway(flight_uri, http_uri) for _, _, flight_uri, http_uri in fields]
-                reasons[address] = "no gateway is running"
-            elif (variant := read_integer(reply)) in (NOT_LEADER, UNAVAILABLE):
-                reasons[address] = "it is not the leader, or has no quorum"
-                if variant == NOT_LEADER and read_integer(reply):
-                    addresses += {read_text(reply)} - set(addresses)
-            else:
-                raise create_connection_error(f"database {config.database} does not exist")
+        if gateways := fetch_gateways(config, reasons):
+            return gateways
         time.sleep(0.2)
     raise create_connection_error(f"found no gateway of database {config.database}: {reasons}")
+
+
+def refresh_gateways(config: ClusterConfig, gateways: list[Gateway]) -> None:
+    """Replaces the items of `gateways`, if the metadata nodes name any that are running."""
+    with contextlib.suppress(duckdb.ConnectionException):
+        if running_gateways := fetch_gateways(config, {}):
+            gateways[:] = running_gateways
+
+
+def fetch_gateways(config: ClusterConfig, reasons: dict[str, str]) -> list[Gateway]:
+    """Asks each metadata node at most once. Adds the cause of each failure to `reasons`."""
+    addresses = list(config.metadata_addresses)
+    for address in addresses:
+        try:
+            reply = call_list_gateways(config, address)
+        except (OSError, struct.error) as error:
+            reasons[address] = str(error)
+            continue
+        if read_integer(reply) == 0:
+            fields = [[read_text(reply) for _ in range(4)] for _ in range(read_integer(reply))]
+            if fields:
+                return [Gateway(flight_uri, http_uri) for _, _, flight_uri, http_uri in fields]
+            reasons[address] = "no gateway is running"
+        elif (variant := read_integer(reply)) in (NOT_LEADER, UNAVAILABLE):
+            reasons[address] = "it is not the leader, or has no quorum"
+            if variant == NOT_LEADER and read_integer(reply):
+                addresses += {read_text(reply)} - set(addresses)
+        else:
+            raise create_connection_error(f"database {config.database} does not exist")
+    return []
 
 
 def create_connection_error(message: str) -> duckdb.Error:

@@ -1,6 +1,7 @@
 """The codes in an ADBC error, and the exceptions for a call that may have had an effect."""
 
 import re
+from typing import Any
 
 import adbc_driver_flightsql.dbapi as flight_sql
 
@@ -61,6 +62,10 @@ class SessionLostError(Exception):
         )
         self.cause, self.is_outcome_unknown = cause, is_outcome_unknown
         self.idempotency_key = idempotency_key
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        """The default would pass the message as `cause`, and so say that the call had no effect."""
+        return type(self), (self.cause, self.is_outcome_unknown, self.idempotency_key), vars(self)
 
 
 def parse_failure(error: flight_sql.Error) -> Failure:

@@ -10,12 +10,16 @@ from typing import Any, BinaryIO, Self
 
 import duckdb
 
+from pagelayer.dbapi.tokens import quote_identifier, quote_literal
+
 # A snapshot id, "latest", a tag, or a time with a time zone.
 Snapshot = int | str | datetime.datetime
 
 # DuckDB 2.0 starts four asynchronous I/O threads for each core, and reads no mounted database with
 # them. journal/shared-reader.md has their cost.
-DEFAULT_CONFIG = {"async_threads": 0} if int(duckdb.__version__.partition(".")[0]) >= 2 else {}
+DEFAULT_CONFIG: dict[str, Any] = (
+    {"async_threads": 0} if int(duckdb.__version__.partition(".")[0]) >= 2 else {}
+)
 
 
 class SnapshotNotFoundError(FileNotFoundError):
@@ -54,6 +58,17 @@ def explain_missing_snapshot(directory: Path, snapshot: Snapshot) -> Iterator[No
         ) from error
 
 
+def create_spill_directory(stack: contextlib.ExitStack, parent_directory: Any) -> str:
+    """Returns a private directory in `parent_directory`. An empty name turns spilling off."""
+    if parent_directory == "":
+        return ""
+    if parent_directory is not None:
+        parent_directory = Path(parent_directory).expanduser().absolute()
+        parent_directory.mkdir(parents=True, exist_ok=True)
+    directory = tempfile.TemporaryDirectory(prefix="pagelayer-", dir=parent_directory)
+    return str(stack.enter_context(directory))
+
+
 class Reader:
     """Queries one snapshot at a time through a mount. Use one `Reader` for each thread.
 
@@ -73,10 +88,14 @@ class Reader:
         self.snapshot_id: int | None = None
         self._directory = Path(mount).absolute() / database
         self._file: BinaryIO | None = None
+        # What a refresh restores. It outlasts one that fails.
+        self._search_path: str | None = None
         with contextlib.ExitStack() as stack:
+            settings = {**DEFAULT_CONFIG, **(config or {})}
             # DuckDB 1.5 instances that share a spill directory return wrong results.
-            spill_directory = stack.enter_context(tempfile.TemporaryDirectory(prefix="pagelayer-"))
-            settings = {**DEFAULT_CONFIG, "temp_directory": spill_directory, **(config or {})}
+            names = [name for name in settings if name.lower() == "temp_directory"]
+            parent_directory = [None, *map(settings.pop, names)][-1]
+            settings["temp_directory"] = create_spill_directory(stack, parent_directory)
             self.connection = stack.enter_context(duckdb.connect(config=settings))
             self.refresh(snapshot)
             self._resources = stack.pop_all()
@@ -103,13 +122,27 @@ class Reader:
             path = self._directory / "snapshots" / str(snapshot_id) / f"{self.database}.duckdb"
             # Pins the new snapshot before the current one is released.
             file = path.open("rb", buffering=0)
+        try:
+            self._check_has_no_transaction()
+            query = "SELECT system.main.current_setting('search_path')"
+            search_path = self.connection.execute(query).fetchall()[0][0]
+            if self._search_path is None or search_path != "memory.main":
+                self._search_path = search_path
+        except BaseException:
+            file.close()
+            raise
         self._replace_file(file)
-        name = '"' + self.database.replace('"', '""') + '"'
-        path_literal = "'" + str(path).replace("'", "''") + "'"
+        name = quote_identifier(self.database)
         self.connection.execute(
-            f"USE memory; DETACH DATABASE IF EXISTS {name}; "
-            f"ATTACH {path_literal} AS {name} (READ_ONLY); USE {name}"
+            f"USE memory.main; DETACH DATABASE IF EXISTS {name}; "
+            f"ATTACH {quote_literal(str(path))} AS {name} (READ_ONLY)"
         )
+        if self._search_path:
+            # If the snapshot lacks a schema, this fails, and no name resolves to another table.
+            self.connection.execute(f"SET search_path = {quote_literal(self._search_path)}")
+        else:
+            self.connection.execute(f"USE {name}")
+        self._search_path = None
         self.snapshot_id = snapshot_id
         return snapshot_id
 
@@ -122,6 +155,14 @@ class Reader:
         with contextlib.suppress(OSError):
             return self._file is not None and bool(os.pread(self._file.fileno(), 1, 0))
         return False
+
+    def _check_has_no_transaction(self) -> None:
+        """Its rollback would undo the ATTACH, and not the DETACH."""
+        query = "SELECT system.main.current_transaction_id()"
+        if len({self.connection.execute(query).fetchall()[0][0] for _ in range(2)}) == 1:
+            raise duckdb.TransactionException(
+                "TransactionContext Error: cannot switch snapshots within a transaction"
+            )
 
     def _replace_file(self, file: BinaryIO | None) -> None:
         previous_file, self._file, self.snapshot_id = self._file, file, None

@@ -1,19 +1,29 @@
 """Writes that take effect exactly once, also across a gateway failover."""
 
 import contextlib
+import functools
+import hashlib
 import json
 import os
 import sys
+import threading
 import time
 import uuid
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 from typing import Any, Literal, NoReturn, Self, TypeVar
 
 import adbc_driver_flightsql.dbapi as flight_sql
 import pyarrow as pa
 
-from pagelayer.batches import open_replayable
+from pagelayer.batches import Replayable, ingest_replayable
+from pagelayer.cancellation import (
+    CallCancelledError,
+    Cancellation,
+    get_cancellation,
+    run_exclusively,
+    run_with_cancellation,
+)
 from pagelayer.failures import OutcomeUnknownError, ResultLostError, SessionLostError, parse_failure
 from pagelayer.keepalive import Keepalive
 from pagelayer.names import parse_table_name
@@ -35,6 +45,12 @@ CONNECT_TIMEOUT_SECONDS = 3
 CLOSE_TIMEOUT_SECONDS = 0.25
 # Gateways remember a key for an hour, so a later retry could repeat its write.
 MAXIMUM_RETRY_TIMEOUT_SECONDS = 1800
+# The gateway's limit.
+MAXIMUM_KEY_BYTES = 1024
+# Limits the wait of a cancelled call for the gateway to end its attempts.
+FENCE_TIMEOUT_SECONDS = 5
+# A call that keeps failing asks for the current gateways this often.
+DISCOVERY_INTERVAL_SECONDS = 2
 
 Value = TypeVar("Value")
 
@@ -48,6 +64,29 @@ def set_header(cursor: flight_sql.Cursor, option: str, value: object) -> None:
     # The driver adds a value to a header's earlier ones. An empty one removes them.
     for text in [""] if value is None else ["", str(value)]:
         cursor.adbc_statement.set_options(**{option: text})
+
+
+def create_key(idempotency_key: object) -> str:
+    if idempotency_key == "":
+        raise ValueError("idempotency_key is empty: pass None for a random key")
+    return str(uuid.uuid4() if idempotency_key is None else idempotency_key)
+
+
+def encode_key(key: str) -> str:
+    """Returns `key` if a header can hold it, and otherwise its hash."""
+    if key.isascii() and key.isprintable() and len(key) <= MAXIMUM_KEY_BYTES:
+        return key
+    return "sha256:" + hashlib.sha256(key.encode(errors="surrogatepass")).hexdigest()
+
+
+@contextlib.contextmanager
+def make_cancellable(cursor: flight_sql.Cursor) -> Iterator[None]:
+    def cancel_statement() -> None:
+        with contextlib.suppress(flight_sql.Error):
+            cursor.adbc_cancel()
+
+    with get_cancellation().register(cancel_statement):
+        yield
 
 
 def close_cursor(cursor: flight_sql.Cursor) -> None:
@@ -71,7 +110,7 @@ def fetch_has_state(connection: flight_sql.Connection) -> bool:
 
 
 class Writer:
-    """A connection that retries on the next gateway. Use one `Writer` for each thread.
+    """A connection that retries on the next gateway. The calls of several threads run in turn.
 
     A call that returns is durable. A call that raises an ADBC error had no effect.
     """
@@ -101,8 +140,16 @@ class Writer:
         self._retry_timeout_seconds = retry_timeout_seconds
         self._call_timeout_seconds = call_timeout_seconds
         self._retry_state = RetryState(retry_timeout_seconds)
-        # The key of the last call whose outcome stayed unknown, its `uncertain_since` and fence id.
-        self._uncertain_write: tuple[str, float | None, str] | None = None
+        self._lock = threading.RLock()
+        # The `uncertain_since` and the fence id of each key whose write may have committed.
+        self._uncertain_writes: dict[str, tuple[float, str]] = {}
+        # The row counts of the ingests among them. A repeat must not send a consumed stream.
+        self._uncertain_row_counts: dict[str, int] = {}
+        # Returns the current gateways, or none if they are unknown.
+        self._discover_uris: Callable[[], list[str]] = list
+        self._writer_factory: Callable[..., Writer] = functools.partial(
+            Writer, token=token, ca_file=ca_file
+        )
         self._options = {
             "adbc.flight.sql.authorization_header": f"Bearer {token}",
             "adbc.flight.sql.client_option.with_max_msg_size": str(MAXIMUM_MESSAGE_BYTES),
@@ -151,19 +198,33 @@ class Writer:
             )
         schema = schema or schema_name
 
-        def send_stream(cursor: flight_sql.Cursor) -> None:
-            self._set_ingest_timeout(cursor, get_size_bytes())
-            cursor.adbc_ingest(
-                table, open_stream(), mode, catalog_name=catalog, db_schema_name=schema
-            )
-
+        key = create_key(idempotency_key)
         # Only a qualified name can be that of a new temporary table.
         may_create_state = schema is not None and mode != "append"
-        with open_replayable(data) as (open_stream, get_size_bytes):
-            # A cursor would keep the schema for later ingests.
-            self._write(
-                send_stream, idempotency_key, may_create_state, is_cursor_shared=schema is None
-            )
+
+        def ingest_rows(rows: Replayable, row_count: int) -> None:
+            def send_stream(cursor: flight_sql.Cursor) -> None:
+                self._set_ingest_timeout(cursor, rows.get_size_bytes())
+                cursor.adbc_ingest(
+                    table, rows.open_stream(), mode, catalog_name=catalog, db_schema_name=schema
+                )
+
+            if (expected := self._uncertain_row_counts.get(key, row_count)) != row_count:
+                raise OutcomeUnknownError(
+                    f"data has {row_count} rows, but the ingest with this idempotency_key, which "
+                    f"may have taken effect, had {expected}: repeat it with the same rows",
+                    key,
+                    Reason.INVALID,
+                )
+            try:
+                self._uncertain_row_counts[key] = row_count
+                # A cursor would keep the schema for later ingests.
+                self._write(send_stream, key, may_create_state, is_cursor_shared=schema is None)
+            finally:
+                if key not in self._uncertain_writes:
+                    self._uncertain_row_counts.pop(key, None)
+
+        ingest_replayable(data, ingest_rows)
 
     def execute(
         self,
@@ -192,6 +253,7 @@ class Writer:
 
         return self._write(fetch_rows, None)
 
+    @run_exclusively
     def call_with_retries(
         self,
         call: Callable[[flight_sql.Cursor], Value],
@@ -207,21 +269,22 @@ class Writer:
         A session with state is never replaced: its retries use its own connection.
         """
         if self._session_loss_cause is not None:
-            raise SessionLostError(self._session_loss_cause, False, idempotency_key)
+            is_unknown = idempotency_key in self._uncertain_writes
+            raise SessionLostError(self._session_loss_cause, is_unknown, idempotency_key)
         state = RetryState(self._retry_timeout_seconds, self._has_state, can_replace_session)
         self._retry_state, state.fence_prefix = state, uuid.uuid4().hex
-        if self._uncertain_write is not None and idempotency_key == self._uncertain_write[0]:
-            _, state.uncertain_since, state.fence_prefix = self._uncertain_write
-            self._uncertain_write = None
+        if idempotency_key in self._uncertain_writes:
+            state.uncertain_since, state.fence_prefix = self._uncertain_writes[idempotency_key]
 
         def call_with_key(cursor: flight_sql.Cursor) -> Value:
             if idempotency_key is not None:
-                set_header(cursor, IDEMPOTENCY_KEY_OPTION, idempotency_key)
+                set_header(cursor, IDEMPOTENCY_KEY_OPTION, encode_key(idempotency_key))
                 set_header(cursor, KEY_AGE_OPTION, state.get_key_age_seconds(read_clock()))
                 set_header(cursor, FENCE_OPTION, state.get_fence_id())
             return call(cursor)
 
-        while True:
+        cancellation, discovery_time = get_cancellation(), None
+        while not cancellation.is_requested:
             state.start_attempt(read_clock())
             has_returned = False
             try:
@@ -231,12 +294,16 @@ class Writer:
                 if may_create_state and not self._has_state:
                     with watch_call(self._keepalive):
                         self._has_state = fetch_has_state(connection)
+                self._uncertain_writes.pop(idempotency_key or "", None)
                 return value
+            except CallCancelledError:
+                break
             except flight_sql.Error as error:
                 failure = parse_failure(error)
                 if has_returned:
                     failure = Failure(failure.reason, Outcome.UNKNOWN, failure.epoch)
                 action = state.record_failure(failure, read_clock())
+                self._record_outcome(idempotency_key)
                 # The driver cannot use a connection after a failed commit.
                 is_unusable = self._is_in_transaction()
                 if self._has_state:
@@ -244,18 +311,53 @@ class Writer:
                 # A failed call must not leave state to the next one.
                 elif is_unusable or may_create_state or failure.reason in RETRYABLE_REASONS:
                     self.close()
+                if action is Action.FAIL_SESSION:
+                    self._disconnect(str(error))
+                if cancellation.is_requested:
+                    break
                 if action in (Action.FAIL, Action.FAIL_SESSION):
                     self._raise_error(error, action, idempotency_key)
             if action is Action.RETRY_ON_NEXT_GATEWAY:
                 self._uris = self._uris[1:] + self._uris[:1]
+                discovery_time = discovery_time or read_clock() + DISCOVERY_INTERVAL_SECONDS
+                if read_clock() >= discovery_time:
+                    self._uris, discovery_time = self._discover_uris() or self._uris, None
             time.sleep(state.get_delay_seconds())
+        if idempotency_key in self._uncertain_writes:
+            run_with_cancellation(lambda: self._fence_attempts(idempotency_key), Cancellation())
+        raise CallCancelledError
 
+    @run_exclusively
     def close(self) -> None:
         """Ends the session. A later call opens a new one, without settings or temporary objects."""
         self._disconnect(None)
 
+    def _record_outcome(self, key: str | None) -> None:
+        state = self._retry_state
+        if key is None:
+            return
+        if state.outcome == Outcome.NOT_APPLIED or state.uncertain_since is None:
+            self._uncertain_writes.pop(key, None)
+        else:
+            self._uncertain_writes[key] = state.uncertain_since, state.get_fence_id()
+
+    def _create_writer(self, **timeouts: float) -> "Writer":
+        """Returns a writer with a session of its own, which can check this one's keys."""
+        writer = self._writer_factory(self._uris, **timeouts)
+        writer._uncertain_writes = self._uncertain_writes
+        writer._discover_uris = self._discover_uris
+        return writer
+
+    def _fence_attempts(self, key: str) -> None:
+        """Keeps a cancelled write from committing later. A retry that fails has that effect."""
+        timeouts = {"retry_timeout_seconds": 0, "call_timeout_seconds": FENCE_TIMEOUT_SECONDS}
+        with (
+            self._create_writer(**timeouts) as writer,
+            contextlib.suppress(flight_sql.Error, OutcomeUnknownError, SessionLostError),
+        ):
+            writer._write(lambda cursor: cursor.executescript("pagelayer key check"), key, False)
+
     def _disconnect(self, loss_cause: str | None) -> None:
-        """Records `loss_cause` first, because a signal handler can raise while this blocks."""
         self._session_loss_cause, self._has_state = loss_cause, False
         connection, self._connection = self._connection, None
         cursor, self._shared_cursor = self._shared_cursor, None
@@ -280,10 +382,7 @@ class Writer:
 
     def _raise_error(self, error: flight_sql.Error, action: Action, key: str | None) -> NoReturn:
         state = self._retry_state
-        if state.outcome == Outcome.UNKNOWN and key is not None:
-            self._uncertain_write = key, state.uncertain_since, state.get_fence_id()
         if action is Action.FAIL_SESSION:
-            self._disconnect(str(error))
             raise SessionLostError(str(error), state.outcome != Outcome.NOT_APPLIED, key) from error
         if state.outcome == Outcome.APPLIED:
             message = f"the statement has taken effect, but its rows are lost: {error}"
@@ -316,13 +415,16 @@ class Writer:
         is_cursor_shared: bool,
     ) -> Value:
         """Ingests share a cursor, because the driver collects all its garbage when one closes."""
+        get_cancellation().check()
         with watch_call(self._keepalive):
             if is_cursor_shared:
                 self._shared_cursor = self._shared_cursor or connection.cursor()
-                return call(self._shared_cursor)
+                with make_cancellable(self._shared_cursor):
+                    return call(self._shared_cursor)
             cursor = connection.cursor()
             try:
-                return call(cursor)
+                with make_cancellable(cursor):
+                    return call(cursor)
             finally:
                 close_cursor(cursor)
 
@@ -333,5 +435,5 @@ class Writer:
         may_create_state: bool = True,
         is_cursor_shared: bool = False,
     ) -> Value:
-        key = idempotency_key or str(uuid.uuid4())
+        key = create_key(idempotency_key)
         return self.call_with_retries(call, is_cursor_shared, may_create_state, idempotency_key=key)

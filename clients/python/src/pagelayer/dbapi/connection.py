@@ -5,6 +5,7 @@ import functools
 import os
 import sys
 import tempfile
+import threading
 import weakref
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from typing import Any, Self
@@ -12,15 +13,20 @@ from typing import Any, Self
 import duckdb
 from duckdb import StatementType
 
-from pagelayer.dbapi.errors import ConnectionResultLostError, create_unsupported_error
+from pagelayer.dbapi.errors import (
+    ConnectionResultLostError,
+    create_unsupported_error,
+    is_engine_error,
+)
 from pagelayer.dbapi.executor import Executor
 from pagelayer.dbapi.local import LocalInstance, check_setting_is_local
+from pagelayer.dbapi.pipes import check_has_no_pipe
 from pagelayer.dbapi.relation import Relation, quote_table_name
 from pagelayer.dbapi.request import Request, convert_parameters, create_request
 from pagelayer.dbapi.resolver import Query, Variables, find_variable
 from pagelayer.dbapi.results import Result
 from pagelayer.dbapi.router import REFUSAL_ERRORS, Router
-from pagelayer.dbapi.session import Phase, Session
+from pagelayer.dbapi.session import Session
 from pagelayer.dbapi.visibility import wait_for_snapshot
 from pagelayer.discovery import ClusterConfig, Gateway, list_gateways, load_config
 
@@ -64,12 +70,13 @@ def connect(
 
 
 class Connection:
-    """Behaves as a `duckdb.DuckDBPyConnection`. Use one, or one `cursor()`, for each thread."""
+    """Behaves as a `duckdb.DuckDBPyConnection`. The calls of several threads run in turn."""
 
     def __init__(
         self, cluster: ClusterConfig, gateways: list[Gateway], instance: LocalInstance
     ) -> None:
         self._cluster, self._gateways, self._instance = cluster, gateways, instance
+        self._call_lock = threading.RLock()
         self._session = Session(cluster, gateways, instance.time_zone)
         self._router = Router(instance, self._session)
         self._executor = Executor(self._router)
@@ -87,6 +94,24 @@ class Connection:
         """Libraries such as dlt accept a connection only if it passes `isinstance`."""
         return duckdb.DuckDBPyConnection
 
+    @property
+    def _lock(self) -> "threading.RLock":
+        """Callers of `_guard_call` hold it. A signal could keep a generator from releasing it."""
+        # DuckDB runs Python code on its own threads, which must not wait for their own statement.
+        if self._router.may_run_python:
+            is_acquired = False
+            try:
+                is_acquired = self._call_lock.acquire(blocking=False)
+            finally:
+                with contextlib.suppress(RuntimeError):
+                    self._call_lock.release()
+            if not is_acquired:
+                raise duckdb.ResourceInUseException(
+                    "Resource In Use Error: another statement is running on this connection: "
+                    "use a separate connection from cursor()"
+                )
+        return self._call_lock
+
     def __enter__(self) -> Self:
         return self
 
@@ -97,11 +122,12 @@ class Connection:
         """Rolls back an open transaction, and closes the cursors too."""
         for cursor in list(self._cursors):
             cursor.close()
-        self._close_session()
-        self._result = None
-        self._router.local.close()
-        self._outlines.close()
-        self._close_instance()
+        with self._call_lock:
+            self._close_session()
+            self._result = None
+            self._router.local.close()
+            self._outlines.close()
+            self._close_instance()
 
     def cursor(self) -> "Connection":
         """Another connection, with its own transactions, settings and temporary objects."""
@@ -122,8 +148,7 @@ class Connection:
             raise duckdb.InvalidInputException(
                 "Invalid Input Error: executemany requires a non-empty list of parameter sets"
             )
-        self._discard_result()
-        with self._guard_call() as executor:
+        with self._lock, self._guard_call(discards_result=True) as executor:
             statement, _ = self._run_leading_statements(query, variables)
             if statement is None:
                 return self
@@ -144,7 +169,7 @@ class Connection:
     def sql(self, query: str, *, alias: str = "", params: Any = None) -> Relation | None:
         """A query gives a relation that runs when it is read. Any other statement runs now."""
         variables = get_caller_variables()
-        with self._guard_call(checks_session=False) as executor:
+        with self._lock, self._guard_call(checks_session=False) as executor:
             statement, kept_rows = self._run_leading_statements(
                 query, variables, may_lose_tags=False
             )
@@ -170,7 +195,7 @@ class Connection:
 
     def table(self, table_name: str) -> Relation:
         quoted_name = quote_table_name(table_name)
-        with self._guard_call():
+        with self._lock, self._guard_call():
             relation = Relation.from_request(
                 self, Request(f"FROM {quoted_name}"), get_caller_variables()
             )
@@ -184,7 +209,7 @@ class Connection:
         sql = (
             f"INSERT INTO {quote_table_name(table_name)} {'BY NAME' * by_name} FROM pagelayer_rows"
         )
-        with self._guard_call() as executor:
+        with self._lock, self._guard_call() as executor:
             request = executor.resolver.resolve_names(Request(sql, objects={"pagelayer_rows": df}))
             self._router.run(request).fetchall()
         return self
@@ -195,12 +220,12 @@ class Connection:
             # DuckDB refuses an object that it cannot scan.
             self._router.local.register("pagelayer_check", python_object)
             self._router.local.unregister("pagelayer_check")
-        with self._guard_call() as executor:
+        with self._lock, self._guard_call() as executor:
             executor.resolver.register_object(view_name, python_object)
         return self
 
     def unregister(self, view_name: str) -> Self:
-        with self._guard_call(checks_session=False) as executor:
+        with self._lock, self._guard_call(checks_session=False) as executor:
             executor.resolver.unregister_object(view_name)
         return self
 
@@ -223,9 +248,13 @@ class Connection:
         return self.execute("BEGIN")
 
     def commit(self) -> Self:
-        self._check_open()
-        self._executor.finish_transaction()
-        return self if self._session.phase is Phase.AUTOCOMMIT else self.execute("COMMIT")
+        with self._lock:
+            self._check_open()
+            if self._session.is_in_user_transaction:
+                return self.execute("COMMIT")
+            self._session.check_last_commit()
+            self._executor.finish_transaction()
+        return self
 
     def rollback(self) -> Self:
         return self.execute("ROLLBACK")
@@ -238,7 +267,8 @@ class Connection:
         self._router.local.interrupt()
 
     def complete(self) -> None:
-        self._discard_result()
+        with self._lock:
+            self._discard_result()
 
     abort = complete
 
@@ -271,6 +301,8 @@ class Connection:
         raise AttributeError(f"the attribute {name} {reason}")
 
     def _create_local_relation(self, name: str, /, *arguments: Any, **options: Any) -> Relation:
+        for argument in [*arguments[:1], *options.values()] * (name != "values"):
+            check_has_no_pipe(argument)
         if name in ("from_csv_auto", "read_csv"):
             # Its SQL stays DuckDB's own, because a subquery would change how it parses the file.
             outline = getattr(self._outlines, name)(*arguments, **options)
@@ -278,8 +310,15 @@ class Connection:
         return Relation.from_local(self, getattr(self._router.local, name)(*arguments, **options))
 
     def _execute(self, query: Any, parameters: Any, variables: Variables) -> Self:
-        self._discard_result()
-        with self._guard_call(checks_session=False, is_execute=True) as executor:
+        with (
+            self._lock,
+            self._guard_call(
+                checks_session=False,
+                is_execute=True,
+                discards_result=True,
+                has_parameters=parameters is not None,
+            ) as executor,
+        ):
             statement, kept_rows = self._run_leading_statements(query, variables)
             if statement:
                 request = create_request(statement, parameters)
@@ -343,21 +382,35 @@ class Connection:
 
     @contextlib.contextmanager
     def _guard_call(
-        self, checks_session: bool = True, is_execute: bool = False
+        self,
+        checks_session: bool = True,
+        is_execute: bool = False,
+        discards_result: bool = False,
+        has_parameters: bool = False,
     ) -> Iterator[Executor]:
         """Any error fails the open transaction."""
         self._check_open()
+        if discards_result:
+            self._discard_result()
+        self._session.start_call()
         self._executor.finish_transaction()
         if checks_session:
             self._session.check_usable()
         self._router.release_objects()
         try:
             yield self._executor
-        except duckdb.ResourceInUseException:
+        # A generator whose exit a signal has skipped is closed later, during any other call.
+        except (duckdb.ResourceInUseException, GeneratorExit):
             raise
         except BaseException as error:
-            # In DuckDB, a call that only binds, such as `table`, leaves the transaction usable.
-            self._session.fail_transaction(is_execute and isinstance(error, REFUSAL_ERRORS))
+            # DuckDB's transaction survives a call that only binds, such as `table`, and a parameter
+            # that cannot be converted.
+            self._session.fail_transaction(
+                is_execute
+                and isinstance(error, REFUSAL_ERRORS)
+                and is_engine_error(error)
+                and (self._session.has_refused_statement or not has_parameters)
+            )
             raise
 
 

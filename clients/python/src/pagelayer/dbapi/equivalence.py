@@ -1,7 +1,8 @@
 """The conditions under which a copy of a table's rows can replace the table in a statement.
 
 A copy has the rows, names and types. It lacks the virtual columns, the collations, the arguments
-that come from other tables, and the original text of a CSV file.
+that come from other tables, the original text of a CSV file, and the rows of such a file that have
+an error only in an unused column.
 """
 
 import json
@@ -19,6 +20,7 @@ from pagelayer.dbapi.tokens import quote_identifier
 from pagelayer.dbapi.tree import Reference, list_expressions
 
 CSV_PATTERN = re.compile(r"read_(single_)?csv|\.[ct]sv", re.IGNORECASE)
+SKIPPED_ROWS_PATTERN = re.compile(r"ignore_errors|rejects", re.IGNORECASE)
 # A filter that the optimizer cannot remove. It keeps a cast out of a CSV scan.
 CAST_BARRIER = "random() < 2"
 FILTER_MARKER = "pagelayer_filter"
@@ -106,6 +108,32 @@ def may_be_csv(request: Request, reference: Reference) -> bool:
     if isinstance(value, duckdb.DuckDBPyRelation):
         return bool(CSV_PATTERN.search(value.sql_query()))
     return bool(CSV_PATTERN.search(".".join(reference.path)))
+
+
+def may_skip_rows(request: Request, reference: Reference, source: str) -> bool:
+    """Whether the CSV scan `source` may skip rows with errors. A view hides its options."""
+    value = request.objects.get(reference.path[0])
+    if isinstance(value, duckdb.DuckDBPyRelation):
+        return bool(SKIPPED_ROWS_PATTERN.search(value.sql_query()))
+    if reference.is_function:
+        return bool(SKIPPED_ROWS_PATTERN.search(source))
+    return reference.path not in request.file_paths
+
+
+def format_skip_probe(source: str) -> str:
+    """Returns a query for whether `source` has the same rows whichever columns are parsed."""
+    return (
+        f"SELECT count(*) = (SELECT count(*) FROM {source}), sum(hash(pagelayer_row)) "
+        f"FROM (FROM {source}) AS pagelayer_row"
+    )
+
+
+def create_skip_error(source: str) -> duckdb.Error:
+    return create_split_error(
+        source,
+        "the rows that it skips depend on the columns that are used: "
+        "select those columns into a temporary table first",
+    )
 
 
 def format_cast_probe(parser: duckdb.DuckDBPyConnection, source: str, casts: Sequence[str]) -> str:

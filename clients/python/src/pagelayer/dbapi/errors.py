@@ -47,6 +47,10 @@ class ConnectionOutcomeUnknownError(OutcomeUnknownError, duckdb.ConnectionExcept
     """No gateway answered in time, so the statement or commit may have taken effect."""
 
 
+class InterruptOutcomeUnknownError(OutcomeUnknownError, duckdb.InterruptException):
+    """`interrupt()` has stopped the wait for a statement that may have taken effect."""
+
+
 class ConnectionResultLostError(ResultLostError, duckdb.ConnectionException):
     """The statement has taken effect, but the rows that it returned are lost."""
 
@@ -63,12 +67,19 @@ def convert_error(
     if isinstance(error, ResultLostError):
         return ConnectionResultLostError(str(error))
     if isinstance(error, SessionLostError):
-        return ConnectionSessionLostError(error.cause, error.is_outcome_unknown)
+        return ConnectionSessionLostError(
+            error.cause, error.is_outcome_unknown, error.idempotency_key
+        )
     match = DRIVER_MESSAGE.search(str(error))
     message = match[1] if match else str(error)
     error_class = CLASSES_BY_PREFIX.get(message.partition(" Error: ")[0])
     default_class = CLASSES_BY_REASON.get(parse_failure(error).reason, duckdb.ConnectionException)
     return (error_class or default_class)(message)
+
+
+def is_engine_error(error: BaseException) -> bool:
+    """Whether its message is one of DuckDB's, and not of the gateway or the driver."""
+    return str(error).partition(" Error: ")[0] in CLASSES_BY_PREFIX
 
 
 @contextlib.contextmanager

@@ -10,7 +10,7 @@ from duckdb import StatementType
 
 from pagelayer.dbapi.errors import create_transaction_error, create_unsupported_error
 from pagelayer.dbapi.gateway_catalog import Column
-from pagelayer.dbapi.local import LOCAL_SETTING_PREFIXES, check_setting_is_local
+from pagelayer.dbapi.local import LOCAL_SETTING_PREFIXES, ORDER_SETTING, check_setting_is_local
 from pagelayer.dbapi.request import Request
 from pagelayer.dbapi.resolver import (
     Resolver,
@@ -106,6 +106,8 @@ class Executor:
         """Gives local state the outcome of an ended transaction. It is safe to repeat."""
         if self._saved_objects is None or self.session.phase is not Phase.AUTOCOMMIT:
             return
+        if self.session.is_commit_uncertain:
+            return
         router, is_committed = self.router, self.session.is_committed
         if not is_committed:
             self.resolver.objects = self._saved_objects
@@ -148,6 +150,8 @@ class Executor:
         index = tokens.skip_words(1, "global", "session", "local")
         path = tokens.read_name(index)[0]
         name = "schema" if tokens.get_word(0) == "use" else path[0].lower()
+        if name == ORDER_SETTING:
+            return router.create_result()
         if statement_type != StatementType.SET:
             is_local = name.startswith(LOCAL_SETTING_PREFIXES)
             return router.run_locally(request) if is_local else router.run_on_gateway(request)
@@ -225,6 +229,7 @@ class Executor:
 
     def describe_query(self, request: Request) -> tuple[list[str], list[str]]:
         """Returns the names and the types of the query's columns."""
+        self.router.check_reads_no_pipe(request)
         # DESCRIBE is exact, but a limited token may not run it, and a refusal fails a transaction.
         if self.router.catalog.is_readable():
             statement = request.replace_sql(f"DESCRIBE {request.sql}")

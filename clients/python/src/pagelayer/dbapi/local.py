@@ -12,6 +12,8 @@ from pagelayer.dbapi.functions import FUNCTIONS_QUERY, classify_functions, list_
 from pagelayer.dbapi.syntax import Syntax, analyze_statement
 from pagelayer.dbapi.tokens import Tokens, quote_identifier
 
+# It only permits another order, so it is accepted and stays true.
+ORDER_SETTING = "preserve_insertion_order"
 # Settings that concern only resources, files or extensions. Any other could change results, and
 # would not reach the gateway.
 LOCAL_SETTING_PREFIXES = (
@@ -20,7 +22,7 @@ LOCAL_SETTING_PREFIXES = (
     *("enable_external_", "enable_http", "enable_object_cache", "enable_progress_bar"),
     *("enable_server_cert", "extension_", "external_", "file_search_path", "force_download"),
     *("home_directory", "http", "max_memory", "max_temp_directory_size", "memory_limit", "mysql_"),
-    *("pandas_", "parquet_", "partitioned_write_", "pg_", "preserve_insertion_order"),
+    *("pandas_", "parquet_", "partitioned_write_", "pg_", ORDER_SETTING),
     *("disable_checkpoint_", "enable_checkpoint_"),
     *("progress_bar", "s3_", "secret_", "sqlite_", "temp_", "threads", "wal_", "worker_threads"),
 )
@@ -50,6 +52,8 @@ class LocalInstance:
         self.root, self._gateway_database = root, gateway_database.lower()
         # The executor resolves Python variables, in the caller's frame.
         root.execute("SET GLOBAL python_enable_replacements = false").fetchall()
+        # The gateway's sorted rows are scanned here again, without their ORDER BY.
+        root.execute(f"SET GLOBAL {ORDER_SETTING} = true").fetchall()
         # Its errors cannot fail a user's transaction.
         self._parser = self.root.cursor()
         self._lock = threading.Lock()

@@ -134,7 +134,7 @@ class Relation(Query):
     def explain(self, type: str = "standard") -> str:
         request = self.get_request()
         prefix = "EXPLAIN ANALYZE" if type == "analyze" else "EXPLAIN"
-        with self._connection._guard_call() as executor:
+        with self._connection._lock, self._connection._guard_call() as executor:
             result = executor.router.run(request.replace_sql(f"{prefix} {request.sql}"))
             return "\n".join(row[1] for row in result.fetchall())
 
@@ -187,7 +187,7 @@ class Relation(Query):
         return Relation(self._connection, result, queries) if is_derived else result
 
     def _fetch(self, method_name: str, /, *arguments: Any, **options: Any) -> Any:
-        with self._connection._guard_call() as executor:
+        with self._connection._lock, self._connection._guard_call() as executor:
             relation = executor.router.evaluate(
                 self.get_request(), may_lose_tags=method_name not in STORING_METHODS
             )
@@ -199,7 +199,7 @@ class Relation(Query):
         return Relation.from_local(self._connection, result) if is_relation else result
 
     def _write(self, prefix: str) -> None:
-        with self._connection._guard_call() as executor:
+        with self._connection._lock, self._connection._guard_call() as executor:
             # This is the text that DuckDB writes. Its nesting decides how a CSV file is parsed.
             request = self._expand_placeholders(f"{prefix} {self._outline._query_view_body()}")
             executor.resolver.check_target(executor.instance.analyze(request.sql))

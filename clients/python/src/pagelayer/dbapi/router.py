@@ -17,7 +17,7 @@ from typing import Any
 import duckdb
 import pyarrow as pa
 
-from pagelayer.dbapi import equivalence
+from pagelayer.dbapi import equivalence, pipes
 from pagelayer.dbapi.catalog import hide_partitions
 from pagelayer.dbapi.clock import Clock
 from pagelayer.dbapi.errors import (
@@ -39,7 +39,7 @@ from pagelayer.dbapi.results import SUCCESS_TABLE, GatewayResult, Result, create
 from pagelayer.dbapi.session import Phase, Session, Upload
 from pagelayer.dbapi.staging import STAGING_TABLE, open_staging_table
 from pagelayer.dbapi.syntax import QUERY_WORDS, WRITE_WORDS
-from pagelayer.dbapi.tokens import quote_identifier, quote_literal
+from pagelayer.dbapi.tokens import Tokens, quote_identifier, quote_literal
 from pagelayer.dbapi.tree import Reference
 from pagelayer.dbapi.uploads import (
     Uploads,
@@ -83,6 +83,12 @@ class Router:
         # The variables whose values the local instance lacks.
         self._inexact_variables: set[str] = set()
         self._view_names: set[str] = set()
+        self._reads_stream = False
+
+    @property
+    def may_run_python(self) -> bool:
+        """Whether the current statement may call a Python function or read a Python stream."""
+        return self._reads_stream or bool(self.instance.function_names)
 
     def run(self, request: Request, is_described: bool = False) -> Result:
         syntax = self.instance.analyze(request.sql)
@@ -234,6 +240,32 @@ class Router:
             for name in list(self._view_names):
                 self.local.unregister(name)
                 self._view_names.remove(name)
+            self._reads_stream = False
+
+    def check_reads_no_pipe(self, request: Request) -> None:
+        """Call it before `request` is bound, unless that also runs it."""
+        tokens = self.instance.analyze(request.sql).tokens
+        for reference in self.split_references(request)[0]:
+            if reference.path in request.file_paths:
+                pipes.check_has_no_pipe(".".join(reference.path))
+            elif reference.is_function and reference.token_range and not reference.is_correlated:
+                call = tokens.get_text(*reference.token_range)
+                pipes.check_has_no_pipe(self._evaluate_first_argument(request, call))
+
+    def _evaluate_first_argument(self, request: Request, call: str) -> Any:
+        """Returns None unless it is a constant."""
+        argument = pipes.get_first_argument(call)
+        if argument.startswith(('"', "'")) and len(tokens := Tokens(argument)) == 1:
+            return tokens.read_name(0)[0][0]
+        query = request.replace_sql(f"SELECT {argument or 'NULL'}")
+        # An error would fail a transaction of `local`, but only that has the variables.
+        uses_variables = "getvariable" in argument.lower() or "$" in argument
+        with contextlib.suppress(duckdb.Error), self.open_cursor() as cursor:
+            sql, values = query.bind_by_position()
+            if uses_variables:
+                return self.local.sql(sql, params=values).fetchall()[0][0]
+            return cursor.execute(sql, values).fetchall()[0][0]
+        return None
 
     def split_references(self, request: Request) -> tuple[list[Reference], list[Reference]]:
         """Returns what the statement reads locally, and what it reads on the gateway."""
@@ -317,11 +349,13 @@ class Router:
         self._clock.prepare_statement(uses_defaults or self._reads_clock(request))
         for name, value in request.objects.items():
             self._view_names.add(name)
+            self._reads_stream |= isinstance(value, pa.RecordBatchReader)
             self.local.register(name, value)
         return request.bind_by_position()
 
     def _bind_locally(self, request: Request) -> duckdb.DuckDBPyRelation:
         sql, values = self._prepare_locally(request)
+        self.check_reads_no_pipe(request)
         return self.local.sql(sql, params=values)
 
     def _download_inputs(self, request: Request) -> Request:
@@ -491,6 +525,12 @@ class Router:
 
         relation = bind_query(f"FROM {text}")
         equivalence.check_has_no_collation(relation, text)
+        if self._reads_csv(request, reference) and equivalence.may_skip_rows(
+            request, reference, text
+        ):
+            probe = equivalence.format_skip_probe(text)
+            if not bind_query(probe).fetchall()[0][0]:
+                raise equivalence.create_skip_error(text)
         if scope.has_cast_above_filter and self._reads_csv(request, reference):
             probe = equivalence.format_filter_probe(text, len(relation.columns))
             plan = json.loads(self.run_locally(request.replace_sql(probe)).fetchall()[0][1])

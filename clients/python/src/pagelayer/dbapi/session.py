@@ -4,13 +4,13 @@ Invariants:
 - The session is replaced, and the call repeated with its idempotency key, only while the user has
   created no state in it. Uploads and the time zone are created again.
 - Nothing is repeated inside a transaction. After any error the transaction can only end.
-- A signal handler can raise between any two steps. So outside `Phase.OPEN`, each call first ends
-  any transaction that the driver may still have.
+- A signal handler can raise between two methods, and can replace the result of one. So a failed
+  commit keeps its error until the next statement.
+- Outside `Phase.OPEN`, each call first ends any transaction that the driver may still have.
 """
 
 import contextlib
 import enum
-import functools
 import uuid
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
@@ -20,23 +20,28 @@ import adbc_driver_flightsql.dbapi as flight_sql
 import duckdb
 import pyarrow as pa
 from adbc_driver_manager import AdbcStatement
-from adbc_driver_manager._lib import _blocking_call
 from adbc_driver_manager._reader import AdbcRecordBatchReader
 
+from pagelayer.cancellation import (
+    CallCancelledError,
+    Cancellation,
+    get_cancellation,
+    run_exclusively,
+)
 from pagelayer.dbapi.errors import (
     ConnectionOutcomeUnknownError,
+    InterruptOutcomeUnknownError,
     convert_error,
     create_transaction_error,
 )
 from pagelayer.dbapi.tokens import quote_literal
-from pagelayer.discovery import ClusterConfig, Gateway
+from pagelayer.discovery import ClusterConfig, Gateway, refresh_gateways
 from pagelayer.failures import OutcomeUnknownError, ResultLostError, SessionLostError, parse_failure
 from pagelayer.retry import OUTAGE_REASONS, Outcome, Reason
 from pagelayer.watchdog import watch_call
 from pagelayer.writer import (
     IDEMPOTENCY_KEY_OPTION,
     Writer,
-    close_cursor,
     fetch_has_state,
     read_clock,
 )
@@ -70,29 +75,47 @@ class Upload:
 
 
 class Session(Writer):
-    def __init__(self, config: ClusterConfig, gateways: Sequence[Gateway], time_zone: str) -> None:
+    def __init__(self, config: ClusterConfig, gateways: list[Gateway], time_zone: str) -> None:
+        """The sessions of a connection and its cursors share `gateways`, and keep it current."""
+
+        def discover_uris() -> list[str]:
+            refresh_gateways(config, gateways)
+            return [gateway.flight_uri for gateway in gateways]
+
         uris = [gateway.flight_uri for gateway in gateways]
         super().__init__(uris, config.token, ca_file=config.ca_file)
+        self._discover_uris = discover_uris
         self.phase = Phase.AUTOCOMMIT
         # Whether the transaction since the last `begin` has committed.
         self.is_committed = False
-        # They outlast an interrupted `commit`, so that the next one finds its outcome.
+        # Whether the gateway has refused a statement since the last `begin`.
+        self.has_refused_statement = False
         self._commit_key = ""
-        self._commit_error: flight_sql.Error | None = None
-        self._create_writer = functools.partial(Writer, token=config.token, ca_file=config.ca_file)
+        # Whether `open_transaction` has begun the last transaction, instead of the user.
+        self._is_implicit = False
+        # A repeated `commit` raises it again, or checks `_commit_key` while that is uncertain.
+        self._commit_error: flight_sql.Error | duckdb.Error | None = None
         self._is_driver_transaction_dirty = self._has_used_transaction = False
         # Applied before the next statement, and again in each new session.
         self.time_zone = time_zone
         self._applied_time_zone = "UTC"
         self._initialized_connection: flight_sql.Connection | None = None
         self._upload_names: set[str] = set()
-        self._running_cursor: flight_sql.Cursor | None = None
-        self._is_interrupted = False
+        self._running_call: Cancellation | None = None
+
+    @property
+    def is_in_user_transaction(self) -> bool:
+        return self.phase is not Phase.AUTOCOMMIT and not self._is_implicit
+
+    @property
+    def is_commit_uncertain(self) -> bool:
+        return self._commit_key in self._uncertain_writes
 
     @property
     def has_state(self) -> bool:
         return self._has_state
 
+    @run_exclusively
     def run_statement(
         self,
         sql: str,
@@ -137,13 +160,11 @@ class Session(Writer):
             handle = set_unprepared_sql(cursor, sql).execute_schema()
             return pa.Schema._import_from_c(handle.address)
 
-        return self._call(fetch_schema)
+        return self._call(fetch_schema, may_write=False)
 
     def interrupt(self) -> None:
-        if (cursor := self._running_cursor) is not None:
-            self._is_interrupted = True
-            with contextlib.suppress(flight_sql.Error):
-                cursor.adbc_cancel()
+        if (cancellation := self._running_call) is not None:
+            cancellation.request()
 
     def check_usable(self) -> None:
         if self._session_loss_cause is not None:
@@ -151,49 +172,51 @@ class Session(Writer):
         if self.phase in (Phase.FAILED, Phase.ABORTED):
             raise create_transaction_error("Current transaction is aborted (please ROLLBACK)")
 
+    @run_exclusively
     def fail_transaction(self, would_fail_in_duckdb: bool) -> None:
         if self.phase in (Phase.PENDING, Phase.OPEN):
             self.phase = Phase.FAILED if would_fail_in_duckdb else Phase.ABORTED
             self._reset_driver_transaction()
 
-    def begin(self) -> None:
-        self._commit_key, self._commit_error = str(uuid.uuid4()), None
-        self.is_committed, self.phase = False, Phase.PENDING
+    def start_call(self) -> None:
+        """Discards what the user's previous call has left: a failed commit, or its transaction."""
+        if self._commit_error is not None or (
+            self._is_implicit and self.phase is not Phase.AUTOCOMMIT
+        ):
+            self.rollback()
 
+    def begin(self, is_implicit: bool = False) -> None:
+        self._commit_key, self._is_implicit = str(uuid.uuid4()), is_implicit
+        self.is_committed = self.has_refused_statement = False
+        self.phase = Phase.PENDING
+
+    @run_exclusively
     def commit(self) -> None:
-        if self.phase is Phase.ABORTED and self._commit_error is not None:
-            self._finish_failed_commit(self._commit_error)
-            return
-        if (phase := self.phase) is not Phase.OPEN:
+        if self.phase is Phase.OPEN:
+            self._send_commit()
+        elif self.phase is not Phase.AUTOCOMMIT:
             self._reset_driver_transaction()
-            self.is_committed, self.phase = phase is Phase.PENDING, Phase.AUTOCOMMIT
-            if phase is Phase.ABORTED:
-                raise duckdb.TransactionException(
-                    "TransactionContext Error: the transaction was rolled back by an earlier error"
-                )
-            return
-        assert self._connection is not None
-        key, connection = self._commit_key, self._connection.adbc_connection
-        if self._uncertain_write is None or self._uncertain_write[0] != key:
-            self._uncertain_write = key, read_clock(), key
-        try:
-            connection.set_options(**{IDEMPOTENCY_KEY_OPTION: key})
-            # The driver commits, and begins no further transaction.
-            with watch_call(self._keepalive):
-                connection.set_autocommit(True)
-            self.is_committed, self.phase = True, Phase.AUTOCOMMIT
-        except flight_sql.Error as error:
-            # The driver cannot use a connection after a failed commit.
-            self.phase, self._commit_error = Phase.ABORTED, error
-            self._finish_failed_commit(error)
-        except BaseException:
-            if not self._is_in_transaction():
-                self.is_committed, self.phase = True, Phase.AUTOCOMMIT
-            raise
+            self.is_committed = self.phase is Phase.PENDING
+            if self.phase is Phase.ABORTED:
+                message = "the transaction was rolled back by an earlier error"
+                self._commit_error = create_transaction_error(message)
+        self.phase = Phase.AUTOCOMMIT
+        self.check_last_commit()
+
+    @run_exclusively
+    def check_last_commit(self) -> None:
+        """Raises an error if no statement has followed a commit, and that has not taken effect."""
+        if isinstance(self._commit_error, flight_sql.Error):
+            self._commit_error = self._resolve_failed_commit(self._commit_error)
+        if self._commit_error is not None:
+            # A traceback would keep the caller's frames, and so its connection.
+            raise type(self._commit_error)(*self._commit_error.args)
         self._remove_uploads()
 
+    @run_exclusively
     def rollback(self) -> None:
-        self.phase = Phase.AUTOCOMMIT
+        self._uncertain_writes.pop(self._commit_key, None)
+        self.phase, self._commit_error = Phase.AUTOCOMMIT, None
         self._reset_driver_transaction()
         self._remove_uploads()
 
@@ -203,12 +226,37 @@ class Session(Writer):
         if self.phase is not Phase.AUTOCOMMIT:
             yield
             return
+        self.begin(is_implicit=True)
+        key = self._commit_key
         try:
-            self.begin()
             yield
+            if key != self._commit_key or self.phase is Phase.AUTOCOMMIT:
+                raise ConnectionOutcomeUnknownError(
+                    "a nested call on this connection has ended the statement's transaction, so "
+                    "the statement may or may not have taken effect: use a cursor() for that call"
+                )
             self.commit()
-        finally:
+        except GeneratorExit:
+            # A signal has skipped the exit, and `start_call` ends the transaction.
+            raise
+        except BaseException:
             self.rollback()
+            raise
+
+    def _send_commit(self) -> None:
+        assert self._connection is not None
+        key, connection = self._commit_key, self._connection.adbc_connection
+        self._uncertain_writes[key] = read_clock(), key
+        try:
+            connection.set_options(**{IDEMPOTENCY_KEY_OPTION: key})
+            # The driver commits, and begins no further transaction.
+            with watch_call(self._keepalive):
+                connection.set_autocommit(True)
+        except flight_sql.Error as error:
+            self._commit_error = error
+        else:
+            self.is_committed = True
+            del self._uncertain_writes[key]
 
     def _reset_driver_transaction(self) -> None:
         """Rolls back the driver's transaction, if it has one. It is safe to repeat."""
@@ -234,49 +282,50 @@ class Session(Writer):
     def _abandon_connection(self, cause: str) -> None:
         self._disconnect(cause if self._has_state else self._session_loss_cause)
 
-    def _finish_failed_commit(self, error: flight_sql.Error) -> None:
-        """Raises an error unless the transaction has committed. It is safe to repeat."""
+    def _resolve_failed_commit(self, error: flight_sql.Error) -> duckdb.Error | None:
+        """Returns None if the transaction has committed. After an exception it can be repeated."""
+        # The driver cannot use a connection after a failed commit.
         self._abandon_connection(f"a commit failed: {error}")
-        try:
-            if not is_transaction_lost(error):
-                raise convert_error(error) from None
-            if not self._is_key_committed(self._commit_key):
-                raise create_failover_error(error) from None
-        except duckdb.Error:
-            self.phase = Phase.AUTOCOMMIT
-            raise
-        self.is_committed, self.phase = True, Phase.AUTOCOMMIT
+        is_lost = is_transaction_lost(error)
+        self.is_committed = is_lost and self._is_key_committed(self._commit_key)
+        self._uncertain_writes.pop(self._commit_key, None)
+        if self.is_committed:
+            return None
+        return create_failover_error(error) if is_lost else convert_error(error)
 
     def _is_key_committed(self, key: str) -> bool:
         """If the key is not committed, this takes it, so that a delayed commit cannot."""
         try:
             # This session may be lost, and then refuses every call.
-            with self._create_writer(self._uris) as writer:
-                writer._uncertain_write = self._uncertain_write
+            with self._create_writer() as writer:
                 writer._write(
                     lambda cursor: execute_query(cursor, EMPTY_WRITE), key, may_create_state=False
                 )
         except (flight_sql.Error, OutcomeUnknownError) as error:
             if isinstance(error, OutcomeUnknownError) and error.reason == Reason.KEY_REUSED:
                 return True
+            if key not in self._uncertain_writes:
+                # The gateway has refused the write, but has found the key unused.
+                return False
             message = f"the transaction may or may not have committed: {error}"
             raise ConnectionOutcomeUnknownError(message, key) from error
         return False
 
+    @run_exclusively
     def _call(
         self,
         call: Callable[[flight_sql.Cursor], Value],
         uploads: Sequence[Upload] = (),
         is_cursor_shared: bool = True,
+        may_write: bool = True,
     ) -> Value:
         def prepare_session(cursor: flight_sql.Cursor) -> None:
-            self._running_cursor = cursor
-            self._check_interrupt()
             if self.phase is not Phase.OPEN and self.attempt_count > 1:
                 self._confirm_autocommit(cursor.connection)
             self._initialize_connection(cursor.connection)
             for upload in uploads:
                 self._send_upload(cursor.connection, upload)
+            cancellation.check()
 
         def prepare_and_call(cursor: flight_sql.Cursor) -> Value:
             prepare_session(cursor)
@@ -296,42 +345,75 @@ class Session(Writer):
         if self.phase is not Phase.OPEN:
             self._reset_driver_transaction()
         self.check_usable()
-        self._is_interrupted = False
+        self._running_call = cancellation = get_cancellation()
+        key, may_commit = str(uuid.uuid4()), may_write and self.phase is Phase.AUTOCOMMIT
         try:
             if self.phase is Phase.AUTOCOMMIT:
-                return self._call_in_any_session(prepare_and_call, is_cursor_shared)
+                try:
+                    return self._call_in_any_session(prepare_and_call, is_cursor_shared, key)
+                except SessionLostError as error:
+                    if not (may_commit and error.is_outcome_unknown):
+                        raise
+                    return self._fetch_committed_result(call, key, error)
             if self.phase is Phase.PENDING:
-                self._call_in_any_session(prepare_and_begin, True)
+                self._call_in_any_session(prepare_and_begin, True, key)
                 self.phase, uploads = Phase.OPEN, ()
             assert self._connection is not None
             return self._call_with_cursor(self._connection, prepare_and_call, False)
-        except (flight_sql.Error, OutcomeUnknownError, ResultLostError, SessionLostError) as error:
-            if self.phase is Phase.OPEN and is_transaction_lost(error):
+        except (
+            flight_sql.Error,
+            CallCancelledError,
+            OutcomeUnknownError,
+            ResultLostError,
+            SessionLostError,
+        ) as error:
+            is_lost = self.phase is Phase.OPEN and is_transaction_lost(error)
+            self.has_refused_statement = not is_lost
+            if is_lost:
                 self._abandon_connection(str(error))
-                self._check_interrupt()
-                raise create_failover_error(error) from None
             if self.phase is Phase.AUTOCOMMIT:
                 self._remove_uploads()
-            raise convert_error(error) from None
+            if isinstance(error, CallCancelledError) or (is_lost and cancellation.is_requested):
+                self.fail_transaction(would_fail_in_duckdb=False)
+                if may_commit and key in self._uncertain_writes:
+                    message = "INTERRUPT Error: Interrupted! The statement may have taken effect"
+                    raise InterruptOutcomeUnknownError(message, key, Reason.CANCELLED) from None
+                raise duckdb.InterruptException("INTERRUPT Error: Interrupted!") from None
+            raise (create_failover_error(error) if is_lost else convert_error(error)) from None
         finally:
-            self._running_cursor = None
+            self._running_call = None
+            self._uncertain_writes.pop(key, None)
 
     def _call_in_any_session(
-        self, call: Callable[[flight_sql.Cursor], Value], is_cursor_shared: bool
+        self, call: Callable[[flight_sql.Cursor], Value], is_cursor_shared: bool, key: str
     ) -> Value:
         return self.call_with_retries(
             call,
             is_cursor_shared,
             may_create_state=False,
-            idempotency_key=str(uuid.uuid4()),
+            idempotency_key=key,
             can_replace_session=True,
         )
 
-    def _check_interrupt(self) -> None:
-        if self._is_interrupted:
-            raise duckdb.InterruptException(
-                "INTERRUPT Error: Interrupted! A write whose commit had started has taken effect"
-            )
+    def _fetch_committed_result(
+        self, call: Callable[[flight_sql.Cursor], Value], key: str, loss: SessionLostError
+    ) -> Value:
+        """Finds the outcome of a `call` that has lost its session. The next call reports that."""
+        try:
+            is_committed = self._is_key_committed(key)
+        except OutcomeUnknownError:
+            raise loss from None
+        if not is_committed:
+            raise SessionLostError(loss.cause)
+        try:
+            # It is a duplicate, so the gateway answers without running it in this other session.
+            with self._create_writer() as writer:
+                return writer._write(call, key, may_create_state=False)
+        except (flight_sql.Error, OutcomeUnknownError, SessionLostError) as error:
+            if isinstance(error, OutcomeUnknownError) and error.reason == Reason.KEY_REUSED:
+                raise loss from None
+            message = f"the statement has taken effect, but its rows are lost: {error}"
+            raise ResultLostError(message) from error
 
     def _initialize_connection(self, connection: flight_sql.Connection) -> None:
         if connection is not self._initialized_connection:
@@ -344,25 +426,26 @@ class Session(Writer):
             self._applied_time_zone = time_zone
 
     def _send_upload(self, connection: flight_sql.Connection, upload: Upload) -> None:
-        self._upload_names.add(upload.table_name)
-        cursor = connection.cursor()
-        try:
+        def send_rows(cursor: flight_sql.Cursor) -> None:
             if self.phase is not Phase.OPEN:
                 self._set_ingest_timeout(cursor, upload.get_size_bytes())
             cursor.adbc_ingest(upload.table_name, upload.open_stream(), "replace", temporary=True)
-        finally:
-            close_cursor(cursor)
+
+        self._upload_names.add(upload.table_name)
+        self._call_with_cursor(connection, send_rows, False)
 
     def _remove_uploads(self) -> None:
         """An open transaction keeps them until it ends; its next upload replaces them."""
         if not self._upload_names or self.phase is not Phase.AUTOCOMMIT:
+            return
+        if self._has_state and get_cancellation().is_requested:
             return
         names, self._upload_names = self._upload_names, set()
         if self._has_state:
             sql = "".join(f"DROP TABLE IF EXISTS temp.main.{name};" for name in names)
             # The statement has had its effect, and the next call reports a lost session.
             with contextlib.suppress(duckdb.Error):
-                self._call(lambda cursor: execute_query(cursor, sql))
+                self._call(lambda cursor: execute_query(cursor, sql), may_write=False)
         elif self._session_loss_cause is None:
             # A session without state holds nothing on the gateway.
             self.close()
@@ -380,9 +463,7 @@ def execute_query(
             cursor._last_query = None
             raise
         return cursor.fetch_arrow_table(), cursor.rowcount
-    statement = set_unprepared_sql(cursor, sql)
-    # The wrapper cancels the call on SIGINT.
-    stream, row_count = _blocking_call(statement.execute_query, (), {}, statement.cancel)
+    stream, row_count = set_unprepared_sql(cursor, sql).execute_query()
     with AdbcRecordBatchReader._import_from_c(stream.address) as reader:
         return reader.read_all(), row_count
 
@@ -406,7 +487,7 @@ def set_unprepared_sql(cursor: flight_sql.Cursor, sql: str) -> AdbcStatement:
 def is_transaction_lost(error: Exception) -> bool:
     """Whether `error` is anything but a running gateway's refusal of the request."""
     if not isinstance(error, flight_sql.Error):
-        return True
+        return not isinstance(error, CallCancelledError)
     failure = parse_failure(error)
     is_refusal = failure.reason not in {*OUTAGE_REASONS, Reason.SESSION_LOST}
     return failure.outcome == Outcome.UNKNOWN or not is_refusal

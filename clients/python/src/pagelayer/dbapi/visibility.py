@@ -1,31 +1,36 @@
 """Waits until readers can see the writes that have been acknowledged."""
 
 import http.client
-import itertools
 import json
 import time
 import urllib.parse
 import uuid
-from collections.abc import Sequence
+from collections.abc import Iterator
 from typing import Any
 
 import duckdb
 
 from pagelayer.dbapi.session import EMPTY_WRITE
-from pagelayer.discovery import ClusterConfig, Gateway, create_tls_context
+from pagelayer.discovery import ClusterConfig, Gateway, create_tls_context, refresh_gateways
 
 # Limits one attempt, so that a gateway that hangs is abandoned.
 ATTEMPT_TIMEOUT_SECONDS = 15
 RETRYABLE_STATUSES = (409, 429, 503, 504)
 
 
+def cycle_gateways(cluster: ClusterConfig, gateways: list[Gateway]) -> Iterator[Gateway]:
+    while True:
+        yield from list(gateways)
+        refresh_gateways(cluster, gateways)
+
+
 def wait_for_snapshot(
-    cluster: ClusterConfig, gateways: Sequence[Gateway], timeout_seconds: float
+    cluster: ClusterConfig, gateways: list[Gateway], timeout_seconds: float
 ) -> int:
     """ADBC hides a write's commit sequence, so this waits for that of a later, empty write."""
     deadline = time.monotonic() + timeout_seconds
     commit_sequence, reason = None, "no attempt was made"
-    for gateway in itertools.cycle(gateways):
+    for gateway in cycle_gateways(cluster, gateways):
         timeout = min(deadline - time.monotonic(), ATTEMPT_TIMEOUT_SECONDS)
         if timeout <= 0:
             break

@@ -1,0 +1,81 @@
+"""Converts a DataFrame to Arrow, and refuses the values that the conversion would change."""
+
+import datetime
+import sys
+from typing import Any
+
+import pyarrow as pa
+
+# pandas' names for object columns with one type of value, which Arrow converts exactly.
+EXACT_OBJECT_KINDS = {"boolean", "bytes", "decimal", "empty", "floating", "integer", "string"}
+
+
+def convert_to_table(data: Any) -> pa.Table:
+    pandas = sys.modules.get("pandas")
+    if pandas is None or not isinstance(data, pandas.DataFrame):
+        return pa.table(data)
+    # A named index level is data. An unnamed one holds row numbers.
+    names = data.index.names
+    unnamed_levels = [level for level, name in enumerate(names) if name is None]
+    has_index = len(unnamed_levels) < len(names)
+    if has_index and unnamed_levels:
+        data = data.set_axis(data.index.droplevel(unnamed_levels))
+    table = pa.Table.from_pandas(data, preserve_index=has_index)
+    sources = [column for _, column in data.items()]
+    sources += map(data.index.get_level_values, range(data.index.nlevels * has_index))
+    for source, name, column in zip(sources, table.column_names, table.columns, strict=True):
+        dtype = getattr(source.dtype, "categories", source).dtype
+        if dtype != "object" or pandas.api.types.infer_dtype(source) in EXACT_OBJECT_KINDS:
+            continue
+        for value, converted in zip(source, column.to_pylist(), strict=True):
+            if not is_same_value(value, converted):
+                raise ValueError(
+                    f"column {name!r} has the Arrow type {column.type}, which would store "
+                    f"{value!r} as {converted!r}: convert the column to one type, or to text"
+                )
+    return table
+
+
+def is_same_value(value: Any, converted: Any) -> bool:
+    if converted is None or isinstance(converted, pa.MonthDayNano):
+        return True
+    if isinstance(converted, dict):
+        items = value.values() if isinstance(value, dict) else value
+        keys = value.keys() if isinstance(value, dict) else converted.keys()
+        return all(
+            is_same_value(item, converted.get(key)) for key, item in zip(keys, items, strict=False)
+        )
+    if isinstance(converted, list):
+        return all(map(is_same_value, value, converted))
+    if (
+        isinstance(converted, datetime.datetime)
+        and isinstance(value, datetime.datetime)
+        and value.tzinfo
+        and converted.tzinfo
+    ):
+        # Python never takes an ambiguous local time for equal to a time in another zone.
+        return value.astimezone(datetime.UTC) == converted.astimezone(datetime.UTC)
+    return bool(value == converted or converted != converted)
+
+
+def check_column_types(data: Any, schema: pa.Schema) -> None:
+    """Refuses the columns of `data` whose Arrow values, with `schema`, are not their own values."""
+    names = [field.name for field in schema if has_opaque_type(field.type)]
+    polars = sys.modules.get("polars")
+    if polars is not None and isinstance(data, polars.DataFrame | polars.LazyFrame):
+        names += [name for name, dtype in data.collect_schema().items() if dtype == polars.Object]
+    if names:
+        raise ValueError(
+            f"column {names[0]!r} holds pandas periods or Polars objects, which Arrow exports as "
+            "ordinals or addresses: convert the column to text or to timestamps"
+        )
+
+
+def has_opaque_type(data_type: pa.DataType) -> bool:
+    if isinstance(data_type, pa.BaseExtensionType):
+        return bool(data_type.extension_name == "pandas.period")
+    if pa.types.is_dictionary(data_type):
+        return has_opaque_type(data_type.value_type)
+    return any(
+        has_opaque_type(data_type.field(index).type) for index in range(data_type.num_fields)
+    )
