@@ -1,0 +1,33 @@
+# A storage node never fetches an uncommitted page that it has freed before, so copies dwindle while `status` counts none as missing
+
+- Id: new
+- Section: writes
+- Rank: 1
+- Status: open
+- Found by: a model that tested the operator's tools
+- Test: `tests/regressions/test_uncommitted_pages_are_not_fetched_again.py`
+- Known issue: If storage nodes are added and then removed during an import, or while writes are unsealed, those pages lose copies unreported, or `node remove` hangs. Finish the import and seal before you change the nodes.
+
+## Symptom
+
+An import is unfinished, or a large acknowledged write is unsealed because no gateway runs. A storage node is added, and the others free their surplus pages. When those pages are assigned to the old nodes again, they do not fetch them:
+
+- After `node add`, `node remove` of the new node, or of an old one, waits with "the node is still handing over its pages". It had not ended after 120 s; without the import it took 1.5 s.
+- Two added nodes die and are removed in turn, each after `under_replicated_page_count` has reached 0. The three old nodes then hold 84, 83 and 90 of 136 pages, and `status` shows 0 missing pages and no problem.
+  The loss of one more disk destroys about 20 pages. The resumed `import` exits with 0, and `verify` finds 21 pages without a copy; in one run of four, the import failed instead.
+  With the unsealed write, every term ends with "no storage node holds page".
+
+Without the added nodes, or with the import committed first, the same faults lose nothing. With periodic seals, a gateway's pages are exposed only for seconds; an import's are for hours.
+
+## Cause
+
+From the code, and the controls: `free_pages` (`crates/storage/src/reconciliation/pages.rs:218`) removes a surplus page from `Ledger::surplus`, but not from `Ledger::unclassified`. `update_missing_unsettled` (line 252)
+subtracts that set from its candidates, so the node takes the page as held. It also goes on listing the page to its peers (line 155).
+
+## Fix
+
+Not attempted yet. Remove freed pages from `unclassified`, or drop the subtraction, since `holds_page` follows it. Before its commit, an import should also confirm that the pages of its saved parts exist.
+
+## Cost
+
+Not measured.
