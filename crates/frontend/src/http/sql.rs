@@ -6,7 +6,7 @@ use arrow::array::{
     ArrayRef, BooleanArray, Decimal128Array, Float64Array, Int64Array, NullArray, RecordBatch,
     StringArray,
 };
-use arrow::datatypes::{DECIMAL128_MAX_PRECISION, Field, Fields, Schema};
+use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, Field, Fields, Schema};
 use arrow::error::ArrowError;
 use arrow::ipc::writer::StreamWriter;
 use axum::Extension;
@@ -17,6 +17,7 @@ use axum::http::{HeaderMap, HeaderName, HeaderValue, header};
 use axum::response::Response;
 use futures::{StreamExt, TryStreamExt, stream};
 use pagelayer_core::SnapshotId;
+use pagelayer_core::panics::contain_panic;
 use pagelayer_rpc::http::COMMIT_SEQUENCE_HEADER;
 use pagelayer_values::json::{check_schema, format_rows};
 use serde::Deserialize;
@@ -124,12 +125,8 @@ async fn parse_json_request(
     if request.parameters.is_empty() {
         return Ok((request.sql, Vec::new()));
     }
-    let is_long_number = |text: &str| {
-        is_number(text)
-            && convert_number(text, MAX_EXACT_DIGIT_COUNT)
-                .data_type()
-                .is_string()
-    };
+    let is_long_number =
+        |text: &str| is_number(text) && convert_number(text, MAX_EXACT_DIGIT_COUNT).is_none();
     let mut parameter_fields = Fields::empty();
     if (request.parameters.iter()).any(|raw_value| is_long_number(raw_value.get())) {
         let description = backend.describe(context, &request.sql).await?;
@@ -137,15 +134,8 @@ async fn parse_json_request(
     }
     let (fields, columns): (Vec<_>, Vec<_>) = (request.parameters.iter().enumerate())
         .map(|(index, raw_value)| {
-            // Text would be rounded to such a type before a comparison.
-            let is_exact_type = parameter_fields.get(index).is_some_and(|field| {
-                field.data_type().is_numeric() && !field.data_type().is_floating()
-            });
-            let max_digit_count = match is_exact_type {
-                true => DECIMAL128_MAX_PRECISION.into(),
-                false => MAX_EXACT_DIGIT_COUNT,
-            };
-            convert_parameter(index, raw_value.get(), max_digit_count)
+            let expected_type = parameter_fields.get(index).map(|field| field.data_type());
+            convert_parameter(index, raw_value.get(), expected_type)
         })
         .collect::<Result<_, _>>()?;
     let batch = RecordBatch::try_new(Arc::new(Schema::new(fields)), columns);
@@ -159,14 +149,21 @@ fn is_number(json_text: &str) -> bool {
 fn convert_parameter(
     index: usize,
     json_text: &str,
-    max_digit_count: usize,
+    expected_type: Option<&DataType>,
 ) -> Result<(Field, ArrayRef), HttpError> {
     let value = serde_json::from_str(json_text)
         .map_err(|error| HttpError::invalid(format!("parameter {}: {error}", index + 1)));
     let is_nested = json_text.starts_with(['[', '{']);
     let column: ArrayRef = match value {
         _ if is_nested => Arc::new(StringArray::from(vec![json_text])),
-        _ if is_number(json_text) => convert_number(json_text, max_digit_count),
+        _ if is_number(json_text) => convert_number(json_text, MAX_EXACT_DIGIT_COUNT)
+            .or_else(|| convert_long_number(json_text, expected_type))
+            .ok_or_else(|| {
+                HttpError::invalid(format!(
+                    "parameter {}: no DECIMAL or DOUBLE holds the number: round it to {DECIMAL128_MAX_PRECISION} digits, or cast the parameter to DOUBLE",
+                    index + 1
+                ))
+            })?,
         Ok(Value::Bool(value)) => Arc::new(BooleanArray::from(vec![value])),
         Ok(Value::String(text)) => Arc::new(StringArray::from(vec![text])),
         Ok(_) => Arc::new(NullArray::new(1)),
@@ -181,29 +178,46 @@ fn convert_parameter(
     Ok((field, column))
 }
 
-/// Gives a number the type of the same SQL literal. One of more than `max_digit_count` digits stays
-/// text, which DuckDB casts to the parameter's type without an intermediate rounding.
-fn convert_number(text: &str, max_digit_count: usize) -> ArrayRef {
+/// Gives a number the type of the same SQL literal. `None` if it has over `max_digit_count` digits.
+fn convert_number(text: &str, max_digit_count: usize) -> Option<ArrayRef> {
     if let Ok(integer) = text.parse::<i64>() {
-        return Arc::new(Int64Array::from(vec![integer]));
+        return Some(Arc::new(Int64Array::from(vec![integer])));
     }
     let mantissa = text.split(['e', 'E']).next().unwrap_or(text);
     let digit_count = mantissa.bytes().filter(u8::is_ascii_digit).count();
-    if digit_count <= max_digit_count {
-        if let Some((integer, fraction)) = text.split_once('.')
-            && let Ok(digits) = format!("{integer}{fraction}").parse::<i128>()
-            && let Ok(decimal) = Decimal128Array::from(vec![digits])
-                .with_precision_and_scale(digit_count as u8, fraction.len() as i8)
-        {
-            return Arc::new(decimal);
-        }
-        if let Some(double) = text.parse::<f64>().ok().filter(|value| value.is_finite())
-            && text.contains(['e', 'E'])
-        {
-            return Arc::new(Float64Array::from(vec![double]));
-        }
+    let has_leading_zero = mantissa.trim_start_matches('-').starts_with("0.");
+    if digit_count - usize::from(has_leading_zero) > max_digit_count {
+        return None;
     }
-    Arc::new(StringArray::from(vec![text]))
+    if mantissa.len() < text.len() {
+        let double = text.parse::<f64>().ok().filter(|value| value.is_finite())?;
+        return Some(Arc::new(Float64Array::from(vec![double])));
+    }
+    let (integer, fraction) = text.split_once('.').unwrap_or((text, ""));
+    let digits = format!("{integer}{fraction}").parse::<i128>().ok()?;
+    // DuckDB multiplies with 18 digits unless an operand has more.
+    let precision = match digit_count > MAX_EXACT_DIGIT_COUNT {
+        true => digit_count.clamp(19, DECIMAL128_MAX_PRECISION.into()),
+        false => digit_count,
+    };
+    let decimal = Decimal128Array::from(vec![digits]);
+    Some(Arc::new(
+        (decimal.with_precision_and_scale(precision as u8, fraction.len() as i8)).ok()?,
+    ))
+}
+
+/// DuckDB casts text to the type of its context without an intermediate rounding, but it rounds a
+/// fraction to an integer or a DECIMAL. It describes no type in arithmetic, nor after such a parameter.
+fn convert_long_number(text: &str, expected_type: Option<&DataType>) -> Option<ArrayRef> {
+    let known_type = expected_type.filter(|data_type| !data_type.is_null());
+    let is_integer = !text.contains(['.', 'e', 'E']);
+    let is_text_exact = known_type
+        .is_some_and(|data_type| is_integer || !data_type.is_numeric() || data_type.is_floating());
+    let convert_to_text = || Arc::new(StringArray::from(vec![text])) as ArrayRef;
+    if is_text_exact {
+        return Some(convert_to_text());
+    }
+    convert_number(text, DECIMAL128_MAX_PRECISION.into()).or(is_integer.then(convert_to_text))
 }
 
 fn encode_arrow(rows: Rows) -> Result<Body, ArrowError> {
@@ -227,11 +241,14 @@ fn encode_arrow(rows: Rows) -> Result<Body, ArrowError> {
 }
 
 async fn format_json_chunk(batch: RecordBatch) -> Result<Vec<u8>, RequestError> {
-    let text = match batch.num_rows() <= MAX_INLINE_JSON_ROWS {
-        true => format_rows(&batch),
-        false => (tokio::task::spawn_blocking(move || format_rows(&batch)).await)
+    let is_inline = batch.num_rows() <= MAX_INLINE_JSON_ROWS;
+    let format_batch = move || contain_panic(|| format_rows(&batch));
+    let text = match is_inline {
+        true => format_batch(),
+        false => (tokio::task::spawn_blocking(format_batch).await)
             .map_err(|error| RequestError::Cancelled(error.to_string()))?,
     };
+    let text = text.map_err(|panic| RequestError::Invalid(panic.to_string()))?;
     Ok(text?.into_bytes())
 }
 
