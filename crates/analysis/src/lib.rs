@@ -21,6 +21,7 @@ mod minutes;
 mod partial;
 mod plan;
 mod relation;
+mod signed_zeros;
 mod sql;
 mod time_set;
 mod unused_joins;

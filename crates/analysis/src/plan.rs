@@ -4,7 +4,6 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use pagelayer_engine_protocol::types::{TableName, quote_identifier};
 
-use crate::data_type::DataType;
 use crate::error::Result;
 use crate::expression::Expression;
 use crate::relation::{ColumnNames, Operator, Relation};
@@ -40,12 +39,6 @@ impl Plan {
             }
         }
         reads
-    }
-
-    /// Arrow cannot hold every INTERVAL, so the engine must check such a result.
-    pub fn may_return_interval(&self) -> bool {
-        (self.outputs.iter())
-            .any(|output| matches!(output.data_type, DataType::Interval | DataType::List(_)))
     }
 
     /// A query without views, macros, parameters, variables or clock functions. Its result depends

@@ -7,6 +7,10 @@ use crate::types::StatementAnalysis;
 /// The setting that selects a session's snapshot. DuckDB never sees it.
 pub const SNAPSHOT_SETTING: &str = "snapshot";
 
+/// A statement that ends with this comment fails if an implicit cast would drop decimal places. As a
+/// part of the text, it is in every cache key, and reaches the peer that runs the statement.
+pub const EXACT_DECIMALS_COMMENT: &str = "\n/* pagelayer: exact decimals */";
+
 /// The table expression by which the SQL of [`ReaderRequest::Run`] reads its input `index`. The
 /// columns are named `c0`, `c1` and so on. The guard refuses this function in a client's SQL.
 pub fn format_input_table(index: usize) -> String {
@@ -68,12 +72,13 @@ pub enum ReaderReply {
     Plan(SerializedPlan),
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum GeneratedOutput {
     /// DuckDB's lossless Arrow types, for a later call's input. No column has an INTERVAL.
     Intermediate,
-    /// The types that clients get. Checking an INTERVAL takes a second binding.
-    Final { may_have_interval: bool },
+    /// The types that clients get. The query fails unless its columns have `expected_types`, which
+    /// are the [`SerializedPlan::column_types`] of the client's query.
+    Final { expected_types: Option<Vec<String>> },
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -83,6 +88,8 @@ pub struct SerializedPlan {
     /// The result of `json_serialize_plan`.
     pub json: String,
     pub column_names: Vec<String>,
+    /// As SQL.
+    pub column_types: Vec<String>,
 }
 
 /// What determines a query's valid results, besides the snapshot, the settings and the parameters.

@@ -12,7 +12,7 @@ use crate::budget::Budget;
 use crate::data_type::DataType;
 use crate::error::{Result, Unsupported, require_support};
 use crate::expression::{Expression, Kind, measure_expressions};
-use crate::relation::{ColumnNames, JoinKind, Operator, Relation};
+use crate::relation::{ColumnNames, JoinKind, Operator, Relation, list_columns};
 
 /// Inlining CTEs can multiply the operators and their depth.
 const MAX_OPERATOR_COUNT: usize = 5000;
@@ -291,6 +291,9 @@ impl<'a> Converter<'a> {
                 None => scope.convert_scalar(&condition.left),
             });
         }
+        if matches!(join_type, "SEMI" | "ANTI") {
+            check_equality_join(&conditions, [&left_columns, &right_columns])?;
+        }
         let (kind, inputs, columns) = match (join_type, &*conditions, &*node.conditions) {
             ("" | "INNER", ..) => (JoinKind::Inner, [left, right], all_columns),
             ("LEFT", ..) => (JoinKind::Left, [left, right], all_columns),
@@ -321,6 +324,25 @@ impl<'a> Converter<'a> {
             columns,
         ))
     }
+}
+
+/// With any other comparison, DuckDB 2.0.1's semi and anti joins can lose the NULLs of their left
+/// input, and partial rows have NULLs that the fact rows lack.
+fn check_equality_join(conditions: &[Expression], inputs: [&[Expression]; 2]) -> Result<()> {
+    let input_columns = inputs.map(list_columns);
+    let reads_both_inputs = |expression: &Expression| {
+        let columns = list_columns([expression]);
+        (input_columns.iter()).all(|names| !names.is_disjoint(&columns))
+    };
+    let mut conjuncts = (conditions.iter().cloned()).flat_map(Expression::split_conjuncts);
+    let has_only_equalities = conjuncts.all(|condition| match condition.kind {
+        Kind::Infix("=") => !condition.arguments.iter().any(reads_both_inputs),
+        _ => !reads_both_inputs(&condition),
+    });
+    require_support(
+        has_only_equalities,
+        "a semi join or an anti join on a condition other than an equality",
+    )
 }
 
 fn create_operator_error(name: &str) -> Unsupported {

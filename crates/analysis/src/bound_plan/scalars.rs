@@ -9,6 +9,10 @@ use crate::expression::{Expression, Kind, measure_expressions};
 use crate::functions::{CLOCK_FUNCTIONS, is_deterministic_function};
 use crate::relation::SortKey;
 
+/// Their results depend on the text of an argument, or on its type before its implicit cast.
+/// Generated SQL changes both.
+const UNPRINTABLE_FUNCTIONS: [&str; 2] = ["alias", "equi_width_bins"];
+
 /// What the expressions of one operator refer to.
 #[derive(Clone, Copy)]
 pub struct Scope<'a> {
@@ -152,8 +156,7 @@ impl Scope<'_> {
                     let now = Kind::Time(self.now_microseconds);
                     return Ok(Expression::new(now, DataType::TimestampTz, []).cast_to(&data_type));
                 }
-                // alias() returns the text of its argument, which generated SQL changes.
-                if !is_deterministic_function(name) || name == "alias" {
+                if !is_deterministic_function(name) || UNPRINTABLE_FUNCTIONS.contains(&name) {
                     return Err(create_function_error(name));
                 }
                 Kind::Function(name.into())

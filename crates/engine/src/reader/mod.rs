@@ -1,5 +1,7 @@
 //! Handles a query service's requests on one connection to a read-only database.
 
+mod decimal_rounding;
+mod parameters;
 mod plan;
 mod settings;
 
@@ -99,7 +101,14 @@ impl ReaderSession {
             }
             ReaderRequest::Execute(sql) => {
                 let classified = self.get_classification(classified, sql)?;
-                self.start_statement(classified, get_batch(streams.next()))?;
+                let (connection, parameters) =
+                    (&self.executor.connection, get_batch(streams.next()));
+                decimal_rounding::check_statement(
+                    connection,
+                    &classified.sql,
+                    parameters.as_ref(),
+                )?;
+                self.start_statement(classified, parameters)?;
                 return self.fetch_rows();
             }
             ReaderRequest::Run {
@@ -124,6 +133,9 @@ impl ReaderSession {
                     .ok_or_else(|| EngineError::invalid("the query is not deterministic"))?;
                 let (connection, parameters) =
                     (&self.executor.connection, get_batch(streams.next()));
+                if !is_optimized {
+                    decimal_rounding::check_statement(connection, sql, parameters.as_ref())?;
+                }
                 ReaderReply::Plan(plan::serialize_plan(
                     connection,
                     sql,
@@ -276,14 +288,18 @@ impl ReaderSession {
         if statement.get_type()? != DUCKDB_V2_STATEMENT_TYPE_SELECT {
             return Err(EngineError::invalid("a generated query must be a SELECT"));
         }
-        let mut result = match output {
-            GeneratedOutput::Final {
-                may_have_interval: true,
-            } => {
+        let mut result = match &output {
+            GeneratedOutput::Final { expected_types } => {
                 let (instance, signature) = (&self.database.instance, connection.bind(&statement)?);
+                let types = signature.as_ref().map(plan::list_column_types);
+                if expected_types.is_some() && types != *expected_types {
+                    return Err(EngineError::invalid(
+                        "its result types differ from those of the client's query",
+                    ));
+                }
                 connection.start_checked(instance, &statement, signature.as_ref(), parameters)?
             }
-            _ => connection.start(&statement, parameters)?,
+            GeneratedOutput::Intermediate => connection.start(&statement, parameters)?,
         };
         if output == GeneratedOutput::Intermediate {
             result.disable_conversion();

@@ -18,6 +18,8 @@ pub struct Analyser {
 
 pub struct Analysis {
     pub plan: Plan,
+    /// Those of the client's query, as SQL.
+    pub column_types: Vec<String>,
     /// The settings on which the plan's result depends.
     pub settings: Settings,
     /// The plan spares DuckDB a time zone conversion for each row.
@@ -62,6 +64,11 @@ impl Analyser {
                 row.columns().iter().map(read_value),
             )?);
         }
+        if let Some(sql) = plan.get_negative_zero_sql()?
+            && query_batch(execution, sql, None, 1).await?.num_rows() > 0
+        {
+            return Err(Unsupported::from_construct("the constant -0.0"));
+        }
         // The plan has qualified names, and the values of the variables.
         let is_resolved =
             |sql: &&String| sql.starts_with("SET VARIABLE ") || sql.starts_with("SET search_path ");
@@ -85,6 +92,7 @@ impl Analyser {
         let has_converted_bounds = self.resolve_bounds(execution, &mut plan, &settings).await?;
         Ok(Analysis {
             plan,
+            column_types: serialized.column_types,
             settings,
             has_converted_bounds,
         })

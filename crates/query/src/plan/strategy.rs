@@ -94,13 +94,12 @@ impl Reuse {
         if let Some(rows) = result_key.and_then(|key| subject.results.get_by_content(&key)) {
             return Ok(Decision::from_cached_result(rows));
         }
-        let output = GeneratedOutput::Final {
-            may_have_interval: analysis.plan.may_return_interval(),
-        };
         let create_query = |sql, inputs| GeneratedQuery {
             sql,
             inputs,
-            output,
+            output: GeneratedOutput::Final {
+                expected_types: Some(analysis.column_types.clone()),
+            },
         };
         let catalog = subject
             .snapshot

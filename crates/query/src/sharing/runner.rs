@@ -119,7 +119,7 @@ impl Runner {
                 .start_background_execution(snapshot, &Arc::default(), ENGINE_DESCRIPTION_SQL)
                 .await?;
             let output = GeneratedOutput::Final {
-                may_have_interval: false,
+                expected_types: None,
             };
             let rows = execution
                 .run_generated_query(

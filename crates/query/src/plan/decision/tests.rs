@@ -29,7 +29,7 @@ fn create_query(sql: &str) -> GeneratedQuery {
         sql: sql.to_owned(),
         inputs: Vec::new(),
         output: GeneratedOutput::Final {
-            may_have_interval: false,
+            expected_types: None,
         },
     }
 }

@@ -1,0 +1,128 @@
+//! Refuses a query in which DuckDB would silently round a DECIMAL, if the query asks for that check.
+//!
+//! If the common type of two decimals needs more than 38 digits, DuckDB drops decimal places, as in
+//! `coalesce(sum(price), 0.004)`. The bound plan has each such implicit cast.
+
+use std::collections::BTreeSet;
+
+use arrow::array::RecordBatch;
+use pagelayer_engine_protocol::reader::EXACT_DECIMALS_COMMENT;
+use pagelayer_engine_protocol::types::*;
+use serde_json::Value;
+
+use super::parameters::{BoundQuery, format_constants};
+use crate::catalog::{get_items, get_plan, serialize_query};
+use crate::duckdb::Connection;
+
+/// The offset and the length of an expression in the text.
+type Location = (u64, u64);
+
+/// The guard has approved `sql`. It passes unless it is a SELECT with one plan.
+pub fn check_statement(
+    connection: &Connection,
+    sql: &str,
+    parameters: Option<&RecordBatch>,
+) -> EngineResult<()> {
+    if !sql.ends_with(EXACT_DECIMALS_COMMENT) {
+        return Ok(());
+    }
+    let Some(mut syntax) = serialize_query(connection, sql)? else {
+        return Ok(());
+    };
+    let mut sql = sql.to_owned();
+    if let Some(batch) = parameters.filter(|batch| batch.num_columns() > 0) {
+        let names = connection.parse_one(&sql)?.get_parameter_names()?;
+        let query = format_constants(connection, batch.clone())
+            .and_then(|constants| BoundQuery::new(connection, &sql, &names, &constants));
+        match query {
+            Ok(query) => (sql, syntax) = (query.sql, query.syntax),
+            // The port casts each numeric parameter, so DuckDB can usually plan without the values.
+            Err(error) if error.kind == EngineErrorKind::Invalid => {}
+            Err(error) => return Err(error),
+        }
+    }
+    let Some(plan) = get_plan(connection, &sql)? else {
+        return Ok(());
+    };
+    let mut operand_locations = BTreeSet::new();
+    visit_nodes(&syntax, &mut |node| {
+        if node["class"].as_str().is_some_and(|class| class != "CAST") {
+            operand_locations.extend(get_location(node));
+        }
+    });
+    let mut result = Ok(());
+    visit_nodes(&plan, &mut |node| {
+        if node["type"] == "OPERATOR_CAST"
+            && let [operand] = get_items(&node["children"])
+            && let Some((source_width, source_scale)) = get_decimal_size(get_type(operand))
+            && let Some((width, scale)) = get_decimal_size(get_type(node))
+            && scale
+                < count_constant_places(operand)
+                    .unwrap_or(source_scale)
+                    .min(source_scale)
+            && is_implicit_cast(node, operand, &operand_locations)
+        {
+            result = Err(EngineError::invalid(format!(
+                "Out of Range Error: DuckDB would round a DECIMAL({source_width}, {source_scale}) to the type DECIMAL({width}, {scale}) of the value beside it, such as a sum: cast both to one type, such as NUMERIC(38, {source_scale})"
+            )));
+        }
+    });
+    result
+}
+
+fn visit_nodes(node: &Value, visit: &mut impl FnMut(&Value)) {
+    if let Some(fields) = node.as_object() {
+        visit(node);
+        fields.values().for_each(|child| visit_nodes(child, visit));
+    }
+    (get_items(node).iter()).for_each(|child| visit_nodes(child, visit));
+}
+
+fn get_location(node: &Value) -> Option<Location> {
+    let offset = (node["query_location"].as_u64()).filter(|offset| *offset != u64::MAX)?;
+    Some((offset, node["query_location_length"].as_u64().unwrap_or(0)))
+}
+
+/// An implicit cast has its operand's location. The plan has none for a column, so the syntax tells.
+fn is_implicit_cast(cast: &Value, operand: &Value, operand_locations: &BTreeSet<Location>) -> bool {
+    match (get_location(cast), get_location(operand)) {
+        (Some(location), None) => operand_locations.contains(&location),
+        (location, operand_location) => location == operand_location,
+    }
+}
+
+fn get_type(expression: &Value) -> &Value {
+    (expression.get("return_type")).unwrap_or(&expression["value"]["type"])
+}
+
+/// The width and the scale of a DECIMAL, or of the items of a list.
+fn get_decimal_size(data_type: &Value) -> Option<(u64, u64)> {
+    let info = &data_type["type_info"];
+    match data_type["id"].as_str()? {
+        "DECIMAL" => Some((info["width"].as_u64()?, info["scale"].as_u64().unwrap_or(0))),
+        "LIST" | "ARRAY" => get_decimal_size(&info["child_type"]),
+        _ => None,
+    }
+}
+
+/// The decimal places of a constant, or of its cast, without trailing zeros.
+fn count_constant_places(expression: &Value) -> Option<u64> {
+    if expression["type"] == "OPERATOR_CAST" {
+        return count_constant_places(&expression["children"][0]);
+    }
+    let constant = &expression["value"];
+    let count_zeros = |digits: &str| (digits.len() - digits.trim_end_matches('0').len()) as u64;
+    match (constant["type"]["id"].as_str()?, &constant["value"]) {
+        _ if constant["is_null"] == true => Some(0),
+        ("VARCHAR", Value::String(text)) if !text.contains(['e', 'E', '[']) => {
+            let (_, fraction) = text.split_once('.').unwrap_or_default();
+            Some(fraction.len() as u64 - count_zeros(fraction))
+        }
+        ("DECIMAL", Value::Number(number)) if number.as_i64() == Some(0) => Some(0),
+        ("DECIMAL", Value::Number(number)) => {
+            let (_, scale) = get_decimal_size(&constant["type"])?;
+            Some(scale.saturating_sub(count_zeros(&number.to_string())))
+        }
+        _ => None,
+    }
+}
