@@ -1,6 +1,7 @@
 //! Gives PostgreSQL's meaning to the casts and literals that drivers generate, where DuckDB's differs.
 //! All other text stays as it is. docs/guide/postgres.md lists the cases.
 
+use std::cell::Cell;
 use std::ops::Range;
 
 use super::error::{Error, PROGRAM_LIMIT_EXCEEDED, Result};
@@ -19,10 +20,28 @@ const MAX_REWRITTEN_BYTES: usize = 64 << 20;
 const TO_NUMERIC: &str = "CASE typeof(_value) \
     WHEN 'DOUBLE' THEN cast_to_type(printf('%.15g', _value::DOUBLE), #) \
     WHEN 'FLOAT' THEN cast_to_type(printf('%.6g', _value::DOUBLE), #) ELSE # END";
-/// Replaces `#` in [`TO_NUMERIC`].
+/// Replaces `#` in [`TO_NUMERIC`], with `@` for the type of a float or a text. DuckDB computes with
+/// 18 digits unless an operand has more, so the sum has at least 20 before the point. It has no
+/// more than it needs, because a common type with another decimal has only 38 digits in all.
 const TO_DECIMAL: &str = "coalesce(replace_type(replace_type(replace_type(replace_type(_value, \
     NULL::FLOAT, NULL::TEXT), NULL::DOUBLE, NULL::TEXT), NULL::JSON, NULL::TEXT), \
-    NULL::TEXT, NULL::DECIMAL(38, 18)), NULL::DECIMAL(1, 0)) * 1::DECIMAL(38, 0)";
+    NULL::TEXT, NULL::@), NULL::DECIMAL(1, 0)) + 0::DECIMAL(19, 0)";
+const REDUCED_SCALE_MESSAGE: &str = "a product of casts to numeric needs more than 38 digits: give the casts a precision and a scale, or cast the product instead";
+
+/// The decimal places of a floating-point or text value that is cast to NUMERIC without a precision.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum FloatScale {
+    /// 18 places.
+    Full,
+    /// 9 places, which leave room for a product. The cast fails if the value has more.
+    Reduced,
+}
+
+pub struct RewrittenSql {
+    pub sql: String,
+    /// Whether it has a decimal whose type this port has chosen.
+    pub has_numeric_cast: bool,
+}
 
 /// The keywords that can precede a parenthesis or a bracket without being its function or its list.
 const KEYWORDS: &str = "all and any asymmetric between both by case distinct else escape for from \
@@ -35,14 +54,18 @@ struct Rewriter<'t, 'a> {
     opening_indexes: Vec<Option<usize>>,
     /// The replaced ranges of `tokens`, in order and without overlap.
     edits: Vec<(Range<usize>, String)>,
+    float_scale: FloatScale,
+    has_numeric_cast: Cell<bool>,
 }
 
-pub fn rewrite_casts(sql: String) -> Result<String> {
+pub fn rewrite_casts(sql: String, float_scale: FloatScale) -> Result<RewrittenSql> {
     let tokens = &tokenize_sql(&sql)[..];
     let mut rewriter = Rewriter {
         tokens,
         opening_indexes: vec![None; tokens.len()],
         edits: Vec::new(),
+        float_scale,
+        has_numeric_cast: Cell::new(false),
     };
     let (mut open_indexes, mut rewritten_bytes) = (Vec::<usize>::new(), 0);
     for (index, token) in tokens.iter().enumerate() {
@@ -73,10 +96,15 @@ pub fn rewrite_casts(sql: String) -> Result<String> {
             rewriter.edits.push((range, text));
         }
     }
-    if rewriter.edits.is_empty() {
-        return Ok(sql);
-    }
-    Ok(rewriter.format_range(0..tokens.len()))
+    let has_numeric_cast = rewriter.has_numeric_cast.get();
+    let sql = match rewriter.edits.is_empty() {
+        true => sql,
+        false => rewriter.format_range(0..tokens.len()),
+    };
+    Ok(RewrittenSql {
+        sql,
+        has_numeric_cast,
+    })
 }
 
 impl Rewriter<'_, '_> {
@@ -154,7 +182,10 @@ impl Rewriter<'_, '_> {
         let value = Parameter::decode(Some(Type::Scalar(Scalar::Numeric)), text.as_bytes(), false)?;
         let is_decimal = value.get_duckdb_type().ok()??.starts_with("DECIMAL");
         let cast = value.format_cast(&value.format_literal()).ok()?;
-        (is_decimal && range.start <= index).then_some((range, cast))
+        (is_decimal && range.start <= index).then(|| {
+            self.has_numeric_cast.set(true);
+            (range, cast)
+        })
     }
 
     /// A number is several tokens, such as `1`, `.`, `5e`, `-` and `7`. The last is at `index`.
@@ -280,13 +311,16 @@ impl Rewriter<'_, '_> {
             && !self.follows(range.start, "/ /")
             && strip_phrase(rest, ":").is_none())
             || (strip_phrase(rest, "/").is_some() && strip_phrase(rest, "/ /").is_none());
+        if is_bare_numeric && !is_divided {
+            self.has_numeric_cast.set(true);
+        }
         Ok(Some(match (target.scalar, target.modifiers, &value) {
             (Scalar::Numeric, [], Some(value)) => value.format_cast(&text)?,
             (Scalar::Numeric, [], _) if is_decimal_parameter(tokens) => text,
             // DuckDB's `/` converts its operands to DOUBLE.
             (Scalar::Numeric, [], _) if is_divided => format_cast("DOUBLE"),
             (Scalar::Numeric, [], _) => {
-                format_numeric_cast(function, &text, target.dimension_count)
+                format_numeric_cast(function, &text, target.dimension_count, self.float_scale)
             }
             (Scalar::Float8, [], _) => format_cast("DOUBLE"),
             (Scalar::Jsonb, ..) => format_cast("JSON"),
@@ -341,10 +375,25 @@ fn is_decimal_parameter(tokens: &[Token]) -> bool {
     name.is_some_and(|name| name.scalar == Scalar::Numeric && name.tokens.len() + 5 == tokens.len())
 }
 
-fn format_numeric_cast(function: &str, operand: &str, dimension_count: usize) -> String {
-    let mut body = TO_NUMERIC.replace('#', TO_DECIMAL);
-    if function.eq_ignore_ascii_case("try_cast") {
-        body = format!("try({body})");
+fn format_numeric_cast(
+    function: &str,
+    operand: &str,
+    dimension_count: usize,
+    float_scale: FloatScale,
+) -> String {
+    let format_body = |float_type| {
+        let body = TO_NUMERIC.replace('#', &TO_DECIMAL.replace('@', float_type));
+        match function.eq_ignore_ascii_case("try_cast") {
+            true => format!("try({body})"),
+            false => body,
+        }
+    };
+    let mut body = format_body("DECIMAL(38, 18)");
+    if float_scale == FloatScale::Reduced {
+        let reduced = format_body("DECIMAL(29, 9)");
+        body = format!(
+            "CASE WHEN {body} <> {reduced} THEN error('{REDUCED_SCALE_MESSAGE}') ELSE {reduced} END"
+        );
     }
     format_lambda_call(operand, &body, dimension_count)
 }
@@ -366,7 +415,8 @@ mod tests {
     use super::*;
 
     fn rewrite_without_spaces(sql: &str) -> String {
-        rewrite_casts(sql.to_owned()).unwrap().replace(' ', "")
+        let rewritten = rewrite_casts(sql.to_owned(), FloatScale::Full).unwrap();
+        rewritten.sql.replace(' ', "")
     }
 
     #[test]
@@ -414,7 +464,10 @@ mod tests {
     fn other_sql_is_unchanged() {
         let sql = r"SELECT a AS float, (SELECT 1 AS numeric), '::float', a::FLOAT4, a::FLOAT[3], 1e3, 7 / 2,
             a::NUMERIC(9, 2), '\xAB\xCD'::BLOB, '[1]'::INT[], '2026-01-01'::date, a1E - 1 -- ::float";
-        assert_eq!(rewrite_casts(sql.to_owned()).unwrap(), sql);
+        assert_eq!(
+            rewrite_casts(sql.to_owned(), FloatScale::Full).unwrap().sql,
+            sql
+        );
     }
 
     #[test]
@@ -438,7 +491,7 @@ mod tests {
             let sql = String::from_iter(
                 (0..4).map(|digit| parts[number / parts.len().pow(digit) % parts.len()]),
             );
-            assert!(rewrite_casts(sql).is_ok());
+            assert!(rewrite_casts(sql, FloatScale::Full).is_ok());
         }
     }
 }

@@ -2,8 +2,11 @@
 //!
 //! A portal runs when it is first described or executed, so a query takes one backend call and its
 //! description always matches its rows.
+//!
+//! The statements of one Query message, or before one Sync, run in an implicit transaction, and so
+//! read one snapshot. A single statement needs none.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -91,6 +94,9 @@ pub struct Connection<'a> {
     /// Also holds the cursors. A portal that fails is removed.
     portals: BTreeMap<String, Portal>,
     foreign_data_detector: ForeignDataDetector,
+    /// At most two messages, which `is_last_statement` has read ahead.
+    next_messages: VecDeque<Frontend>,
+    has_implicit_transaction: bool,
 }
 
 fn create_missing_portal_error(name: &str) -> Error {
@@ -108,6 +114,8 @@ impl<'a> Connection<'a> {
             statements: BTreeMap::new(),
             portals: BTreeMap::new(),
             foreign_data_detector: ForeignDataDetector::default(),
+            next_messages: VecDeque::new(),
+            has_implicit_transaction: false,
         }
     }
 
@@ -125,21 +133,74 @@ impl<'a> Connection<'a> {
                     _ => false,
                 };
                 if !has_failed && let Err(error) = self.handle_message(message).await {
-                    if error.is_fatal() {
-                        return Err(error);
-                    }
                     has_failed = true;
-                    self.session.record_failure();
-                    self.wire.queue_message(error.to_response("ERROR"))?;
-                    self.wire.flush().await?;
+                    self.report_error(error).await?;
                 }
                 if is_simple_query {
                     break;
                 }
                 self.wire.flush_if_full().await?;
-                message = self.wire.read_message(MAX_MESSAGE_BYTES).await?;
+                message = match self.next_messages.pop_front() {
+                    Some(message) => message,
+                    None => self.wire.read_message(MAX_MESSAGE_BYTES).await?,
+                };
+            }
+            if self.has_implicit_transaction
+                && let Err(error) = self.end_transaction().await
+            {
+                self.report_error(error).await?;
             }
         }
+    }
+
+    /// Fails if the connection must close.
+    async fn report_error(&mut self, error: Error) -> Result<()> {
+        if error.is_fatal() {
+            return Err(error);
+        }
+        self.session.record_failure();
+        self.wire.queue_message(error.to_response("ERROR"))?;
+        self.wire.flush().await
+    }
+
+    /// Whether Sync follows the current message, or follows the Execute of `described_portal`.
+    /// A client gets no reply before its Sync or Flush, so it does not wait for one meanwhile.
+    async fn is_last_statement(&mut self, described_portal: Option<&str>) -> Result<bool> {
+        for index in 0..2 {
+            if self.next_messages.len() == index {
+                let message = self.wire.read_message(MAX_MESSAGE_BYTES).await?;
+                self.next_messages.push_back(message);
+            }
+            match &self.next_messages[index] {
+                Frontend::Sync(_) => return Ok(true),
+                Frontend::Execute(execute)
+                    if described_portal == Some(execute.name.as_deref().unwrap_or_default()) => {}
+                _ => break,
+            }
+        }
+        Ok(false)
+    }
+
+    fn may_begin_implicitly(&self, portal: &Portal) -> bool {
+        use Command::*;
+        self.session.get_status() == TransactionStatus::Idle
+            && !portal.has_run
+            && !matches!(
+                portal.statement.command,
+                Empty | Begin | Commit | Rollback | DiscardAll
+            )
+    }
+
+    async fn begin_implicit_transaction(&mut self) -> Result<()> {
+        self.session.begin_transaction().await?;
+        self.has_implicit_transaction = true;
+        Ok(())
+    }
+
+    async fn end_transaction(&mut self) -> Result<()> {
+        self.has_implicit_transaction = false;
+        self.portals.clear();
+        self.session.end_transaction().await
     }
 
     async fn read_first_message(&mut self, drain: &Drain) -> Result<Frontend> {
@@ -176,19 +237,27 @@ impl<'a> Connection<'a> {
     async fn handle_message(&mut self, message: Frontend) -> Result<()> {
         match message {
             Frontend::Query(query) => self.run_script(&query.query).await,
-            Frontend::Parse(parse) => self.prepare_statement(parse),
-            Frontend::Bind(bind) => self.bind_portal(bind),
+            Frontend::Parse(parse) => contain_panic(|| self.prepare_statement(parse)),
+            Frontend::Bind(bind) => contain_panic(|| self.bind_portal(bind)),
             Frontend::Describe(describe) if describe.target_type == TARGET_TYPE_BYTE_STATEMENT => {
                 self.describe_statement(describe.name).await
             }
             Frontend::Describe(describe) => {
                 let (name, mut portal) = self.take_portal(describe.name)?;
+                if self.may_begin_implicitly(&portal)
+                    && !self.is_last_statement(Some(&name)).await?
+                {
+                    self.begin_implicit_transaction().await?;
+                }
                 let schema = self.describe_portal(&mut portal).await?;
                 queue_description(self.wire, schema.as_deref(), &portal.formats)?;
                 self.insert_portal(name, portal)
             }
             Frontend::Execute(execute) => {
                 let (name, mut portal) = self.take_portal(execute.name)?;
+                if self.may_begin_implicitly(&portal) && !self.is_last_statement(None).await? {
+                    self.begin_implicit_transaction().await?;
+                }
                 let max_row_count = if execute.max_rows > 0 {
                     execute.max_rows as usize
                 } else {
@@ -213,40 +282,31 @@ impl<'a> Connection<'a> {
         }
     }
 
-    /// Several statements outside a transaction run in an implicit one, and so read one snapshot.
     async fn run_script(&mut self, sql: &str) -> Result<()> {
-        self.foreign_data_detector.check_query(sql)?;
-        let mut commands = Result::<Vec<_>>::from_iter(
-            (tokenize_sql(sql).split(|token| token.is(";")))
-                .filter(|tokens| !tokens.is_empty())
-                .map(Command::parse),
-        )?;
+        let mut commands = contain_panic(|| {
+            self.foreign_data_detector.check_query(sql)?;
+            Result::<Vec<_>>::from_iter(
+                (tokenize_sql(sql).split(|token| token.is(";")))
+                    .filter(|tokens| !tokens.is_empty())
+                    .map(Command::parse),
+            )
+        })?;
         if commands.is_empty() {
             commands.push(Command::Empty);
         }
-        let (is_script, mut is_implicit) = (commands.len() > 1, false);
-        let run_commands = async {
-            for command in commands {
-                if matches!(command, Command::Begin) {
-                    is_implicit = false;
-                } else if is_script && self.session.get_status() == TransactionStatus::Idle {
-                    self.session.begin_transaction().await?;
-                    is_implicit = true;
-                }
-                let mut portal = Portal::from_command(command);
-                if let Some(schema) = self.describe_portal(&mut portal).await? {
-                    queue_description(self.wire, Some(&schema), &portal.formats)?;
-                }
-                self.execute_portal(&mut portal, usize::MAX).await?;
-                self.wire.flush_if_full().await?;
+        let is_script = commands.len() > 1;
+        for command in commands {
+            let mut portal = Portal::from_command(command);
+            if is_script && self.may_begin_implicitly(&portal) {
+                self.begin_implicit_transaction().await?;
             }
-            Ok(())
-        };
-        let result = run_commands.await;
-        if is_implicit {
-            self.session.end_transaction().await?;
+            if let Some(schema) = self.describe_portal(&mut portal).await? {
+                queue_description(self.wire, Some(&schema), &portal.formats)?;
+            }
+            self.execute_portal(&mut portal, usize::MAX).await?;
+            self.wire.flush_if_full().await?;
         }
-        result
+        Ok(())
     }
 
     fn prepare_statement(&mut self, parse: Parse) -> Result<()> {
@@ -425,7 +485,7 @@ impl<'a> Connection<'a> {
         let tag = match (&mut portal.result, &portal.statement.command) {
             (Some(result), _) => {
                 if is_undescribed && let Some(described) = portal.statement.described_schema.get() {
-                    check_columns(described, &result.schema)?;
+                    contain_panic(|| check_columns(described, &result.schema))?;
                 }
                 match result
                     .send_rows(self.wire, &portal.formats, max_row_count)
@@ -472,12 +532,14 @@ impl<'a> Connection<'a> {
                     result.copy_rows(self.wire, options).await?
                 ));
             }
-            Command::Begin => self.session.begin_transaction().await.and(Ok("BEGIN"))?,
+            Command::Begin => {
+                self.has_implicit_transaction = false;
+                self.session.begin_transaction().await.and(Ok("BEGIN"))?
+            }
             Command::Commit | Command::Rollback => {
                 let is_commit =
                     matches!(command, Command::Commit) && self.session.check_not_failed().is_ok();
-                self.portals.clear();
-                self.session.end_transaction().await?;
+                self.end_transaction().await?;
                 if is_commit { "COMMIT" } else { "ROLLBACK" }
             }
             Command::Savepoint(tag) => {

@@ -2,6 +2,7 @@
 
 use arrow::datatypes::{DataType, Field, Schema};
 
+use super::casts::shorten_column_name;
 use super::error::{Error, FEATURE_NOT_SUPPORTED, Result};
 use super::tokens::{Token, TokenKind, find_symbol, strip_phrase, tokenize_sql};
 use super::types::{Type, get_type_modifier};
@@ -35,7 +36,7 @@ fn is_same_column(described: &Field, actual: &Field) -> bool {
     // An expression of a NULL parameter can lose its type, and NULL has one encoding in all types.
     (Type::from_field(described) == Type::from_field(actual)
         || *actual.data_type() == DataType::Null)
-        && (described.name() == actual.name()
+        && (shorten_column_name(described.name()) == shorten_column_name(actual.name())
             || is_same_expression(described.name(), actual.name()))
 }
 

@@ -31,6 +31,7 @@ const INVALID_TEXT_REPRESENTATION: &str = "22P02";
 const BINDER_ERROR: &str = "42000";
 const UNDEFINED_FUNCTION: &str = "42883";
 pub const ADMIN_SHUTDOWN: &str = "57P01";
+const INTERNAL_ERROR: &str = "XX000";
 const IDLE_SESSION_TIMEOUT: &str = "57P05";
 
 /// The start of a DuckDB message, and its code. The first match applies.
@@ -84,6 +85,13 @@ impl Error {
         .contains(&self.code)
     }
 
+    /// Whether a product of decimals has more digits than a DECIMAL.
+    pub fn is_product_overflow(&self) -> bool {
+        ["Overflow in multiplication of DECIMAL", "Needed scale"]
+            .iter()
+            .any(|text| self.code == NUMERIC_VALUE_OUT_OF_RANGE && self.message.contains(text))
+    }
+
     /// Whether the connection must close.
     pub fn is_fatal(&self) -> bool {
         [CONNECTION_FAILURE, IDLE_SESSION_TIMEOUT].contains(&self.code)
@@ -100,6 +108,12 @@ impl Error {
         fields.extend(self.routine.map(|routine| (b'R', routine.to_owned())));
         ErrorResponse::new(fields)
     }
+}
+
+/// For the parsing, rewriting and conversion of one connection's data: a panic fails the statement.
+pub fn contain_panic<T>(function: impl FnOnce() -> Result<T>) -> Result<T> {
+    pagelayer_core::panics::contain_panic(function)
+        .map_err(|panic| Error::new(INTERNAL_ERROR, panic))?
 }
 
 fn get_sqlstate(error: &RequestError) -> &'static str {

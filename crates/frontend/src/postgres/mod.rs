@@ -24,6 +24,7 @@ mod portal;
 mod session;
 mod settings;
 mod startup;
+mod syntax;
 mod tokens;
 mod type_name;
 mod types;

@@ -116,7 +116,9 @@ pub fn remove_exponent(text: &str) -> Option<String> {
         integer.len() as isize + exponent,
     );
     Some(match usize::try_from(point) {
-        Ok(point) if point >= digits.len() => format!("{sign}{digits:0<point$}"),
+        Ok(point) if point >= digits.len() => {
+            format!("{sign}{digits}{}", "0".repeat(point - digits.len()))
+        }
         Ok(point @ 1..) => format!("{sign}{}.{}", &digits[..point], &digits[point..]),
         _ => format!("{sign}0.{}{digits}", "0".repeat(point.unsigned_abs())),
     })

@@ -73,6 +73,18 @@ impl Parameter {
         }
     }
 
+    /// Whether it is a numeric value with decimal places, or an array that has one.
+    pub fn has_decimal_places(&self) -> bool {
+        let texts = match &self.value {
+            Value::Scalar(text) => std::slice::from_ref(text),
+            Value::Array(texts) => texts,
+        };
+        matches!(
+            self.value_type,
+            Some(Type::Scalar(Scalar::Numeric) | Type::Array(Scalar::Numeric))
+        ) && texts.iter().flatten().any(|text| text.contains('.'))
+    }
+
     fn exceeds_decimal(&self) -> bool {
         self.value_type == Some(Type::Scalar(Scalar::Numeric)) && self.get_duckdb_type().is_err()
     }

@@ -12,7 +12,7 @@ use pgwire::messages::data::{FieldDescription, NoData, RowDescription};
 use super::casts::shorten_column_name;
 use super::copy::{CopyFormat, CopyOptions, CopyWriter};
 use super::encode::{COPY_DATA, DATA_ROW, write_rows};
-use super::error::{Error, PROGRAM_LIMIT_EXCEEDED, Result};
+use super::error::{Error, PROGRAM_LIMIT_EXCEEDED, Result, contain_panic};
 use super::types::{Formats, Type, get_type_modifier};
 use super::wire::Wire;
 use crate::{BatchStream, Rows};
@@ -100,13 +100,8 @@ impl OpenResult {
     ) -> Result<usize> {
         let mut row_count = 0;
         while let Some(batch) = self.take_rows(wire, max_row_count - row_count).await? {
-            write_rows(
-                &mut wire.output,
-                message_type,
-                &self.schema,
-                &batch,
-                formats,
-            )?;
+            let output = &mut wire.output;
+            append_rows(output, message_type, &self.schema, &batch, formats)?;
             row_count += batch.num_rows();
             wire.flush_if_full().await?;
         }
@@ -130,7 +125,7 @@ impl OpenResult {
         let (mut messages, mut row_count) = (Vec::new(), 0);
         while let Some(batch) = self.take_rows(wire, usize::MAX).await? {
             messages.clear();
-            write_rows(&mut messages, DATA_ROW, &schema, &batch, &formats)?;
+            append_rows(&mut messages, DATA_ROW, &schema, &batch, &formats)?;
             writer.write_rows(&mut wire.output, &messages);
             row_count += batch.num_rows();
             wire.flush_if_full().await?;
@@ -150,7 +145,7 @@ impl OpenResult {
         // ADBC expects the header and the first row, or the trailer, in one message.
         let (mut data, mut row_count) = (COPY_HEADER.to_vec(), 0);
         if let Some(first_row) = first_row {
-            write_rows(&mut data, COPY_DATA, &self.schema, &first_row, &formats)?;
+            append_rows(&mut data, COPY_DATA, &self.schema, &first_row, &formats)?;
             data.drain(COPY_HEADER.len()..COPY_HEADER.len() + 5);
             wire.queue_message(CopyData::new(std::mem::take(&mut data).into()))?;
             row_count = 1 + self
@@ -162,6 +157,19 @@ impl OpenResult {
         wire.queue_message(CopyDone::new())?;
         Ok(row_count)
     }
+}
+
+/// After an error, `output` has none of the batch, and so only whole messages.
+fn append_rows(
+    output: &mut Vec<u8>,
+    message_type: u8,
+    schema: &Schema,
+    batch: &RecordBatch,
+    formats: &Formats,
+) -> Result<()> {
+    let length = output.len();
+    contain_panic(|| write_rows(output, message_type, schema, batch, formats))
+        .inspect_err(|_| output.truncate(length))
 }
 
 pub fn queue_description(

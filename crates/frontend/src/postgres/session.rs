@@ -103,7 +103,7 @@ impl Session {
         } else {
             value
         };
-        let is_changed = self.settings.check_change(name, &value)?;
+        let is_changed = contain_panic(|| self.settings.check_change(name, &value))?;
         if !is_local {
             self.transaction.replaced_settings.remove(name);
         }
@@ -120,7 +120,10 @@ impl Session {
                     ..self.principal.clone()
                 });
             }
-            "timezone" => self.forward_setting(name, &convert_zone(&value)?).await?,
+            "timezone" => {
+                self.forward_setting(name, &contain_panic(|| convert_zone(&value))?)
+                    .await?
+            }
             "snapshot" | REUSE => self.forward_setting(name, &value).await?,
             // Tools name PostgreSQL's default schemas, which usually do not exist.
             "search_path" if self.forward_setting(name, &value).await.is_err() => {
@@ -248,7 +251,8 @@ impl Session {
         sql: &'s str,
     ) -> Result<(Cow<'s, str>, RequestContext, Option<CatalogQuery>)> {
         let (tokens, mut context) = (tokenize_sql(sql), self.context.clone());
-        let mut sql = translate_calls(&tokens)?.map_or(Cow::Borrowed(sql), Cow::Owned);
+        let mut sql =
+            contain_panic(|| translate_calls(&tokens))?.map_or(Cow::Borrowed(sql), Cow::Owned);
         if !may_be_catalog_query(&tokens) {
             return Ok((sql, context, None));
         }

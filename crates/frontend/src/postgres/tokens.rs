@@ -24,8 +24,13 @@ impl Token<'_> {
         self.text.eq_ignore_ascii_case(text)
     }
 
-    /// The value of `'...'`, or of `E'...'` whose only escapes are doubled backslashes and quotes.
+    /// The value of `'...'`, of `$$...$$`, or of `E'...'` whose only escapes are doubled backslashes
+    /// and quotes.
     pub fn to_string_value(self) -> Option<String> {
+        if self.kind == TokenKind::String && self.text.starts_with('$') {
+            let (delimiter, rest) = self.text.split_at(self.text[1..].find('$')? + 2);
+            return rest.strip_suffix(delimiter).map(str::to_owned);
+        }
         let quoted = self.text.strip_prefix(['e', 'E']).unwrap_or(self.text);
         let text = quoted
             .strip_prefix('\'')?

@@ -6,7 +6,7 @@ use pgwire::messages::{DecodeContext, Message, PgWireFrontendMessage, ProtocolVe
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::sync::watch;
 
-use super::error::{CONNECTION_FAILURE, Error, QUERY_CANCELED, Result};
+use super::error::{CONNECTION_FAILURE, Error, QUERY_CANCELED, Result, contain_panic};
 
 pub const MAX_MESSAGE_BYTES: usize = 16 << 20;
 const READ_BYTES: usize = 8 << 10;
@@ -46,7 +46,10 @@ impl Wire {
                         format!("a message has {length} bytes, above the limit of {max_bytes}"),
                     ));
                 }
-                if let Some(message) = PgWireFrontendMessage::decode(&mut self.input, &context)? {
+                let decode = || Ok(PgWireFrontendMessage::decode(&mut self.input, &context)?);
+                let message = contain_panic(decode)
+                    .map_err(|error| Error::new(CONNECTION_FAILURE, error.message))?;
+                if let Some(message) = message {
                     return Ok(message);
                 }
             }

@@ -6,8 +6,8 @@ use arrow::datatypes::DataType;
 
 use super::probe::Probe;
 use super::template::{Context, Slot, Template};
-use crate::postgres::casts::rewrite_casts;
-use crate::postgres::error::Result;
+use crate::postgres::casts::{FloatScale, rewrite_casts};
+use crate::postgres::error::{Result, contain_panic};
 use crate::postgres::parameters::Parameter;
 use crate::postgres::tokens::{TokenKind, tokenize_sql};
 use crate::postgres::types::{Scalar, Type};
@@ -60,10 +60,15 @@ impl Inference<'_> {
             && self.call_count < MAX_CALL_COUNT
         {
             let slot_count = group.len();
-            self.probe_slots(&group).await?;
+            let is_bound = self.probe_slots(&group).await?;
             group.retain(|index| !self.types.contains_key(index));
             if slot_count == 1 {
-                unresolved.extend(group);
+                // Text would always bind there, so it is right only if the other branches have no type.
+                let may_choose_type = |index: &usize| match self.template.slots[*index].context {
+                    Context::SetColumn { has_position } => has_position && is_bound,
+                    _ => true,
+                };
+                unresolved.extend(group.into_iter().filter(may_choose_type));
             } else {
                 let halves = [group.split_off(group.len() / 2), group];
                 groups.extend(halves.into_iter().filter(|half| !half.is_empty()));
@@ -88,11 +93,8 @@ impl Inference<'_> {
         if self.call_count > MAX_CALL_COUNT {
             return Ok(None);
         }
-        match self
-            .backend
-            .describe(self.context, &rewrite_casts(sql)?)
-            .await
-        {
+        let sql = contain_panic(|| rewrite_casts(sql, FloatScale::Full))?.sql;
+        match self.backend.describe(self.context, &sql).await {
             Ok(description) => Ok(Some(description)),
             Err(RequestError::Invalid(_)) => Ok(None),
             Err(error) => Err(error.into()),
@@ -105,8 +107,8 @@ impl Inference<'_> {
         format_sample(value_type.filter(|value_type| !value_type.is_string()))
     }
 
-    /// `indexes` are sorted.
-    async fn probe_slots(&mut self, indexes: &[usize]) -> Result<()> {
+    /// `indexes` are sorted. Returns whether the probe binds.
+    async fn probe_slots(&mut self, indexes: &[usize]) -> Result<bool> {
         let (slots, mut sql) = (&self.template.slots, String::new());
         for token in tokenize_sql(&self.probe.sql) {
             sql += token.prefix;
@@ -125,7 +127,7 @@ impl Inference<'_> {
             }
         }
         let Some(description) = self.describe_sql(sql).await? else {
-            return Ok(());
+            return Ok(false);
         };
         for field in description.parameter_schema.fields() {
             if *field.data_type() != DataType::Null
@@ -143,7 +145,7 @@ impl Inference<'_> {
                 self.types.insert(index, inferred);
             }
         }
-        Ok(())
+        Ok(true)
     }
 
     async fn choose_preferred_type(&mut self, index: usize) -> Result<()> {

@@ -9,24 +9,30 @@
 
 mod inference;
 mod probe;
+mod set_operations;
 mod template;
 
 use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::{DataType, SchemaRef};
+use pagelayer_engine_protocol::reader::EXACT_DECIMALS_COMMENT;
 
 use self::inference::{Inference, format_sample};
 use self::probe::Probe;
 use self::template::{Context, Slot, Template};
-use super::casts::rewrite_casts;
-use super::error::{Error, INDETERMINATE_DATATYPE, PROGRAM_LIMIT_EXCEEDED, Result};
+use super::casts::{FloatScale, RewrittenSql, rewrite_casts};
+use super::error::{Error, INDETERMINATE_DATATYPE, PROGRAM_LIMIT_EXCEEDED, Result, contain_panic};
 use super::parameters::{Parameter, create_value_error};
 use super::types::{Scalar, Type, VARIABLE_SCALE_KEY};
 use crate::{Backend, Reply, RequestContext};
 
 const MAX_CACHED_BYTES: usize = 256 << 10;
+
+/// Receives a value and its placeholder.
+type ParameterFormat = fn(&Parameter, &str) -> Result<String>;
 
 /// What a connection knows of the statements whose types it has inferred, by their SQL.
 #[derive(Default)]
@@ -42,19 +48,22 @@ struct CacheEntry {
 }
 
 impl ProbeCache {
-    fn get_or_insert(&mut self, sql: &str, template: &Template) -> &mut CacheEntry {
+    fn get_or_insert(&mut self, sql: &str, template: &Template) -> Result<&mut CacheEntry> {
         if (self.entries.get(sql)).is_some_and(|entry| !entry.probe.is_valid_for(template)) {
             self.entries.remove(sql);
         }
         if self.size_bytes > MAX_CACHED_BYTES && !self.entries.contains_key(sql) {
             *self = Self::default();
         }
-        self.entries.entry(sql.to_owned()).or_insert_with(|| {
-            let probe = Arc::new(Probe::new(template));
-            self.size_bytes += sql.len() + probe.sql.len();
-            CacheEntry {
-                probe,
-                needs_all_types: false,
+        Ok(match self.entries.entry(sql.to_owned()) {
+            Entry::Occupied(entry) => entry.into_mut(),
+            Entry::Vacant(entry) => {
+                let probe = Arc::new(Probe::new(template)?);
+                self.size_bytes += sql.len() + probe.sql.len();
+                entry.insert(CacheEntry {
+                    probe,
+                    needs_all_types: false,
+                })
             }
         })
     }
@@ -68,10 +77,30 @@ pub struct Binder<'a> {
 
 impl Binder<'_> {
     pub async fn execute_sql(&mut self, sql: &str, parameters: &[Parameter]) -> Result<Reply> {
+        match self
+            .execute_with_scale(sql, parameters, FloatScale::Full)
+            .await
+        {
+            Err(error)
+                if error.is_product_overflow() && create_template(sql, parameters)?.is_query() =>
+            {
+                self.execute_with_scale(sql, parameters, FloatScale::Reduced)
+                    .await
+            }
+            result => result,
+        }
+    }
+
+    async fn execute_with_scale(
+        &mut self,
+        sql: &str,
+        parameters: &[Parameter],
+        float_scale: FloatScale,
+    ) -> Result<Reply> {
         let needs_all_types =
             (self.probes.entries.get(sql)).is_some_and(|entry| entry.needs_all_types);
         let error = match self
-            .bind_and_execute(sql, parameters, needs_all_types)
+            .bind_and_execute(sql, parameters, needs_all_types, float_scale)
             .await
         {
             Err(error) if !needs_all_types && error.is_type_mismatch() => error,
@@ -86,8 +115,10 @@ impl Binder<'_> {
         {
             return Err(error);
         }
-        let reply = self.bind_and_execute(sql, parameters, true).await?;
-        self.probes.get_or_insert(sql, &template).needs_all_types = true;
+        let reply = self
+            .bind_and_execute(sql, parameters, true, float_scale)
+            .await?;
+        self.probes.get_or_insert(sql, &template)?.needs_all_types = true;
         Ok(reply)
     }
 
@@ -96,13 +127,25 @@ impl Binder<'_> {
         sql: &str,
         parameters: &[Parameter],
         needs_all_types: bool,
+        float_scale: FloatScale,
     ) -> Result<Reply> {
         let mut template = create_template(sql, parameters)?;
         let needs_type = |slot: &Slot| {
             slot.needs_inference() || (needs_all_types && slot.value.value_type.is_none())
         };
         self.infer_types(sql, &mut template, needs_type).await?;
-        let (sql, values) = format_statement(&template, |value, number| value.format_cast(number))?;
+        let (
+            RewrittenSql {
+                mut sql,
+                has_numeric_cast,
+            },
+            values,
+        ) = format_statement(&template, float_scale, |value, number| {
+            value.format_cast(number)
+        })?;
+        if has_numeric_cast || (template.slots.iter()).any(|slot| slot.value.has_decimal_places()) {
+            sql += EXACT_DECIMALS_COMMENT;
+        }
         let columns = (1_u32..)
             .zip(&values)
             .map(|(number, value)| (number.to_string(), value.to_array(), true));
@@ -113,6 +156,7 @@ impl Binder<'_> {
         let mut reply = self.backend.execute(self.context, &sql, batches).await?;
         mark_schema(
             &template,
+            has_numeric_cast,
             reply.outcome.rows.as_mut().map(|rows| &mut rows.schema),
         );
         Ok(reply)
@@ -140,7 +184,7 @@ impl Binder<'_> {
                 backend: self.backend,
                 context: self.context,
                 template,
-                probe: &self.probes.get_or_insert(sql, template).probe.clone(),
+                probe: &self.probes.get_or_insert(sql, template)?.probe.clone(),
                 types: BTreeMap::new(),
                 call_count: 0,
             };
@@ -169,10 +213,14 @@ impl Binder<'_> {
         template: &Template<'_>,
         parameter_index: usize,
     ) -> Result<Error> {
-        let (sql, _) = format_statement(template, |value, number| value.format_cast(number))?;
-        self.backend.describe(self.context, &sql).await?;
-        let (sql, _) = format_statement(template, |value, _| format_sample(value.value_type))?;
-        self.backend.describe(self.context, &sql).await?;
+        let formats: [ParameterFormat; 2] = [
+            |value, number| value.format_cast(number),
+            |value, _| format_sample(value.value_type),
+        ];
+        for format in formats {
+            let (rewritten, _) = format_statement(template, FloatScale::Full, format)?;
+            self.backend.describe(self.context, &rewritten.sql).await?;
+        }
         let message = format!(
             "could not determine the type of parameter ${}: cast it",
             parameter_index + 1
@@ -201,15 +249,22 @@ impl Binder<'_> {
         }
         let mut template = create_template(sql, &create_nulls(types))?;
         self.infer_types(sql, &mut template, is_untyped).await?;
-        let mut schema = self.describe_result(&template).await?;
-        mark_schema(&template, schema.as_mut());
-        Ok(schema)
+        match self.describe_result(&template, FloatScale::Full).await {
+            Err(error) if error.is_product_overflow() => {
+                self.describe_result(&template, FloatScale::Reduced).await
+            }
+            result => result,
+        }
     }
 
     /// DuckDB gives no result types if a parameter has no cast and no inferred type, or if a function
     /// needs its value. So this tries casts of the strings, and then constants.
-    async fn describe_result(&self, template: &Template<'_>) -> Result<Option<SchemaRef>> {
-        let formats: [fn(&Parameter, &str) -> Result<String>; 4] = [
+    async fn describe_result(
+        &self,
+        template: &Template<'_>,
+        float_scale: FloatScale,
+    ) -> Result<Option<SchemaRef>> {
+        let formats: [ParameterFormat; 4] = [
             |value, number| value.format_cast(number),
             |value, number| match value.is_string() {
                 true => Ok(format!("CAST({number} AS VARCHAR)")),
@@ -220,11 +275,16 @@ impl Binder<'_> {
         ];
         let mut best: Option<(usize, Option<SchemaRef>)> = None;
         for format in formats {
-            let (sql, values) = format_statement(template, format)?;
-            let description = match self.backend.describe(self.context, &sql).await {
+            let (rewritten, values) = format_statement(template, float_scale, format)?;
+            let mut description = match self.backend.describe(self.context, &rewritten.sql).await {
                 Err(crate::RequestError::Invalid(_)) if best.is_some() => continue,
                 result => result?,
             };
+            mark_schema(
+                template,
+                rewritten.has_numeric_cast,
+                Some(&mut description.result_schema),
+            );
             let fields = description.result_schema.fields();
             let typed_count = (fields.iter())
                 .filter(|field| *field.data_type() != DataType::Null)
@@ -263,8 +323,8 @@ pub fn fill_cast_types(sql: &str, types: &mut [Option<Type>]) -> Result<()> {
     Ok(())
 }
 
-/// The scale of a numeric parameter depends on its value, and so can that of a result column.
-fn mark_schema(template: &Template, schema: Option<&mut SchemaRef>) {
+/// The scale of a numeric parameter or cast depends on the values, and so can that of a result column.
+fn mark_schema(template: &Template, has_numeric_cast: bool, schema: Option<&mut SchemaRef>) {
     let is_numeric = |slot: &Slot| {
         slot.parameter_index.is_some()
             && matches!(
@@ -273,7 +333,7 @@ fn mark_schema(template: &Template, schema: Option<&mut SchemaRef>) {
             )
     };
     if let Some(schema) = schema
-        && template.slots.iter().any(is_numeric)
+        && (has_numeric_cast || template.slots.iter().any(is_numeric))
     {
         Arc::make_mut(schema)
             .metadata
@@ -287,7 +347,7 @@ fn create_nulls(types: &[Option<Type>]) -> Vec<Parameter> {
 
 /// Applies the casts. An undeclared parameter has the type of its first cast in all of its uses.
 fn create_template<'a>(sql: &'a str, parameters: &[Parameter]) -> Result<Template<'a>> {
-    let mut template = Template::new(sql, parameters)?;
+    let mut template = contain_panic(|| Template::new(sql, parameters))?;
     let mut first_contexts = vec![None; parameters.len()];
     for slot in &mut template.slots {
         let Some(index) = slot.parameter_index else {
@@ -307,7 +367,10 @@ fn create_template<'a>(sql: &'a str, parameters: &[Parameter]) -> Result<Templat
 
 /// A literal that is not PostgreSQL's input for `target` keeps its meaning in DuckDB.
 fn convert_slot(slot: &mut Slot, target: Type) -> Result<()> {
-    match (slot.value.convert_to(target), slot.parameter_index) {
+    match (
+        contain_panic(|| Ok(slot.value.convert_to(target)))?,
+        slot.parameter_index,
+    ) {
         (Some(value), _) => slot.value = value,
         (None, Some(index)) => return Err(create_value_error(index, Some(target), false)),
         (None, None) => {}
@@ -316,11 +379,11 @@ fn convert_slot(slot: &mut Slot, target: Type) -> Result<()> {
 }
 
 /// Returns DuckDB's SQL and the values of its parameters, which are numbered without gaps.
-/// `format_parameter` receives a value and its placeholder.
 fn format_statement<'t>(
     template: &'t Template,
-    format_parameter: fn(&Parameter, &str) -> Result<String>,
-) -> Result<(String, Vec<&'t Parameter>)> {
+    float_scale: FloatScale,
+    format_parameter: ParameterFormat,
+) -> Result<(RewrittenSql, Vec<&'t Parameter>)> {
     let (mut values, mut numbers) = (Vec::new(), BTreeMap::new());
     let sql = template.format_sql(|index, slot| {
         let value = &template.slots[index].value;
@@ -343,5 +406,5 @@ fn format_statement<'t>(
             });
         format_parameter(value, &format!("${number}"))
     })?;
-    Ok((rewrite_casts(sql)?, values))
+    Ok((contain_panic(|| rewrite_casts(sql, float_scale))?, values))
 }

@@ -1,7 +1,8 @@
 //! Builds a *probe*: a variant of a statement that DuckDB binds to infer types, and never runs.
 //!
 //! DuckDB infers the type of a parameter that is compared with a typed expression. It infers none
-//! in arithmetic, in `ANY` or in a row comparison, so the probe has a comparison in place of those.
+//! in arithmetic, in `ANY`, in a row comparison or in a set operation, so the probe has a comparison
+//! in place of those.
 
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
@@ -11,15 +12,19 @@ use sqlparser::ast::{
     BinaryOperator, CaseWhen, Expr, InTarget, Value, visit_expressions, visit_expressions_mut,
 };
 use sqlparser::dialect::{Dialect, DuckDbDialect, PostgreSqlDialect};
-use sqlparser::parser::Parser;
 
+use super::set_operations::Column;
 use super::template::{Context, Template};
+use crate::postgres::error::Result;
+use crate::postgres::syntax::{create_parser, run_on_large_stack};
 use crate::postgres::tokens::strip_phrase;
 use crate::postgres::types::{Scalar, Type};
 
 /// Bounds the depth of a syntax tree, which is cloned and dropped recursively.
 const MAX_PARSED_TOKEN_COUNT: usize = 4000;
 const MAX_COPIED_EXPRESSION_COUNT: usize = 32;
+/// Stands for the `#` of DuckDB's positional column reference, which sqlparser lacks.
+const POSITION_PREFIX: &str = "__pagelayer_position_";
 
 /// The backend caches the description of a statement only if that reads no clock.
 const CLOCKS: [(&str, &str); 3] = [
@@ -35,10 +40,16 @@ pub struct Probe {
     operators: BTreeMap<usize, BinaryOperator>,
     /// By the index of the slot. The operator of a typed slot is not replaced.
     is_untyped: Vec<bool>,
+    /// By the index of the slot.
+    is_untyped_column: Vec<bool>,
 }
 
 impl Probe {
-    pub fn new(template: &Template) -> Self {
+    pub fn new(template: &Template) -> Result<Self> {
+        run_on_large_stack(|| Ok(Self::build(template)))
+    }
+
+    fn build(template: &Template) -> Self {
         let tokens = &template.tokens;
         let mut texts = Vec::from_iter(tokens.iter().map(|token| token.text.to_owned()));
         for (index, slot) in template.slots.iter().enumerate() {
@@ -60,30 +71,35 @@ impl Probe {
                 }
             }
         }
+        compare_set_columns(template, &mut texts);
         let mut probe = Self {
             sql: (tokens.iter().zip(&texts))
                 .flat_map(|(token, text)| [token.prefix, text])
                 .collect(),
             operators: BTreeMap::new(),
             is_untyped: list_untyped_flags(template),
+            is_untyped_column: list_column_flags(template),
         };
         let dialects: [&dyn Dialect; 2] = [&DuckDbDialect {}, &PostgreSqlDialect {}];
-        if tokens.len() <= MAX_PARSED_TOKEN_COUNT
-            && let Some(mut statement) = (dialects.iter())
-                .find_map(|dialect| Parser::parse_sql(*dialect, &probe.sql).ok()?.pop())
-        {
+        let parse = |dialect: &&dyn Dialect| {
+            let mut parser = create_parser(*dialect, &probe.sql, MAX_PARSED_TOKEN_COUNT).ok()?;
+            parser.parse_statements().ok()?.pop()
+        };
+        if let Some(mut statement) = dialects.iter().find_map(parse) {
             let _ = visit_expressions_mut(&mut statement, |expression| {
                 probe.rewrite_expression(expression);
                 ControlFlow::<()>::Continue(())
             });
             probe.sql = statement.to_string();
         }
+        probe.sql = probe.sql.replace(POSITION_PREFIX, "#");
         probe
     }
 
     /// `template` has the SQL for which this probe was built, but its client may declare other types.
     pub fn is_valid_for(&self, template: &Template) -> bool {
         self.is_untyped == list_untyped_flags(template)
+            && self.is_untyped_column == list_column_flags(template)
     }
 
     /// Whether the slot at `index` may have another type in the probe than in the statement.
@@ -158,6 +174,40 @@ impl Probe {
             _ => inferred,
         }
     }
+}
+
+/// Replaces each untyped column by NULL, and compares its slot with the operation's result column.
+fn compare_set_columns(template: &Template, texts: &mut [String]) {
+    let mut enclosures = Vec::new();
+    for operation in &template.set_operations {
+        let mut conditions = Vec::new();
+        for (token_index, column) in &operation.values {
+            let index = (template.slots).binary_search_by_key(token_index, |slot| slot.token_index);
+            let Some(index) =
+                (index.ok()).filter(|index| template.slots[*index].is_untyped_column())
+            else {
+                continue;
+            };
+            texts[*token_index] = " NULL ".to_owned();
+            let column = match column {
+                Column::Position(position) => format!("{POSITION_PREFIX}{position}"),
+                Column::Alias(alias_index) => template.tokens[*alias_index].text.to_owned(),
+                Column::Unknown => continue,
+            };
+            conditions.push(format!("${} = {column}", index + 1));
+        }
+        if !conditions.is_empty() {
+            enclosures.push((&operation.range, conditions.join(" AND ")));
+        }
+    }
+    for (range, condition) in enclosures {
+        texts[range.start].insert_str(0, "SELECT * FROM (");
+        texts[range.end - 1] += &format!(") AS __pagelayer_branches WHERE {condition}");
+    }
+}
+
+fn list_column_flags(template: &Template) -> Vec<bool> {
+    Vec::from_iter(template.slots.iter().map(|slot| slot.is_untyped_column()))
 }
 
 fn parse_placeholder(mut expression: &Expr) -> Option<usize> {

@@ -1,7 +1,9 @@
 //! Finds the values of a statement whose type depends on their context.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
+use super::set_operations::{Column, SetOperation, list_set_operations};
 use crate::postgres::error::{Error, PROGRAM_LIMIT_EXCEEDED, Result};
 use crate::postgres::parameters::Parameter;
 use crate::postgres::tokens::{Token, TokenKind, strip_phrase, tokenize_sql};
@@ -16,7 +18,7 @@ const LIST_OR_STRING_FUNCTIONS: &str =
     "contains len array_extract array_slice list_element list_extract list_slice";
 
 /// What can precede a parenthesis whose items DuckDB casts to a common type.
-const UNIFYING_CALLERS: &str = "in coalesce greatest least nullif ifnull if";
+const UNIFYING_CALLERS: &str = "in coalesce greatest least nullif ifnull if lag lead";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Context {
@@ -26,6 +28,10 @@ pub enum Context {
     Array,
     Arithmetic,
     ListOrString,
+    /// An untyped value that is a whole column of a set operation or of VALUES, beside typed ones.
+    SetColumn {
+        has_position: bool,
+    },
     Other,
 }
 
@@ -42,10 +48,14 @@ pub struct Slot {
 }
 
 impl Slot {
+    pub fn is_untyped_column(&self) -> bool {
+        matches!(self.context, Context::SetColumn { .. }) && self.value.value_type.is_none()
+    }
+
     /// Whether an execution must infer its type, and cannot wait for DuckDB to refuse the statement.
     pub fn needs_inference(&self) -> bool {
         match (self.context, self.value.value_type) {
-            (Context::Arithmetic, None) => true,
+            (Context::Arithmetic | Context::SetColumn { .. }, None) => true,
             // DuckDB compares a list of strings only with a string, and refuses every other type.
             (Context::Array | Context::Cast(_), _) => false,
             _ => self.value.is_ambiguous(),
@@ -56,24 +66,39 @@ impl Slot {
 pub struct Template<'a> {
     pub tokens: Vec<Token<'a>>,
     pub slots: Vec<Slot>,
+    pub set_operations: Vec<SetOperation>,
 }
 
-fn is_any(token: Option<&Token>, words: &str) -> bool {
+pub fn is_any(token: Option<&Token>, words: &str) -> bool {
     token.is_some_and(|token| words.split(' ').any(|word| token.is(word)))
 }
 
 impl<'a> Template<'a> {
     pub fn new(sql: &'a str, parameters: &[Parameter]) -> Result<Self> {
         let (tokens, mut slots, mut value_bytes) = (tokenize_sql(sql), Vec::new(), 0);
-        // The token before each open parenthesis.
+        let set_operations = list_set_operations(&tokens, &|number| {
+            (parameters.get(usize::from(number) - 1))
+                .is_some_and(|value| value.value_type.is_none())
+        });
+        let set_columns = BTreeMap::from_iter(set_operations.iter().flat_map(|operation| {
+            (operation.values.iter()).map(move |(index, column)| (*index, (operation, *column)))
+        }));
+        // The token before each open parenthesis, or an open bracket itself.
         let mut callers = Vec::new();
         for (index, token) in tokens.iter().enumerate() {
             match token.text {
                 "(" => callers.push(tokens[..index].last()),
-                ")" => drop(callers.pop()),
+                "[" => callers.push(Some(token)),
+                ")" | "]" => drop(callers.pop()),
                 _ => {}
             }
-            let Some(slot) = create_slot(&tokens, index, &callers, parameters) else {
+            let Some(slot) = create_slot(
+                &tokens,
+                index,
+                &callers,
+                parameters,
+                set_columns.get(&index),
+            ) else {
                 continue;
             };
             value_bytes += slot.value.get_size_bytes();
@@ -85,7 +110,11 @@ impl<'a> Template<'a> {
             }
             slots.push(slot);
         }
-        Ok(Self { tokens, slots })
+        Ok(Self {
+            tokens,
+            slots,
+            set_operations,
+        })
     }
 
     /// Whether running the statement twice has no effect.
@@ -121,6 +150,7 @@ fn create_slot(
     token_index: usize,
     callers: &[Option<&Token>],
     parameters: &[Parameter],
+    set_column: Option<&(&SetOperation, Column)>,
 ) -> Option<Slot> {
     let (parameter_index, value) = match tokens[token_index].kind {
         TokenKind::Parameter(number) => {
@@ -141,7 +171,20 @@ fn create_slot(
     .count();
     let token_range = token_index - depth..token_index + depth + 1;
     let get_caller = |depth| callers.iter().nth_back(depth).copied().flatten();
-    let context = find_context(tokens, token_index, &token_range, get_caller(0));
+    let context = match set_column {
+        Some((operation, column)) => {
+            let has_position = !matches!(column, Column::Unknown);
+            let is_typable_literal = || match operation.is_values_list {
+                true => value.is_ambiguous(),
+                false => has_position && starts_with_number(&tokens[token_index]),
+            };
+            if parameter_index.is_none() && !is_typable_literal() {
+                return None;
+            }
+            Context::SetColumn { has_position }
+        }
+        None => find_context(tokens, token_index, &token_range, get_caller(0)),
+    };
     let slot = Slot {
         token_range,
         token_index,
@@ -151,6 +194,13 @@ fn create_slot(
     };
     (parameter_index.is_some() || literal_needs_type(&slot, tokens, get_caller(depth)))
         .then_some(slot)
+}
+
+/// A label such as 'Total' keeps DuckDB's meaning in a set operation, and makes its column text.
+fn starts_with_number(literal: &Token) -> bool {
+    let text = literal.to_string_value().unwrap_or_default();
+    (text.trim_start_matches([' ', '+', '-', '.', '{', '"']))
+        .starts_with(|first: char| first.is_ascii_digit())
 }
 
 /// Whether DuckDB could refuse a literal, or read it differently from PostgreSQL, without a cast.
@@ -164,12 +214,14 @@ fn literal_needs_type(slot: &Slot, tokens: &[Token], caller: Option<&Token>) -> 
             || (is_any(previous, "from") && is_any(before.iter().nth_back(1), "distinct"))
             || is_any(next, "= < > ! between in is")
             || is_any(caller, UNIFYING_CALLERS)
+            || (is_any(caller, "[") && is_any(previous, "[ ,") && is_any(next, ", ]"))
     };
     match slot.context {
         // With a cast to a type of DuckDB, such as BLOB, it has DuckDB's format.
         _ if is_any(next, ":") => false,
         Context::Cast(_) | Context::ListOrString => false,
         Context::Array => slot.value.is_ambiguous(),
+        Context::SetColumn { .. } => true,
         // As in `DATE '2026-01-01' - 1`.
         _ if previous.is_some_and(|token| token.kind == TokenKind::Word)
             && !is_any(

@@ -11,8 +11,11 @@ use sqlparser::ast::Expr;
 
 use super::scope::get_builtin_name;
 use crate::Rows;
-use crate::postgres::error::{Error, PROGRAM_LIMIT_EXCEEDED, Result};
+use crate::postgres::error::{Error, FEATURE_NOT_SUPPORTED, PROGRAM_LIMIT_EXCEEDED, Result};
 
+/// The first item of each list of arguments. An earlier item of the select list can expand to any
+/// number of columns, so a position alone does not identify the call's column.
+pub const CALL_MARKER: &str = "pagelayer_action";
 const MAX_ROW_COUNT: usize = 10_000;
 const MAX_RESULT_BYTES: usize = 16 << 20;
 
@@ -53,6 +56,23 @@ pub trait ActionRunner {
     ) -> Result<Option<String>>;
 }
 
+pub fn create_position_error() -> Error {
+    Error::new(
+        FEATURE_NOT_SUPPORTED,
+        "a call of set_config, pg_cancel_backend or pg_terminate_backend must be a whole column of the outermost SELECT, before any * or COLUMNS",
+    )
+}
+
+/// `None` unless each row is a list that starts with [`CALL_MARKER`].
+fn list_calls(column: &ArrayRef) -> Option<Vec<ArrayRef>> {
+    let lists = cast(column, &DataType::new_list(DataType::Utf8, true)).ok()?;
+    let is_call =
+        |texts: &ArrayRef| texts.as_string::<i32>().iter().next() == Some(Some(CALL_MARKER));
+    (lists.as_list::<i32>().iter())
+        .map(|texts| texts.filter(is_call))
+        .collect()
+}
+
 /// Runs the calls in the columns that `actions` names, and returns all rows with their values.
 pub async fn run_actions(
     runner: &mut impl ActionRunner,
@@ -72,11 +92,12 @@ pub async fn run_actions(
         batches.push(batch);
     }
     let mut columns = concat_batches(&rows.schema, &batches)?.columns().to_vec();
-    for &(index, action) in actions {
-        let list_type = DataType::new_list(DataType::Utf8, true);
-        let (calls, mut values) = (cast(&columns[index], &list_type)?, Vec::new());
-        for arguments in Vec::from_iter(calls.as_list::<i32>().iter().flatten()) {
-            let arguments = Vec::from_iter(arguments.as_string::<i32>());
+    let calls = (actions.iter()).map(|(index, _)| list_calls(columns.get(*index)?));
+    let calls = Option::<Vec<_>>::from_iter(calls).ok_or_else(create_position_error)?;
+    for (&(index, action), calls) in actions.iter().zip(calls) {
+        let mut values = Vec::new();
+        for arguments in calls {
+            let arguments = Vec::from_iter(arguments.as_string::<i32>().iter().skip(1));
             values.push(runner.run_action(action, &arguments).await?);
         }
         let values: ArrayRef = Arc::new(StringArray::from(values));

@@ -39,6 +39,7 @@ pub use self::store::CatalogStore;
 use self::store::RelationLoader;
 use self::types::{convert_column, convert_field};
 use super::error::Result;
+use super::syntax::run_on_large_stack;
 use super::tokens::{Token, TokenKind, tokenize_sql};
 use crate::{Backend, RequestContext, RequestError, Rows};
 
@@ -84,7 +85,7 @@ fn translate_sql(sql: &str, session: &SessionState) -> Result<Option<RewrittenQu
         (is_catalog_schema(first) && second == ".")
             || ((pair[0].is("from") || pair[0].is("join")) && names_catalog_relation(second))
     };
-    match parse::check_limits(sql, &tokens).and_then(|()| parse::parse_query(sql)) {
+    match parse::check_identifiers(&tokens).and_then(|()| parse::parse_query(sql)) {
         Ok(query) => rewrite_query(query, session),
         Err(error) if tokens.windows(2).any(reads_catalog) => Err(error),
         // DuckDB has syntax that the parser lacks.
@@ -112,7 +113,7 @@ impl CatalogQuery {
         sql: &str,
     ) -> Result<Option<Self>> {
         let (sql, state) = (sql.to_owned(), session.clone());
-        let translate = move || stacker::grow(parse::STACK_BYTES, || translate_sql(&sql, &state));
+        let translate = move || run_on_large_stack(|| translate_sql(&sql, &state));
         let result = tokio::task::spawn_blocking(translate).await;
         let Some(rewritten) =
             result.map_err(|error| RequestError::Unavailable(error.to_string()))??

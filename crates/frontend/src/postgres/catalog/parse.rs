@@ -1,29 +1,22 @@
-//! Parses a catalog query, within limits that bound the parser's time, memory and stack.
+//! Parses a catalog query.
 
 use sqlparser::ast::*;
 use sqlparser::dialect::{Dialect, DuckDbDialect, PostgreSqlDialect};
-use sqlparser::parser::{Parser, ParserError};
 use sqlparser::tokenizer::Token::EOF;
 
 use crate::postgres::error::{Error, PROGRAM_LIMIT_EXCEEDED, Result, SYNTAX_ERROR};
+use crate::postgres::syntax::create_parser;
 use crate::postgres::tokens::{Token, TokenKind};
 
 const MAX_TOKEN_COUNT: usize = 50_000;
-const MAX_QUERY_BYTES: usize = 1 << 20;
 const MAX_IDENTIFIER_BYTES: usize = 255;
-/// A chain of operators is as deep as it is long, and dropping its syntax tree recurses.
-pub const STACK_BYTES: usize = 64 << 20;
 
-pub fn check_limits(sql: &str, tokens: &[Token]) -> Result<()> {
+pub fn check_identifiers(tokens: &[Token]) -> Result<()> {
     let is_long_name =
         |token: &Token| token.kind != TokenKind::String && token.text.len() > MAX_IDENTIFIER_BYTES;
-    if sql.len() > MAX_QUERY_BYTES
-        || tokens.len() > MAX_TOKEN_COUNT
-        || tokens.iter().any(is_long_name)
-    {
-        let message = format!(
-            "a catalog query can have {MAX_TOKEN_COUNT} tokens, {MAX_QUERY_BYTES} bytes, and identifiers of {MAX_IDENTIFIER_BYTES} bytes"
-        );
+    if tokens.iter().any(is_long_name) {
+        let message =
+            format!("a catalog query can have identifiers of {MAX_IDENTIFIER_BYTES} bytes");
         return Err(Error::new(PROGRAM_LIMIT_EXCEEDED, message));
     }
     Ok(())
@@ -32,15 +25,16 @@ pub fn check_limits(sql: &str, tokens: &[Token]) -> Result<()> {
 /// Accepts PostgreSQL's syntax, or else DuckDB's.
 pub fn parse_query(sql: &str) -> Result<Query> {
     let parse = |dialect: &dyn Dialect| {
-        let mut parser = Parser::new(dialect).try_with_sql(sql)?;
-        let query = parser.parse_query()?;
-        parser.expect_token(&EOF)?;
-        Ok::<_, ParserError>(*query)
+        let mut parser = create_parser(dialect, sql, MAX_TOKEN_COUNT)?;
+        let query = parser.parse_query();
+        (query.and_then(|query| parser.expect_token(&EOF).map(|_| *query))).map_err(|error| {
+            Error::new(
+                SYNTAX_ERROR,
+                format!("cannot parse the catalog query: {error}"),
+            )
+        })
     };
-    parse(&PostgreSqlDialect {}).or_else(|error| {
-        let message = format!("cannot parse the catalog query: {error}");
-        parse(&DuckDbDialect {}).map_err(|_| Error::new(SYNTAX_ERROR, message))
-    })
+    parse(&PostgreSqlDialect {}).or_else(|error| parse(&DuckDbDialect {}).map_err(|_| error))
 }
 
 /// `SELECT name(arguments)`.

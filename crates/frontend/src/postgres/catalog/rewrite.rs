@@ -7,7 +7,7 @@ use std::ops::ControlFlow;
 use pagelayer_engine_protocol::types::quote_string;
 use sqlparser::ast::*;
 
-use super::actions::Action;
+use super::actions::{Action, CALL_MARKER, create_position_error};
 use super::definitions::{RELATIONS, get_input_name};
 use super::empty_results::has_empty_sources;
 use super::functions::{is_catalog_function, is_session_function, translate_call};
@@ -18,9 +18,7 @@ use super::scope::*;
 use super::session_state::SessionState;
 use super::table_filter::{ATTRIBUTES, TableFilter, find_table_filter};
 use super::types::{CatalogType, find_type};
-use crate::postgres::error::{
-    Error, FEATURE_NOT_SUPPORTED, PROGRAM_LIMIT_EXCEEDED, Result, UNDEFINED_TABLE,
-};
+use crate::postgres::error::{Error, PROGRAM_LIMIT_EXCEEDED, Result, UNDEFINED_TABLE};
 
 /// A template may repeat its arguments, so nested calls grow exponentially.
 const MAX_GENERATED_BYTES: usize = 4 << 20;
@@ -103,10 +101,7 @@ pub fn rewrite_query(mut query: Query, session: &SessionState) -> Result<Option<
         return Err(error);
     }
     if rewriter.action_count != actions.len() {
-        return Err(Error::new(
-            FEATURE_NOT_SUPPORTED,
-            "a call of set_config, pg_cancel_backend or pg_terminate_backend must be a whole column of the outermost SELECT, before any *",
-        ));
+        return Err(create_position_error());
     }
     let is_catalog_query =
         rewriter.uses_catalog || (rewriter.uses_session && !rewriter.uses_other_tables);
@@ -249,10 +244,10 @@ impl Rewriter<'_> {
                 if is_action {
                     self.action_count += 1;
                     let texts = (list_arguments(function).into_iter())
-                        .map(|argument| format!("CAST({argument} AS TEXT)"));
+                        .map(|argument| format!(", CAST({argument} AS TEXT)"));
                     return Ok(Some(create_fragment(format!(
-                        "[{}]",
-                        Vec::from_iter(texts).join(", ")
+                        "['{CALL_MARKER}'{}]",
+                        String::from_iter(texts)
                     ))));
                 }
                 translate_call(&mut self.scope, self.session, function)
