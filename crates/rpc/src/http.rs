@@ -1,5 +1,7 @@
 //! Serves HTTP/1.1, HTTP/2 and gRPC on a [`Listener`], with the limits that every port shares.
 
+mod upload_order;
+
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,13 +15,14 @@ use hyper::body::Incoming;
 use hyper::client::conn::http2::SendRequest;
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use hyper_util::server::conn::auto::Builder;
-use hyper_util::service::TowerToHyperService;
 use pagelayer_core::Role;
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::sync::Notify;
 use tokio::time::timeout;
 use tower::ServiceExt;
 
+pub use self::upload_order::UploadArrival;
+use self::upload_order::UploadOrder;
 use crate::listener::{HANDSHAKE_TIMEOUT, Listener};
 use crate::socket::Stream;
 use crate::tls::Tls;
@@ -76,15 +79,18 @@ pub async fn serve_http_connection_until(
         .keep_alive_interval(IDLE_TIMEOUT)
         .keep_alive_timeout(IDLE_TIMEOUT * 10);
     let has_request = Arc::new(Notify::new());
-    let service = router.map_request({
-        let has_request = has_request.clone();
-        move |request: Request<Incoming>| {
+    let service = hyper::service::service_fn({
+        let (has_request, upload_order) = (has_request.clone(), UploadOrder::default());
+        move |mut request: Request<Incoming>| {
             has_request.notify_one();
-            request
+            let (admission, router) = (upload_order.admit_request(&mut request), router.clone());
+            async move {
+                admission.await;
+                router.oneshot(request).await
+            }
         }
     });
-    let connection =
-        builder.serve_connection(TokioIo::new(stream), TowerToHyperService::new(service));
+    let connection = builder.serve_connection(TokioIo::new(stream), service);
     let connection = async {
         let mut connection = std::pin::pin!(connection);
         tokio::select! {

@@ -14,6 +14,19 @@ use tokio_rustls::TlsAcceptor;
 use crate::socket::{Stream, configure_socket};
 use crate::tls::Tls;
 
+tokio::task_local! {
+    /// Cancelled when the connection of the current RPC call closes.
+    pub(crate) static DISCONNECTION: tokio_util::sync::CancellationToken;
+}
+
+/// Returns when the caller of the current RPC handler has closed its TCP connection.
+pub async fn wait_for_disconnection() {
+    match DISCONNECTION.try_with(Clone::clone) {
+        Ok(token) => token.cancelled().await,
+        Err(_) => std::future::pending().await,
+    }
+}
+
 /// Four lanes from each of 1,000 hosts, with headroom.
 pub const MAX_CONNECTION_COUNT: usize = 16_384;
 pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);

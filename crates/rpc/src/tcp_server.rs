@@ -9,16 +9,17 @@ use pagelayer_core::{Role, encoding};
 use tokio::io::{AsyncRead, AsyncWriteExt, BufReader};
 use tokio::sync::{Semaphore, mpsc};
 use tokio::time::timeout;
+use tokio_util::sync::CancellationToken;
 
 use crate::frame::{
     Credentials, Frame, Hello, ReplyHeader, RequestHeader, check_body_size, read_body, read_header,
     write_frames,
 };
-use crate::listener::{HANDSHAKE_TIMEOUT, Listener};
+use crate::listener::{DISCONNECTION, HANDSHAKE_TIMEOUT, Listener};
 use crate::socket::Stream;
 use crate::{MAX_MESSAGE_BYTES, PROTOCOL_VERSION, Router, RpcError};
 
-/// A connection that sends no request for this long is closed.
+/// A connection that sends no request for this long is closed, unless a call is in progress.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(900);
 const MAX_HELLO_BYTES: usize = 4096;
 /// Readers send only ids and pin lists.
@@ -63,10 +64,21 @@ async fn serve_connection(
     let mut reader = BufReader::with_capacity(32 * 1024, reader);
     let (reply_sender, reply_receiver) = mpsc::channel(64);
     let budget = Arc::new(Semaphore::new(MAX_MESSAGE_BYTES));
+    let disconnection = CancellationToken::new();
+    let _disconnection_guard = disconnection.clone().drop_guard();
     let read_requests = async {
         loop {
-            let (header, body_length): (RequestHeader, _) =
-                timeout(IDLE_TIMEOUT, read_header(&mut reader, max_request_bytes)).await??;
+            let wait_until_idle = async {
+                tokio::time::sleep(IDLE_TIMEOUT).await;
+                while budget.available_permits() < MAX_MESSAGE_BYTES {
+                    tokio::time::sleep(IDLE_TIMEOUT).await;
+                }
+            };
+            let (header, body_length): (RequestHeader, _) = tokio::select! {
+                biased;
+                header = read_header(&mut reader, max_request_bytes) => header?,
+                () = wait_until_idle => return Err(io::ErrorKind::TimedOut.into()),
+            };
             let permit = budget
                 .clone()
                 .acquire_many_owned(body_length.max(MIN_REQUEST_WEIGHT) as u32)
@@ -74,8 +86,10 @@ async fn serve_connection(
             let body = timeout(IDLE_TIMEOUT, read_body(&mut reader, body_length)).await??;
             let (router, token_hash, reply_sender) =
                 (router.clone(), token_hash.clone(), reply_sender.clone());
+            let disconnection = disconnection.clone();
             tokio::spawn(async move {
-                let reply = router.dispatch(&token_hash, &header.method, body).await;
+                let call = router.dispatch(&token_hash, &header.method, body);
+                let reply = DISCONNECTION.scope(disconnection, call).await;
                 let (error, body) = match reply
                     .and_then(|body| check_body_size(&header.method, &body).map(|()| body))
                 {

@@ -11,7 +11,7 @@ use super::recover::HaltedDatabase;
 use super::seal::print_snapshot;
 use crate::context::CommandContext;
 use crate::transfer::replacement::commit_restore;
-use crate::transfer::with_pinned_snapshot;
+use crate::transfer::{report_unknown_outcome, with_pinned_snapshot};
 
 #[derive(clap::Args)]
 pub struct RestoreOptions {
@@ -47,7 +47,9 @@ pub async fn restore_snapshot(
         eprintln!("{}", saved.format_text());
         commit_restore(context, reader.record(), Some(halted.halt.epoch)).await
     };
-    let record = with_pinned_snapshot(context, "restore", options.snapshot, restore).await?;
+    let record = with_pinned_snapshot(context, "restore", options.snapshot, restore)
+        .await
+        .map_err(report_unknown_outcome)?;
     print_snapshot(context, &record)
 }
 
@@ -71,7 +73,9 @@ pub async fn clone_snapshot(context: &CommandContext, options: CloneOptions) -> 
         Ok((reader.record().id, first.id))
     };
     let (source_snapshot_id, snapshot_id) =
-        with_pinned_snapshot(context, "clone", options.snapshot, create_clone).await?;
+        with_pinned_snapshot(context, "clone", options.snapshot, create_clone)
+            .await
+            .map_err(report_unknown_outcome)?;
     let report = serde_json::json!({"database": name, "snapshot_id": snapshot_id, "source_snapshot_id": source_snapshot_id});
     context.print_report(&report, || {
         format!(

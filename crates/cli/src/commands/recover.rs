@@ -18,7 +18,7 @@ use serde::Serialize;
 use super::seal::SEAL_TIMEOUT;
 use crate::context::CommandContext;
 use crate::transfer::replacement::commit_restore;
-use crate::transfer::with_pinned_snapshot;
+use crate::transfer::{report_unknown_outcome, with_pinned_snapshot};
 
 const GATEWAY_TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -94,7 +94,8 @@ pub async fn run(context: &CommandContext, options: Options) -> anyhow::Result<(
                 commit_restore(context, reader.record(), Some(halt_epoch)).await
             };
             with_pinned_snapshot(context, "recover", SnapshotSelector::Id(base.id), restore)
-                .await?;
+                .await
+                .map_err(report_unknown_outcome)?;
             cluster.call_gateway(database_id, Seal, SEAL_TIMEOUT).await
         }
         None => {

@@ -1,11 +1,13 @@
 //! `pagelayer table`, and the partitioning hints of other commands.
 
+use std::pin::pin;
 use std::time::Duration;
 
-use pagelayer_client::SnapshotReader;
-use pagelayer_core::{SnapshotSelector, TableSummary};
+use pagelayer_client::{ClientError, SnapshotReader};
+use pagelayer_core::{DatabaseId, SnapshotSelector, TableSummary};
 use pagelayer_gateway::engine::{PARTITION_OPTION, TableReference, quote_identifier};
-use pagelayer_rpc::protocol::gateway::{ListTables, RestoreTable};
+use pagelayer_rpc::protocol::gateway::{ListTables, RestoreTable, RestoredTable};
+use pagelayer_rpc::protocol::health::{CancelStatement, ListStatements};
 use pagelayer_rpc::protocol::metadata::GetActiveGateway;
 use serde::Serialize;
 
@@ -13,13 +15,15 @@ use super::sql::execute_with_retries;
 use crate::context::CommandContext;
 use crate::gateway_connection::generate_idempotency_key;
 use crate::output::format_table;
-use crate::transfer::with_pinned_snapshot;
+use crate::transfer::{run_until_interrupted, with_pin};
 
 /// About 800 row groups. See docs/guide/partitions.md.
 const DEFAULT_MAX_ROWS: u64 = 100_000_000;
 const DEFAULT_SCHEMA: &str = "main";
 const LIST_TIMEOUT: Duration = Duration::from_secs(60);
 const RESTORE_TIMEOUT: Duration = Duration::from_secs(6 * 3600);
+const CANCELLATION_TIMEOUT: Duration = Duration::from_secs(60);
+const CANCELLATION_INTERVAL: Duration = Duration::from_millis(200);
 const SINGLE_ATTEMPT_TIMEOUT: Duration = Duration::from_millis(500);
 
 #[derive(clap::Subcommand)]
@@ -122,20 +126,10 @@ async fn restore_table(context: &CommandContext, options: RestoreOptions) -> any
             new_name: options.new_name,
             idempotency_key: key.clone(),
         };
-        let database_id = context.find_database().await?;
-        let call = context
-            .cluster
-            .call_gateway(database_id, request, RESTORE_TIMEOUT);
-        match call.await {
-            Ok(restored) => Ok((snapshot_id, restored)),
-            Err(error) if error.is_retryable() => Err(anyhow::Error::new(error).context(format!(
-                "the outcome is unknown; repeat the command with --from {snapshot_id} --idempotency-key {key}"
-            ))),
-            Err(error) => Err(error.into()),
-        }
+        anyhow::Ok((snapshot_id, call_restore(context, request).await?))
     };
     let (snapshot_id, restored) =
-        with_pinned_snapshot(context, "table restore", options.snapshot, restore).await?;
+        with_pin(context, "table restore", options.snapshot, restore).await?;
     let report = serde_json::json!({
         "schema": schema,
         "table": target,
@@ -149,6 +143,66 @@ async fn restore_table(context: &CommandContext, options: RestoreOptions) -> any
             restored.row_count, restored.commit_sequence
         )
     })
+}
+
+/// After a signal it cancels the restore, and waits for the outcome until a second signal.
+async fn call_restore(
+    context: &CommandContext,
+    request: RestoreTable,
+) -> anyhow::Result<RestoredTable> {
+    let database_id = context.find_database().await?;
+    let key = request.idempotency_key.clone();
+    let unknown_outcome = format!(
+        "the outcome is unknown; repeat the command with --from {} --idempotency-key {key}",
+        request.snapshot_id
+    );
+    let mut call = pin!((context.cluster).call_gateway(database_id, request, RESTORE_TIMEOUT));
+    let result = match run_until_interrupted(async { Ok((&mut call).await) }).await {
+        Ok(result) => result,
+        Err(interruption) => {
+            eprintln!("{interruption}: cancelling the restore");
+            let cancel = async {
+                tokio::select! {
+                    result = call => Ok(result),
+                    error = cancel_restore(context, database_id, &key) => Err(error),
+                }
+            };
+            (run_until_interrupted(cancel).await)
+                .map_err(|error| error.context(unknown_outcome.clone()))?
+        }
+    };
+    result.map_err(|error| match error {
+        ClientError::Rejected(_) => error.into(),
+        error => anyhow::Error::new(error).context(unknown_outcome),
+    })
+}
+
+/// Cancels each attempt that has `key`, also on later gateways. Returns after a timeout.
+async fn cancel_restore(
+    context: &CommandContext,
+    database_id: DatabaseId,
+    key: &str,
+) -> anyhow::Error {
+    let (cluster, suffix) = (&context.cluster, format!(" --idempotency-key {key}"));
+    let cancel_attempts = async {
+        loop {
+            let list = cluster.call_gateway(database_id, ListStatements, LIST_TIMEOUT);
+            for statement in list.await.unwrap_or_default() {
+                if statement.token.is_none() && statement.sql.ends_with(&suffix) {
+                    let request = CancelStatement { id: statement.id };
+                    // It may have ended. The restore's own reply has the outcome.
+                    drop(
+                        cluster
+                            .call_gateway(database_id, request, LIST_TIMEOUT)
+                            .await,
+                    );
+                }
+            }
+            tokio::time::sleep(CANCELLATION_INTERVAL).await;
+        }
+    };
+    let _: Result<(), _> = tokio::time::timeout(CANCELLATION_TIMEOUT, cancel_attempts).await;
+    anyhow::anyhow!("the restore did not end within {CANCELLATION_TIMEOUT:?} of its cancellation")
 }
 
 pub async fn list_tables(context: &CommandContext) -> anyhow::Result<Vec<TableSummary>> {

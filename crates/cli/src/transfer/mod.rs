@@ -9,7 +9,6 @@ mod resume_state;
 use std::io::IsTerminal;
 use std::time::Duration;
 
-use anyhow::bail;
 use bytesize::ByteSize;
 use indicatif::{ProgressBar, ProgressStyle};
 use pagelayer_client::{Lease, SnapshotPin, SnapshotReader};
@@ -24,8 +23,34 @@ use crate::context::CommandContext;
 pub const CONCURRENT_PAGE_COUNT: usize = 64;
 const PROGRESS_LINE_INTERVAL: Duration = Duration::from_secs(10);
 
-/// Runs `work` while the selected snapshot is pinned, and releases the pin however it ends.
+/// The error of [`run_until_interrupted`], with the signal's name.
+#[derive(Debug, thiserror::Error)]
+#[error("interrupted by {0}")]
+pub struct Interrupted(&'static str);
+
+/// For a command that changes the database: a request that it has sent can outlive it.
+pub fn report_unknown_outcome(error: anyhow::Error) -> anyhow::Error {
+    match error.is::<Interrupted>() {
+        true => error.context(
+            "the outcome is unknown, because the cluster may still complete the command: check `pagelayer status` and `pagelayer snapshot list` before you write again",
+        ),
+        false => error,
+    }
+}
+
+/// As [`with_pin`], and a signal drops `work`.
 pub async fn with_pinned_snapshot<T>(
+    context: &CommandContext,
+    command_name: &str,
+    selector: SnapshotSelector,
+    work: impl AsyncFnOnce(&SnapshotReader, &SnapshotPin) -> anyhow::Result<T>,
+) -> anyhow::Result<T> {
+    let work = async |reader: &_, pin: &_| run_until_interrupted(work(reader, pin)).await;
+    with_pin(context, command_name, selector, work).await
+}
+
+/// Runs `work` while the selected snapshot is pinned, and releases the pin afterwards.
+pub async fn with_pin<T>(
     context: &CommandContext,
     command_name: &str,
     selector: SnapshotSelector,
@@ -35,7 +60,7 @@ pub async fn with_pinned_snapshot<T>(
     let holder = format!("{command_name} (process {})", std::process::id());
     let (pin, view) = Lease::pin_snapshot(cluster, database_id, &holder, selector).await?;
     let reader = SnapshotReader::new(cluster, database_id, view);
-    let result = run_until_interrupted(work(&reader, &pin)).await;
+    let result = work(&reader, &pin).await;
     pin.lease().release().await;
     result
 }
@@ -56,8 +81,8 @@ pub async fn run_until_interrupted<T>(
     let mut terminations = signal(SignalKind::terminate())?;
     tokio::select! {
         result = work => result,
-        _ = interrupts.recv() => bail!("interrupted by SIGINT"),
-        _ = terminations.recv() => bail!("interrupted by SIGTERM"),
+        _ = interrupts.recv() => Err(Interrupted("SIGINT").into()),
+        _ = terminations.recv() => Err(Interrupted("SIGTERM").into()),
     }
 }
 

@@ -29,7 +29,7 @@ use arrow_flight::{
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use pagelayer_core::CommitSequence;
-use pagelayer_rpc::http::{COMMIT_SEQUENCE_HEADER, IDEMPOTENCY_KEY_HEADER};
+use pagelayer_rpc::http::{COMMIT_SEQUENCE_HEADER, IDEMPOTENCY_KEY_HEADER, UploadArrival};
 use prost::Message;
 use tonic::{Request, Response, Status, Streaming};
 
@@ -238,10 +238,16 @@ impl FlightService for Service {
 
     async fn do_put(
         &self,
-        request: Request<Streaming<FlightData>>,
+        mut request: Request<Streaming<FlightData>>,
     ) -> Result<Response<Self::DoPutStream>, Status> {
+        let arrival = request.extensions_mut().remove::<UploadArrival>();
         let (call, messages) = Call::split_request(request)?;
-        let response = upload::handle_upload(&call, messages).await?;
+        // Only the first message can name a transaction, and it may never arrive.
+        let upload = async {
+            drop(arrival);
+            upload::handle_upload(&call, messages).await
+        };
+        let response = (call.run_in_transaction(call.get_announced_transaction(), upload)).await?;
         Ok(response.map(|app_metadata| stream::iter([Ok(PutResult { app_metadata })]).boxed()))
     }
 

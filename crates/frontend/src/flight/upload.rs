@@ -28,17 +28,12 @@ pub(super) async fn handle_upload(
     call: &Call,
     mut messages: Streaming<FlightData>,
 ) -> Result<Response<Bytes>, Status> {
-    let receive_first_message = async {
-        messages.message().await?.ok_or_else(|| {
-            Status::invalid_argument(
-                "the upload has no message, so its table and mode are unknown and nothing was written. \
-                 ADBC sends none for data without a record batch: pass a RecordBatch with 0 rows",
-            )
-        })
-    };
-    let transaction_id = call.get_announced_transaction();
-    let mut first_message =
-        (call.run_in_transaction(transaction_id, receive_first_message)).await?;
+    let mut first_message = messages.message().await?.ok_or_else(|| {
+        Status::invalid_argument(
+            "the upload has no message, so its table and mode are unknown and nothing was written. \
+             ADBC sends none for data without a record batch: pass a RecordBatch with 0 rows",
+        )
+    })?;
     let descriptor = first_message
         .flight_descriptor
         .take()

@@ -26,6 +26,7 @@ mod error;
 mod execution;
 mod load;
 mod options;
+mod replacement;
 mod request;
 mod rows;
 mod runtime;
@@ -52,7 +53,7 @@ pub use self::error::{Result, SequencerError};
 pub use self::options::Options;
 use self::request::{create_missing_session_error, restore_table};
 pub use self::runtime::{Rejection, SequencerContext};
-pub use self::second_engines::{ForkLauncher, QueryRunner};
+pub use self::second_engines::{ForkLauncher, QueryRunner, SnapshotSource};
 pub use self::session::{Session, SessionScope};
 pub use self::table_copy::TableCopy;
 use crate::engine::{TableDescription, TableReference};
@@ -303,8 +304,8 @@ impl Sequencer {
 
     pub async fn restore_table(&self, request: RestoreTable) -> Result<RestoredTable> {
         let description = format!(
-            "table restore {}.{} --from {}",
-            request.schema, request.table, request.snapshot_id
+            "table restore {}.{} --from {} --idempotency-key {}",
+            request.schema, request.table, request.snapshot_id, request.idempotency_key
         );
         let restore = self.run_request(async move |parts, cancellation| {
             let result = restore_table(
@@ -325,11 +326,14 @@ impl Sequencer {
         });
         let context = RequestContext::default();
         let restore = self.run_confirmed("restore_table", restore);
-        let outcome = (self
-            .0
-            .activity
-            .track_request(&context, &description, restore))
-        .await?;
+        let outcome = tokio::select! {
+            biased;
+            result = self.0.activity.track_request(&context, &description, restore) => result?,
+            // A restore that outlives its command would discard the writes after the command's end.
+            () = pagelayer_rpc::listener::wait_for_disconnection() => {
+                return Err(SequencerError::OutcomeUnknown("the caller has disconnected".to_owned()));
+            }
+        };
         Ok(RestoredTable {
             row_count: outcome.row_count.unwrap_or_default(),
             commit_sequence: outcome.commit_sequence.unwrap_or_default(),

@@ -1,6 +1,8 @@
 //! The engines that run beside the main one.
 
 use async_trait::async_trait;
+use pagelayer_core::SnapshotSelector;
+use pagelayer_rpc::protocol::metadata::SnapshotView;
 
 use super::catalog::Grant;
 use super::table_copy::TableCopy;
@@ -18,10 +20,17 @@ pub trait ForkLauncher: Send + Sync + 'static {
     ) -> EngineResult<SecondEngine>;
 }
 
+pub enum SnapshotSource {
+    Pinned(SnapshotSelector),
+    /// The files of an import, which its uploader keeps from being collected.
+    Upload(SnapshotView),
+}
+
 #[async_trait]
 pub trait QueryRunner: Send + Sync + 'static {
-    /// Starts a read-only engine on the latest snapshot. Its fatal errors do not affect the main engine.
-    async fn launch_engine(&self, name: &str) -> EngineResult<SecondEngine>;
+    /// Starts a read-only engine on `source`. Its fatal errors do not affect the main engine.
+    async fn launch_engine(&self, name: &str, source: SnapshotSource)
+    -> EngineResult<SecondEngine>;
 
     /// Runs a writer's query on the latest snapshot. `name` is a unique identifier that needs no
     /// quotes. Dropping the future ends the query. No error is fatal.
@@ -34,9 +43,4 @@ pub trait QueryRunner: Send + Sync + 'static {
         snapshot_id: pagelayer_core::SnapshotId,
         table: &TableName,
     ) -> EngineResult<(TableCopy, QueryResult)>;
-
-    async fn get_commit_sequence(
-        &self,
-        snapshot_id: pagelayer_core::SnapshotId,
-    ) -> EngineResult<pagelayer_core::CommitSequence>;
 }

@@ -15,6 +15,7 @@ use pagelayer_core::{DatabaseId, Epoch};
 use pagelayer_rpc::protocol::metadata::{GatewayGrant, ReleaseGateway};
 use tokio::time::{Instant, timeout};
 
+use super::replacement::find_replaced_snapshot;
 use super::{Gateway, GatewayState, lost_log, watchdog};
 use crate::engine::Engine;
 use crate::sequencer::{Sequencer, SequencerContext};
@@ -193,6 +194,13 @@ impl Gateway {
         let sequencer = sequencer.await.context("sequencer start")?;
         tracing::info!(wal_bytes, ?log_duration, ?engine_duration, sequencer_duration = ?started_at.elapsed() - log_duration - engine_duration, "recovered");
         signal.spawn_watch(watchdog::watch_sequencer(sequencer.clone(), stall_timeout));
+        if let Some(snapshot_id) = find_replaced_snapshot(grant)
+            && !sequencer.has_commits()
+            && let Err(error) = sequencer.inherit_facts(snapshot_id, stall_timeout).await
+        {
+            run_teardown_step("stop the sequencer", sequencer.stop()).await;
+            return Err(error).context("commit of the previous fences and sessions");
+        }
         Ok(Arc::new(ActiveTerm {
             database_id,
             signal: signal.clone(),

@@ -5,14 +5,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
-use pagelayer_core::{CommitSequence, SnapshotId, SnapshotSelector};
+use pagelayer_core::{SnapshotId, SnapshotSelector};
 use tokio::sync::Semaphore;
 
 use crate::engine::{
     EngineConnection, EngineError, EngineErrorKind, EngineFiles, EngineResult, EngineRole,
     ProcessLauncher, QueryResult, RESULT_TABLE, SecondEngine, TableName, quote_string,
 };
-use crate::sequencer::{Grant, QueryRunner, TableCopy};
+use crate::sequencer::{Grant, QueryRunner, SnapshotSource, TableCopy};
 use crate::volume::Volume;
 
 /// So many queries have the engine's memory limit.
@@ -72,9 +72,13 @@ impl SnapshotQueryRunner {
 
 #[async_trait]
 impl QueryRunner for SnapshotQueryRunner {
-    async fn launch_engine(&self, name: &str) -> EngineResult<SecondEngine> {
+    async fn launch_engine(
+        &self,
+        name: &str,
+        source: SnapshotSource,
+    ) -> EngineResult<SecondEngine> {
         let directory = self.create_result(name);
-        let mut second = self.open_snapshot(name, SnapshotSelector::Latest).await?;
+        let mut second = self.open_snapshot(name, source).await?;
         let resources = std::mem::replace(&mut second.resources, Box::new(()));
         second.resources = Box::new((resources, directory));
         Ok(second)
@@ -105,17 +109,6 @@ impl QueryRunner for SnapshotQueryRunner {
         let selector = SnapshotSelector::Id(snapshot_id);
         self.store_query(name, selector, read_definition).await
     }
-
-    async fn get_commit_sequence(&self, snapshot_id: SnapshotId) -> EngineResult<CommitSequence> {
-        match self
-            .volume
-            .pin_snapshot(SnapshotSelector::Id(snapshot_id))
-            .await
-        {
-            Ok(snapshot) => Ok(snapshot.commit_sequence),
-            Err(error) => Err(EngineError::new(EngineErrorKind::ResourceExhausted, error)),
-        }
-    }
 }
 
 impl SnapshotQueryRunner {
@@ -129,10 +122,15 @@ impl SnapshotQueryRunner {
     async fn open_snapshot(
         &self,
         name: &str,
-        selector: SnapshotSelector,
+        source: SnapshotSource,
     ) -> EngineResult<SecondEngine> {
         let (permit, memory_fraction) = self.admit_query().await?;
-        let snapshot = (self.volume.pin_snapshot(selector).await).map_err(EngineError::fatal)?;
+        let snapshot = match source {
+            SnapshotSource::Pinned(selector) => {
+                (self.volume.pin_snapshot(selector).await).map_err(EngineError::fatal)?
+            }
+            SnapshotSource::Upload(view) => self.volume.mount_snapshot(view, None),
+        };
         let files = EngineFiles {
             database_file: (self.mount_directory).join(snapshot.get_file_name(&self.database_name)),
             spill_directory: self.spill_directory.join(name),
@@ -156,7 +154,9 @@ impl SnapshotQueryRunner {
     ) -> EngineResult<(T, QueryResult)> {
         let result = self.create_result(name);
         let run = async {
-            let second = self.open_snapshot(name, selector).await?;
+            let second = self
+                .open_snapshot(name, SnapshotSource::Pinned(selector))
+                .await?;
             let engine = &second.engine;
             let (value, query) = prepare(engine.connect().await?).await?;
             let mut connection = engine.connect().await?;

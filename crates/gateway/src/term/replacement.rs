@@ -12,7 +12,7 @@ use pagelayer_core::{
 };
 use pagelayer_rpc::protocol::gateway::{GatewayError, ReplaceDatabase, ReplacementSource};
 use pagelayer_rpc::protocol::metadata::{
-    CommitReplacement, NewSnapshot, ReplacementOrigin, SnapshotView,
+    CommitReplacement, GatewayGrant, NewSnapshot, ReplacementOrigin, SnapshotView,
 };
 
 use super::active::ActiveTerm;
@@ -23,12 +23,16 @@ use crate::term_signal::TermSignal;
 use crate::volume::store::TermEnded;
 
 const COMMIT_TIMEOUT: Duration = Duration::from_secs(120);
+/// JSON clients read larger numbers inexactly.
+const MAX_IMPORTED_SEQUENCE: u64 = 1 << 52;
 
 /// The files that replace the database's.
 struct Replacement {
     origin: ReplacementOrigin,
     geometry: Geometry,
     file_sizes: FileSizes,
+    /// The highest commit sequence that the files name, if they are from another database.
+    key_sequence: CommitSequence,
     pages: BoxStream<'static, Result<(PageKey, PageRef), ClientError>>,
 }
 
@@ -49,9 +53,10 @@ impl ActiveTerm {
     ) -> Result<SnapshotRecord, GatewayError> {
         // Whatever can be refused without stopping the writes is checked first.
         check_request(&request, self.store.get_lineage_id(), None)?;
-        let replacement = Replacement::open(cluster, self.database_id, request.source);
-        let replacement = replacement.await.map_err(convert_error)?;
+        let replacement = Replacement::open(cluster, self.database_id, request.source.clone());
+        let mut replacement = replacement.await.map_err(convert_error)?;
         self.check_precondition(replacement.origin).await?;
+        replacement.key_sequence = self.read_key_sequence(request.source).await?;
         start_replacing(&self.is_replacing)?;
         let commit = async {
             self.sequencer.quiesce().await;
@@ -71,6 +76,47 @@ impl ActiveTerm {
             replacement.commit(cluster, term, self.store.epoch()).await
         };
         finish_replacing(cluster, self.database_id, &self.signal, commit).await
+    }
+
+    /// The highest commit sequence among the keys of an import. Those of a restore are in this log.
+    async fn read_key_sequence(
+        &self,
+        source: ReplacementSource,
+    ) -> Result<CommitSequence, GatewayError> {
+        let ReplacementSource::Import {
+            page_table,
+            geometry,
+            file_sizes,
+            ..
+        } = source
+        else {
+            return Ok(CommitSequence(0));
+        };
+        let files = SnapshotView {
+            raft_index: RaftIndex::default(),
+            record: SnapshotRecord {
+                id: SnapshotId(u64::MAX),
+                sealed_at: Default::default(),
+                commit_sequence: CommitSequence(0),
+                geometry,
+                file_sizes,
+                digest: Default::default(),
+            },
+            manifest: Manifest {
+                layers: vec![page_table],
+            },
+        };
+        let result = self.sequencer.get_highest_key_sequence(files).await;
+        self.signal.check().map_err(SequencerError::from)?;
+        match result {
+            Ok(sequence) if sequence.0 <= MAX_IMPORTED_SEQUENCE => Ok(sequence),
+            Ok(sequence) => Err(GatewayError::Rejected(format!(
+                "the file's key table has commit sequence {sequence}, expected at most {MAX_IMPORTED_SEQUENCE}"
+            ))),
+            Err(error) => Err(GatewayError::Rejected(format!(
+                "the gateway cannot read the file, so the database is unchanged: {error}"
+            ))),
+        }
     }
 
     async fn check_precondition(&self, origin: ReplacementOrigin) -> Result<(), GatewayError> {
@@ -120,6 +166,15 @@ impl HaltedTerm {
         let commit = replacement.commit(cluster, term, grant.epoch);
         finish_replacing(cluster, database_id, &self.signal, commit).await
     }
+}
+
+/// Returns the snapshot before the newest, if the log starts at the newest, as after a replacement.
+/// That is also true of some idle databases.
+pub(super) fn find_replaced_snapshot(grant: &GatewayGrant) -> Option<SnapshotId> {
+    let record = grant.snapshot.filter(|record| record.id.0 > 1)?;
+    (grant.segments.first())
+        .is_none_or(|segment| segment.header.first_position == record.commit_sequence.next())
+        .then_some(SnapshotId(record.id.0 - 1))
 }
 
 /// The commit is conditional on the term's epoch, so `lineage` is still current then.
@@ -179,6 +234,7 @@ impl Replacement {
                 origin: ReplacementOrigin::Uploader(uploader_epoch),
                 geometry,
                 file_sizes,
+                key_sequence: CommitSequence(0),
                 pages: cluster
                     .stream_page_table(
                         Manifest {
@@ -196,6 +252,7 @@ impl Replacement {
                     origin: ReplacementOrigin::Snapshot(snapshot_id),
                     geometry: reader.record().geometry,
                     file_sizes: reader.record().file_sizes,
+                    key_sequence: CommitSequence(0),
                     pages: reader.stream_pages().boxed(),
                 }
             }
@@ -222,7 +279,7 @@ impl Replacement {
         let record = SnapshotRecord {
             id: snapshot_id,
             sealed_at: environment.wall_time(),
-            commit_sequence: term.next_position,
+            commit_sequence: term.next_position.max(self.key_sequence),
             geometry: self.geometry,
             file_sizes: self.file_sizes,
             digest,

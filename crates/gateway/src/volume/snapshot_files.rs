@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use pagelayer_client::{ClientError, Lease, SnapshotPin, SnapshotReader};
 use pagelayer_core::{FileId, PageKey, SnapshotSelector};
+use pagelayer_rpc::protocol::metadata::SnapshotView;
 use pagelayer_rpc::protocol::storage::ReadPriority;
 
 use super::{FileError, Inode, Volume};
@@ -25,8 +26,7 @@ pub(super) struct MountedSnapshots {
 pub struct MountedSnapshot {
     volume: Volume,
     number: u64,
-    pub commit_sequence: pagelayer_core::CommitSequence,
-    _pin: SnapshotPin,
+    _pin: Option<SnapshotPin>,
 }
 
 impl MountedSnapshot {
@@ -58,18 +58,21 @@ impl Volume {
         let holder = format!("long query in gateway epoch {}", self.0.epoch);
         let pin_snapshot = || Lease::pin_snapshot(cluster, database_id, &holder, selector.clone());
         let (pin, view) = retry_operation("pin a snapshot", pin_snapshot).await?;
+        Ok(self.mount_snapshot(view, Some(pin)))
+    }
+
+    /// Without `pin`, the caller keeps the pages from being collected.
+    pub fn mount_snapshot(&self, view: SnapshotView, pin: Option<SnapshotPin>) -> MountedSnapshot {
         let mut views = self.0.mounted_snapshots.lock();
         views.next_number += 1;
         let number = views.next_number;
-        let reader = SnapshotReader::new(cluster, database_id, view);
-        let commit_sequence = reader.record().commit_sequence;
+        let reader = SnapshotReader::new(&self.0.cluster, self.0.database_id, view);
         views.readers.insert(number, reader);
-        Ok(MountedSnapshot {
+        MountedSnapshot {
             volume: self.clone(),
             number,
-            commit_sequence,
             _pin: pin,
-        })
+        }
     }
 
     /// The inode that `name` would have as a file of a view. The file may not exist.

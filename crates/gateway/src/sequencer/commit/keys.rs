@@ -25,8 +25,10 @@ pub use crate::volume::sequencer_record::KeyRecord;
 
 const MAX_KEY_BYTES: usize = 1024;
 /// The first half of a restore record's hash. Its fingerprint identifies the table's name, and its
-/// row count is the commit sequence of the restored snapshot.
+/// row count is the commit sequence of the last keyed write in the restored snapshot.
 const RESTORE_HASH_PREFIX: [u8; 8] = *b"\nrestore";
+/// Describes the request of a key without a write: a fence, or the record of a session.
+pub const FACT_REQUEST: &str = "key";
 /// The commit sequence in a key's row until the number is known.
 pub const UNKNOWN_SEQUENCE: CommitSequence = CommitSequence(0);
 
@@ -84,6 +86,11 @@ impl Fingerprint {
             None => (stored ^ self.request_hash) & !Self::VALUE_BITS == 0,
         }
     }
+}
+
+/// The stored fingerprint of a request without values.
+pub(super) fn compute_fingerprint(request: &str) -> u64 {
+    Fingerprint::new(request, None).to_stored()
 }
 
 #[derive(Default)]
@@ -150,6 +157,32 @@ impl Keys {
     pub fn is_committed(&self, key: &str) -> bool {
         let hash = Checksum::compute(key.as_bytes());
         self.state.lock().committed.contains_key(&hash)
+    }
+
+    pub fn is_claimed(&self, key: &str) -> bool {
+        let hash = Checksum::compute(key.as_bytes());
+        self.state.lock().claimed.contains(&hash)
+    }
+
+    /// Whether the database lacks the write of a snapshot's `key`, which a job may still repeat.
+    pub fn is_missing(&self, key: &CommittedKey) -> bool {
+        let state = self.state.lock();
+        let current = state.committed.get(&key.record.hash);
+        key.record.clock_seconds >= self.get_expiry_clock_seconds()
+            && current.is_none_or(|current| current.commit_sequence != key.commit_sequence)
+    }
+
+    /// Returns new records for those of `keys` that the database lacks.
+    pub fn renew_missing(&self, keys: Vec<CommittedKey>) -> Vec<KeyRecord> {
+        let (state, clock_seconds) = (self.state.lock(), self.get_clock_seconds());
+        let records = BTreeMap::from_iter(keys.iter().map(|key| (key.record.hash, key.record)));
+        let missing = records.into_values().filter(|record| {
+            !state.committed.contains_key(&record.hash) && !state.session_keys.contains(record.hash)
+        });
+        Vec::from_iter(missing.map(|record| KeyRecord {
+            clock_seconds,
+            ..record
+        }))
     }
 
     /// Release 0.2.0 stored it only as an idempotency key.

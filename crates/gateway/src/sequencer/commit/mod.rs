@@ -6,11 +6,15 @@ mod order;
 mod protected;
 mod sequences;
 mod session_keys;
+mod snapshot_keys;
 mod table_locks;
 
-pub use self::keys::{CommittedKey, KeyCheck, KeyClaim, KeyRecord, Keys, UNKNOWN_SEQUENCE};
+pub use self::keys::{
+    CommittedKey, FACT_REQUEST, KeyCheck, KeyClaim, KeyRecord, Keys, UNKNOWN_SEQUENCE,
+};
 pub use self::log::CommitLog;
 pub use self::order::CommitGuard;
 pub use self::protected::{ProtectedTables, count_user_objects, read_integers};
 pub use self::sequences::Sequences;
+pub use self::snapshot_keys::SnapshotKeys;
 pub use self::table_locks::{LockMode, LockOwner, TableLock};

@@ -159,10 +159,22 @@ impl ProtectedTables {
         &self,
         connection: &mut dyn EngineConnection,
     ) -> Result<Vec<CommittedKey>> {
+        self.select_keys(connection, "").await
+    }
+
+    /// `clauses` follow the table's name in the query.
+    pub(super) async fn select_keys(
+        &self,
+        connection: &mut dyn EngineConnection,
+        clauses: &str,
+    ) -> Result<Vec<CommittedKey>> {
         let key_table = self.get_name(KEY_TABLE).to_sql();
-        let sql = format!("SELECT {} FROM {key_table}", KEY_COLUMNS.join(", "));
+        let sql = format!(
+            "SELECT {} FROM {key_table} {clauses}",
+            KEY_COLUMNS.join(", ")
+        );
         let mut keys = Vec::new();
-        for batch in connection.execute_trusted(&sql, None).await? {
+        for batch in connection.execute_trusted(sql.trim_end(), None).await? {
             let columns = (0..KEY_COLUMNS.len()).map(|index| read_integers(&batch, index));
             let columns = columns.collect::<Result<Vec<_>>>()?;
             keys.extend(

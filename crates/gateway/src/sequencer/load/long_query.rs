@@ -13,7 +13,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use pagelayer_core::CommitSequence;
+use pagelayer_core::{CommitSequence, SnapshotSelector};
 
 use crate::engine::{QueryResult, RESULT_TABLE, SourceQuery, StatementKind, quote_string};
 use crate::sequencer::activity::track_wait;
@@ -24,7 +24,7 @@ use crate::sequencer::commit::TableLock;
 use crate::sequencer::error::{Result, SequencerError};
 use crate::sequencer::runtime::Runtime;
 use crate::sequencer::seal::Seals;
-use crate::sequencer::second_engines::QueryRunner;
+use crate::sequencer::second_engines::{QueryRunner, SnapshotSource};
 use crate::sequencer::session::ConnectionLease;
 use crate::sequencer::transaction::{Operation, Plan, Statement, Transaction};
 
@@ -116,7 +116,8 @@ impl QueryStart {
         name: &str,
         statement: &Statement,
     ) -> Result<Outcome> {
-        let second = runner.launch_engine(name).await?;
+        let source = SnapshotSource::Pinned(SnapshotSelector::Latest);
+        let second = runner.launch_engine(name, source).await?;
         let mut connection = second.engine.connect().await?;
         // The guard and the grant decide on this snapshot's views and macros.
         let plan = statement.plan(&mut *connection, None).await?;

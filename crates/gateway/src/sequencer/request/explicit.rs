@@ -14,7 +14,7 @@ use crate::sequencer::api::{KeyLifetime, Outcome, TransactionId};
 use crate::sequencer::append::Load;
 use crate::sequencer::cancellation::Cancellation;
 use crate::sequencer::catalog::{Catalog, Footprint};
-use crate::sequencer::commit::{CommitLog, KeyCheck};
+use crate::sequencer::commit::{CommitLog, FACT_REQUEST, KeyCheck, KeyRecord};
 use crate::sequencer::error::{Result, SequencerError};
 use crate::sequencer::runtime::Runtime;
 use crate::sequencer::session::{ConnectionLease, Session, Sessions, WeakSession};
@@ -430,7 +430,7 @@ impl ExplicitTransactions {
         cancellation: &Cancellation,
     ) -> Result<Outcome> {
         let claim = match cancellation
-            .run(self.log.keys.claim(Some(key), "key", None))
+            .run(self.log.keys.claim(Some(key), FACT_REQUEST, None))
             .await??
         {
             KeyCheck::New(claim) => claim,
@@ -440,6 +440,15 @@ impl ExplicitTransactions {
         if let (KeyLifetime::Session, Some(claim)) = (lifetime, &claim) {
             keys.push(claim.create_session_record(key));
         }
+        self.commit_keys(keys, cancellation).await
+    }
+
+    /// Commits a transaction that holds only `keys`. The outcome is not yet confirmed.
+    pub async fn commit_keys(
+        &self,
+        keys: Vec<KeyRecord>,
+        cancellation: &Cancellation,
+    ) -> Result<Outcome> {
         let footprint = Footprint {
             writes_database: true,
             ..Footprint::default()

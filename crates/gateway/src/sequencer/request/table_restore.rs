@@ -4,6 +4,7 @@
 //! transaction then drops the table, creates it and inserts the rows, so the restore is ordered,
 //! atomic and idempotent as any other write is.
 
+use pagelayer_core::{CommitSequence, SnapshotId, SnapshotSelector};
 use pagelayer_rpc::protocol::gateway::RestoreTable;
 
 use super::last_restore::LastRestore;
@@ -12,9 +13,10 @@ use crate::engine::{RESULT_TABLE, TableName, TableReference, quote_string};
 use crate::sequencer::api::Outcome;
 use crate::sequencer::cancellation::Cancellation;
 use crate::sequencer::catalog::Grant;
-use crate::sequencer::commit::{CommitLog, KeyCheck};
+use crate::sequencer::commit::{CommitLog, KeyCheck, SnapshotKeys};
 use crate::sequencer::error::{Result, SequencerError};
 use crate::sequencer::runtime::Runtime;
+use crate::sequencer::second_engines::{QueryRunner, SnapshotSource};
 use crate::sequencer::session::Session;
 use crate::sequencer::table_copy::{TableCopy, find_unsupported_reason};
 use crate::sequencer::transaction::{Operation, Statement, WriteRequest};
@@ -28,11 +30,20 @@ pub async fn restore_table(
 ) -> Result<Outcome> {
     runtime.check_writable()?;
     let description = format!("{request:?}");
+    // The command sends its request again after it has lost its connection. That must not undo
+    // the cancellation of the first, nor report a failure while the first commits.
+    let is_resent = log.keys.is_claimed(&request.idempotency_key);
+    (log.keys.wait_until_unclaimed(&request.idempotency_key)).await;
     let key_check = log
         .keys
         .claim(Some(&request.idempotency_key), &description, None);
     let mut claim = match cancellation.run(key_check).await?? {
         KeyCheck::Duplicate(outcome) => return Ok(outcome),
+        KeyCheck::New(_) if is_resent => {
+            return Err(SequencerError::Invalid(
+                "a concurrent attempt with the same idempotency key failed or was cancelled, so the table is unchanged".to_owned(),
+            ));
+        }
         KeyCheck::New(claim) => claim,
     };
     let runner = (runtime.query_runner.as_ref())
@@ -44,7 +55,7 @@ pub async fn restore_table(
     runtime.crash_point("table_restore.after_export").await;
     let mut snapshot_sequence = None;
     if let (Some(claim), None) = (&mut claim, &request.new_name) {
-        let lookup = runner.get_commit_sequence(request.snapshot_id);
+        let lookup = find_last_kept_sequence(&**runner, log, &name, request.snapshot_id);
         let sequence = cancellation.run(runtime.refusal.run(lookup)).await???;
         claim.mark_as_restore(&table.name, sequence);
         snapshot_sequence = Some(sequence);
@@ -89,6 +100,31 @@ pub async fn restore_table(
         Err(error) => tracing::warn!(%error, name, "cannot detach the rows of a table restore"),
     }
     result
+}
+
+/// Returns the commit sequence above which the snapshot has no keyed write. Its own sequence is no
+/// such bound, because `restore` gives old contents a new one.
+async fn find_last_kept_sequence(
+    runner: &dyn QueryRunner,
+    log: &CommitLog,
+    name: &str,
+    snapshot_id: SnapshotId,
+) -> Result<CommitSequence> {
+    let source = SnapshotSource::Pinned(SnapshotSelector::Id(snapshot_id));
+    let find_key = async {
+        let engine = runner
+            .launch_engine(&format!("{name}_keys"), source)
+            .await?;
+        SnapshotKeys(engine).find_newest_write().await
+    };
+    // A failure of that engine does not end the term.
+    let key = (find_key.await).map_err(|error| SequencerError::Invalid(error.to_string()))?;
+    match key {
+        Some(key) if log.keys.is_missing(&key) => Err(SequencerError::Invalid(
+            "it has writes whose idempotency keys a later `restore` or `import` has removed, so a job that repeats them would store them twice: restore it with --as NAME, and copy the rows".to_owned(),
+        )),
+        key => Ok(key.map_or(CommitSequence(0), |key| key.commit_sequence)),
+    }
 }
 
 fn format_statements(

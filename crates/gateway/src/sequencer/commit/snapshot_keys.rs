@@ -1,0 +1,42 @@
+//! Reads the key table of a snapshot, in a second engine.
+
+use pagelayer_core::CommitSequence;
+
+use super::keys::{CommittedKey, FACT_REQUEST, compute_fingerprint};
+use super::protected::ProtectedTables;
+use crate::engine::SecondEngine;
+use crate::sequencer::error::Result;
+
+pub struct SnapshotKeys(pub SecondEngine);
+
+impl SnapshotKeys {
+    async fn select_keys(&self, clauses: &str) -> Result<Vec<CommittedKey>> {
+        let mut connection = self.0.engine.connect().await?;
+        // The lineage selects only rows of the other table.
+        let tables = ProtectedTables::new(&mut *connection, 0).await?;
+        match tables.exist() {
+            true => tables.select_keys(&mut *connection, clauses).await,
+            false => Ok(Vec::new()),
+        }
+    }
+
+    /// The fences and the records of sessions.
+    pub async fn list_facts(&self) -> Result<Vec<CommittedKey>> {
+        let fingerprint = compute_fingerprint(FACT_REQUEST);
+        (self.select_keys(&format!("WHERE fingerprint = {fingerprint}"))).await
+    }
+
+    /// The key of the last write that the snapshot holds.
+    pub async fn find_newest_write(&self) -> Result<Option<CommittedKey>> {
+        let fingerprint = compute_fingerprint(FACT_REQUEST);
+        let clauses =
+            format!("WHERE fingerprint <> {fingerprint} ORDER BY commit_sequence DESC LIMIT 1");
+        Ok(self.select_keys(&clauses).await?.pop())
+    }
+
+    /// 0 without a key.
+    pub async fn get_highest_sequence(&self) -> Result<CommitSequence> {
+        let keys = self.select_keys("ORDER BY commit_sequence DESC LIMIT 1");
+        Ok((keys.await?.pop()).map_or(CommitSequence(0), |key| key.commit_sequence))
+    }
+}
