@@ -18,6 +18,7 @@ An import is unfinished, or a large acknowledged write is unsealed because no ga
   With the unsealed write, every term ends with "no storage node holds page".
 
 Without the added nodes, or with the import committed first, the same faults lose nothing. With periodic seals, a gateway's pages are exposed only for seconds; an import's are for hours.
+No operator is needed (seen once): one of four nodes was down twice, each time beyond `rereplication_delay`. After the first outage the others held all 136 pages; after the second 103, 100 and 106, with 0 counted as missing.
 
 ## Cause
 
