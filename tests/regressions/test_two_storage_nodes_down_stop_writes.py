@@ -7,7 +7,7 @@ import pytest
 from harness import wait_until
 
 DOWN_NODE_NAMES = ["storage-1", "storage-3"]
-# About 60 pages. Of all placement groups, 30% have both down nodes.
+# About 60 pages. In a balanced placement, at least 20% of the groups have both down nodes.
 ROW_COUNT = 2_000_000
 
 
@@ -19,6 +19,8 @@ ROW_COUNT = 2_000_000
 def test_write_commits_with_three_of_five_storage_nodes(start_cluster):
     cluster = start_cluster(storage_nodes=5, mounts=0, rereplication_delay="1h")
     gateway_name = cluster.get_active_gateway()
+    for name in cluster.get_process_names("storage"):
+        cluster.run_cli("node", "add", name)  # Waits until the placement is balanced.
     for name in DOWN_NODE_NAMES:
         cluster.kill_process(name)
 
