@@ -47,7 +47,8 @@ pub fn resolve_new_table(
     Ok(TableName::new(catalog, schema, &table.name))
 }
 
-/// All but `has_non_constant_defaults` and `max_append_row_bytes`. It has no columns if the table was dropped meanwhile.
+/// All but `has_non_constant_defaults`, `inserts_need_checkpoint` and `max_append_row_bytes`. It has no
+/// columns if the table was dropped meanwhile.
 pub fn read_definition(connection: &Connection, path: &[String]) -> EngineResult<TableDefinition> {
     let name = TableName::new(&path[0], &path[1], &path[2]);
     // One statement, so that all parts come from one version of the catalog.

@@ -109,6 +109,8 @@ impl<'a> Inspector<'a> {
                 .written_tables
                 .iter()
                 .any(|table| !table.is_temporary());
+        let written_tables = std::collections::BTreeSet::from_iter(&analysis.written_tables);
+        analysis.repeats_write = written_tables.len() < analysis.written_tables.len();
         for tables in [&mut analysis.read_tables, &mut analysis.written_tables] {
             partition::replace_partition_names(self.connection, tables)?;
             tables.sort();
@@ -193,7 +195,10 @@ impl<'a> Inspector<'a> {
             operator == "INSERT" && matches!(get_text(node, "action_type"), "THROW" | "");
         self.add_change(only_inserts)?;
         self.analysis.needs_checkpoint |=
-            !crate::replay::updates_replay_exactly(self.connection, node)?;
+            !crate::replay::updates_replay_exactly(self.connection, node)?
+                || crate::replay::may_extend_structs(self.connection, node)?;
+        self.analysis.updates_in_place |=
+            crate::replay::list_updated_columns(node).next().is_some();
         let mut path = get_path(&node["table_info"]);
         self.add_written_table(&path)?;
         // The rewriting for a partitioned table reads the whole query first.

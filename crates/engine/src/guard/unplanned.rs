@@ -75,6 +75,7 @@ impl Inspector<'_> {
         self.check_late_scans(reached, &named_tables)?;
         self.analysis.read_tables.append(&mut named_tables);
         if self.analysis.kind == StatementKind::Modify {
+            self.analysis.updates_in_place = true;
             for TableName {
                 catalog,
                 schema,

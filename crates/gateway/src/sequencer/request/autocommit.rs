@@ -207,6 +207,12 @@ impl Write<'_> {
         if is_starved {
             transaction.ticket.restart_long_statements();
         }
+        let result = match result {
+            Ok(outcome) => {
+                (transaction.check_updated_inserts(&mut **self.lease).await).map(|()| outcome)
+            }
+            error => error,
+        };
         // A retry takes all the exclusive locks that this attempt found before its snapshot.
         self.expected.extend(&transaction.footprint);
         let committed_at = Instant::now();
