@@ -1,4 +1,4 @@
-"""A statement for which DuckDB shows no plan gets the refusals and the appends of one with a plan."""
+"""A statement without a plan gets the refusals and the appends of one with a plan."""
 
 import pytest
 from adbc_driver_manager import Error

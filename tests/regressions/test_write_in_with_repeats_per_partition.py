@@ -21,7 +21,7 @@ def test_nested_write_is_not_repeated(cluster):
         cluster.seal()
     state_sql = "SELECT (SELECT sum(id) FROM events), (SELECT sum(id) FROM queue)"
     for sql in REFUSED_STATEMENTS:
-        with pytest.raises(Error, match="table events is partitioned.*WITH clause"):
+        with pytest.raises(Error, match=r"table events is partitioned.*WITH clause"):
             cluster.execute(sql)
     assert cluster.execute(state_sql) == [(15, 15)]
     cluster.execute(f"{DRAIN} INSERT INTO events FROM done")

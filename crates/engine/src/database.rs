@@ -22,7 +22,7 @@ use self::memory_limit::{MemoryLimit, ReserveKind};
 use crate::checkpoint_threads::{CheckpointThreads, THREADS_SETTING};
 use crate::duckdb::{Connection, Instance, STREAMING_SETTING, convert_path};
 use crate::guard::{Guard, SESSION_SETTINGS};
-use crate::index_repair::repair_indexes;
+use crate::index_repair::{repair_indexes, repair_unstable_indexes};
 use crate::indexes::bind_indexes;
 use crate::reopen::Reopener;
 use crate::vacuum::{VACUUM_SETTING, Vacuum};
@@ -240,6 +240,10 @@ fn open_file(mut instance: Instance, options: &OpenOptions) -> EngineResult<Inst
         &instance,
         &[&SESSION_SETTINGS[..], &["memory_limit"]].concat(),
     )?;
+    // A fork replays the repair of the engine that it copies.
+    if writer.is_some_and(|writer| !writer.is_fork) {
+        repair_unstable_indexes(&instance)?;
+    }
     bind_indexes(&instance)?;
     if has_removed_comments {
         crate::partition_comments::restore_column_comments(&instance)?;

@@ -104,7 +104,6 @@ impl StatementExecutor {
 
     /// DuckDB keeps the values of a PIVOT without an IN list in a temporary type, which the
     /// connection's next user could read. Call it after the result has ended.
-    #[expect(dead_code)]
     pub fn drop_pivot_types(&mut self) -> EngineResult<()> {
         if self.may_have_pivot_types {
             let sql = "SELECT type_name FROM system.main.duckdb_types()

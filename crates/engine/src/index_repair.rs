@@ -64,7 +64,6 @@ pub fn repair_indexes(instance: &Instance, checkpoint_error: &EngineError) -> En
 /// Drops each index whose stored keys may differ from those that it would compute now: binding it
 /// fails fatally at a replayed delete. An imported file can have one, as can a database of release 0.3.0.
 /// A UNIQUE index that kept its meaning is built again. Call it before the indexes are bound.
-#[expect(dead_code)]
 pub fn repair_unstable_indexes(instance: &Instance) -> EngineResult<()> {
     let connection = instance.connect()?;
     // A field access is listed as a plain column if its struct has the table's name.

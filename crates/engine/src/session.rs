@@ -119,6 +119,13 @@ impl Session {
         if !matches!(request, Request::FetchBatch) {
             self.executor.discard_result();
         }
+        // These precede each client's statement. BEGIN does too, so that no rollback restores a type.
+        if matches!(
+            request,
+            Request::Begin | Request::Analyze(_) | Request::Execute(_)
+        ) {
+            self.executor.drop_pivot_types()?;
+        }
         let connection = &self.executor.connection;
         let require_rows = |rows: Option<Rows>| {
             rows.ok_or_else(|| EngineError::invalid("the request has no rows"))

@@ -54,8 +54,10 @@ pub struct ClientOrigin {
 #[derive(Clone)]
 pub struct RequestContext {
     pub origin: ClientOrigin,
-    /// `None` for a catalog query that a front end makes itself, and whose rows it filters.
     pub principal: Option<Principal>,
+    /// Lets a limited token's request call DuckDB's catalog functions. Only for a query that a front
+    /// end makes itself, and whose rows it filters.
+    pub may_read_catalog: bool,
     pub session: Arc<dyn Session>,
     pub transaction_id: Option<TransactionId>,
     /// Makes a retry of an autocommit write or of a commit safe. Other requests ignore it.

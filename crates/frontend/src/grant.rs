@@ -26,6 +26,7 @@ struct Limit {
     database_catalog: String,
     /// The attached result of the statement's own long query.
     result_catalog: Option<String>,
+    may_read_catalog: bool,
 }
 
 impl Grant {
@@ -35,6 +36,7 @@ impl Grant {
             principal: principal.clone(),
             database_catalog: database_catalog.to_ascii_lowercase(),
             result_catalog: None,
+            may_read_catalog: false,
         }))
     }
 
@@ -52,6 +54,14 @@ impl Grant {
     pub fn with_result(&self, catalog: &str) -> Self {
         Self(self.0.clone().map(|limit| Limit {
             result_catalog: Some(catalog.to_owned()),
+            ..limit
+        }))
+    }
+
+    /// The same grant, which also covers the catalog functions if `may_read_catalog` is true.
+    pub fn with_catalog_access(self, may_read_catalog: bool) -> Self {
+        Self(self.0.map(|limit| Limit {
+            may_read_catalog,
             ..limit
         }))
     }
@@ -106,7 +116,9 @@ impl Grant {
             return Ok(());
         };
         self.check_tables(analysis.written_tables.iter().chain(&analysis.read_tables))?;
-        if analysis.reads_unknown_tables || analysis.writes_unknown_tables {
+        if (analysis.reads_unknown_tables && !limit.may_read_catalog)
+            || analysis.writes_unknown_tables
+        {
             return Err(limit.create_denial(
                 "run a statement whose tables are unknown, such as DESCRIBE, SHOW, a PRAGMA, a catalog function or query_table() of a computed name",
             ));

@@ -24,6 +24,7 @@ pub fn convert_context(context: &RequestContext) -> Result<sequencer::RequestCon
     }
     Ok(sequencer::RequestContext {
         principal: context.principal.clone(),
+        may_read_catalog: context.may_read_catalog,
         session: context.get_session::<sequencer::Session>().clone(),
         transaction_id: context.transaction_id,
         idempotency_key: context.idempotency_key.clone(),

@@ -172,6 +172,7 @@ impl PeerPort {
         let context = RequestContext {
             origin: Default::default(),
             principal: Some(principal),
+            may_read_catalog: false,
             session: self.service.create_session(SessionScope::Request),
             transaction_id: None,
             idempotency_key: None,

@@ -121,7 +121,8 @@ impl QueryService {
         context: &'a RequestContext,
         statement: &'a Statement,
     ) -> Result<Request<'a>> {
-        let grant = self.get_grant(context.principal.as_ref());
+        let grant = (self.get_grant(context.principal.as_ref()))
+            .with_catalog_access(context.may_read_catalog);
         Request::start(
             database,
             context,

@@ -61,7 +61,8 @@ pub struct ApprovedStatement {
     /// Runs instead of `statement`.
     pub partition_statement: Option<PartitionStatement>,
     pub view_change: Option<ViewChange>,
-    has_plan: bool,
+    /// Whether its plan has shown the types of the columns that it defines.
+    has_planned_types: bool,
 }
 
 impl ApprovedStatement {
@@ -80,7 +81,7 @@ impl ApprovedStatement {
 
     /// Makes the checks that need the statement's effect. Call it in the statement's transaction.
     pub fn check_effect(&self, connection: &Connection) -> EngineResult<()> {
-        let may_add_columns = !self.has_plan
+        let may_add_columns = !self.has_planned_types
             && matches!(
                 self.analysis.kind,
                 StatementKind::CreateTableAs | StatementKind::Definition
@@ -103,7 +104,7 @@ impl ApprovedStatement {
             names_sequence_function: false,
             partition_statement: None,
             view_change: None,
-            has_plan: true,
+            has_planned_types: true,
         })
     }
 }
@@ -161,7 +162,7 @@ impl Guard {
             names_sequence_function: false,
             partition_statement: None,
             view_change: None,
-            has_plan: true,
+            has_planned_types: true,
         };
         if control_kind.is_some() {
             return Ok(approved);
@@ -298,7 +299,7 @@ impl Guard {
             names_sequence_function: explained.names_sequence_function,
             partition_statement: None,
             view_change: None,
-            has_plan: true,
+            has_planned_types: true,
         })
     }
 
@@ -355,7 +356,9 @@ impl Guard {
             self.complete_rewrite(rewrite, &inspector)?;
         }
         approved.view_change = inspector.view_change.take();
-        approved.has_plan = inspector.has_plan;
+        // The plan has no type that an ALTER takes from its USING expression.
+        let alters_type = cursor.is_at(0, &["alter", "table"]) && references.has_word("type");
+        approved.has_planned_types = inspector.has_plan && !alters_type;
         approved.analysis = inspector.finish()?;
         Ok(())
     }

@@ -98,7 +98,7 @@ impl Guard {
             names_sequence_function: false,
             partition_statement: None,
             view_change: None,
-            has_plan: true,
+            has_planned_types: true,
         };
         Ok(Some((
             approved,

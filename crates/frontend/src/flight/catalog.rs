@@ -1,4 +1,7 @@
 //! Flight SQL's catalog commands, answered from DuckDB's catalog. Names are passed as parameters.
+//!
+//! The queries run in the client's session, so that they see its transaction and its temporary tables.
+//! They name no view, such as those of `information_schema`: a client's view can shadow its name.
 
 use std::sync::Arc;
 
@@ -40,7 +43,7 @@ pub(super) async fn run_catalog_command(call: &Call, command: Command) -> Result
         }
         Command::CommandGetDbSchemas(command) => {
             let mut builder = command.into_builder();
-            let sql = "SELECT catalog_name, schema_name FROM information_schema.schemata WHERE catalog_name = current_database() AND schema_name <> $1";
+            let sql = "SELECT database_name, schema_name FROM system.main.duckdb_schemas() WHERE database_name = current_database() AND schema_name <> $1";
             for [catalog, schema] in
                 query_text(call, sql, &[Some(PROTECTED_SCHEMA.to_owned())]).await?
             {
@@ -143,10 +146,12 @@ fn create_sql_info(call: &Call) -> Result<SqlInfoData, Status> {
 
 async fn list_tables(call: &Call, command: CommandGetTables) -> Result<RecordBatch, Status> {
     // To writers, a view of partitions is one table.
-    let sql = r"SELECT table_catalog, table_schema, table_name,
-            if((table_catalog, table_schema, table_name) IN (SELECT (database_name, schema_name, view_name) FROM duckdb_views() WHERE contains(sql, $4)),
-                'TABLE', replace(table_type, 'BASE ', ''))
-        FROM information_schema.tables
+    let sql = r"FROM (
+            SELECT database_name, schema_name AS table_schema, table_name, if(temporary, 'LOCAL TEMPORARY', 'TABLE')
+            FROM system.main.duckdb_tables()
+            UNION ALL SELECT database_name, schema_name, view_name, if(contains(sql, $4), 'TABLE', 'VIEW')
+            FROM system.main.duckdb_views() WHERE NOT internal
+        )
         WHERE table_schema <> $1 AND NOT contains(table_name, $4) AND NOT starts_with(table_name, $5)
             AND table_schema LIKE coalesce($2, '%') ESCAPE '\' AND table_name LIKE coalesce($3, '%') ESCAPE '\'";
     let parameters = [
@@ -267,9 +272,9 @@ async fn query_batch(
     } else {
         vec![RecordBatch::try_from_iter(columns).map_err(create_invalid_status)?]
     };
-    // The gateway's own query returns only names, so it runs without a limited token's grant.
+    // The query returns only names.
     let context = RequestContext {
-        principal: None,
+        may_read_catalog: true,
         ..create_context(call)
     };
     let rows = call

@@ -57,6 +57,7 @@ impl Session {
         origin: ClientOrigin,
     ) -> Self {
         let context = RequestContext {
+            may_read_catalog: false,
             origin,
             principal: Some(principal.clone()),
             session: backend.create_session(SessionScope::Persistent),

@@ -152,6 +152,7 @@ impl Client {
                 process_id: None,
             },
             principal: Some(self.principal.clone()),
+            may_read_catalog: false,
             session: self.session.engine.clone(),
             transaction_id: None,
             idempotency_key,

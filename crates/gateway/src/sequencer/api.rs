@@ -12,6 +12,8 @@ use super::session::Session;
 pub struct RequestContext {
     /// `None` for a request that the gateway makes itself.
     pub principal: Option<Principal>,
+    /// See [`pagelayer_frontend::RequestContext::may_read_catalog`].
+    pub may_read_catalog: bool,
     pub session: Session,
     pub transaction_id: Option<TransactionId>,
     /// Makes a retry of an autocommit write or of a commit safe. Other requests ignore it.

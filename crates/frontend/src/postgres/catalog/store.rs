@@ -169,6 +169,7 @@ impl<'a> RelationLoader<'a> {
                 statement_timeout: None,
                 ..self.session.principal.clone()
             }),
+            may_read_catalog: false,
             session: self.backend.create_session(SessionScope::Request),
             transaction_id: None,
             idempotency_key: None,

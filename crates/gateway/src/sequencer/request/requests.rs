@@ -59,6 +59,7 @@ impl Requests {
 
     pub fn get_grant(&self, context: &RequestContext) -> Grant {
         Grant::new(context.principal.as_ref(), &self.log.protected.catalog)
+            .with_catalog_access(context.may_read_catalog)
     }
 
     pub async fn ingest(
