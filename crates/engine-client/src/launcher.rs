@@ -263,18 +263,7 @@ impl StartingEngine {
         let is_writer = options.writer.is_some();
         let mut connection = process.open_first_connection().await?;
         if let Err(error) = connection.call(Request::Open(options), &[]).await {
-            // The caller of a read-only engine makes a fatal error retryable.
-            let is_fatal =
-                error.is_fatal() && !(is_writer && has_reported_failure(&*process).await);
-            let kind = match is_fatal {
-                true => EngineErrorKind::Fatal,
-                false => EngineErrorKind::Invalid,
-            };
-            return Err(EngineError {
-                kind,
-                cause: Some(ErrorCause::Open),
-                message: format!("the engine cannot open the database: {error}"),
-            });
+            return Err(convert_open_error(&*process, error, is_writer).await);
         }
         Ok(process)
     }

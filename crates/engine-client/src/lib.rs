@@ -46,6 +46,24 @@ pub async fn has_reported_failure(engine: &dyn Engine) -> bool {
     tokio::time::timeout(TIMEOUT, check).await.unwrap_or(false)
 }
 
+/// Marks `error` as a failure to open the database. It stays fatal unless the files are its likely cause.
+pub async fn convert_open_error(
+    engine: &dyn Engine,
+    error: EngineError,
+    is_writer: bool,
+) -> EngineError {
+    // The caller of a read-only engine makes a fatal error retryable.
+    let is_fatal = error.is_fatal() && !(is_writer && has_reported_failure(engine).await);
+    EngineError {
+        kind: match is_fatal {
+            true => EngineErrorKind::Fatal,
+            false => EngineErrorKind::Invalid,
+        },
+        cause: Some(ErrorCause::Open),
+        message: format!("the engine cannot open the database: {error}"),
+    }
+}
+
 /// The operator's settings for the engine.
 #[derive(Clone, Debug, Default, clap::Args)]
 pub struct EngineOptions {

@@ -17,7 +17,9 @@ use tokio::time::{Instant, timeout};
 
 use super::replacement::find_replaced_snapshot;
 use super::{Gateway, GatewayState, lost_log, watchdog};
-use crate::engine::Engine;
+use crate::engine::{
+    CheckpointOutcome, Engine, EngineError, EngineResult, VacuumMode, convert_open_error,
+};
 use crate::sequencer::{Sequencer, SequencerContext};
 use crate::term_signal::TermSignal;
 use crate::volume::VolumeStore;
@@ -174,6 +176,13 @@ impl Gateway {
             .crash_point("failover.after_engine_start")
             .await;
 
+        if wal_bytes > 0 {
+            // As a failed replay does, a failure here counts towards a halt.
+            if let Err(error) = checkpoint_replayed_state(&*engine).await {
+                return Err(convert_open_error(&*engine, error, true).await.into());
+            }
+        }
+
         let has_rejected_appends = self.0.failures.lock().has_rejected_appends();
         let sequencer = Sequencer::start(SequencerContext {
             environment: process.environment.clone(),
@@ -245,6 +254,17 @@ impl Gateway {
         {
             tracing::debug!(%error, %epoch, "the gateway lease was not released");
         }
+    }
+}
+
+/// A replay leaves a state in memory that DuckDB can misread, or roll back to wrong values, until the
+/// next checkpoint. A vacuum would read it too (I13). The next capture logs the result.
+async fn checkpoint_replayed_state(engine: &dyn Engine) -> EngineResult<()> {
+    match engine.connect().await?.checkpoint(VacuumMode::Skip).await? {
+        CheckpointOutcome::Done => Ok(()),
+        CheckpointOutcome::Refused { reason } => Err(EngineError::invalid(format!(
+            "cannot checkpoint the replayed WAL: {reason}"
+        ))),
     }
 }
 

@@ -11,7 +11,7 @@ use futures::TryStreamExt;
 use pagelayer_core::{Checksum, CommitSequence};
 
 use super::backlog::{Backlog, PendingAppend};
-use crate::engine::{CheckpointOutcome, EngineConnection, TableName, VacuumMode};
+use crate::engine::TableName;
 use crate::sequencer::commit::{
     CommitLog, CommittedKey, Keys, ProtectedTables, Sequences, UNKNOWN_SEQUENCE,
 };
@@ -24,9 +24,6 @@ use crate::volume::store::{SequencerRecord, VolumeStore};
 pub async fn recover(runtime: &Arc<Runtime>, backlog: &Backlog) -> Result<Arc<CommitLog>> {
     let (store, mut pooled) = (&*runtime.store, runtime.connections.acquire().await?);
     let connection = &mut *pooled;
-    if store.get_load().wal_bytes > 0 {
-        checkpoint_replayed_state(runtime, connection).await?;
-    }
     let protected = ProtectedTables::new(connection, store.get_lineage_id()).await?;
     let mut progress = BTreeMap::new();
     if protected.exist() {
@@ -79,19 +76,6 @@ pub async fn recover(runtime: &Arc<Runtime>, backlog: &Backlog) -> Result<Arc<Co
         sequences,
         last_commit_sequence,
     ))
-}
-
-/// A replay leaves a state in memory that DuckDB can misread, or roll back to wrong values, until the
-/// next checkpoint. A vacuum would read it too (I13). The next capture logs the result.
-async fn checkpoint_replayed_state(
-    runtime: &Runtime,
-    connection: &mut dyn EngineConnection,
-) -> Result<()> {
-    if let CheckpointOutcome::Refused { reason } = connection.checkpoint(VacuumMode::Skip).await? {
-        return Err(runtime.fail(format!("cannot checkpoint the replayed WAL: {reason}")));
-    }
-    runtime.crash_point("failover.after_checkpoint").await;
-    Ok(())
 }
 
 /// Of a key's rows, keeps the one with the highest clock value and commit sequence.
