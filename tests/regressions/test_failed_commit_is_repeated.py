@@ -14,7 +14,8 @@ from harness import wait_until
 from tests.test_outcomes import create_writer, post_sql
 
 JOB_COUNT = 12
-LOAD_SECONDS = 40
+QUERY_COUNT = 4
+LOAD_SECONDS = 20
 
 
 def test_writes_are_stored_once_beside_a_query_that_runs_out_of_memory(start_cluster):
@@ -37,14 +38,19 @@ def test_writes_are_stored_once_beside_a_query_that_runs_out_of_memory(start_clu
                         post_sql(cluster, f"FROM t{job} LIMIT 1")
         return acknowledged
 
-    with ThreadPoolExecutor(JOB_COUNT) as executor:
-        jobs = [executor.submit(write_batches, job) for job in range(JOB_COUNT)]
+    def repeat_query(index):
+        """Each query asks for more than the limit at once. The text changes, to avoid a quarantine."""
         deadline, reasons = time.monotonic() + LOAD_SECONDS, []
+        while time.monotonic() < deadline:
+            bit_count = 999_000_000 + len(reasons) * QUERY_COUNT + index
+            sql = f"SELECT bit_count(bitstring_agg(range, 0, {bit_count})) FROM range(1)"
+            reasons.append(post_sql(cluster, sql)["reason"])
+        return reasons
+
+    with ThreadPoolExecutor(JOB_COUNT + QUERY_COUNT) as executor:
+        jobs = [executor.submit(write_batches, job) for job in range(JOB_COUNT)]
         try:
-            while time.monotonic() < deadline:
-                # The text changes, so that a quarantine does not end the pressure.
-                sql = f"SELECT len(list(range)) FROM range({400_000_000 + len(reasons)})"
-                reasons.append(post_sql(cluster, sql)["reason"])
+            reasons = set().union(*executor.map(repeat_query, range(QUERY_COUNT)))
         finally:
             is_finished.set()
     assert "resource_exhausted" in reasons
