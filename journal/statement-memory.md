@@ -38,3 +38,8 @@ and may reach that during the same seal or a later one.
 - The first seal after an import can be overtaken: the query then read the imported WAL, whose update to -0.0 a read-only engine skips. It now waits for a snapshot without a WAL.
 - A view can take any time to bind, because a macro in a table function's argument can be replaced later. Each term's first checkpoint bound all views with writes paused.
   A view now gets 1 s, a checkpoint spends 1 s and leaves the rest to the next, and a statement can be interrupted between views.
+
+## Later: the engine owns the limit
+
+The gateway's `SET memory_limit` became one of several reserves inside the engine, because indexes needed others: see
+[bugs/growing-index-halts-the-database.md](bugs/growing-index-halts-the-database.md).

@@ -39,7 +39,7 @@ def test_writes_are_stored_once_beside_a_query_that_runs_out_of_memory(start_clu
         return acknowledged
 
     def repeat_query(index):
-        """Each query asks for more than the limit at once. The text changes, to avoid a quarantine."""
+        """Each query asks for the whole limit at once. A new text avoids a quarantine."""
         deadline, reasons = time.monotonic() + LOAD_SECONDS, []
         while time.monotonic() < deadline:
             bit_count = 999_000_000 + len(reasons) * QUERY_COUNT + index

@@ -201,3 +201,30 @@ async fn listener_beyond_loopback_requires_a_certificate() {
             .contains("missing/ca.pem")
     );
 }
+
+#[tokio::test]
+async fn a_connection_with_a_call_in_progress_is_not_idle() {
+    let context = ProcessContext::from_config(create_config("administrator")).unwrap();
+    let (mut router, barrier) = (
+        Router::new(context.authenticator.clone()),
+        Arc::new(Barrier::new(2)),
+    );
+    router.add_route(&barrier, async |barrier: Arc<Barrier>, Echo(bytes)| {
+        barrier.wait().await;
+        barrier.wait().await;
+        bytes
+    });
+    let listener = (Listener::bind("127.0.0.1:0", &context.tls, &[]).await).unwrap();
+    let address = listener.local_address().to_string();
+    let _server = context.serve(listener, router);
+    let echo = Echo(Bytes::new());
+    let call = context.rpc.call(&address, &echo, Duration::from_secs(7200));
+    let delay_reply = async {
+        barrier.wait().await;
+        tokio::time::pause();
+        tokio::time::sleep(Duration::from_secs(3600)).await;
+        tokio::time::resume();
+        barrier.wait().await;
+    };
+    tokio::join!(call, delay_reply).0.unwrap();
+}
