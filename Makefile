@@ -18,7 +18,7 @@ CLIENTS := dbt dlt sqlmesh streamlit
 # Each test worker runs a cluster of ten processes.
 TEST_WORKERS ?= $(shell n=$$(nproc); echo $$((n < 3 ? 3 : n > 8 ? 8 : n)))
 
-.PHONY: build dist fixtures test-browser test-deployment test-drivers test-superset test test-rust test-python demo bench history differential differential-postgres differential-connect differential-reuse simulate fuzz fuzz-requests lint tools libduckdb check-prerequisites install-test-packages
+.PHONY: build dist fixtures test-browser test-deployment test-drivers test-superset test test-rust test-python demo bench history replay differential differential-postgres differential-connect differential-reuse simulate fuzz fuzz-requests lint tools libduckdb check-prerequisites install-test-packages
 
 build: libduckdb
 	cargo build --release --locked
@@ -63,6 +63,9 @@ bench: build .venv/installed $(if $(filter ducklake,$(COMPARE)),.tools/duckdb-2.
 
 history: build .venv/installed
 	$(VENV)/python -m tests.history $(ARGS)
+
+replay: build .venv/installed
+	$(VENV)/python -m tests.replay $(ARGS)
 
 differential: build .venv/installed
 	$(VENV)/python -m tests.differential $(ARGS)

@@ -128,7 +128,7 @@ def test_fork_merges_the_updates_of_every_type(start_cluster, storage_version):
     )
     cluster.seal()
     definitions = {
-        20: "ALTER TABLE a DROP COLUMN extra",
+        20: "ALTER TABLE a RENAME COLUMN extra TO spare",
         40: "ALTER TABLE a RENAME TO c; ALTER TABLE b RENAME TO a; ALTER TABLE c RENAME TO b",
     }
     query = " UNION ALL ".join(f"SELECT count(*), sum(hash({t}::VARCHAR)) FROM {t}" for t in "ab")

@@ -1,4 +1,4 @@
 """The replay checker: compares the recovered states of generated programs with the committed ones.
 
-docs/internals/testing.md describes it. Run it with `python -m tests.replay`.
+docs/internals/testing.md describes it. Run it with `make replay`.
 """
