@@ -148,7 +148,7 @@ def test_paused_backup_survives_a_prune_after_the_store_clock_jumps_forward(clus
         newer_name = backups.run_command("create", "--full")["backup"]
         backups.prune_backups()
         assert not list((backups.location / "pending").iterdir())
-    assert backups.assert_backups_restore() == [newer_name, reports[0]["backup"]]
+    assert backups.assert_backups_restore() == [reports[0]["backup"], newer_name]
 
 
 def test_killed_prune_damages_nothing_and_the_next_completes_it(backups):

@@ -3,10 +3,9 @@
 - Id: new
 - Section: writes
 - Rank: 1
-- Status: open
+- Status: fixed
 - Found by: a model that tested the operator's tools
 - Test: `tests/regressions/test_empty_cluster_supersedes_backups.py`
-- Known issue: After a cluster is lost, a backup of the new, empty one becomes the newest: `backup restore` then restores nothing, and `prune` deletes the good backups. Stop the backup timer and prunes until the restore has ended.
 
 ## Symptom
 
@@ -21,9 +20,10 @@ A manifest names no cluster or database id. A clone that reuses a dropped name h
 
 ## Fix
 
-Not attempted yet. Refuse, without a flag, to add a backup of a database without user objects to a location whose newest backup is larger; that needs no new format. More generally, record the cluster and database id,
-and accept another one only if it was restored from this location. The runbook should also say to stop the timer.
+`backup create` refuses a snapshot without user tables if the newest backup at the location is larger. That also covers a database whose tables were all dropped by mistake.
+Recording the cluster's id in the location was rejected: a restored cluster must be able to continue at the same location, and a restore may have no permission to write there.
+A new cluster that jobs have already written to can still add backups, but its `backup restore` is then refused as not empty, so nothing is silent.
 
 ## Cost
 
-Not measured.
+A backup that is smaller than the previous one reads the snapshot's catalog first. A database that is emptied on purpose needs a new location until it has a table.

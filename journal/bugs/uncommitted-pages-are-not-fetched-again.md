@@ -3,10 +3,9 @@
 - Id: new
 - Section: writes
 - Rank: 1
-- Status: open
+- Status: fixed
 - Found by: a model that tested the operator's tools
 - Test: `tests/regressions/test_uncommitted_pages_are_not_fetched_again.py`
-- Known issue: If storage nodes are added and then removed during an import, or while writes are unsealed, those pages lose copies unreported, or `node remove` hangs. Finish the import and seal before you change the nodes.
 
 ## Symptom
 
@@ -27,8 +26,8 @@ subtracts that set from its candidates, so the node takes the page as held. It a
 
 ## Fix
 
-Not attempted yet. Remove freed pages from `unclassified`, or drop the subtraction, since `holds_page` follows it. Before its commit, an import should also confirm that the pages of its saved parts exist.
+A freed page leaves `unclassified` too, so the node neither lists it to its peers nor takes it for held. An import still does not confirm the pages of its saved parts before it commits; that matters only if more than one disk is lost at once.
 
 ## Cost
 
-Not measured.
+None expected; not measured.

@@ -3,10 +3,9 @@
 - Id: new
 - Section: writes
 - Rank: 1
-- Status: open
+- Status: fixed
 - Found by: a model that tested the operator's tools
 - Test: `tests/regressions/test_write_reaches_another_database.py`
-- Known issue: If one database's gateway starts on the ports that another's had, open connections write to the wrong database without an error. Give each database's gateways ports that no other database has used.
 
 ## Symptom
 
@@ -23,9 +22,11 @@ and the command trusts the lease's address (`crates/cli/src/gateway_connection.r
 
 ## Fix
 
-Not attempted yet. Send the database's name in a header from the package, the command and a forwarding standby, and let a gateway refuse another name as retryable and not applied.
-Listing the gateways again at each reconnection only narrows the window.
+A model that tested the clients and connectors found the same bug independently, and its test is in the same file.
+
+`connect`, the commands and a forwarding standby send the header `pagelayer-database`. A gateway of another database answers `unavailable`, not applied, so the client tries its next address. The internal requests name their database too ([storage-nodes-exchange-addresses](storage-nodes-exchange-addresses.md)).
+A `Writer`, or a stock client, is given addresses and no database, so it writes to whichever database serves them unless it sends the header.
 
 ## Cost
 
-Not measured.
+Protocol: one optional header, which 0.3.0 ignores.

@@ -80,7 +80,7 @@ class RequestHandler(http.server.BaseHTTPRequestHandler):
         if not (match := re.fullmatch(r"bytes=(\d+)-(\d+)", self.headers.get("range", ""))):
             return self.send_reply(200, body, headers)
         first, last = map(int, match.groups())
-        headers["content-range"] = f"bytes {first}-{last}/{len(body)}"
+        headers["content-range"] = f"bytes {first}-{min(last, len(body) - 1)}/{len(body)}"
         return self.send_reply(206, body[first : last + 1], headers)
 
     do_HEAD = do_GET

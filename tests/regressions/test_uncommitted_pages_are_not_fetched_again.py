@@ -13,20 +13,7 @@ from tests.test_recovery import stop_gateways
 # Each test uploads 32 MB in pages of 256 KiB.
 MIN_PAGE_COUNT = 120
 
-pytestmark = pytest.mark.parametrize(
-    "spare_names",
-    [
-        [],
-        pytest.param(
-            ["spare-0", "spare-1"],
-            marks=pytest.mark.xfail(
-                strict=True,
-                raises=AssertionError,
-                reason="a freed surplus page stays in `Ledger::unclassified`, and is never missing",
-            ),
-        ),
-    ],
-)
+pytestmark = pytest.mark.parametrize("spare_names", [[], ["spare-0", "spare-1"]])
 
 
 def list_page_counts(cluster):

@@ -9,7 +9,7 @@ use hyper::body::Incoming;
 use hyper::client::conn::http2::SendRequest;
 use pagelayer_core::Token;
 use pagelayer_gateway::http::ErrorReply;
-use pagelayer_gateway::{FENCE_HEADER, KEY_AGE_HEADER};
+use pagelayer_gateway::{DATABASE_HEADER, FENCE_HEADER, KEY_AGE_HEADER};
 use pagelayer_rpc::http::IDEMPOTENCY_KEY_HEADER;
 use pagelayer_rpc::protocol::metadata::{GatewayInfo, GetActiveGateway};
 use pagelayer_rpc::tls::Tls;
@@ -29,6 +29,7 @@ pub struct GatewayConnection {
     sender: SendRequest<Body>,
     origin: String,
     authorization: HeaderValue,
+    database_name: HeaderValue,
     idempotency_key: HeaderValue,
     fence_id: HeaderValue,
     uncertain_since: Option<Instant>,
@@ -54,6 +55,9 @@ impl GatewayConnection {
             .headers_mut()
             .entry(IDEMPOTENCY_KEY_HEADER)
             .or_insert(self.idempotency_key);
+        request
+            .headers_mut()
+            .insert(DATABASE_HEADER, self.database_name);
         request.headers_mut().insert(FENCE_HEADER, self.fence_id);
         if let Some(time) = self.uncertain_since {
             let age_seconds = time.elapsed().as_secs() + 1;
@@ -111,6 +115,7 @@ pub async fn run_with_retries<T>(
     let idempotency_key = HeaderValue::try_from(&key_text)
         .map_err(|_| anyhow!("the idempotency key must be printable ASCII"))?;
     let database_id = context.find_database().await?;
+    let database_name = HeaderValue::try_from(&context.database_name)?;
     let (started_at, mut state) = (Instant::now(), RetryState::default());
     let fence_prefix = generate_idempotency_key();
     loop {
@@ -150,6 +155,7 @@ pub async fn run_with_retries<T>(
                         sender,
                         origin,
                         authorization: authorization.clone(),
+                        database_name: database_name.clone(),
                         idempotency_key: idempotency_key.clone(),
                         fence_id,
                         uncertain_since: state.uncertain_since,

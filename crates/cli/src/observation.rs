@@ -12,7 +12,6 @@ use pagelayer_rpc::protocol::health::{
     DroppedIndex, GatewayHealth, GetHealth, ListDroppedIndexes, TermHealth,
 };
 use pagelayer_rpc::protocol::metadata::*;
-use pagelayer_rpc::protocol::storage::GetReport;
 use pagelayer_rpc::{Request, RpcClient, RpcError};
 
 /// `status` must answer while nodes are paused.

@@ -12,6 +12,7 @@ pub mod term;
 pub mod term_signal;
 pub mod volume;
 
+pub use frontend::DATABASE_HEADER;
 pub use pagelayer_engine_client as engine;
 pub use pagelayer_frontend::{
     EPOCH_HEADER, FENCE_HEADER, KEY_AGE_HEADER, KEY_STATE_HEADER, NO_SESSION, OUTCOME_HEADER,

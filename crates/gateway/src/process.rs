@@ -4,6 +4,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::anyhow;
+use axum::http::HeaderValue;
 use pagelayer_client::Cluster;
 use pagelayer_core::disk::LocalDisk;
 use pagelayer_core::{validate_database_name, validate_name};
@@ -104,7 +105,7 @@ pub async fn run(context: ProcessContext, options: Options) -> anyhow::Result<()
     let file_router = snapshot_files::create_router(&cluster, &info.name, &options.snapshot_files);
     let gateway = Gateway::new(GatewayContext {
         cluster,
-        database_name,
+        database_name: database_name.clone(),
         info,
         host: Arc::new(host),
         spool_disk: Arc::new(LocalDisk::open_directory(&options.data_dir.join("spool"))?),
@@ -114,6 +115,7 @@ pub async fn run(context: ProcessContext, options: Options) -> anyhow::Result<()
     let _rpc_server = context.serve(rpc_listener, gateway.create_router());
     let front_ends = crate::frontend::serve(
         context.clone(),
+        HeaderValue::try_from(database_name)?,
         flight_listener,
         http_listener,
         crate::http::create_router(file_readers),

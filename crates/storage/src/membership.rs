@@ -10,9 +10,8 @@ use anyhow::{Context, bail, ensure};
 use pagelayer_client::{ClientError, Cluster};
 use pagelayer_core::NodeId;
 use pagelayer_rpc::protocol::metadata::{
-    DrainStorageNode, MetadataError, RegisterStorageNode, ReportStorageNode,
+    DrainStorageNode, GetReport, MetadataError, RegisterStorageNode, ReportStorageNode,
 };
-use pagelayer_rpc::protocol::storage::GetReport;
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
 
 use crate::directory::FileName;

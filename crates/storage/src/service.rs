@@ -4,11 +4,11 @@ use std::sync::Arc;
 
 use pagelayer_core::disk::Disk;
 use pagelayer_core::{BootId, EncodedPage, Environment, PageId, PageRef};
-use pagelayer_rpc::protocol::metadata::StorageReport;
+use pagelayer_rpc::protocol::metadata::{GetReport, StorageReport};
 use pagelayer_rpc::protocol::storage::{
-    AppendLog, CheckPages, CopyState, FenceLog, GetPageDelta, GetPages, GetReport,
-    GetUnpopularPage, InspectLog, MAX_READ_BYTES, MAX_REQUEST_PAGE_COUNT, PageDelta, PutPages,
-    ReadLog, ReadPriority, RepairLog, StorageError, UnpopularPageReply, VerifyPages,
+    AppendLog, CheckPages, CopyState, FenceLog, GetPageDelta, GetPages, GetUnpopularPage,
+    InspectLog, MAX_READ_BYTES, MAX_REQUEST_PAGE_COUNT, PageDelta, PutPages, ReadLog, ReadPriority,
+    RepairLog, StorageError, UnpopularPageReply, VerifyPages,
 };
 use pagelayer_rpc::{Authenticator, Recipient, Router};
 use parking_lot::Mutex;

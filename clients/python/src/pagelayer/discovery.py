@@ -18,6 +18,7 @@ from pathlib import Path
 import duckdb
 
 PROTOCOL_VERSION = 1
+DATABASE_HEADER = "pagelayer-database"
 CALL_TIMEOUT_SECONDS = 3
 DISCOVERY_TIMEOUT_SECONDS = 20
 # The variant indexes of `MetadataError`.

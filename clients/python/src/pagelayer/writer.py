@@ -24,6 +24,7 @@ from pagelayer.cancellation import (
     run_exclusively,
     run_with_cancellation,
 )
+from pagelayer.discovery import DATABASE_HEADER
 from pagelayer.failures import OutcomeUnknownError, ResultLostError, SessionLostError, parse_failure
 from pagelayer.keepalive import Keepalive
 from pagelayer.names import parse_table_name
@@ -31,6 +32,8 @@ from pagelayer.retry import RETRYABLE_REASONS, Action, Failure, Outcome, Reason,
 from pagelayer.watchdog import watch_call
 
 IDEMPOTENCY_KEY_OPTION = "adbc.flight.sql.rpc.call_header.idempotency-key"
+# A gateway of another database, which may have taken an address, refuses each request.
+DATABASE_OPTION = f"adbc.flight.sql.rpc.call_header.{DATABASE_HEADER}"
 KEY_AGE_OPTION = "adbc.flight.sql.rpc.call_header.idempotency-key-age"
 FENCE_OPTION = "adbc.flight.sql.rpc.call_header.idempotency-fence"
 TIMEOUT_OPTION_PREFIX = "adbc.flight.sql.rpc.timeout_seconds."
@@ -346,6 +349,8 @@ class Writer:
         writer = self._writer_factory(self._uris, **timeouts)
         writer._uncertain_writes = self._uncertain_writes
         writer._discover_uris = self._discover_uris
+        if DATABASE_OPTION in self._options:
+            writer._options[DATABASE_OPTION] = self._options[DATABASE_OPTION]
         return writer
 
     def _fence_attempts(self, key: str) -> None:

@@ -12,8 +12,10 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use anyhow::{bail, ensure};
 use futures::stream::Peekable;
 use futures::{StreamExt, TryStreamExt, future, stream};
+use pagelayer_client::duckdb_metadata::load_catalog;
 use pagelayer_client::{PageTableStream, SnapshotReader};
-use pagelayer_core::{PageKey, PageRef, SnapshotId, TableDigest};
+use pagelayer_core::{FileId, PageKey, PageRef, SnapshotId, TableDigest};
+use pagelayer_gateway::engine::PROTECTED_SCHEMA;
 use pagelayer_rpc::protocol::storage::ReadPriority;
 use parking_lot::Mutex;
 use serde::Serialize;
@@ -21,9 +23,10 @@ use tokio::sync::Semaphore;
 
 use super::format::*;
 use super::inventory::{Inventory, References};
-use super::repository::{ObjectListing, Repository, ignore_missing, is_damaged};
+use super::repository::{ObjectListing, Repository, ignore_damage};
 use crate::transfer::{Progress, run_in_task};
 
+const RESEND_NOTICE: &str = "sending its pages again";
 const MAX_ATTEMPT_COUNT: usize = 5;
 /// At most 8 MiB of default-sized blocks.
 const PACK_PAGE_COUNT: usize = 32;
@@ -62,33 +65,75 @@ pub async fn create_backup(
     reader: &SnapshotReader,
     is_full: bool,
 ) -> anyhow::Result<BackupReport> {
+    check_location(repository, database_name, reader).await?;
+    let mut name = None;
     for _ in 0..MAX_ATTEMPT_COUNT {
-        if let Some(report) = attempt_backup(repository, database_name, reader, is_full).await? {
+        let attempt = attempt_backup(repository, database_name, reader, is_full, &mut name);
+        if let Some(report) = attempt.await? {
             return Ok(report);
         }
     }
     bail!("prunes deleted objects of this backup during each of {MAX_ATTEMPT_COUNT} attempts")
 }
 
-/// Returns `None` if a prune may have deleted an object that the backup needs.
-async fn attempt_backup(
+/// Fails unless the snapshot may follow the newest readable backup at this location.
+async fn check_location(
     repository: &Repository,
     database_name: &str,
     reader: &SnapshotReader,
-    is_full: bool,
-) -> anyhow::Result<Option<BackupReport>> {
-    let (record, environment) = (reader.record(), &reader.cluster().context().environment);
-    let newest_name = repository.list_backups().await?.pop();
-    if let Some(name) = &newest_name {
-        let Some(manifest) = ignore_missing(repository.read_manifest(name).await)? else {
-            return Ok(None);
+) -> anyhow::Result<()> {
+    for name in repository.list_backups().await?.iter().rev() {
+        let result = repository.read_manifest(name).await;
+        let Some(manifest) = ignore_damage(result, "that backup cannot be restored")? else {
+            continue;
         };
         let owner = manifest.database;
         ensure!(
             owner == database_name,
             "it holds the backups of database {owner}: give {database_name} a location of its own"
         );
+        // The timer of a new cluster can run before its `backup restore`.
+        let is_smaller =
+            reader.record().file_sizes.total_bytes() < manifest.file_sizes.total_bytes();
+        ensure!(
+            !is_smaller || has_user_tables(reader).await?,
+            "database {database_name} has no tables, and its backup would supersede the larger backup {name}: run `backup restore` first, or use a new location"
+        );
+        break;
     }
+    Ok(())
+}
+
+/// Also true if the catalog cannot be parsed, or a WAL may hold tables.
+async fn has_user_tables(reader: &SnapshotReader) -> anyhow::Result<bool> {
+    let (read_error, sizes) = (&Mutex::new(None), reader.record().file_sizes);
+    let load_page = async |key| {
+        let result = reader.read_page(key).await;
+        result
+            .map_err(|error| *read_error.lock() = Some(error))
+            .ok()?
+    };
+    let Some(catalog) = load_catalog(load_page).await else {
+        return read_error
+            .lock()
+            .take()
+            .map_or(Ok(true), |error| Err(error.into()));
+    };
+    Ok(sizes[FileId::Database] != Some(sizes.total_bytes())
+        || (catalog.tables.iter()).any(|table| table.schema_path != [PROTECTED_SCHEMA]))
+}
+
+/// Returns `None` if a prune may have deleted an object that the backup needs. `attempt_name` holds
+/// the name of the previous attempt, and then of this one.
+async fn attempt_backup(
+    repository: &Repository,
+    database_name: &str,
+    reader: &SnapshotReader,
+    is_full: bool,
+    attempt_name: &mut Option<String>,
+) -> anyhow::Result<Option<BackupReport>> {
+    let (record, environment) = (reader.record(), &reader.cluster().context().environment);
+    let newest_name = repository.list_backups().await?.pop();
     let mut parts = repository.list_objects(PART_DIRECTORY).await?;
     parts.retain(|name, _| get_part_backup_name(name) > newest_name.as_deref());
     let inventory = Inventory::read_usable(repository).await?;
@@ -98,8 +143,12 @@ async fn attempt_backup(
         .chain(parts.keys().filter_map(|name| get_part_backup_name(name)))
         .chain(newest_name.as_deref())
         .max();
+    let name = match attempt_name {
+        Some(name) => generate_retry_name(name, record.id),
+        None => generate_backup_name(environment, previous_name, record.id),
+    };
     let backup = Arc::new(Backup {
-        name: generate_backup_name(environment, previous_name, record.id),
+        name: attempt_name.insert(name).clone(),
         reader: reader.clone(),
         repository: repository.clone(),
         inventory,
@@ -178,16 +227,6 @@ fn list_range_names<'a>(
     (objects.range(prefix.to_owned()..format!("{prefix}~"))).map(|(name, _)| name)
 }
 
-fn ignore_damage(result: anyhow::Result<RangeTable>) -> anyhow::Result<Option<RangeTable>> {
-    match ignore_missing(result) {
-        Err(error) if is_damaged(&error) => {
-            eprintln!("warning: {error:#}; sending its pages again");
-            Ok(None)
-        }
-        result => result,
-    }
-}
-
 impl Backup {
     /// Writes the manifest, unless a prune may delete an object that it needs.
     async fn commit_manifest(&self, manifest: &BackupManifest) -> anyhow::Result<bool> {
@@ -260,7 +299,7 @@ impl Backup {
         let Some(name) = names.next_back().filter(|_| !self.is_full) else {
             return Ok(None);
         };
-        let table = ignore_damage(self.repository.read_table(name).await)?;
+        let table = ignore_damage(self.repository.read_table(name).await, RESEND_NOTICE)?;
         Ok(table.map(|table| (name.clone(), table)))
     }
 
@@ -269,7 +308,7 @@ impl Backup {
         let mut entries = Vec::new();
         for name in list_range_names(&self.parts, prefix) {
             if get_part_backup_name(name) > get_table_backup_name(base_name) {
-                let part = ignore_damage(self.repository.read_part(name).await)?;
+                let part = ignore_damage(self.repository.read_part(name).await, RESEND_NOTICE)?;
                 entries.extend(part.unwrap_or_default().entries);
             }
         }

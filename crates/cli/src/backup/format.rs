@@ -122,8 +122,7 @@ pub fn generate_backup_name(
     previous_name: Option<&str>,
     snapshot_id: SnapshotId,
 ) -> String {
-    let previous_time =
-        previous_name.and_then(|name| name.split_once('-')?.0.parse::<Timestamp>().ok());
+    let previous_time = previous_name.and_then(parse_backup_time);
     let now = environment.wall_time();
     let created_at = match previous_time {
         // The increment is random so that concurrent backups get different names.
@@ -132,6 +131,21 @@ pub fn generate_backup_name(
         )),
         _ => now,
     };
+    format_backup_name(created_at, snapshot_id)
+}
+
+/// Returns the name for the attempt after that of `name`. It keeps the backup's position in the
+/// order, so that it does not pass a backup of a newer snapshot.
+pub fn generate_retry_name(name: &str, snapshot_id: SnapshotId) -> String {
+    let time = parse_backup_time(name).expect("this process has generated the name");
+    format_backup_name(time.saturating_add(Duration::from_micros(1)), snapshot_id)
+}
+
+fn parse_backup_time(name: &str) -> Option<Timestamp> {
+    name.split_once('-')?.0.parse().ok()
+}
+
+fn format_backup_name(created_at: Timestamp, snapshot_id: SnapshotId) -> String {
     let time = created_at.to_string().replace(['-', ':'], "");
     format!("{time}-{snapshot_id}")
 }

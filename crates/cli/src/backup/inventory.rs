@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::format::*;
-use super::repository::{ObjectListing, Repository, ignore_missing};
+use super::repository::{ObjectListing, Repository, ignore_missing, is_damaged};
 
 const CONCURRENT_READ_COUNT: usize = 16;
 
@@ -20,17 +20,32 @@ impl Inventory {
     /// Reads the deletion lists first: a list goes only after the objects that its prune deletes.
     pub async fn read(repository: &Repository) -> anyhow::Result<Self> {
         let mut deletion_lists = BTreeMap::new();
-        for name in repository
-            .list_objects(DELETION_DIRECTORY)
-            .await?
-            .into_keys()
-        {
-            let list = ignore_missing(repository.read_deletion_list(&name).await)?;
-            deletion_lists.extend(list.map(|list| (name, list)));
+        let mut damaged_lists = Vec::new();
+        for (name, object) in repository.list_objects(DELETION_DIRECTORY).await? {
+            match ignore_missing(repository.read_deletion_list(&name).await) {
+                Err(error) if is_damaged(&error) => damaged_lists.push((name, object.modified_at)),
+                result => deletion_lists.extend(result?.map(|list| (name, list))),
+            }
+        }
+        let tables = repository.list_objects(TABLE_DIRECTORY).await?;
+        let packs = repository.list_objects(PACK_DIRECTORY).await?;
+        // The prune of a damaged list may only be paused, and may delete any older object.
+        for (name, written_at) in damaged_lists {
+            let list_older_names = |objects: &ObjectListing| {
+                (objects.iter())
+                    .filter(|(_, object)| object.modified_at <= written_at)
+                    .map(|(name, _)| name.clone())
+                    .collect()
+            };
+            let list = DeletionList {
+                table_names: list_older_names(&tables),
+                pack_names: list_older_names(&packs),
+            };
+            deletion_lists.insert(name, list);
         }
         Ok(Self {
-            tables: repository.list_objects(TABLE_DIRECTORY).await?,
-            packs: repository.list_objects(PACK_DIRECTORY).await?,
+            tables,
+            packs,
             deletion_lists,
         })
     }

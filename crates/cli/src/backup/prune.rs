@@ -10,7 +10,7 @@ use serde::Serialize;
 
 use super::format::*;
 use super::inventory::{Inventory, References};
-use super::repository::{ObjectListing, Repository, ignore_missing, is_damaged, is_missing};
+use super::repository::{ObjectListing, Repository, ignore_damage, is_damaged, is_missing};
 
 #[derive(Default, Serialize)]
 pub struct PruneReport {
@@ -73,9 +73,8 @@ pub async fn prune_backups(
     // In this order, because a backup completes only if its pending manifest exists until its manifest does.
     for directory in [PENDING_DIRECTORY, MANIFEST_DIRECTORY] {
         for name in repository.list_objects(directory).await?.keys() {
-            if let Some(manifest) =
-                ignore_missing(repository.read_manifest_in(directory, name).await)?
-            {
+            let result = repository.read_manifest_in(directory, name).await;
+            if let Some(manifest) = ignore_damage(result, "it protects no object")? {
                 needed
                     .add_manifest(repository, manifest, is_missing)
                     .await?;

@@ -55,6 +55,17 @@ pub fn ignore_missing<T>(result: anyhow::Result<T>) -> anyhow::Result<Option<T>>
     }
 }
 
+/// Like [`ignore_missing`], and warns of a corrupt object with the `consequence` of ignoring it.
+pub fn ignore_damage<T>(result: anyhow::Result<T>, consequence: &str) -> anyhow::Result<Option<T>> {
+    match ignore_missing(result) {
+        Err(error) if is_damaged(&error) => {
+            eprintln!("warning: {error:#}; {consequence}");
+            Ok(None)
+        }
+        result => result,
+    }
+}
+
 #[derive(Clone)]
 pub struct Repository {
     store: Arc<dyn ObjectStore>,
@@ -248,10 +259,20 @@ impl Repository {
 
     pub async fn read_pack(&self, id: PackId, ranges: &[Range<u64>]) -> anyhow::Result<Vec<Bytes>> {
         let path = self.get_path(PACK_DIRECTORY, &id.get_object_name());
-        let result = self.store.get_ranges(&path, ranges).await;
-        result
+        let start = ranges.iter().map(|range| range.start).min().unwrap_or(0);
+        let end = ranges.iter().map(|range| range.end).max().unwrap_or(0);
+        // The library's `get_ranges` panics if S3 returns fewer bytes than it has asked for.
+        let bytes = (self.store.get_range(&path, start..end).await)
             .map_err(convert_error)
-            .with_context(|| format!("cannot read {path}"))
+            .with_context(|| format!("cannot read {path}"))?;
+        ensure!(
+            bytes.len() as u64 == end - start,
+            "cannot read {path}: it is truncated, expected at least {end} bytes"
+        );
+        let slice_range = |range: &Range<u64>| {
+            bytes.slice((range.start - start) as usize..(range.end - start) as usize)
+        };
+        Ok(ranges.iter().map(slice_range).collect())
     }
 
     pub async fn write_pack(&self, id: PackId, pages: PutPayload) -> anyhow::Result<()> {

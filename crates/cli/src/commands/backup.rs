@@ -12,7 +12,7 @@ use serde::Serialize;
 use super::seal::print_snapshot;
 use crate::backup::create::create_backup;
 use crate::backup::prune::prune_backups;
-use crate::backup::repository::{Repository, ignore_missing};
+use crate::backup::repository::{Repository, ignore_damage};
 use crate::backup::restore::stream_backup_pages;
 use crate::context::CommandContext;
 use crate::output::format_table;
@@ -125,7 +125,10 @@ async fn run_create(
 async fn run_list(context: &CommandContext, url: &str) -> anyhow::Result<()> {
     let repository = Repository::open(url, false)?;
     let read_summary = async |backup: String| {
-        let manifest = ignore_missing(repository.read_manifest(&backup).await)?;
+        let manifest = ignore_damage(
+            repository.read_manifest(&backup).await,
+            "that backup is omitted",
+        )?;
         anyhow::Ok(manifest.map(|manifest| BackupSummary {
             backup,
             database: manifest.database,

@@ -26,6 +26,8 @@ use self::early_headers::{needs_early_headers, send_headers_first};
 use self::forward::{FORWARDED_HEADER, ForwardError, Upstream};
 use crate::term::GatewayState;
 
+/// Names the database that a request is for. A gateway of another one may have taken its address.
+pub const DATABASE_HEADER: &str = "pagelayer-database";
 /// How long a request waits for an active gateway, so that a failover only delays it.
 const ACTIVE_GATEWAY_TIMEOUT: Duration = Duration::from_secs(15);
 const RETRY_INTERVAL: Duration = Duration::from_millis(50);
@@ -59,6 +61,7 @@ impl TermSessions {
 struct Connection {
     local: pagelayer_frontend::Connection,
     context: ProcessContext,
+    database_name: HeaderValue,
     gateway_state: watch::Receiver<GatewayState>,
     sessions: Arc<TermSessions>,
     upstream: Upstream,
@@ -69,6 +72,7 @@ struct Connection {
 /// authentication and are never forwarded.
 pub async fn serve(
     context: ProcessContext,
+    database_name: HeaderValue,
     flight_listener: Listener,
     http_listener: Listener,
     http_router: axum::Router,
@@ -78,7 +82,7 @@ pub async fn serve(
     let sessions = Arc::new(TermSessions::default());
     let serve_port = |listener: Listener, protocol, service: axum::Router, local: axum::Router| {
         let (context, gateway_state) = (context.clone(), gateway_state.clone());
-        let sessions = sessions.clone();
+        let (sessions, database_name) = (sessions.clone(), database_name.clone());
         listener.serve(move |stream| {
             let delivery = DeliveryTracker::default();
             let connection = Connection {
@@ -88,6 +92,7 @@ pub async fn serve(
                     service.clone(),
                 ),
                 context: context.clone(),
+                database_name: database_name.clone(),
                 gateway_state: gateway_state.clone(),
                 sessions: sessions.clone(),
                 upstream: Upstream::default(),
@@ -156,6 +161,15 @@ async fn route_request(connection: Arc<Connection>, request: Request) -> Respons
         Err(response) => return *response,
     };
     let mut request = request.map(hide_cancellation);
+    // A standby's forwarded request then names its database too.
+    let own_name = &connection.database_name;
+    let requested_name = (request.headers_mut().entry(DATABASE_HEADER)).or_insert(own_name.clone());
+    if requested_name != own_name {
+        let message = format!(
+            "this gateway serves database {own_name:?}, not {requested_name:?}; the request had no effect"
+        );
+        return protocol.convert_error(RequestError::Unavailable(message));
+    }
     let mut gateway_state = connection.gateway_state.clone();
     let deadline = Instant::now() + ACTIVE_GATEWAY_TIMEOUT;
     loop {

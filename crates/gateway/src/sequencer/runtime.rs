@@ -23,6 +23,7 @@ use crate::volume::VolumeStore;
 
 const DISK_FULL_MESSAGE: &str =
     "the storage nodes' disks are full: free space or add a node, then retry";
+const LOW_SPACE_MESSAGE: &str = "the storage nodes' disks are nearly full, and the rest is reserved for seals and small writes: free space or add a node, then retry";
 const DISK_FULL_CHECK_INTERVAL: Duration = Duration::from_secs(3);
 
 pub struct SequencerContext {
@@ -126,6 +127,23 @@ impl Runtime {
         Ok(())
     }
 
+    /// Fails unless a large write may continue.
+    pub fn check_space(&self) -> Result<()> {
+        match self.store.get_space().is_low() {
+            true => Err(create_low_space_error()),
+            false => Ok(()),
+        }
+    }
+
+    /// Returns the error for a large transaction that began at `start_bytes`, once it must stop.
+    pub async fn wait_for_low_space(&self, start_bytes: u64) -> SequencerError {
+        self.store
+            .get_space()
+            .wait_for_large_write(start_bytes)
+            .await;
+        create_low_space_error()
+    }
+
     /// Returns the error for a call that was admitted before the disks were known to be full. Its
     /// write stays queued, and commits when space returns.
     pub async fn wait_for_full_disks(&self) -> SequencerError {
@@ -169,6 +187,10 @@ impl Runtime {
             .next()
             .map_or(Duration::ZERO, Instant::elapsed)
     }
+}
+
+fn create_low_space_error() -> SequencerError {
+    SequencerError::ResourceExhausted(LOW_SPACE_MESSAGE.to_owned())
 }
 
 pub struct EngineStep<'a> {

@@ -66,6 +66,7 @@ impl Volume {
             jobs: shared.jobs.clone(),
             upload_permits: shared.upload_permits.clone(),
             is_sealing: Default::default(),
+            space: shared.space.clone(),
             cache: shared.cache.clone(),
             mounted_snapshots: Default::default(),
         })))

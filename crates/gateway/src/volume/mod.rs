@@ -20,6 +20,7 @@ mod recovery;
 mod seal;
 pub(crate) mod sequencer_record;
 mod snapshot_files;
+mod space;
 mod standby;
 mod start_pages;
 pub mod store;
@@ -86,6 +87,7 @@ struct SharedVolume {
     /// Held while a seal commits. Once false, seals no longer reach Raft.
     is_sealing: tokio::sync::Mutex<bool>,
     cache: PageCache,
+    space: Arc<space::StorageSpace>,
     mounted_snapshots: Mutex<snapshot_files::MountedSnapshots>,
 }
 
@@ -165,6 +167,9 @@ impl Volume {
         let geometry = self.0.geometry;
         let kind = self.with_file(inode, |file| file.kind())?;
         let _write_lock = self.0.write_locks[kind as usize].lock().await;
+        if kind == FileId::Database {
+            self.0.space.record_write(data.len());
+        }
         for span in geometry.split_range(kind, offset, data.len()) {
             let part = data.split_to(span.length);
             let page_bytes = geometry.page_bytes(span.key);
@@ -217,6 +222,14 @@ impl Volume {
             }
             file.set_size(geometry, size_bytes);
         })
+    }
+
+    /// The database blocks that the engine has written and that are not yet durable.
+    fn get_dirty_bytes(&self) -> u64 {
+        let pages = &self.0.page_writer;
+        let queued_count = MAX_QUEUED_PAGE_COUNT - self.0.upload_permits.available_permits();
+        let uploading_count = (pages.next_sequence()).saturating_sub(pages.durable_sequence());
+        (queued_count as u64 + uploading_count) * u64::from(self.0.geometry.block_bytes)
     }
 
     fn with_file<T>(

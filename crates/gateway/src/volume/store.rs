@@ -29,6 +29,7 @@ pub use super::record::SequencerRecord;
 use super::recovery::RecoveredRecords;
 use super::seal::SealJob;
 pub use super::seal::SealRequest;
+use super::space::StorageSpace;
 use super::upload::Job;
 use super::{MAX_QUEUED_PAGE_COUNT, SharedVolume, Volume, VolumeFork, VolumeState};
 pub use crate::term_signal::TermEnded;
@@ -106,6 +107,7 @@ impl VolumeStore {
             }),
             is_sealing: tokio::sync::Mutex::new(true),
             cache,
+            space: Arc::default(),
             mounted_snapshots: Default::default(),
             write_locks: Default::default(),
             jobs,
@@ -124,6 +126,7 @@ impl VolumeStore {
                 .run_log_stage(log.clone(), capture_receiver, seal_sender),
         );
         signal.spawn(volume.clone().run_seal_stage(log.clone(), seal_receiver));
+        signal.spawn(volume.clone().poll_storage_space());
 
         let records = (volume
             .recover_files(&grant.recovery_point, &recovered_log, log_tail)
@@ -334,17 +337,15 @@ impl VolumeStore {
         self.signal().run_or_end(publication).await
     }
 
+    pub fn get_space(&self) -> &StorageSpace {
+        &self.volume.0.space
+    }
+
     pub fn get_load(&self) -> StoreLoad {
-        let (shared, sizes) = (&self.volume.0, self.volume.get_file_sizes());
-        let pages = self.page_writer();
-        let queued_count = MAX_QUEUED_PAGE_COUNT - shared.upload_permits.available_permits();
-        let uploading_count = pages
-            .next_sequence()
-            .saturating_sub(pages.durable_sequence());
+        let (pages, sizes) = (self.page_writer(), self.volume.get_file_sizes());
         StoreLoad {
             wal_bytes: sizes.total_bytes() - sizes[FileId::Database].unwrap_or(0),
-            dirty_bytes: (queued_count as u64 + uploading_count)
-                * u64::from(shared.geometry.block_bytes),
+            dirty_bytes: self.volume.get_dirty_bytes(),
             is_disk_full: pages.is_disk_full() || self.log.is_disk_full(),
         }
     }

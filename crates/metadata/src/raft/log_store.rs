@@ -2,6 +2,7 @@
 //!
 //! Invariants:
 //! - Changes reach the file in the order in which they were made in memory.
+//! - Each group commit starts a new block, so a torn write damages no synced record.
 //! - Every prefix of the file is an earlier state. Loading stops at the first damaged record, which
 //!   makes corruption a rolled-back disk, and the startup check handles those (I8).
 
@@ -20,7 +21,9 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot};
 
-use super::record_file::{append_record, read_file, replace_file, retry_write, take_record};
+use super::record_file::{
+    append_record, is_padding, pad_to_blocks, read_file, replace_file, retry_write, take_record,
+};
 use super::{Entry, LogId, StoredMembership, Types, Vote};
 
 const FILE_NAME: &str = "raft.log";
@@ -114,6 +117,9 @@ impl LogStore {
         let bytes = read_file(&*disk, FILE_NAME)?;
         let (mut log, mut remaining) = (Log::default(), bytes.as_slice());
         while let Some(body) = take_record(&mut remaining) {
+            if is_padding(body) {
+                continue;
+            }
             let record = FORMAT.decode(body)?;
             if let Record::Identity(found) = &record {
                 ensure!(
@@ -141,7 +147,7 @@ impl LogStore {
             log.last_purged_id = None;
         }
         // The rewrite also makes durable what an earlier process wrote without `fsync`.
-        let bytes = log.encode_file(&identity);
+        let bytes = pad_to_blocks(&log.encode_file(&identity));
         replace_file(&*disk, FILE_NAME, &bytes)?;
         let (write_sender, write_receiver) = mpsc::channel(MAX_PENDING_WRITE_COUNT);
         let store = Self {
@@ -238,6 +244,7 @@ impl LogWriter {
                 }
                 bytes.append(&mut write.bytes);
             }
+            let bytes = pad_to_blocks(&bytes);
             let (disk, offset) = (self.disk.clone(), self.size_bytes);
             self.size_bytes += bytes.len() as u64;
             retry_write(&environment, FILE_NAME, move || {

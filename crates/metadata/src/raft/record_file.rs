@@ -1,7 +1,7 @@
 //! Files of checksummed records.
 //!
 //! A record is a little-endian `u32` length, the 16-byte checksum of the body, and the body: a
-//! `u16` format version and postcard.
+//! `u16` format version and postcard. A body with version 0 is padding.
 
 use std::io;
 use std::sync::Arc;
@@ -12,12 +12,32 @@ use pagelayer_core::encoding::StoredFormat;
 use pagelayer_core::{Checksum, Environment};
 use serde::Serialize;
 
+const HEADER_BYTES: usize = size_of::<u32>() + size_of::<Checksum>();
+const BLOCK_BYTES: usize = 4096;
 const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 
 pub fn append_record<T: Serialize>(buffer: &mut Vec<u8>, format: StoredFormat, value: &T) {
-    let body = format.encode(value);
+    append_body(buffer, &format.encode(value));
+}
+
+/// Returns a padding record and then `records`, which together fill whole blocks. A torn write of
+/// the next records then cannot damage these.
+pub fn pad_to_blocks(records: &[u8]) -> Vec<u8> {
+    let min_bytes = HEADER_BYTES + size_of::<u16>() + records.len();
+    let body_bytes = min_bytes.next_multiple_of(BLOCK_BYTES) - HEADER_BYTES - records.len();
+    let mut bytes = Vec::new();
+    append_body(&mut bytes, &vec![0; body_bytes]);
+    bytes.extend(records);
+    bytes
+}
+
+pub fn is_padding(body: &[u8]) -> bool {
+    body.starts_with(&0u16.to_le_bytes())
+}
+
+fn append_body(buffer: &mut Vec<u8>, body: &[u8]) {
     buffer.extend((body.len() as u32).to_le_bytes());
-    buffer.extend(Checksum::compute(&body).0);
+    buffer.extend(Checksum::compute(body).0);
     buffer.extend(body);
 }
 

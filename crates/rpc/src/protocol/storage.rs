@@ -6,7 +6,6 @@ use pagelayer_core::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::metadata::StorageReport;
 use crate::define_request;
 
 /// The most pages in one [`PutPages`], [`GetPages`] or [`CheckPages`] request.
@@ -39,11 +38,6 @@ pub enum StorageError {
     #[error("invalid storage request: {0}")]
     Invalid(String),
 }
-
-/// Returns the boot id of the running process, and what its next heartbeat would report.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct GetReport;
-define_request!(GetReport => (BootId, StorageReport), "storage.get_report", Reader, Control);
 
 /// Stores pages, and replies after `fsync`. Idempotent.
 #[derive(Clone, Debug, Serialize, Deserialize)]

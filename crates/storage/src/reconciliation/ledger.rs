@@ -82,6 +82,12 @@ impl Ledger {
         self.surplus |= &pages.filter(|id| !self.assignment.contains(id));
     }
 
+    /// Forgets pages that the node has freed, so that it can miss them again.
+    pub fn remove_pages(&mut self, pages: &PageSet) {
+        self.unclassified -= pages;
+        self.surplus -= pages;
+    }
+
     pub fn add_layer(&mut self, root_id: PageId, pages: PageSet, is_held: impl Fn(PageId) -> bool) {
         // The pages of a known layer have been compared already.
         let mut new_pages = pages.clone();

@@ -93,6 +93,11 @@ impl PageReconciler {
         self.repair_pages(view).await;
         self.remove_surplus(view).await;
         self.absorb_arrivals().await;
+        // A page whose read has failed is held again, without an arrival, once a read succeeds.
+        self.update_ledger(|ledger, pages| {
+            ledger.missing = ledger.missing.filter(|id| !pages.holds_page(id))
+        })
+        .await;
 
         let missing_page_count = self.list_missing_pages().len();
         let is_count_valid = is_complete
@@ -216,7 +221,8 @@ impl PageReconciler {
     }
 
     async fn free_pages(&mut self, page_ids: PageSet) {
-        self.ledger.surplus -= &page_ids;
+        self.ledger.remove_pages(&page_ids);
+        self.service.status.lock().unsettled_pages = self.ledger.unclassified().clone();
         self.service
             .run_on_pages(move |pages| pages.free_pages(page_ids.iter()))
             .await;

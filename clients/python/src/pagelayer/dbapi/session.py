@@ -40,6 +40,7 @@ from pagelayer.failures import OutcomeUnknownError, ResultLostError, SessionLost
 from pagelayer.retry import OUTAGE_REASONS, Outcome, Reason
 from pagelayer.watchdog import watch_call
 from pagelayer.writer import (
+    DATABASE_OPTION,
     IDEMPOTENCY_KEY_OPTION,
     Writer,
     fetch_has_state,
@@ -85,6 +86,7 @@ class Session(Writer):
         uris = [gateway.flight_uri for gateway in gateways]
         super().__init__(uris, config.token, ca_file=config.ca_file)
         self._discover_uris = discover_uris
+        self._options[DATABASE_OPTION] = config.database
         self.phase = Phase.AUTOCOMMIT
         # Whether the transaction since the last `begin` has committed.
         self.is_committed = False

@@ -11,7 +11,13 @@ from typing import Any
 import duckdb
 
 from pagelayer.dbapi.session import EMPTY_WRITE
-from pagelayer.discovery import ClusterConfig, Gateway, create_tls_context, refresh_gateways
+from pagelayer.discovery import (
+    DATABASE_HEADER,
+    ClusterConfig,
+    Gateway,
+    create_tls_context,
+    refresh_gateways,
+)
 
 # Limits one attempt, so that a gateway that hangs is abandoned.
 ATTEMPT_TIMEOUT_SECONDS = 15
@@ -57,6 +63,7 @@ def call_gateway(
             uri.netloc, timeout=timeout_seconds, context=context
         )
     headers = {"authorization": f"Bearer {cluster.token}", "idempotency-key": str(uuid.uuid4())}
+    headers[DATABASE_HEADER] = cluster.database
     try:
         connection.request("POST" if body else "GET", path, body, headers)
         response = connection.getresponse()

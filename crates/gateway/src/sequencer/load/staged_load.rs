@@ -265,6 +265,7 @@ impl StagedLoad<'_> {
         let lock = track_wait(cancellation.run(lock)).await?;
         let guard = track_wait(cancellation.run(loader.log.order.lock_shared())).await?;
         loader.runtime.check_writable()?;
+        loader.runtime.check_space()?;
         self.check_copied_rows()?;
         let step = loader.runtime.start_engine_step();
         let value = call.await?;

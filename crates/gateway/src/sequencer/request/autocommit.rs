@@ -266,6 +266,7 @@ impl Write<'_> {
         matches!(result, Err(SequencerError::ResourceExhausted(_)))
             && self.request.claim.is_ok()
             && !self.owner.has_abort_reason(AbortReason::WalLimit)
+            && !self.owner.has_abort_reason(AbortReason::LowSpace)
     }
 
     /// Rolls `transaction` back, and runs its query in a second engine.

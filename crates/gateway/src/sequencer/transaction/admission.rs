@@ -26,13 +26,15 @@ pub const EXCLUSION_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long after a seal's pause only the writes that need a checkpoint are admitted, at most.
 const PRIORITY_DURATION: Duration = Duration::from_secs(2);
 
-/// Why a seal has cancelled a transaction whose write can still succeed on another path.
+/// Why the gateway has cancelled a transaction, which decides how its write goes on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum AbortReason {
     /// Its query is to start again outside the engine.
     Restart,
     /// It blocked checkpoints until the WAL exceeded its limit.
     WalLimit,
+    /// It would fill the storage nodes' disks, and so would a retry.
+    LowSpace,
 }
 
 /// Shared by the transactions that one write runs in turn.
@@ -378,6 +380,10 @@ pub struct AdmissionTicket {
 }
 
 impl AdmissionTicket {
+    pub fn abort(&self, reason: AbortReason, error: SequencerError) {
+        self.update(|open| open.abort(reason, error));
+    }
+
     pub fn record_exclusive_lock(&self) {
         self.update(|open| open.has_exclusive_lock = true);
     }

@@ -12,7 +12,8 @@ use pagelayer_core::CommitSequence;
 use tokio::time::Instant;
 
 use super::admission::{
-    Admission, AdmissionTicket, Owner, PriorityRequest, SHORT_TRANSACTION_AGE, TransactionClass,
+    AbortReason, Admission, AdmissionTicket, Owner, PriorityRequest, SHORT_TRANSACTION_AGE,
+    TransactionClass,
 };
 use super::operation::{Operation, Plan};
 use crate::engine::EngineConnection;
@@ -151,6 +152,7 @@ impl Transactions {
                 checkpoint_lock: None,
                 _priority: None,
                 retryable_since: None,
+                start_bytes: self.runtime.store.get_space().get_written_bytes(),
                 exclusive_locks,
                 ticket,
             };
@@ -177,6 +179,8 @@ pub struct Transaction {
     checkpoint_lock: Option<tokio::sync::OwnedMutexGuard<()>>,
     _priority: Option<PriorityRequest>,
     retryable_since: Option<Instant>,
+    /// What the engine had written to the database file when it began.
+    start_bytes: u64,
     pub exclusive_locks: Vec<TableLock>,
     pub ticket: AdmissionTicket,
 }
@@ -314,7 +318,21 @@ impl Transaction {
             .ticket
             .cancellation
             .run_interruptibly(&interrupter, work);
-        cancellation.run_interruptibly(&interrupter, work).await
+        tokio::select! {
+            biased;
+            result = cancellation.run_interruptibly(&interrupter, work) => result,
+            never = self.abort_on_low_space(), if plan.footprint.writes_database => match never {},
+        }
+    }
+
+    async fn abort_on_low_space(&self) -> std::convert::Infallible {
+        let error = self
+            .manager
+            .runtime
+            .wait_for_low_space(self.start_bytes)
+            .await;
+        self.ticket.abort(AbortReason::LowSpace, error);
+        std::future::pending().await
     }
 
     /// Sets `needs_checkpoint` if it has inserted a row group into a table, and may have updated those

@@ -80,6 +80,11 @@ pub struct StorageReport {
     pub cluster_version: u64,
 }
 
+/// Asks a storage node itself for its boot id, and for what its next heartbeat would report.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetReport;
+crate::define_request!(GetReport => (BootId, StorageReport), "storage.get_report", Reader, Control);
+
 /// Sent every 500 ms. The leader keeps it in memory.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReportStorageNode {
