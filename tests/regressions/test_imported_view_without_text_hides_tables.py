@@ -79,3 +79,41 @@ def test_view_that_has_lost_a_commented_column_does_not_end_the_term(cluster, tm
         assert execute(connection, "SELECT getvariable('marker')") == [(1,)]
     sql = "SELECT comment FROM duckdb_columns() WHERE table_name = 'report'"
     assert cluster.query(sql) == [("kept",)]
+
+
+def test_each_refusal_holds_through_the_view(cluster, tmp_path):
+    (tmp_path / "rows.csv").write_text("id\n1\n")
+    setup = """CREATE SCHEMA hr; CREATE TABLE hr.secret AS SELECT 1 AS id; CREATE SEQUENCE hr.ids;
+        CREATE VIEW hr.secret_view AS FROM hr.secret; CREATE MACRO next_id() AS nextval('hr.ids');
+        CREATE MACRO get_secret() AS (FROM hr.secret);
+        CREATE MACRO list_secrets() AS TABLE FROM hr.secret"""
+    limited_queries = [
+        "FROM hr.secret_view",
+        "SELECT get_secret()",
+        "FROM list_secrets()",
+        "FROM query('FROM hr.secret')",
+        "FROM query_table('hr.sec' || 'ret')",
+        "FROM (SUMMARIZE hr.secret)",
+        "FROM (DESCRIBE hr.secret)",
+        "FROM pragma_storage_info('hr.secret')",
+        "SELECT estimated_size FROM duckdb_tables()",
+        "SELECT nextval('hr.ids')",
+        "SELECT next_id()",
+    ]
+    denied_queries = [f"FROM read_csv('{tmp_path}/rows.csv')", "FROM duckdb_secrets()"]
+    views = {f"view_{index}": sql for index, sql in enumerate(limited_queries + denied_queries)}
+    import_relation_views(cluster, tmp_path, setup, views)
+    counter_sql = "SELECT sql FROM duckdb_sequences()"
+    counter = cluster.execute(counter_sql)
+    token = create_limited_token(cluster, "job", "main.*")
+    with connect_gateway(cluster, token) as limited, cluster.connect_writer() as unlimited:
+        for view, query in views.items():
+            connection = limited if query in limited_queries else unlimited
+            for sql, parameters in [
+                (f"FROM {view}", None),
+                (f"SELECT ?, * FROM {view}", ["label"]),
+                (f"WITH unplanned AS (PIVOT (SELECT 1 AS a) ON a) FROM {view}", None),
+            ]:
+                with pytest.raises(Error, match="UNAUTHORIZED"):
+                    execute(connection, sql, parameters)
+    assert cluster.execute(counter_sql) == counter

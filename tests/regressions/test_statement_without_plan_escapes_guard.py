@@ -4,6 +4,7 @@ import pytest
 from adbc_driver_manager import Error
 
 from harness.query import QueryClient, QueryError
+from tests import test_limited_tokens
 from tests.regressions.guard_support import DENIAL, connect_gateway, create_limited_token, execute
 
 SPELLINGS = ["$$hr.salaries$$", "E'hr.salaries'", "N'hr.salaries'", "$$hr.salary_view$$"]
@@ -63,3 +64,18 @@ def test_insert_that_would_read_its_own_rows_is_refused(cluster):
         execute(connection, f"INSERT INTO totals {PIVOT} UNION ALL FROM totals")
         execute(connection, f"INSERT INTO totals {PIVOT} UNION ALL FROM audited RETURNING id")
         assert execute(connection, "SELECT count(*) FROM totals") == [(10_003,)]
+
+
+def test_each_refusal_of_a_limited_token_holds_without_a_plan(cluster):
+    cluster.execute(test_limited_tokens.SETUP)
+    token = create_limited_token(cluster, "job", "own.*")
+    verbs = ("FROM", "SELECT", "INSERT", "UPDATE", "DELETE", "MERGE")
+    statements = [sql for sql in test_limited_tokens.REFUSED_STATEMENTS if sql.startswith(verbs)]
+    assert len(statements) > 30
+    with connect_gateway(cluster, token) as connection:
+        for sql in statements:
+            with pytest.raises(Error, match=DENIAL):
+                execute(connection, f"WITH unplanned AS (PIVOT (SELECT 1 AS a) ON a) {sql}")
+            if sql.startswith(verbs[:2]):
+                with pytest.raises(Error, match=DENIAL):
+                    execute(connection, f"SELECT ?, * FROM ({sql})", ["label"])

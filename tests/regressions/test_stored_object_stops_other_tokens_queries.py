@@ -6,12 +6,19 @@ from adbc_driver_manager import Error
 from harness.query import QueryClient, QueryError
 from tests.regressions.guard_support import DENIAL, connect_gateway, create_limited_token, execute
 
-VIEW_NAMES = ["billing.orders", 'billing."select"', "billing.id", 'main."from"', 'main.","']
+VIEW_NAMES = [
+    "billing.orders",
+    'billing."select"',
+    "billing.id",
+    'main."from"',
+    'main.","',
+    "main.id",
+]
 QUERIES = [
     "SELECT id FROM main.orders, range(1)",
     "SELECT id FROM orders",
     "SELECT id FROM order_view",
-    'SELECT "1" FROM (PIVOT orders ON id)',
+    "SELECT max(id) FROM (SELECT 2, id FROM order_view)",
 ]
 
 
@@ -36,6 +43,10 @@ def test_view_on_a_sequence_affects_only_the_queries_that_may_use_it(cluster):
             "FROM billing.outer_view",
             'FROM "from"',
             "FROM main.from",
+            "SELECT 1 FROM orders, id",
+            "SELECT (SELECT count(*) FROM id)",
+            "WITH rows AS (FROM id) FROM rows",
+            "FROM (SUMMARIZE id)",
             "FROM query_table('billing.orders')",
             "USE billing; FROM orders",
         ]:

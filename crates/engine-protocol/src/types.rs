@@ -333,6 +333,8 @@ pub struct StatementAnalysis {
     pub repeats_write: bool,
     pub uses_temporary_objects: bool,
     pub uses_sequences: bool,
+    /// The sequences that it may use. `None` stands for all.
+    pub used_sequences: Option<Vec<TableName>>,
     /// It may call `setval`, which can move a counter back.
     pub sets_sequences: bool,
     /// The first argument of each sequence function that it reaches, except through a column's
@@ -512,6 +514,7 @@ impl StatementAnalysis {
             repeats_write: false,
             uses_temporary_objects: false,
             uses_sequences: false,
+            used_sequences: Some(Vec::new()),
             sets_sequences: false,
             sequence_arguments: Vec::new(),
             uses_connection_state: kind == StatementKind::Session,

@@ -54,8 +54,13 @@ impl<'a> SearchPath<'a> {
 }
 
 impl Scanner {
-    /// The definitions that `connection` sees, with DuckDB's own.
-    pub fn load_definitions(&self, connection: &Connection) -> EngineResult<Definitions> {
+    /// The definitions that `connection` sees, with DuckDB's own. The views among `narrowed` get
+    /// [`References::narrow_to_tables`].
+    pub fn load_definitions(
+        &self,
+        connection: &Connection,
+        narrowed: &References,
+    ) -> EngineResult<Definitions> {
         let sql = "SELECT 'view', schema_name, view_name, sql, internal FROM system.main.duckdb_views()
             UNION ALL SELECT 'trigger', schema_name, table_name, sql, false FROM system.main.duckdb_triggers()
             UNION ALL SELECT function_type, schema_name, function_name, macro_definition, internal
@@ -78,7 +83,17 @@ impl Scanner {
                 .as_ref()
                 .is_some_and(|sql| sql.contains(PARTITION_INFIX));
             let mut references = (sql.ok_or_else(|| EngineError::invalid("it has no SQL text")))
-                .and_then(|sql| self.scan(connection, &TokenCursor::new(connection, &sql)?))
+                .and_then(|sql| {
+                    let cursor = TokenCursor::new(connection, &sql)?;
+                    let references = self.scan(connection, &cursor)?;
+                    let view = Reference::View(normalize_name(&schema), normalize_name(&name));
+                    match cursor.find_clause(0, &["as"]) {
+                        Some(index) if object_type == "view" && narrowed.has(&view) => {
+                            references.narrow_to_tables(connection, cursor.get_suffix(index + 1))
+                        }
+                        _ => Ok(references),
+                    }
+                })
                 .unwrap_or_else(|error| {
                     References([Reference::Denied(format!("use {name} ({error})"))].into())
                 });

@@ -21,6 +21,7 @@ mod plan;
 mod reader;
 mod references;
 mod seed;
+mod sequences;
 mod syntax;
 mod type_depth;
 mod unplanned;
@@ -136,7 +137,7 @@ impl Guard {
         let cursor = TokenCursor::new(connection, sql)?;
         let short_sql = (cursor.remove_literal_rows()).filter(|_| cursor.is_at(0, &["insert"]));
         let cursor = TokenCursor::new(connection, short_sql.as_deref().unwrap_or(sql))?;
-        let references = self.scanner.scan(connection, &cursor)?;
+        let references = self.scan(connection, &cursor)?;
         let reached = self.expand(connection, &references)?;
         Ok(reached.list_sequence_arguments())
     }
@@ -195,7 +196,7 @@ impl Guard {
             _ => None,
         };
         let planned = TokenCursor::new(connection, short_sql.as_deref().unwrap_or(planned_sql))?;
-        let references = self.scanner.scan(connection, &planned)?;
+        let references = self.scan(connection, &planned)?;
         references.check_is_allowed()?;
         let reached = self.expand(connection, &references)?;
         if reached.calls_any(&[SEED_FUNCTION]) {
@@ -290,6 +291,7 @@ impl Guard {
                     || analysis.writes_unknown_tables,
                 uses_temporary_objects: analysis.uses_temporary_objects,
                 uses_sequences: explained.names_sequence_function,
+                used_sequences: analysis.used_sequences,
                 sets_sequences: analysis.sets_sequences,
                 sequence_arguments: analysis.sequence_arguments,
                 writes_database: explained.names_sequence_function,
@@ -339,6 +341,10 @@ impl Guard {
         )?;
         let analysis = &mut inspector.analysis;
         analysis.uses_sequences |= reached.calls_any(SEQUENCE_FUNCTIONS);
+        if analysis.uses_sequences {
+            analysis.used_sequences =
+                sequences::resolve_sequences(connection, &reached.list_sequence_arguments())?;
+        }
         analysis.sets_sequences = reached.calls_any(&["setval"]);
         analysis.reads_unknown_tables |= reached.has(&Reference::ComputedTable);
         // The seed stays on the connection. On a pooled one, other clients' uuid() values would repeat.
@@ -404,18 +410,47 @@ impl Guard {
     ) -> EngineResult<()> {
         // The shared definitions include dropped ones, so only the catalog itself can refuse.
         reached.check_is_allowed().or_else(|_| {
-            let definitions = self.scanner.load_definitions(connection)?;
+            let definitions = self
+                .scanner
+                .load_definitions(connection, &References::default())?;
             definitions
                 .expand(connection, references)?
                 .check_is_allowed()
         })
     }
 
+    /// The direct references of a client's statement.
+    fn scan(&self, connection: &Connection, cursor: &TokenCursor) -> EngineResult<References> {
+        let references = self.scanner.scan(connection, cursor)?;
+        match self
+            .expand_shared(connection, &references)?
+            .has_view_and_sequence()
+        {
+            true => references.narrow_to_tables(connection, cursor.sql),
+            false => Ok(references),
+        }
+    }
+
+    /// `references` with all that they reach.
     fn expand(&self, connection: &Connection, references: &References) -> EngineResult<References> {
+        let reached = self.expand_shared(connection, references)?;
+        if !reached.has_view_and_sequence() || references.calls_any(SEQUENCE_FUNCTIONS) {
+            return Ok(reached);
+        }
+        (self.scanner.load_definitions(connection, &reached)?).expand(connection, references)
+    }
+
+    fn expand_shared(
+        &self,
+        connection: &Connection,
+        references: &References,
+    ) -> EngineResult<References> {
         if let Some(definitions) = &*self.definitions.read().expect("no holder panics") {
             return definitions.expand(connection, references);
         }
-        let loaded = self.scanner.load_definitions(connection)?;
+        let loaded = self
+            .scanner
+            .load_definitions(connection, &References::default())?;
         let mut definitions = self.definitions.write().expect("no holder panics");
         definitions
             .get_or_insert(loaded)

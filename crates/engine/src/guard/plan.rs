@@ -8,6 +8,7 @@ use serde_json::Value;
 use super::builtins::*;
 use super::index_types::check_index_keys;
 use super::references::{Reference, References, normalize_name};
+use super::sequences::list_expression_references;
 use super::type_depth::check_type_depth;
 use super::{create_file_error, create_protected_error};
 pub use crate::catalog::get_items;
@@ -55,7 +56,7 @@ pub struct Inspector<'a> {
     /// The partition that stands for a partitioned table. The statement may write to no other.
     target: Option<String>,
     pub is_volatile: bool,
-    /// The calls in the constraints of the written tables, which the plan does not bind.
+    /// The plan's sequences, and the calls in the constraints of the written tables, which it does not bind.
     pub references: References,
     /// For a SET, the statement with the value that was checked. Its expression could give another.
     pub constant_setting: Option<String>,
@@ -129,7 +130,10 @@ impl<'a> Inspector<'a> {
                 .iter()
                 .try_for_each(|item| self.visit(item));
         };
-        self.analysis.uses_sequences |= fields.contains_key("sequence_create_info");
+        if let Some(info) = fields.get("sequence_create_info") {
+            self.analysis.uses_sequences = true;
+            (self.references.0).insert(Reference::Sequence(get_path(info).join(".")));
+        }
         if let Some(operator) = get_text(value, "type").strip_prefix("LOGICAL_") {
             self.visit_operator(operator, value)?;
         } else if value["type"] == "BOUND_FUNCTION" {
@@ -223,8 +227,7 @@ impl<'a> Inspector<'a> {
             }
         }
         if operator != "DELETE" {
-            let calls = list_calls(&node["table_info"]).into_iter();
-            self.references.0.extend(calls.map(Reference::Call));
+            (self.references.0).extend(list_expression_references(&node["table_info"]));
         }
         Ok(())
     }

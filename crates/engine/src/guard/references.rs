@@ -6,12 +6,14 @@
 use std::collections::BTreeSet;
 
 use pagelayer_engine_protocol::types::*;
+use serde_json::Value;
 
 use super::builtins::*;
 use super::literals::{
     TextArgument, check_name_is_plain, read_encoded_strings, read_text_argument,
 };
 pub use super::syntax::normalize_name;
+use crate::catalog::{get_items, serialize_query};
 use crate::duckdb::{Connection, TokenType};
 use crate::sql::{TokenCursor, get_plain_string, is_number, is_string};
 
@@ -25,9 +27,9 @@ const MAX_TEXT_DEPTH: usize = 16;
 pub enum Reference {
     /// A word or a string, which may name a table or a view.
     Name(String),
-    /// A reserved word or an operator, which names nothing.
+    /// A word that names no table or view, such as a reserved word or an operator.
     Keyword(String),
-    /// The schema of the statement's target, in which the names of its body may resolve.
+    /// A schema in which names may resolve, such as that of the statement's target.
     Schema(String),
     /// The definition of the view with this schema and name.
     View(String, String),
@@ -53,6 +55,13 @@ pub enum Reference {
 #[derive(Clone, Default)]
 pub struct References(pub BTreeSet<Reference>);
 
+fn list_table_names(node: &Value) -> Vec<String> {
+    let fields = node.as_object().into_iter().flat_map(|map| map.values());
+    let nested_names = fields.chain(get_items(node)).flat_map(list_table_names);
+    let name = node["table_name"].as_str().map(normalize_name);
+    name.into_iter().chain(nested_names).collect()
+}
+
 /// `text` and each of its dot-separated parts, normalized.
 pub fn split_name(text: &str) -> impl Iterator<Item = String> {
     text.split('.').chain([text]).map(normalize_name)
@@ -73,6 +82,32 @@ impl References {
     pub fn calls_any(&self, names: &[&str]) -> bool {
         (self.0.iter())
             .any(|item| matches!(item, Reference::Call(name) if names.contains(&&**name)))
+    }
+
+    /// Whether they have a view and a sequence, so that a word that only equals the view's name could
+    /// get the statement refused.
+    pub fn has_view_and_sequence(&self) -> bool {
+        self.calls_any(SEQUENCE_FUNCTIONS)
+            && (self.0.iter()).any(|item| matches!(item, Reference::View(..)))
+    }
+
+    /// Keeps as names only those that DuckDB's parser reads as tables in `query`, whose direct
+    /// references these are. It changes nothing unless that is a SELECT without names in strings.
+    pub fn narrow_to_tables(self, connection: &Connection, query: &str) -> EngineResult<Self> {
+        if self.has(&Reference::Description) || self.calls_any(TEXT_TABLE_FUNCTIONS) {
+            return Ok(self);
+        }
+        let Some(tree) = serialize_query(connection, query)? else {
+            return Ok(self);
+        };
+        let table_names = list_table_names(&tree);
+        let narrow = |reference| match reference {
+            Reference::Name(name) if !table_names.contains(&name) => {
+                vec![Reference::Schema(name.clone()), Reference::Keyword(name)]
+            }
+            reference => vec![reference],
+        };
+        Ok(Self(self.0.into_iter().flat_map(narrow).collect()))
     }
 
     pub fn list_sequence_arguments(&self) -> Vec<String> {

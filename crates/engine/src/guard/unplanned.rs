@@ -62,7 +62,9 @@ impl Inspector<'_> {
                 let references = scanner.scan(self.connection, &cursor)?.0.into_iter();
                 self.references
                     .0
-                    .extend(references.filter(|item| matches!(item, Reference::Call(_))));
+                    .extend(references.filter(|item| {
+                        matches!(item, Reference::Call(_) | Reference::Sequence(_))
+                    }));
             }
             if is_trigger_target && self.analysis.kind != StatementKind::Query {
                 self.add_change(false)?;

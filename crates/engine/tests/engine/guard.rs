@@ -3,9 +3,27 @@ use super::*;
 const SETUP: &str = "CREATE SCHEMA __pagelayer; CREATE TABLE __pagelayer.progress (position BIGINT PRIMARY KEY);
     INSERT INTO __pagelayer.progress VALUES (1); CREATE TABLE t (a INTEGER, b VARCHAR); INSERT INTO t VALUES (1, 'x')";
 
+/// `sql`, and its forms without a plan: beside a PIVOT, and beside a parameter of an undetermined type.
+fn list_forms(sql: &str) -> Vec<String> {
+    let mut forms = vec![sql.to_owned()];
+    let verb = sql.split(' ').next().unwrap_or_default();
+    if ["FROM", "SELECT", "INSERT", "UPDATE", "DELETE"].contains(&verb)
+        && !sql.contains('?')
+        && sql != "UPDATE EXTENSIONS"
+    {
+        forms.push(format!(
+            "WITH unplanned AS (PIVOT (SELECT 1 AS a) ON a) {sql}"
+        ));
+    }
+    if ["FROM", "SELECT", "DESCRIBE"].contains(&verb) && !sql.contains('?') {
+        forms.push(format!("SELECT ?, * FROM ({sql})"));
+    }
+    forms
+}
+
 async fn assert_denied(fixture: &mut Fixture, statements: &[&str]) {
     let mut failures = Vec::new();
-    for statement in statements {
+    for statement in statements.iter().flat_map(|sql| list_forms(sql)) {
         let sql = statement.replace("DIRECTORY", fixture.directory.path().to_str().unwrap());
         match fixture.run(&sql).await {
             Err(error) if error.kind == EngineErrorKind::Denied => {}

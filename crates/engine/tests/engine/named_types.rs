@@ -148,3 +148,27 @@ async fn index_that_a_restart_could_not_bind_is_refused() {
         assert!(error.message.contains(cause), "{error}");
     }
 }
+
+/// Trusted SQL creates the indexes that the guard refuses, and leaves their writes in the WAL.
+#[tokio::test]
+async fn replayed_writes_to_unstable_indexes_are_kept() {
+    let fixture = Fixture::start(
+        "CREATE TABLE messages AS SELECT id, {'sent_at': TIMESTAMPTZ '2027-01-05 20:00:00Z' + to_days(id::INT)}::VARIANT AS payload
+            FROM range(3) t(id);
+        SET TimeZone = 'Asia/Tokyo'; CREATE UNIQUE INDEX by_day ON messages ((payload.sent_at::DATE));
+        CREATE TABLE address (address STRUCT(city VARCHAR)); CREATE INDEX by_city ON address ((address.city));
+        ALTER TABLE address ADD COLUMN city VARCHAR[]; CHECKPOINT;
+        DELETE FROM messages WHERE id = 0; INSERT INTO address (address) VALUES ({'city': 'Oslo'})",
+    )
+    .await;
+    let mut fixture = fixture.restart(EngineOptions::default()).await;
+    fixture
+        .run("DELETE FROM messages WHERE id = 1")
+        .await
+        .unwrap();
+    let mut fixture = restart_and_checkpoint(fixture).await;
+    let sql = "SELECT id, (SELECT count(*) FROM address), (SELECT list(index_name) FROM duckdb_indexes()) FROM messages";
+    assert_eq!(fixture.run(sql).await.unwrap(), "2,1,[by_day]");
+    let result = fixture.run("INSERT INTO messages FROM messages").await;
+    assert_eq!(result.unwrap_err().kind, EngineErrorKind::Constraint);
+}

@@ -82,6 +82,7 @@ impl<'a> Statement<'a> {
             writes_database: kind != StatementKind::Query,
             uses_temporary_objects: false,
             uses_sequences: false,
+            used_sequences: Some(Vec::new()),
             uses_connection_state: false,
             returns_rows: kind == StatementKind::Query,
             source_query: None,

@@ -88,6 +88,7 @@ pub struct Footprint {
     pub needs_checkpoint: bool,
     pub updates_in_place: bool,
     pub uses_sequences: bool,
+    pub sequences: TableSet,
     pub sets_sequences: bool,
     /// Leaves temporary objects or settings on its connection.
     pub changes_session: bool,
@@ -111,6 +112,10 @@ impl Footprint {
             needs_checkpoint: analysis.needs_checkpoint && analysis.writes_database,
             updates_in_place: analysis.updates_in_place,
             uses_sequences: analysis.uses_sequences,
+            sequences: TableSet::new(
+                analysis.used_sequences.iter().flatten(),
+                analysis.used_sequences.is_none(),
+            ),
             sets_sequences: analysis.sets_sequences,
             changes_session: analysis.kind == StatementKind::Session || writes_temporary_objects,
             writes_temporary_objects,
@@ -171,6 +176,7 @@ impl Footprint {
         self.needs_checkpoint |= other.needs_checkpoint;
         self.updates_in_place |= other.updates_in_place;
         self.uses_sequences |= other.uses_sequences;
+        self.sequences.extend(&other.sequences);
         self.sets_sequences |= other.sets_sequences;
         self.changes_session |= other.changes_session;
         self.writes_temporary_objects |= other.writes_temporary_objects;

@@ -13,7 +13,7 @@ use crate::engine::{
 use crate::sequencer::activity;
 use crate::sequencer::api::{IngestMode, Outcome};
 use crate::sequencer::append::Load;
-use crate::sequencer::catalog::{Catalog, CatalogVersion, Footprint, Grant};
+use crate::sequencer::catalog::{Catalog, CatalogVersion, Footprint, Grant, TableSet};
 use crate::sequencer::error::{Result, SequencerError};
 use crate::sequencer::rows::{ResultSender, Spool, SpoolSpace, combine_hashes, hash_parameters};
 use crate::sequencer::runtime::Runtime;
@@ -267,6 +267,14 @@ impl Load {
                 // A temporary table's default may advance a stored sequence.
                 footprint.writes_database |= footprint.uses_sequences;
                 let sql = format!("INSERT INTO {} DEFAULT VALUES", table.to_sql());
+                if footprint.uses_sequences {
+                    footprint.sequences = match lease.analyze(&sql).await {
+                        Ok(statement) => Footprint::from_analysis(&statement.analysis).sequences,
+                        Err(error) if error.is_fatal() => return Err(error.into()),
+                        // The load reports the error, if it needs the expression.
+                        Err(_) => TableSet::all(),
+                    };
+                }
                 (table, footprint, definition.has_triggers.then_some(sql))
             }
             None => {
