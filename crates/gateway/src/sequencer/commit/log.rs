@@ -161,12 +161,14 @@ impl CommitLog {
         Ok(commit_sequence)
     }
 
-    /// Logs the counters of sequences. The reply is confirmed afterwards.
-    pub async fn log_sequences(&self) -> Result<()> {
+    /// Logs the counters of `sequences`. The reply is confirmed afterwards.
+    pub async fn log_sequences(&self, sequences: &TableSet) -> Result<()> {
         let _guard = self.order.lock_shared().await;
         self.runtime.refusal.check()?;
         let mut connection = self.runtime.connections.acquire().await?;
-        self.sequences.write_counters(&mut *connection).await?;
+        self.sequences
+            .write_counters(&mut *connection, sequences)
+            .await?;
         self.runtime.connections.release(connection);
         Ok(self.log_files().await?.await?)
     }

@@ -3,25 +3,29 @@
 //! DuckDB logs a counter only with the commit of a transaction that advanced it. After a rollback
 //! and a failover, the sequence would return the same values again.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use tokio::sync::{Mutex, RwLock, RwLockReadGuard};
+use futures::future::join_all;
+use tokio::sync::Mutex;
 
-use crate::engine::{EngineConnection, TableReference, quote_string};
+use super::table_locks::{LockMode, TableLock, TableLocks};
+use crate::engine::{EngineConnection, TableName, quote_string};
+use crate::sequencer::catalog::{Footprint, TableSet};
 use crate::sequencer::error::{Result, SequencerError};
 
-/// After this wait for running statements, a counter is logged by skipping a value instead.
+/// After this wait for the running statements that use the same sequence, its counter is logged by
+/// skipping a value instead. That also moves `currval`, which those statements share anyway.
 const EXCLUSION_TIMEOUT: Duration = Duration::from_millis(100);
 
 /// A sequence's qualified name, and its object id followed by its `CREATE` statement, which starts at
 /// its counter. The id distinguishes a sequence from a dropped one that had the same counter.
-type Counter = (String, String);
+type Counter = (TableName, String);
 
 pub struct Sequences {
-    /// Shared by each statement that may advance a sequence.
-    use_lock: RwLock<()>,
+    /// Each running statement has an insert lock on the sequences that it may use.
+    locks: TableLocks,
     /// The logged counters, and `finished_setval_count` before they were read. A later `setval` may
     /// have committed a lower counter, so it invalidates them.
     logged: Mutex<(BTreeSet<Counter>, u64)>,
@@ -31,7 +35,7 @@ pub struct Sequences {
 
 /// Exists while a statement that may change a counter runs.
 pub struct SequenceUse<'a> {
-    _lock: RwLockReadGuard<'a, ()>,
+    _lock: TableLock,
     finished_setval_count: Option<&'a AtomicU64>,
 }
 
@@ -46,15 +50,17 @@ impl Drop for SequenceUse<'_> {
 impl Sequences {
     pub async fn new(connection: &mut dyn EngineConnection) -> Result<Self> {
         Ok(Self {
-            use_lock: RwLock::default(),
+            locks: TableLocks::default(),
             logged: Mutex::new((read_counters(connection).await?, 0)),
             started_setval_count: AtomicU64::new(0),
             finished_setval_count: AtomicU64::new(0),
         })
     }
 
-    pub async fn start_use(&self, sets_sequences: bool) -> SequenceUse<'_> {
-        let _lock = self.use_lock.read().await;
+    pub async fn start_use(&self, footprint: &Footprint) -> SequenceUse<'_> {
+        let (sequences, sets_sequences) = (footprint.sequences.clone(), footprint.sets_sequences);
+        let owner = self.locks.create_owner();
+        let _lock = self.locks.acquire(owner, LockMode::Insert, sequences).await;
         self.started_setval_count
             .fetch_add(sets_sequences.into(), Ordering::SeqCst);
         SequenceUse {
@@ -63,19 +69,39 @@ impl Sequences {
         }
     }
 
-    /// Writes each counter that has changed to the WAL. `connection` has no open transaction.
-    pub async fn write_counters(&self, connection: &mut dyn EngineConnection) -> Result<()> {
+    /// Writes each counter of `sequences` that has changed to the WAL. `connection` has no open
+    /// transaction.
+    pub async fn write_counters(
+        &self,
+        connection: &mut dyn EngineConnection,
+        sequences: &TableSet,
+    ) -> Result<()> {
+        let names = match sequences.is_all {
+            true => (read_counters(connection).await?.into_iter())
+                .map(|(name, _)| name)
+                .collect(),
+            false => sequences.names.clone(),
+        };
         let mut logged = self.logged.lock().await;
         // `setval` would move a counter back behind a concurrent `nextval`.
-        let exclusion = tokio::time::timeout(EXCLUSION_TIMEOUT, self.use_lock.write()).await;
+        let owner = self.locks.create_owner();
+        let exclude = |name| {
+            let lock = self
+                .locks
+                .acquire(owner, LockMode::Exclusive, TableSet::from_name(name));
+            tokio::time::timeout(EXCLUSION_TIMEOUT, lock)
+        };
+        let exclusions = join_all(names.iter().map(exclude)).await;
+        let exclusions = BTreeMap::from_iter(names.iter().zip(exclusions));
         let finished_setval_count = self.finished_setval_count.load(Ordering::SeqCst);
-        let counters = read_counters(connection).await?;
+        let mut counters = read_counters(connection).await?;
         if self.started_setval_count.load(Ordering::SeqCst) != logged.1 {
             logged.0.clear();
         }
+        counters.retain(|counter| names.contains(&counter.0) || logged.0.contains(counter));
         for (name, sql) in counters.difference(&logged.0) {
-            let name = quote_string(name);
-            let call = match (&exclusion, parse_counter(sql)) {
+            let (exclusion, name) = (&exclusions[name], quote_string(&name.to_sql()));
+            let call = match (exclusion, parse_counter(sql)) {
                 (Ok(_), Some(counter)) => format!("setval({name}, {counter}, false)"),
                 _ => format!("nextval({name})"),
             };
@@ -105,12 +131,7 @@ async fn read_counters(connection: &mut dyn EngineConnection) -> Result<BTreeSet
     let sql = "SELECT database_name, schema_name, sequence_name, system.main.concat(sequence_oid, ' ', sql) FROM system.main.duckdb_sequences() WHERE NOT temporary";
     let mut counters = BTreeSet::new();
     for [catalog, schema, name, sql] in connection.query_strings(sql).await? {
-        let reference = TableReference {
-            catalog: Some(catalog),
-            schema: Some(schema),
-            name,
-        };
-        counters.insert((reference.to_sql(), sql));
+        counters.insert((TableName::new(&catalog, &schema, &name), sql));
     }
     Ok(counters)
 }

@@ -239,7 +239,7 @@ impl Write<'_> {
         if self.attempts_left == 0 || !is_retryable || has_timed_out {
             // `currval` may return a value that a failed statement has taken.
             if self.expected.uses_sequences && result.is_err() {
-                log.log_sequences().await?;
+                log.log_sequences(&self.expected.sequences).await?;
             }
             return result.map(ControlFlow::Break).map_err(|error| match error {
                 SequencerError::ResourceExhausted(reason) if is_starved => {

@@ -313,7 +313,7 @@ impl ExplicitTransactions {
             .run(&mut **lease, operation, &plan, cancellation)
             .await;
         if plan.footprint.uses_sequences {
-            self.log.log_sequences().await?;
+            self.log.log_sequences(&plan.footprint.sequences).await?;
         }
         result
     }

@@ -304,13 +304,7 @@ impl Transaction {
         }
         let mut _sequence_use = None;
         if plan.footprint.uses_sequences {
-            _sequence_use = Some(
-                self.manager
-                    .log
-                    .sequences
-                    .start_use(plan.footprint.sets_sequences)
-                    .await,
-            );
+            _sequence_use = Some(self.manager.log.sequences.start_use(&plan.footprint).await);
         }
         let interrupter = connection.get_interrupter();
         let work = operation.run(plan, connection, &self.manager.runtime, &self.ticket);
