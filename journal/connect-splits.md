@@ -18,7 +18,7 @@ Each has conditions that are read from DuckDB's syntax tree (`tree.py`) or asked
 | `now()` | Replace the text; temporary macros; evaluate on the gateway | The gateway, which keeps the statement retryable. Macros with the gateway's time serve statements that must run locally. Replacing text would rename columns |
 | Virtual columns | A list of names; ask the binder | The binder, with one LATERAL query, because extensions add their own |
 | MERGE and PIVOT, which have no serialized tree | Blank the other clauses, keeping byte offsets; replace token for token | Tokens. Blanking hid the subqueries of WHEN clauses |
-| Signals | Mask SIGINT; a helper thread; order the steps | Order. Any handler can raise, and a join can be interrupted too. A flag is set before BEGIN, and every later call clears it by rolling back |
+| Signals | Mask SIGINT; a helper thread; order the steps | Order. Any handler can raise, and a join can be interrupted too. A flag is set before BEGIN, and every later call clears it by rolling back. That missed the driver's own steps, so [a helper thread was added](bugs/signal-repeats-or-misreports-a-write.md) |
 
 ## What the generated jobs found after the first version
 

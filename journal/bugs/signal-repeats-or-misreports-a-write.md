@@ -29,8 +29,9 @@ The same kind was fixed in these places:
 - A signal can skip the exit of a generator's context manager, which the garbage collector then ran during a later transaction. Those exits now ignore `GeneratorExit`.
 
 `tests/regressions/signal_job.py` sends SIGINT and SIGTERM at seeded times to eleven kinds of write, and compares each outcome with the rows.
-Its first long runs lost about one signal in 2,000. The cause is DuckDB's: it discards any exception of a Python function that it evaluates as a constant, also without this package. The job now passes that function a column.
+Its first long runs lost about one signal in 2,000. The cause is DuckDB's: it discards any exception of a Python function that it evaluates as a constant, also without this package. The job now passes that function a column, and then passed four runs of 1,100 signals.
 
 ## Cost
 
 Each gateway call of the main thread costs two thread switches. A cancelled call commits one fence.
+On a machine with a load average above 60, the medians of 1,000 `SELECT 1` were 8.1, 6.6 and 5.4 ms before, and 8.1, 5.6 and 5.5 ms after, in alternating runs. The noise hides the cost.

@@ -160,3 +160,17 @@ def test_signal_at_each_step_of_a_commit_hides_no_outcome(shared_cluster, table_
                 rows = observer.execute(f"FROM {table_name} ORDER BY id").fetchall()
                 assert rows == expected or (phase == "implicit" and rows == [(2,)]), event_index
             assert event_index > 1
+
+
+def test_writer_closes_while_the_interpreter_exits(shared_cluster):
+    source = """
+import atexit, sys, pagelayer
+def use_writer():
+    with pagelayer.Writer(*sys.argv[1:]) as writer:
+        atexit.register(writer.execute, "SELECT 1")
+        yield writer.execute("SELECT 1")
+next(suspended := use_writer())
+"""
+    endpoints = shared_cluster.endpoints
+    command = [sys.executable, "-c", source, endpoints.flight_uris[0], endpoints.token]
+    subprocess.run(command, check=True, timeout=60)

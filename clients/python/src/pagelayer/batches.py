@@ -104,7 +104,9 @@ class Spool:
         )
 
     def close(self) -> None:
-        """Releases the source. The batches so far stay readable."""
+        """Releases the source. A complete spool stays readable."""
+        if not self.is_complete:
+            self.fail(OSError("the spool is closed"))
         self._batches = iter(())
         self._file.close()
 

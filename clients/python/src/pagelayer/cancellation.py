@@ -10,6 +10,7 @@ import contextvars
 import functools
 import os
 import queue
+import sys
 import threading
 from collections.abc import Callable, Iterator
 from typing import Concatenate, Generic, ParamSpec, Protocol, TypeVar
@@ -126,7 +127,8 @@ def run_worker(calls: queue.SimpleQueue[WorkerCall[object]]) -> None:
 
 def run_without_signals(function: Callable[[], Value]) -> Value:
     """A second exception of a handler ends the wait, and `function` then finishes by itself."""
-    if threading.current_thread() is not threading.main_thread():
+    # No other thread runs while the interpreter finalizes.
+    if threading.current_thread() is not threading.main_thread() or sys.is_finalizing():
         return run_with_cancellation(function, get_cancellation())
     try:
         calls = _idle_workers.pop()
