@@ -7,11 +7,14 @@ import signal
 import subprocess
 import sys
 from pathlib import Path
+from unittest.mock import Mock
 
 import duckdb
 import pagelayer
 import pytest
+from adbc_driver_manager import OperationalError
 
+from harness import wait_until
 from tests.clients.jobs.faults import raise_sigint_at
 from tests.clients.support import connect, fail_over
 from tests.regressions.python_package_support import (
@@ -174,3 +177,22 @@ next(suspended := use_writer())
     endpoints = shared_cluster.endpoints
     command = [sys.executable, "-c", source, endpoints.flight_uris[0], endpoints.token]
     subprocess.run(command, check=True, timeout=60)
+
+
+def test_repeated_commit_finds_a_commit_that_was_delayed(shared_cluster, table_name, monkeypatch):
+    """A write with the commit's key stands for a commit that a proxy delivers after the signal."""
+
+    def interrupt_and_fail(_):
+        os.kill(os.getpid(), signal.SIGINT)
+        wait_until(lambda: pagelayer.cancellation.get_cancellation().is_requested, "a cancellation")
+        raise OperationalError("no reply (Unavailable; EndTransaction)", status_code=10)
+
+    with connect(shared_cluster) as connection, create_writer(shared_cluster) as writer:
+        connection.execute("BEGIN; SELECT 1")
+        session = connection._session
+        stub = Mock(wraps=session._connection.adbc_connection, set_autocommit=interrupt_and_fail)
+        monkeypatch.setattr(session._connection, "_conn", stub)
+        with handle_sigint(), pytest.raises(KeyboardInterrupt):
+            connection.commit()
+        writer.execute(f"CREATE TABLE {table_name} (id INT)", idempotency_key=session._commit_key)
+        assert connection.commit().execute(f"FROM {table_name}").fetchall() == []

@@ -300,15 +300,14 @@ class Session(Writer):
         try:
             # This session may be lost, and then refuses every call.
             with self._create_writer() as writer:
+                # A commit has no fence id, so a check that finds its key unused is not final.
+                writer._uncertain_writes = dict(self._uncertain_writes)
                 writer._write(
                     lambda cursor: execute_query(cursor, EMPTY_WRITE), key, may_create_state=False
                 )
         except (flight_sql.Error, OutcomeUnknownError) as error:
             if isinstance(error, OutcomeUnknownError) and error.reason == Reason.KEY_REUSED:
                 return True
-            if key not in self._uncertain_writes:
-                # The gateway has refused the write, but has found the key unused.
-                return False
             message = f"the transaction may or may not have committed: {error}"
             raise ConnectionOutcomeUnknownError(message, key) from error
         return False
