@@ -81,4 +81,6 @@ def test_command_skips_another_databases_gateway_at_the_address_of_the_lease(sta
     cluster.restart_process(active_name)
     wait_until(lambda: is_listening("127.0.0.1", int(uri.rpartition(":")[2])), "it listens")
     cluster.run_cli("sql", "INSERT INTO events VALUES (1)")
-    assert cluster.execute("FROM events") == [(1,)]
+    sql = "SELECT 'row_count=' || count(*) FROM events"
+    assert "row_count=0" in cluster.run_cli("--database", "staging", "sql", sql).stdout
+    assert "row_count=1" in cluster.run_cli("sql", sql).stdout
