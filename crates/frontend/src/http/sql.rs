@@ -15,6 +15,7 @@ use axum::extract::Query;
 use axum::extract::rejection::{QueryRejection, StringRejection};
 use axum::http::{HeaderMap, HeaderName, HeaderValue, header};
 use axum::response::Response;
+use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use pagelayer_core::SnapshotId;
 use pagelayer_core::panics::contain_panic;
@@ -220,21 +221,29 @@ fn convert_long_number(text: &str, expected_type: Option<&DataType>) -> Option<A
     convert_number(text, DECIMAL128_MAX_PRECISION.into()).or(is_integer.then(convert_to_text))
 }
 
+/// A reader takes a stream that ends between two messages for complete. So each chunk ends with the
+/// marker that starts the next message, and a body that fails after any chunk is invalid.
 fn encode_arrow(rows: Rows) -> Result<Body, ArrowError> {
+    const CONTINUATION_MARKER: [u8; 4] = [0xff; 4];
     let writer = StreamWriter::try_new(Vec::new(), &rows.schema)?;
     Ok(Body::from_stream(stream::try_unfold(
-        Some((writer, rows.batches)),
+        Some((writer, rows.batches, 0)),
         async |state| {
-            let Some((mut writer, mut batches)) = state else {
+            let Some((mut writer, mut batches, sent_bytes)) = state else {
                 return Ok::<_, RequestError>(None);
             };
             let Some(batch) = batches.try_next().await? else {
-                return Ok(Some((writer.into_inner()?, None)));
+                return Ok(Some((
+                    Bytes::from(writer.into_inner()?).slice(sent_bytes..),
+                    None,
+                )));
             };
             writer.write(&batch)?;
+            let mut chunk = std::mem::take(writer.get_mut());
+            chunk.extend(CONTINUATION_MARKER);
             Ok(Some((
-                std::mem::take(writer.get_mut()),
-                Some((writer, batches)),
+                Bytes::from(chunk).slice(sent_bytes..),
+                Some((writer, batches, CONTINUATION_MARKER.len())),
             )))
         },
     )))

@@ -74,12 +74,18 @@ impl PinTable {
                 }
                 result => result?,
             };
+            // A concurrent request may have added the entry, which every response must share.
+            let mut entries = self.entries.lock();
+            let entry = entries.get(&(holder.clone(), id));
+            if let Some(entry) = entry.filter(|entry| entry.snapshot.pin.check().is_ok()) {
+                return Ok(entry.snapshot.clone());
+            }
             let snapshot = Arc::new(PinnedSnapshot { reader, pin });
             let entry = Entry {
                 snapshot: snapshot.clone(),
                 used_at: Instant::now(),
             };
-            self.entries.lock().insert((holder.clone(), id), entry);
+            entries.insert((holder.clone(), id), entry);
             return Ok(snapshot);
         }
     }
@@ -108,13 +114,23 @@ impl PinTable {
         Ok(lease)
     }
 
-    /// A response in progress keeps its own reference to the pin.
+    /// Also ends the leases of revoked tokens, and so their responses in progress.
     pub async fn release_idle_pins(&self, idle_timeout: Duration) -> Infallible {
         loop {
             sleep(SWEEP_INTERVAL).await;
             let mut leases = self.leases.lock().await;
+            let authenticator = &self.cluster.context().authenticator;
+            let is_revoked =
+                |holder: &Holder, _: &mut _| authenticator.is_revoked(&holder.token_name);
+            for (_, lease) in leases.extract_if(.., is_revoked) {
+                tokio::spawn(async move { lease.release().await });
+            }
             let mut entries = self.entries.lock();
             entries.retain(|_, entry| {
+                // A response in progress holds a reference.
+                if Arc::strong_count(&entry.snapshot) > 1 {
+                    entry.used_at = Instant::now();
+                }
                 entry.used_at.elapsed() < idle_timeout && entry.snapshot.pin.check().is_ok()
             });
             leases.retain(|holder, _| {
