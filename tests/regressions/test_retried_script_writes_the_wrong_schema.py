@@ -6,17 +6,16 @@ import pagelayer
 import pytest
 from adbc_driver_manager import Error
 
+from harness import wait_until
 from harness.proxy import MultiplexingProxy
-from tests.regressions.python_package_support import (
-    create_writer,
-    wait_for_statement,
-)
+from tests.regressions.python_package_support import create_writer
 
 SCRIPT = """
     INSERT INTO scans VALUES (getvariable('step'));
     SET VARIABLE step = getvariable('step') + 1; USE archive; SET TimeZone = 'Asia/Tokyo';
     INSERT INTO totals {query}; USE main
 """
+SEQUENCE_QUERY = "FROM duckdb_sequences() WHERE sequence_name = 'attempts' AND last_value > 0"
 SETUP = """
     CREATE SCHEMA archive; CREATE TABLE scans (id INT); CREATE TABLE archive.scans (id INT);
     CREATE TABLE archive.totals (total BIGINT); CREATE SEQUENCE archive.attempts
@@ -49,7 +48,7 @@ def test_script_that_is_retried_after_a_broken_connection_starts_in_its_own_sche
         """
         with ThreadPoolExecutor(1) as executor:
             future = executor.submit(writer.execute, SCRIPT.format(query=query))
-            wait_for_statement(cluster, "INSERT INTO totals")
+            wait_until(lambda: cluster.execute(SEQUENCE_QUERY), "the first attempt is endless")
             proxy.drop_connections()
             future.result()
         assert writer.attempt_count > 1
