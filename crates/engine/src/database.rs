@@ -28,6 +28,9 @@ use crate::reopen::Reopener;
 use crate::vacuum::{VACUUM_SETTING, Vacuum};
 use crate::view_comments::ViewComments;
 
+/// In DuckDB 2.0.1 the first takes a row group's statistics for values that exist, so `ORDER BY` with
+/// `LIMIT` returns wrong rows after a DELETE. The second can lose the scale of a decimal sum.
+const FAULTY_OPTIMIZERS: &str = "row_group_pruner,partial_aggregate_pushdown";
 /// Writes are paused meanwhile. Later checkpoints bind the remaining views.
 const MAX_VIEW_BINDING_DURATION: Duration = Duration::from_secs(1);
 
@@ -290,6 +293,7 @@ fn create_instance(
         // Shredding makes a column of each distinct key, so a checkpoint of valid rows could exceed
         // any memory limit. It would make scans of one key faster (journal/append-types.md).
         ("variant_minimum_shredding_size", "-1".to_owned()),
+        ("disabled_optimizers", FAULTY_OPTIMIZERS.to_owned()),
         ("autoinstall_known_extensions", "false".to_owned()),
         ("autoload_known_extensions", "false".to_owned()),
         ("allow_persistent_secrets", "false".to_owned()),

@@ -11,6 +11,7 @@ from typing import Any, BinaryIO, Self
 import duckdb
 
 from pagelayer.dbapi.tokens import quote_identifier, quote_literal
+from pagelayer.optimizers import add_faulty_optimizers
 
 # A snapshot id, "latest", a tag, or a time with a time zone.
 Snapshot = int | str | datetime.datetime
@@ -92,6 +93,8 @@ class Reader:
         self._search_path: str | None = None
         with contextlib.ExitStack() as stack:
             settings = {**DEFAULT_CONFIG, **(config or {})}
+            disabled_optimizers = settings.get("disabled_optimizers", "")
+            settings["disabled_optimizers"] = add_faulty_optimizers(disabled_optimizers)
             # DuckDB 1.5 instances that share a spill directory return wrong results.
             names = [name for name in settings if name.lower() == "temp_directory"]
             parent_directory = [None, *map(settings.pop, names)][-1]

@@ -10,7 +10,8 @@ import duckdb
 from pagelayer.dbapi.errors import create_unsupported_error
 from pagelayer.dbapi.functions import FUNCTIONS_QUERY, classify_functions, list_words
 from pagelayer.dbapi.syntax import Syntax, analyze_statement
-from pagelayer.dbapi.tokens import Tokens, quote_identifier
+from pagelayer.dbapi.tokens import Tokens, quote_identifier, quote_literal
+from pagelayer.optimizers import add_faulty_optimizers
 
 # It only permits another order, so it is accepted and stays true.
 ORDER_SETTING = "preserve_insertion_order"
@@ -54,6 +55,9 @@ class LocalInstance:
         root.execute("SET GLOBAL python_enable_replacements = false").fetchall()
         # The gateway's sorted rows are scanned here again, without their ORDER BY.
         root.execute(f"SET GLOBAL {ORDER_SETTING} = true").fetchall()
+        [(disabled,)] = root.execute("SELECT current_setting('disabled_optimizers')").fetchall()
+        disabled = quote_literal(add_faulty_optimizers(disabled))
+        root.execute(f"SET GLOBAL disabled_optimizers = {disabled}").fetchall()
         # Its errors cannot fail a user's transaction.
         self._parser = self.root.cursor()
         self._lock = threading.Lock()
