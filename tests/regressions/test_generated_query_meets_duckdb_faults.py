@@ -3,7 +3,8 @@
 from tests.regressions.reuse_support import open_reuse_checker
 
 SHIPMENTS = """CREATE TABLE shipments AS SELECT range % 1200 AS lane, lane % 5 AS weight,
-    lane % 7 AS distance, lane % 4 = 1 AS is_late, 100 + lane % 9 AS price FROM range(6000)"""
+    lane % 7 AS distance, lane % 4 = 1 AS is_late, 100 + lane % 9 AS price,
+    TIMESTAMP '2027-01-01' + to_seconds(range // 10) AS time FROM range(6000)"""
 TARIFFS = """CREATE TABLE tariffs AS SELECT range AS tariff, range % 6 AS max_weight,
     range % 4 AS min_distance FROM range(1100)"""
 MOVES = "CREATE TABLE moves AS SELECT (range % 2 * 2 - 1)::DOUBLE AS x FROM range(5000)"
@@ -15,7 +16,7 @@ def test_semi_and_anti_joins(start_cluster):
             sql = f"SELECT count(*), min(price) FILTER (is_late) FROM shipments {kind} JOIN tariffs"
             checker.check_recurring_query(
                 f"{sql} ON weight < max_weight AND distance > min_distance "
-                "AND (lane + tariff) % 2 = 0"
+                "AND (lane + tariff) % 2 = 0 WHERE time >= TIMESTAMP '2027-01-01 00:00:02'"
             )
             equality = f"{sql} ON lane = tariff AND max_weight > 2"
             assert checker.check_recurring_query(equality) == "incremental"

@@ -75,7 +75,7 @@ def compare_query(report, name, reference, service, query):
         report.refusals[name].append(f"{str(error).splitlines()[0][:150]}: {query}")
 
 
-def compare_drivers(cluster, reference_uri, seed, schema_count, query_count):
+def compare_drivers(cluster, reference_uri, seed, schema_count, query_count, table_class=Table):
     """Runs `query_count` queries for each driver and schema. Connections outlive the schemas."""
     random, report = Random(seed), Report()
     cluster.seal()
@@ -87,7 +87,7 @@ def compare_drivers(cluster, reference_uri, seed, schema_count, query_count):
             for name, connect in DRIVERS.items()
         }
         for _ in range(schema_count):
-            table = Table(random)
+            table = table_class(random)
             writer.execute(";".join(table.list_statements(is_duckdb=False)))
             cluster.execute(*table.list_statements(is_duckdb=True))
             cluster.seal()

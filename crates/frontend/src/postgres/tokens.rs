@@ -76,6 +76,11 @@ pub fn join_tokens(tokens: &[Token]) -> String {
     parts.skip(1).collect()
 }
 
+/// `words` are separated by spaces.
+pub fn is_any(token: Option<&Token>, words: &str) -> bool {
+    token.is_some_and(|token| words.split(' ').any(|word| token.is(word)))
+}
+
 /// The tokens after `phrase`, whose tokens are separated by spaces.
 pub fn strip_phrase<'t, 'a>(mut tokens: &'t [Token<'a>], phrase: &str) -> Option<&'t [Token<'a>]> {
     for text in phrase.split(' ') {

@@ -5,8 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use super::template::is_any;
-use crate::postgres::tokens::{Token, TokenKind, strip_phrase};
+use crate::postgres::tokens::{Token, TokenKind, is_any, strip_phrase};
 
 const OPERATORS: &str = "union intersect except";
 const QUERY_KEYWORDS: &str = "select with values from table";
@@ -105,10 +104,14 @@ impl Finder<'_, '_> {
     }
 
     fn is_keyword(&self, index: usize, words: &str) -> bool {
-        is_any(self.tokens.get(index), words)
-            && !is_any(self.tokens[..index].last(), ".")
-            && !(self.tokens[index].is("from") && self.follows_is_distinct(index))
-            && !(self.tokens[index].is("group") && is_any(self.tokens[..index].last(), "within"))
+        let (token, previous) = (&self.tokens[index], self.tokens[..index].last());
+        let has_other_role = || {
+            is_any(previous, ".")
+                || (is_any(previous, "as") && !is_any(Some(token), QUERY_KEYWORDS))
+                || (token.is("from") && self.follows_is_distinct(index))
+                || (token.is("group") && is_any(previous, "within"))
+        };
+        is_any(Some(token), words) && !has_other_role()
     }
 
     fn follows_is_distinct(&self, index: usize) -> bool {
@@ -334,6 +337,7 @@ mod tests {
                 "WITH RECURSIVE r(n) AS (SELECT 1 UNION SELECT $1 FROM r) FROM r",
                 "",
             ),
+            ("SELECT a, b UNION SELECT a AS offset, $1", "$1#2"),
             ("INSERT INTO t VALUES (1), ($1)", ""),
             ("SELECT a UNION SELECT ($1", ""),
         ] {

@@ -6,7 +6,7 @@ use std::ops::Range;
 use super::set_operations::{Column, SetOperation, list_set_operations};
 use crate::postgres::error::{Error, PROGRAM_LIMIT_EXCEEDED, Result};
 use crate::postgres::parameters::Parameter;
-use crate::postgres::tokens::{Token, TokenKind, strip_phrase, tokenize_sql};
+use crate::postgres::tokens::{Token, TokenKind, is_any, strip_phrase, tokenize_sql};
 use crate::postgres::type_name::TypeName;
 use crate::postgres::types::Type;
 
@@ -67,10 +67,6 @@ pub struct Template<'a> {
     pub tokens: Vec<Token<'a>>,
     pub slots: Vec<Slot>,
     pub set_operations: Vec<SetOperation>,
-}
-
-pub fn is_any(token: Option<&Token>, words: &str) -> bool {
-    token.is_some_and(|token| words.split(' ').any(|word| token.is(word)))
 }
 
 impl<'a> Template<'a> {
