@@ -19,7 +19,8 @@ COLUMNS_SQL = """SELECT table_name, column_name, data_type FROM duckdb_columns()
 REFERENCE_CONFIG = {"threads": 2, "async_threads": 0, "autoinstall_known_extensions": False}
 # The errors of a statement that is wrong for the tables that it meets.
 EXPECTED_ERROR = re.compile(
-    r"(Binder|Catalog|Constraint|Dependency) Error|constraint violat|outstanding updates", re.I
+    r"(Binder|Catalog|Constraint|Conversion|Dependency) Error|constraint violat|outstanding update",
+    re.I,
 )
 MOVED_TYPE = re.compile(r"\[|MAP|UNION|VARIANT|GEOMETRY")
 

@@ -165,6 +165,13 @@ impl Gateway {
             .start_engine(store.volume().clone())
             .await
             .context("engine start")?;
+        // A failure counts towards a halt, as that of the replay does. The watchdog would end the
+        // term before it is counted.
+        if wal_bytes > 0
+            && let Err(error) = checkpoint_replayed_state(&*engine).await
+        {
+            return Err(convert_open_error(&*engine, error, true).await.into());
+        }
         self.0.quarantine.clear_calls();
         engine.set_quarantine(self.0.quarantine.clone());
         let engine_duration = started_at.elapsed() - log_duration;
@@ -175,13 +182,6 @@ impl Gateway {
             .environment
             .crash_point("failover.after_engine_start")
             .await;
-
-        if wal_bytes > 0 {
-            // As a failed replay does, a failure here counts towards a halt.
-            if let Err(error) = checkpoint_replayed_state(&*engine).await {
-                return Err(convert_open_error(&*engine, error, true).await.into());
-            }
-        }
 
         let has_rejected_appends = self.0.failures.lock().has_rejected_appends();
         let sequencer = Sequencer::start(SequencerContext {
