@@ -3,10 +3,9 @@
 - Id: new
 - Section: writes
 - Rank: 2
-- Status: open
+- Status: fixed
 - Found by: a model that tested the operator's tools
 - Test: `tests/regressions/test_runbook_replays_saved_writes_out_of_order.py`
-- Known issue: After `recover`, the runbook loads all saved appends before it repeats the statements, so a repeated DELETE removes later rows. Replay both in the order of their commit sequences.
 
 ## Symptom
 
@@ -19,8 +18,8 @@ Step 3 also omits the schema: the file of an append to `staging.ev` is named `fr
 
 ## Fix
 
-Not attempted yet. Make it one step in the order of the commit sequences, with `SCHEMA.TABLE`, and let `recover` write that list as commands. The test reads the runbook, and replays in the order of the sequences once the two steps are gone.
+The procedure was the fault, so the runbook now has one step, in the order of the commit sequences and with the schema. The test reads the order from the runbook.
 
 ## Cost
 
-Not measured.
+None.

@@ -2,8 +2,6 @@
 
 import re
 
-import pytest
-
 from harness import REPOSITORY_ROOT
 from tests.regressions.recover_support import call_gateway, halt_and_recover, trim_log
 
@@ -17,11 +15,6 @@ def are_appends_replayed_first():
     return bool(re.search(r"\d\. Load the saved appends.*\n\d\. Repeat the statements", runbook))
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="the runbook repeats an earlier statement after the later appends",
-)
 def test_reloaded_day_survives_the_runbook(start_cluster, tmp_path):
     cluster = start_cluster(mounts=0)
     cluster.execute("CREATE TABLE totals AS SELECT 1 AS day, 10 AS amount")
@@ -32,7 +25,10 @@ def test_reloaded_day_survives_the_runbook(start_cluster, tmp_path):
     report = halt_and_recover(cluster, tmp_path)
     [append], [statement_sequence] = report["appends"], report["statement_commit_sequences"]
     steps = [
-        (append["commit_sequence"], ["load", append["table"], tmp_path / append["file"]]),
+        (
+            append["commit_sequence"],
+            ["load", "{schema}.{table}".format(**append), tmp_path / append["file"]],
+        ),
         (
             statement_sequence,
             ["sql", {deletion["commit_sequence"]: DELETE_DAY}[statement_sequence]],
