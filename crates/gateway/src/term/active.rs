@@ -11,11 +11,10 @@ use std::time::Duration;
 
 use anyhow::Context;
 use pagelayer_client::LogTail;
-use pagelayer_core::{DatabaseId, Epoch};
+use pagelayer_core::{DatabaseId, Epoch, SnapshotId};
 use pagelayer_rpc::protocol::metadata::{GatewayGrant, ReleaseGateway};
 use tokio::time::{Instant, timeout};
 
-use super::replacement::find_replaced_snapshot;
 use super::{Gateway, GatewayState, lost_log, watchdog};
 use crate::engine::{
     CheckpointOutcome, Engine, EngineError, EngineResult, VacuumMode, convert_open_error,
@@ -266,6 +265,15 @@ async fn checkpoint_replayed_state(engine: &dyn Engine) -> EngineResult<()> {
             "cannot checkpoint the replayed WAL: {reason}"
         ))),
     }
+}
+
+/// Returns the snapshot before the newest, if the log starts at the newest, as after a replacement.
+/// That is also true of some idle databases.
+fn find_replaced_snapshot(grant: &GatewayGrant) -> Option<SnapshotId> {
+    let record = grant.snapshot.filter(|record| record.id.0 > 1)?;
+    (grant.segments.first())
+        .is_none_or(|segment| segment.header.first_position == record.commit_sequence.next())
+        .then_some(SnapshotId(record.id.0 - 1))
 }
 
 pub(super) async fn run_teardown_step(step_name: &str, step: impl Future) {

@@ -12,7 +12,7 @@ use pagelayer_core::{
 };
 use pagelayer_rpc::protocol::gateway::{GatewayError, ReplaceDatabase, ReplacementSource};
 use pagelayer_rpc::protocol::metadata::{
-    CommitReplacement, GatewayGrant, NewSnapshot, ReplacementOrigin, SnapshotView,
+    CommitReplacement, NewSnapshot, ReplacementOrigin, SnapshotView,
 };
 
 use super::active::ActiveTerm;
@@ -166,15 +166,6 @@ impl HaltedTerm {
         let commit = replacement.commit(cluster, term, grant.epoch);
         finish_replacing(cluster, database_id, &self.signal, commit).await
     }
-}
-
-/// Returns the snapshot before the newest, if the log starts at the newest, as after a replacement.
-/// That is also true of some idle databases.
-pub(super) fn find_replaced_snapshot(grant: &GatewayGrant) -> Option<SnapshotId> {
-    let record = grant.snapshot.filter(|record| record.id.0 > 1)?;
-    (grant.segments.first())
-        .is_none_or(|segment| segment.header.first_position == record.commit_sequence.next())
-        .then_some(SnapshotId(record.id.0 - 1))
 }
 
 /// The commit is conditional on the term's epoch, so `lineage` is still current then.
