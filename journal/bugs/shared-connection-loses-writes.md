@@ -19,6 +19,7 @@ Nothing serialized the calls, which share one ADBC statement with its SQL, param
 
 A connection and a writer each have a lock, so calls run in turn. Refusing every concurrent call was rejected, because DuckDB runs nearly all of them.
 A Python function or stream runs on DuckDB's threads, and would wait for its own statement. So while one may run, a concurrent call raises `ResourceInUseException`, as it does in DuckDB.
+The lock at first made a new `Writer` impossible to pickle, which the benchmarks' worker processes showed. It is now left out of the pickled state.
 
 ## Cost
 

@@ -1,5 +1,6 @@
 """The calls of threads that share a connection or a writer each take effect once."""
 
+import pickle
 import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
@@ -10,6 +11,7 @@ import pagelayer
 import pytest
 
 from tests.clients.support import connect
+from tests.regressions.python_package_support import create_writer
 
 # It runs in a process of its own, because concurrent calls of the driver can abort that.
 JOB = """
@@ -49,3 +51,8 @@ def test_python_function_does_not_wait_for_its_own_statement(shared_cluster):
         connection.create_function("nested", query_on_another_thread, ["BIGINT"], "BIGINT")
         with pytest.raises(duckdb.InvalidInputException, match="Resource In Use"):
             connection.sql("SELECT nested(range) FROM range(2)").fetchall()
+
+
+def test_writer_that_has_not_connected_can_be_pickled(shared_cluster):
+    with pickle.loads(pickle.dumps(create_writer(shared_cluster))) as writer:
+        assert writer.query("SELECT 1 AS id").to_pylist() == [{"id": 1}]

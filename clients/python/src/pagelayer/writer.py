@@ -174,6 +174,13 @@ class Writer:
         """The number of attempts that the last call made."""
         return self._retry_state.attempt_count
 
+    def __getstate__(self) -> dict[str, Any]:
+        """A writer that has not connected can be sent to another process, without its lock."""
+        return {**vars(self), "_lock": None}
+
+    def __setstate__(self, state: dict[str, Any]) -> None:
+        vars(self).update(state, _lock=threading.RLock())
+
     def __enter__(self) -> Self:
         return self
 
