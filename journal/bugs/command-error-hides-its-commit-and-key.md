@@ -1,0 +1,25 @@
+# A command's error hides its commit and its key
+
+- Id: clients-32
+- Section: clients
+- Rank: 2
+- Status: open
+- Found by: a model that tested file loads, and one that checked clients' histories
+- Test: `tests/regressions/test_command_error_hides_its_commit_and_key.py`
+- Known issue: If standard output is on a full disk, `load` and `sql` fail without saying that they committed. `table restore` can give up in a failover without printing its key. Pass `--idempotency-key`, and repeat with it.
+
+## Symptom
+
+`load` of two files commits the first, and reports only "No space left on device", so a repetition stores it twice. A `table restore` that waits for a lock when the term ends exits with "outcome unknown", and its random key is lost.
+
+## Cause
+
+From reading: `load_inputs` (crates/cli/src/commands/load.rs) returns the error of `print_line` as it is. A waiting request fails with `MaybeApplied(Unavailable)`, which crates/frontend/src/error.rs maps to the final `Rejected`.
+
+## Fix
+
+Not attempted yet. Add the outcome and the key to the error. Map the reason `unavailable` to `NotActive`, so that the command retries.
+
+## Cost
+
+Not measured.

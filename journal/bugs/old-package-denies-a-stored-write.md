@@ -1,0 +1,25 @@
+# The Python package of 0.2.0 reports a stored write as failed
+
+- Id: clients-22
+- Section: clients
+- Rank: 2
+- Status: open
+- Found by: a model that tested the documented limitations
+- Test: `tests/regressions/test_old_package_denies_a_stored_write.py`
+- Known issue: If the Python package of 0.2.0 retries a stored write that returns rows, it raises ADBC's NOT_FOUND, which its manual defines as no effect. Upgrade the package.
+
+## Symptom
+
+The standby that forwards an `UPDATE ... RETURNING` dies after the commit. The retry raises an ADBC error, although the write is stored. The test imports tests/data/python-package-0.2.0.zip, which is `git archive 612ded7:clients/python/src`.
+
+## Cause
+
+The retry is a duplicate, and the fetch of its rows fails.
+
+## Fix
+
+Not attempted yet. Give that client the reply that 0.2.0 gave.
+
+## Cost
+
+Not measured.

@@ -1,0 +1,55 @@
+"""`table restore` refuses only the keys of the writes that it has discarded."""
+
+import pytest
+
+from tests.regressions.nodes_support import SERVERS_ONLY
+from tests.regressions.outcome_support import (
+    WrongOutcomeError,
+    check_one_of,
+    check_outcome,
+    try_sql,
+)
+from tests.regressions.recover_support import call_gateway
+
+
+@pytest.mark.xfail(strict=True, raises=WrongOutcomeError, reason="a key's table is matched by name")
+def test_rows_of_a_renamed_table_are_not_reported_as_not_applied(start_cluster):
+    def load_rows():
+        path = "/v1/load?table=orders&format=csv"
+        return call_gateway(cluster, path, "id\n7\n", {"idempotency-key": "batch-1"})[2]
+
+    cluster = start_cluster(**SERVERS_ONLY)
+    cluster.execute("CREATE TABLE orders (id INTEGER)")
+    snapshot_id = cluster.seal()
+    assert "error" not in load_rows()
+    cluster.execute("ALTER TABLE orders RENAME TO kept")
+    cluster.run_cli("table", "restore", "orders", "--from", snapshot_id)
+    reply = load_rows()
+    rows = cluster.execute("FROM orders UNION ALL FROM kept")
+    check_outcome(rows == [(7,)] and reply.get("outcome") != "not_applied", (rows, reply))
+
+
+@pytest.mark.xfail(
+    strict=True, raises=WrongOutcomeError, reason="a restore refuses the keys of other tables"
+)
+@pytest.mark.parametrize(
+    ("restored_table", "sql"),
+    [
+        ("a.orders", "INSERT INTO b.orders SELECT 7"),
+        (
+            "unrelated",
+            "INSERT INTO scratch SELECT 7; INSERT INTO b.orders FROM scratch; DROP TABLE scratch",
+        ),
+    ],
+    ids=["other_schema", "script_with_drop"],
+)
+def test_write_to_another_table_stays_a_duplicate(start_cluster, restored_table, sql):
+    cluster = start_cluster(**SERVERS_ONLY)
+    cluster.execute("CREATE SCHEMA a; CREATE SCHEMA b")
+    for name in [restored_table, "b.orders", "scratch"]:
+        cluster.execute(f"CREATE TABLE {name} (id INTEGER)")
+    snapshot_id = cluster.seal()
+    assert "error" not in try_sql(cluster, sql, key="batch-1")
+    cluster.run_cli("table", "restore", restored_table, "--from", snapshot_id)
+    reply = try_sql(cluster, sql, key="batch-1")
+    check_one_of((reply.get("error"), cluster.execute("FROM b.orders")), (None, [(7,)]))
