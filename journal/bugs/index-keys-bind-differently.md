@@ -21,6 +21,8 @@ The guard refuses an index with a VARIANT value, a cast to JSON from anything bu
 
 For existing databases and imported files, a writing engine drops such an index before it binds any, so the replayed writes are kept. `status` reports it as `index_dropped`. A UNIQUE index with an unstable cast is built again at once, in UTC, so its constraint holds. The connections that bind indexes now stay open.
 
+Checked once with real binaries: two clusters that 0.3.0 had halted, one by each cause, resumed with all their writes after their gateways restarted on this build.
+
 A wrong guess: `duckdb_indexes()` would show the expression. It prints `address.city` as `city`, so the syntax trees come from the plan of COPY FROM DATABASE.
 
 ## Cost
