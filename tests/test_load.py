@@ -101,7 +101,7 @@ def test_a_failed_command_continues_without_duplicates(shared_cluster, table_nam
     assert rows == [("2027-01-08",), ("2027-02-01",)]
 
 
-@pytest.mark.parametrize("later_contents", [b"PAR1\x15 cut off", b"id\n1.5\n", b"other\n1\n"])
+@pytest.mark.parametrize("later_contents", [b"PAR1\x15 cut off", b"id\n#REF!\n", b"other\n1\n"])
 def test_replace_keeps_the_table_if_a_later_file_fails(
     shared_cluster, table_name, tmp_path, later_contents
 ):

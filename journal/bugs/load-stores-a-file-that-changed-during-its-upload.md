@@ -3,10 +3,9 @@
 - Id: new
 - Section: clients
 - Rank: 2
-- Status: open
+- Status: fixed
 - Found by: a model that tested the clients and connectors
 - Test: `tests/regressions/test_load_stores_a_file_that_changed_during_its_upload.py`
-- Known issue: `pagelayer load` does not notice that a file is truncated or rewritten while it uploads, and commits the part that it read, also with `--mode replace`. Write files under another name, and rename them.
 
 ## Symptom
 
@@ -14,12 +13,12 @@ An exporter opens its output file again, which truncates it, while `pagelayer lo
 
 ## Cause
 
-`create_request` (crates/cli/src/commands/load.rs:250) streams the file until its current end. `Input::size_bytes` is used only for the progress bar, no `content-length` is sent, and the modification time is not checked.
+`create_request` streamed the file until its current end, and checked neither its size nor its modification time.
 
 ## Fix
 
-Not attempted yet. End the body with an error if the bytes read, or the descriptor's size or modification time, differ from those at the open.
+The first attempt records each file's inode, size and modification time. The body ends with an error if they differ after the last byte, and a retry fails if they differ before it.
 
 ## Cost
 
-Not measured.
+A file that is appended to during its upload is refused too. Speed was not measured.

@@ -9,9 +9,6 @@ import pytest
 from harness.tools import get_binary_path, wait_until
 
 ROW_COUNT = 300_000
-XFAIL = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the upload ends wherever the file now ends"
-)
 
 
 def has_started_reading(process, path):
@@ -19,7 +16,7 @@ def has_started_reading(process, path):
     return any(file.path == str(path) and file.position > 0 for file in files)
 
 
-@pytest.mark.parametrize("is_truncated", [pytest.param(True, marks=XFAIL), False])
+@pytest.mark.parametrize("is_truncated", [True, False])
 def test_replacement_is_complete_or_absent(cluster, tmp_path, is_truncated):
     # The paused gateway holds the upload at its start, and must keep its lease meanwhile.
     cluster.stop()

@@ -4,6 +4,7 @@ mod backup;
 mod bundle;
 mod commands;
 mod context;
+mod file_patterns;
 mod gateway_connection;
 mod monitoring;
 mod observation;

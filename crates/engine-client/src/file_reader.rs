@@ -1,6 +1,7 @@
 //! Spools uploaded files to local disk, and has them parsed by engine processes without a database.
 
 use std::fs::File;
+use std::hash::Hasher;
 use std::io::{self, Write};
 
 use bytes::Bytes;
@@ -12,6 +13,7 @@ use tempfile::TempDir;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::spawn_blocking;
 use tokio_util::task::AbortOnDropHandle;
+use twox_hash::XxHash3_64;
 
 use super::connection::{ProcessConnection, create_reply_error};
 use super::get_batch_bytes;
@@ -38,7 +40,9 @@ pub struct FileReaders {
 
 /// A file that is deleted on drop.
 pub struct Upload {
-    file: UploadedFile,
+    pub file: UploadedFile,
+    /// The hash of its bytes.
+    pub hash: u64,
     directory: Option<TempDir>,
 }
 
@@ -101,16 +105,19 @@ impl FileReaders {
             )
         };
         let directory = TempDir::new_in(&self.settings.spill_directory).map_err(create_error)?;
-        let upload = Upload {
+        let mut upload = Upload {
             file: UploadedFile {
                 path: directory.path().join(FILE_NAME),
                 client_path,
+                charset: None,
+                has_inferred_table: false,
             },
+            hash: 0,
             directory: Some(directory),
         };
         let mut file = File::create(&upload.file.path).map_err(create_error)?;
         let mut groups = std::pin::pin!(chunks.ready_chunks(MAX_WRITE_CHUNK_COUNT));
-        let mut size_bytes = 0;
+        let (mut size_bytes, mut hasher) = (0, XxHash3_64::new());
         while let Some(group) = groups.next().await {
             let chunks = group.into_iter().collect::<EngineResult<Vec<_>>>()?;
             size_bytes += chunks.iter().map(Bytes::len).sum::<usize>() as u64;
@@ -122,11 +129,13 @@ impl FileReaders {
             // Tokio's own files would copy each chunk first.
             let write = spawn_blocking(move || {
                 chunks.iter().try_for_each(|chunk| file.write_all(chunk))?;
-                Ok(file)
+                chunks.iter().for_each(|chunk| hasher.write(chunk));
+                Ok((file, hasher))
             });
             let result = write.await.map_err(io::Error::other).flatten();
-            file = result.map_err(create_error)?;
+            (file, hasher) = result.map_err(create_error)?;
         }
+        upload.hash = hasher.finish();
         Ok(upload)
     }
 

@@ -50,6 +50,10 @@ pub struct UploadedFile {
     pub path: PathBuf,
     /// Where the client read it, or empty. Only its extension and Hive partitions have an effect.
     pub client_path: String,
+    /// From its content type. The option `encoding` and a byte-order mark override it.
+    pub charset: Option<String>,
+    /// Whether the table's types were inferred from an earlier file of the same command.
+    pub has_inferred_table: bool,
 }
 
 /// The options for CSV and JSON. Each one settles something that is otherwise derived from the

@@ -1,16 +1,21 @@
 //! Finds the delimiter and the header of a CSV file. DuckDB's sniffer does not know the table's
 //! column names, and takes a title row that a spreadsheet padded with delimiters for the header.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use pagelayer_engine_protocol::files::{Quote, TextOptions};
+use pagelayer_engine_protocol::files::{DecimalSeparator, Quote, TextOptions};
 use pagelayer_engine_protocol::types::*;
 
-use super::profile::is_typed_value;
+use super::numbers::parse_number;
+use super::precision::Category;
+use super::profile::{is_null_marker, is_typed_value};
 use pagelayer_duckdb::cast::shorten;
 
 pub const SAMPLE_BYTES: u64 = 1 << 20;
 const SAMPLE_ROW_COUNT: usize = 200;
+/// The name of an unnamed first column, which is the index of a data frame.
+const INDEX_COLUMN_NAME: &str = "column0";
+const COLUMN_NAME_WORDS: &str = "address category city code comment company country customer description email id item key label name note product region status text title type url value";
 const DELIMITERS: [u8; 4] = *b",;\t|";
 
 pub struct Layout {
@@ -35,6 +40,25 @@ impl Row {
         self.cells
             .iter()
             .filter(|cell| !cell.trim().is_empty())
+            .count()
+    }
+}
+
+/// The rows of the sample, split at one of the possible delimiters.
+struct Candidate {
+    delimiter: u8,
+    rows: Vec<Row>,
+    /// Higher is more likely.
+    score: (usize, bool, usize, bool),
+    width: usize,
+}
+
+impl Candidate {
+    /// The number of cells with a quote that has no partner.
+    fn count_quotes(&self) -> usize {
+        let cells = self.rows.iter().flat_map(|row| &row.cells);
+        cells
+            .filter(|cell| cell.matches('"').count() % 2 == 1)
             .count()
     }
 }
@@ -148,29 +172,46 @@ pub fn find_layout(
         };
         row.cells.iter().filter(is_known).count()
     };
-    // `max_by_key` returns the last of equal elements.
-    let candidates = delimiters.into_iter().rev().map(|delimiter| {
-        (
+    let mut candidates = Vec::from_iter(delimiters.into_iter().map(|delimiter| {
+        let rows = parse_rows(sample, delimiter, options.quote != Some(Quote::None));
+        let (width, row_count) = find_usual_width(&rows);
+        let known_name_count = rows.iter().map(count_known_names).max().unwrap_or(0);
+        let is_single_column = known_name_count == 1
+            && rows
+                .iter()
+                .any(|row| row.cells.len() == 1 && count_known_names(row) == 1);
+        let fits_table = options.header_line == Some(0)
+            && width > 1
+            && table.is_some_and(|table| table.columns.len() == width);
+        let score = (
+            known_name_count,
+            (width > 1) != is_single_column,
+            row_count,
+            fits_table,
+        );
+        Candidate {
             delimiter,
-            parse_rows(sample, delimiter, options.quote != Some(Quote::None)),
-        )
-    });
-    let (delimiter, rows) = candidates
-        .max_by_key(|(_, rows)| {
-            let (width, row_count) = find_usual_width(rows);
-            let known_name_count = rows.iter().map(count_known_names).max().unwrap_or(0);
-            let is_single_column = known_name_count == 1
-                && rows
-                    .iter()
-                    .any(|row| row.cells.len() == 1 && count_known_names(row) == 1);
-            (
-                known_name_count,
-                (width > 1) != is_single_column,
-                row_count,
-                width,
-            )
-        })
-        .expect("there is a delimiter");
+            rows,
+            score,
+            width,
+        }
+    }));
+    candidates.sort_by_key(|candidate| std::cmp::Reverse((candidate.score, candidate.width)));
+    let best = candidates.remove(0);
+    // A wrong delimiter splits quoted fields.
+    let is_rival = |other: &&Candidate| {
+        other.score == best.score && other.width > 1 && other.count_quotes() <= best.count_quotes()
+    };
+    if let Some(rival) = candidates.iter().find(is_rival) {
+        return Err(EngineError::invalid(format!(
+            "both {:?} and {:?} split the rows evenly: set the option `delimiter`",
+            char::from(best.delimiter),
+            char::from(rival.delimiter)
+        )));
+    }
+    let Candidate {
+        delimiter, rows, ..
+    } = best;
     let (usual_width, _) = find_usual_width(&rows);
     if usual_width == 0 {
         return Err(EngineError::invalid(
@@ -191,10 +232,20 @@ pub fn find_layout(
         })?,
         // A row of values that happens to contain a column name is not the header.
         (None, Some(_)) if let Some(index) = find_header_by_names(&rows, count_known_names) => index,
-        (None, _) => find_header_by_shape(&rows, usual_width)?,
+        (None, _) => find_header_by_shape(&rows, usual_width, table.is_none())?,
     };
 
     let header = &rows[header_index];
+    if options.header_line.is_none()
+        && let Some(row) = find_skipped_data(&rows, header_index, table)
+    {
+        return Err(EngineError::invalid(format!(
+            "line {} looks like data, but the column names are on line {}: {}; move the names to the top, or set the option `header_line` to {1} to skip the lines above them",
+            row.line,
+            header.line,
+            shorten(&row.cells.join(", "))
+        )));
+    }
     let mut column_names: Vec<String> = header.cells.iter().map(|cell| clean_name(cell)).collect();
     if column_names
         .iter()
@@ -210,14 +261,16 @@ pub fn find_layout(
     if data_width > 0 && column_names.iter().skip(data_width).all(String::is_empty) {
         column_names.resize(data_width, String::new());
     }
-    if table.is_none()
+    if table.is_none_or(|table| find_column(table, INDEX_COLUMN_NAME).is_some())
+        && !column_names
+            .iter()
+            .any(|name| table.is_some() && name == INDEX_COLUMN_NAME)
         && column_names[0].is_empty()
         && rows[header_index..]
             .iter()
             .any(|row| !row.cells[0].is_empty())
     {
-        // The index column of a data frame.
-        column_names[0] = "column0".to_owned();
+        column_names[0] = INDEX_COLUMN_NAME.to_owned();
     }
     let is_padded =
         header.cells.len() > 1 && header.cells[1..].iter().all(|cell| cell.starts_with(' '));
@@ -255,6 +308,103 @@ fn find_header_by_names(rows: &[Row], count_known_names: impl Fn(&Row) -> usize)
     (2 * best_count > filled_count && !follows_data).then_some(index)
 }
 
+#[derive(Clone, Copy, PartialEq)]
+enum CellKind {
+    Number,
+    /// A date, a time or a boolean.
+    OtherTyped,
+    Text,
+}
+
+fn classify_cell(cell: &str) -> Option<CellKind> {
+    let is_number = |separator| parse_number(cell.trim(), separator).is_some();
+    match cell.trim() {
+        cell if is_null_marker(cell) => None,
+        _ if is_number(DecimalSeparator::Point) || is_number(DecimalSeparator::Comma) => {
+            Some(CellKind::Number)
+        }
+        cell if is_typed_value(cell) => Some(CellKind::OtherTyped),
+        _ => Some(CellKind::Text),
+    }
+}
+
+/// A row above the header that could stand below it, and so need not be a title.
+fn find_skipped_data<'a>(
+    rows: &'a [Row],
+    header_index: usize,
+    table: Option<&TableDefinition>,
+) -> Option<&'a Row> {
+    let (skipped_rows, header) = (&rows[..header_index], &rows[header_index]);
+    if skipped_rows.is_empty() {
+        return None;
+    }
+    let data_rows = Vec::from_iter(
+        rows[header_index + 1..]
+            .iter()
+            .filter(|row| row.count_filled_cells() > 0),
+    );
+    // The kind of value that a column must have, or `Text` for any.
+    let get_column_kind = |index: usize| {
+        let column =
+            table.and_then(|table| find_column(table, &clean_name(header.cells.get(index)?)));
+        let mut kinds = data_rows
+            .iter()
+            .filter_map(|row| classify_cell(row.cells.get(index)?));
+        match column.map(|column| Category::from_type(&column.duckdb_type)) {
+            Some(category) if category.is_number() => CellKind::Number,
+            Some(Category::Date | Category::Timestamp { .. } | Category::Time { .. }) => {
+                CellKind::OtherTyped
+            }
+            Some(_) => CellKind::Text,
+            None => (kinds
+                .next()
+                .filter(|first| kinds.all(|kind| kind == *first)))
+            .unwrap_or(CellKind::Text),
+        }
+    };
+    let column_kinds = Vec::from_iter((0..header.cells.len()).map(get_column_kind));
+    let min_filled_count = data_rows
+        .iter()
+        .map(|row| row.count_filled_cells())
+        .min()
+        .unwrap_or(header.count_filled_cells().min(2));
+    // An empty row below a row marks it as a title.
+    let is_separated = |index: usize| {
+        (index..header_index).any(|index| {
+            rows[index + 1].count_filled_cells() == 0 || rows[index + 1].line > rows[index].line + 1
+        })
+    };
+    let is_data = |(index, row): &(usize, &Row)| {
+        let kinds = row
+            .cells
+            .iter()
+            .zip(&column_kinds)
+            .filter_map(|(cell, expected)| Some((classify_cell(cell)?, *expected)));
+        let filled_count = row.count_filled_cells();
+        let has_typed_value = kinds.clone().any(|(kind, expected)| {
+            kind != CellKind::Text && (kind == expected || data_rows.is_empty())
+        });
+        let is_label = row.cells[0].trim_end().ends_with(':') || row.cells[0].starts_with('#');
+        row.cells.len() >= header.count_filled_cells()
+            && filled_count > 0
+            && !is_label
+            && kinds.clone().all(|(kind, expected)| {
+                expected == CellKind::Text
+                    || kind == expected
+                    || (kind != CellKind::Text && filled_count > 1)
+            })
+            && match is_separated(*index) {
+                true => has_typed_value && filled_count >= min_filled_count.max(2),
+                false => has_typed_value || filled_count >= min_filled_count,
+            }
+    };
+    skipped_rows
+        .iter()
+        .enumerate()
+        .find(is_data)
+        .map(|(_, row)| row)
+}
+
 /// `text` with one `a` for each run of letters, and one `9` for each run of digits.
 fn get_pattern(text: &str) -> Vec<char> {
     let mut pattern = Vec::from_iter(text.trim().chars().map(|character| match character {
@@ -280,9 +430,38 @@ fn is_code<'a>(cell: &str, values: impl Iterator<Item = &'a String>) -> bool {
             && values.all(|value| get_pattern(value) == pattern))
 }
 
+/// Whether `cell` is a usual column name, or differs in kind from the `values` below it.
+fn stands_out(cell: &str, values: &[&str]) -> bool {
+    let get_style = |text: &str| {
+        (
+            text.starts_with(char::is_uppercase),
+            text.contains(char::is_lowercase),
+            text.contains(char::is_numeric),
+            text.contains('_'),
+        )
+    };
+    let (cell, distinct_values) = (cell.trim(), BTreeSet::from_iter(values));
+    let mut words = cell.split(|character: char| !character.is_alphabetic());
+    cell.is_empty()
+        || words.any(|word| {
+            COLUMN_NAME_WORDS
+                .split(' ')
+                .any(|name| word.eq_ignore_ascii_case(name))
+        })
+        || values
+            .iter()
+            .all(|value| get_style(value) != get_style(cell))
+        || values.iter().any(|value| is_typed_value(value))
+        || 2 * distinct_values.len() <= values.len()
+}
+
 /// The first row that is about as full as the rows of data. It must not have a cell that is a
-/// number, date, time, boolean or code, or that its column repeats.
-fn find_header_by_shape(rows: &[Row], usual_width: usize) -> EngineResult<usize> {
+/// number, date, time, boolean or code, or that its column repeats, and must stand out from them.
+fn find_header_by_shape(
+    rows: &[Row],
+    usual_width: usize,
+    is_new_table: bool,
+) -> EngineResult<usize> {
     let max_filled_count = rows
         .iter()
         .filter(|row| row.cells.len() == usual_width)
@@ -303,7 +482,22 @@ fn find_header_by_shape(rows: &[Row], usual_width: usize) -> EngineResult<usize>
             )
             || (!cell.trim().is_empty() && rows[index + 1..].iter().any(is_repeated))
     };
-    if row.cells.iter().enumerate().any(is_data) {
+    let is_name = |(column_index, cell): (usize, &String)| {
+        let values = rows[index + 1..]
+            .iter()
+            .filter_map(|row| row.cells.get(column_index));
+        stands_out(
+            cell,
+            &Vec::from_iter(
+                values
+                    .map(|value| value.trim())
+                    .filter(|value| !value.is_empty()),
+            ),
+        )
+    };
+    // An existing table refuses the cells of a row of data as unknown columns.
+    let is_undecided = is_new_table && !row.cells.iter().enumerate().any(is_name);
+    if is_undecided || row.cells.iter().enumerate().any(is_data) {
         return Err(EngineError::invalid(format!(
             "line {} looks like data, not column names: {}; set the option `header_line` to the line of the names, or to 0 if there are none",
             row.line,

@@ -8,8 +8,8 @@ use pagelayer_engine_protocol::files::DateOrder;
 use regex::Regex;
 
 pub const DATE_ORDERS: [DateOrder; 3] = [DateOrder::Dmy, DateOrder::Mdy, DateOrder::Ymd];
-/// As in Excel, a two-digit year below this is in the 21st century.
-const CENTURY_PIVOT: i16 = 30;
+/// Programs disagree about the century of these two-digit years. Lower ones are in the 21st.
+const AMBIGUOUS_YEARS: std::ops::Range<i16> = 30..50;
 const MONTH_NAMES: [&str; 12] = [
     "january",
     "february",
@@ -101,7 +101,20 @@ pub fn is_iso_date(text: &str) -> bool {
         && bytes[..4].iter().all(u8::is_ascii_digit)
         && bytes[4] == b'-'
         && bytes[5].is_ascii_digit()
-        && !text.ends_with(['m', 'M'])
+}
+
+/// Whether `text` ends with AM or PM, and not with a zone such as Europe/Amsterdam.
+pub fn has_half_day_suffix(text: &str) -> bool {
+    let rest =
+        (text.strip_suffix(['m', 'M'])).and_then(|rest| rest.strip_suffix(['a', 'A', 'p', 'P']));
+    rest.is_some_and(|rest| !rest.ends_with(char::is_alphabetic))
+}
+
+/// Whether `text` is an ISO date or timestamp in a form that DuckDB reads.
+pub fn needs_no_rewriting(text: &str) -> bool {
+    let is_plain_time =
+        |time: &[u8]| time.get(5) == Some(&b':') && !time.iter().any(|byte| b", mM".contains(byte));
+    is_iso_date(text) && text.as_bytes().get(11..).is_none_or(is_plain_time)
 }
 
 /// Whether `text` is a valid date or timestamp as DuckDB prints it. Much faster than `parse_date`.
@@ -130,6 +143,15 @@ pub fn parse_date(text: &str) -> Option<DateText<'_>> {
     if is_dotted && first.len() + second.len() + third.len() < 6 {
         return None;
     }
+    // "3, 14, 27" and "10 20 30" are more often lists.
+    let is_numeric = !matched_text.contains(char::is_alphabetic);
+    let has_long_year = first.len() == 4 || third.len() == 4;
+    if is_numeric
+        && (matched_text.contains(',')
+            || !(has_long_year || matched_text.contains(['-', '/', '.'])))
+    {
+        return None;
+    }
     Some(DateText {
         parts: [first, second, third],
         is_dotted,
@@ -154,16 +176,44 @@ impl DateText<'_> {
         (!self.is_dotted || order == DateOrder::Dmy) && self.resolve(order).is_some()
     }
 
-    pub fn resolve(&self, order: DateOrder) -> Option<Date> {
+    /// The year, the month and the day.
+    fn arrange_parts(&self, order: DateOrder) -> (&str, &str, &str) {
         let [first, second, third] = self.parts;
-        let (year, month, day) = match self.get_implied_order().unwrap_or(order) {
+        let order = match self.get_implied_order() {
+            // 27-Jan-25 may start with its year.
+            Some(DateOrder::Dmy)
+                if order == DateOrder::Ymd && first.len() == 2 && third.len() <= 2 =>
+            {
+                order
+            }
+            implied_order => implied_order.unwrap_or(order),
+        };
+        match order {
             DateOrder::Dmy => (third, second, first),
             DateOrder::Mdy => (third, first, second),
             DateOrder::Ymd => (first, second, third),
-        };
+        }
+    }
+
+    pub fn has_ambiguous_century(&self, order: DateOrder) -> bool {
+        let (year, ..) = self.arrange_parts(order);
+        year.len() == 2
+            && year
+                .parse()
+                .is_ok_and(|year| AMBIGUOUS_YEARS.contains(&year))
+    }
+
+    pub fn resolve(&self, order: DateOrder) -> Option<Date> {
+        let (year, month, day) = self.arrange_parts(order);
         let year = match (year.parse().ok()?, year.len()) {
             (year, 4) => year,
-            (year, 2) => year + if year < CENTURY_PIVOT { 2000 } else { 1900 },
+            (year, 2) => {
+                year + if year < AMBIGUOUS_YEARS.start {
+                    2000
+                } else {
+                    1900
+                }
+            }
             _ => return None,
         };
         let month = month.parse().ok().or_else(|| {

@@ -1,11 +1,10 @@
 //! Turns an upload into an uncompressed file, and text into UTF-8.
 
 use std::fs::File;
-use std::io::{self, BufReader, Read};
+use std::io::{self, BufRead, BufReader, Read};
 use std::path::{Path, PathBuf};
 
-use encoding_rs::Encoding;
-use encoding_rs_io::DecodeReaderBytesBuilder;
+use encoding_rs::{Decoder, DecoderResult, Encoding};
 use pagelayer_engine_protocol::files::MAX_FILE_BYTES;
 use pagelayer_engine_protocol::types::{EngineError, EngineResult};
 
@@ -16,7 +15,10 @@ pub fn decompress_file(path: &Path) -> EngineResult<PathBuf> {
         [0x1f, 0x8b, ..] => convert_file(path, "decompressed", |file| {
             Ok(flate2::bufread::MultiGzDecoder::new(file))
         }),
-        [0x28, 0xb5, 0x2f, 0xfd] => convert_file(path, "decompressed", zstd::Decoder::with_buffer),
+        // A data frame, or a skippable one.
+        [0x28, 0xb5, 0x2f, 0xfd] | [0x50..=0x5f, 0x2a, 0x4d, 0x18] => {
+            convert_file(path, "decompressed", zstd::Decoder::with_buffer)
+        }
         _ => Ok(path.to_owned()),
     }
 }
@@ -33,15 +35,55 @@ pub fn decode_file(path: &Path, label: Option<&str>) -> EngineResult<PathBuf> {
     if encoding.is_none() && Encoding::for_bom(&read_prefix(path, 3)?).is_none() {
         return Ok(path.to_owned());
     }
-    // UTF-8 passes unchanged, so that DuckDB reports invalid bytes and nothing replaces them.
-    let encoding = encoding.filter(|encoding| *encoding != encoding_rs::UTF_8);
-    convert_file(path, "decoded", |file| {
-        Ok(DecodeReaderBytesBuilder::new()
-            .encoding(encoding)
-            .utf8_passthru(true)
-            .strip_bom(true)
-            .build(file))
+    // A byte-order mark overrides the decoder's encoding.
+    let decoder = encoding.unwrap_or(encoding_rs::UTF_8).new_decoder();
+    convert_file(path, "decoded", |input| {
+        Ok(StrictDecoder {
+            input,
+            decoder,
+            offset: 0,
+            is_finished: false,
+        })
     })
+}
+
+/// Fails at a malformed sequence, and replaces none. It needs buffers with space
+/// for a character.
+struct StrictDecoder {
+    input: BufReader<File>,
+    decoder: Decoder,
+    offset: usize,
+    is_finished: bool,
+}
+
+impl Read for StrictDecoder {
+    fn read(&mut self, output: &mut [u8]) -> io::Result<usize> {
+        while !self.is_finished {
+            let bytes = self.input.fill_buf()?;
+            let is_last = bytes.is_empty();
+            let (result, read_bytes, written_bytes) = self
+                .decoder
+                .decode_to_utf8_without_replacement(bytes, output, is_last);
+            self.input.consume(read_bytes);
+            self.offset += read_bytes;
+            self.is_finished = is_last && result == DecoderResult::InputEmpty;
+            match result {
+                DecoderResult::Malformed(..) => {
+                    return Err(io::Error::other(format!(
+                        "the bytes before offset {} are not valid {}",
+                        self.offset,
+                        self.decoder.encoding().name()
+                    )));
+                }
+                _ if written_bytes > 0 => return Ok(written_bytes),
+                DecoderResult::OutputFull => {
+                    return Err(io::Error::other("the decoder's buffer is too small"));
+                }
+                DecoderResult::InputEmpty => {}
+            }
+        }
+        Ok(0)
+    }
 }
 
 fn convert_file<R: Read>(
@@ -51,13 +93,18 @@ fn convert_file<R: Read>(
 ) -> EngineResult<PathBuf> {
     let output_path = path.with_file_name(output_name);
     let convert = || {
-        let mut reader =
-            wrap(BufReader::with_capacity(1 << 20, File::open(path)?))?.take(MAX_FILE_BYTES + 1);
+        let mut reader = wrap(BufReader::with_capacity(1 << 20, File::open(path)?))?;
         let mut writer = io::BufWriter::with_capacity(1 << 20, File::create(&output_path)?);
-        if io::copy(&mut reader, &mut writer)? > MAX_FILE_BYTES {
-            return Err(io::Error::other(format!(
-                "it expands beyond the limit of {MAX_FILE_BYTES} bytes"
-            )));
+        // `io::copy` may pass buffers of any size.
+        let (mut buffer, mut size_bytes) = (vec![0; 1 << 20], 0);
+        while let length @ 1.. = reader.read(&mut buffer)? {
+            size_bytes += length as u64;
+            if size_bytes > MAX_FILE_BYTES {
+                return Err(io::Error::other(format!(
+                    "it expands beyond the limit of {MAX_FILE_BYTES} bytes"
+                )));
+            }
+            io::Write::write_all(&mut writer, &buffer[..length])?;
         }
         io::Write::flush(&mut writer)?;
         std::fs::remove_file(path)

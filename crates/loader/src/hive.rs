@@ -5,25 +5,20 @@ use std::sync::Arc;
 use arrow::array::{RecordBatch, UInt32Array};
 use arrow::compute::take;
 use arrow::datatypes::Schema;
-use pagelayer_duckdb::Instance;
-use pagelayer_engine_protocol::files::TextOptions;
 use pagelayer_engine_protocol::types::*;
 
 use super::FileRows;
 use super::csv_layout::find_column;
-use super::text::read_text;
 use super::text_sources::{SourceColumn, TextSource};
 
 const NULL_VALUES: [&str; 2] = ["__HIVE_DEFAULT_PARTITION__", "NULL"];
 
 /// Skips a directory whose column the file has, or an existing table lacks.
-pub fn add_partition_columns(
-    instance: &'static Instance,
-    rows: FileRows,
+pub fn describe_directories(
     client_path: &str,
+    file_column_names: &[&str],
     table: Option<&TableDefinition>,
-    options: &TextOptions,
-) -> EngineResult<FileRows> {
+) -> Option<TextSource> {
     let (mut columns, mut expressions) = (Vec::new(), Vec::new());
     let directories = client_path
         .rsplit_once('/')
@@ -31,12 +26,19 @@ pub fn add_partition_columns(
         .0
         .split('/');
     for (key, value) in directories.filter_map(|directory| directory.split_once('=')) {
+        let decoded_key = percent_encoding::percent_decode_str(key)
+            .decode_utf8()
+            .unwrap_or(key.into());
         let name = match table {
-            Some(table) => find_column(table, key).map_or("", |column| &column.name),
-            None => key,
+            Some(table) => (find_column(table, &decoded_key).or(find_column(table, key)))
+                .map_or("", |column| &column.name),
+            None => &decoded_key,
         };
-        let mut fields = rows.schema.fields().iter();
-        if name.is_empty() || fields.any(|field| field.name().eq_ignore_ascii_case(name)) {
+        if name.is_empty()
+            || file_column_names
+                .iter()
+                .any(|other| other.eq_ignore_ascii_case(name))
+        {
             continue;
         }
         expressions.push(match NULL_VALUES.contains(&value) {
@@ -45,16 +47,20 @@ pub fn add_partition_columns(
         });
         columns.push(SourceColumn::new_text(name.to_owned()));
     }
-    if columns.is_empty() {
-        return Ok(rows);
-    }
-    let source = TextSource {
+    (!columns.is_empty()).then(|| TextSource {
         query: format!("SELECT {}", expressions.join(", ")),
         columns,
         delimiter: Some(b','),
         ..TextSource::default()
-    };
-    let values = read_text(instance, source, table, options)
+    })
+}
+
+/// Adds the only row of `directory_rows` to each of `rows`.
+pub fn add_partition_columns(
+    rows: FileRows,
+    directory_rows: EngineResult<FileRows>,
+) -> EngineResult<FileRows> {
+    let values = directory_rows
         .and_then(|mut rows| rows.batches.next().expect("the query returns one row"))
         .map_err(|error| {
             EngineError::new(

@@ -1,10 +1,10 @@
 //! DuckDB infers the type JSON where a key's values differ in type. That type compares as text, so
 //! that 9.5 exceeds 100.5. This module refuses such a column if it would hold a number or a boolean.
 
-use arrow::array::ArrayRef;
+use arrow::array::{Array, ArrayRef, AsArray, StringArray, make_array};
 use pagelayer_duckdb::cast::shorten;
 
-use super::precision::{list_leaf_arrays, list_leaf_types};
+use super::column_types::ColumnType;
 
 #[derive(Clone, Copy, PartialEq)]
 enum JsonType {
@@ -32,7 +32,8 @@ pub struct JsonLeaves {
 
 impl JsonLeaves {
     pub fn new(inferred_type: &str) -> Self {
-        let leaves = list_leaf_types(inferred_type).enumerate();
+        let inferred_type = ColumnType::parse(inferred_type);
+        let leaves = inferred_type.list_leaves().into_iter().enumerate();
         let json_leaves = leaves.filter(|(_, leaf_type)| *leaf_type == "JSON");
         Self {
             first_values: json_leaves.map(|(index, _)| (index, None)).collect(),
@@ -58,5 +59,15 @@ impl JsonLeaves {
             }
         }
         Ok(())
+    }
+}
+
+/// Returns the values of each leaf, depth first, of an array whose leaves are text.
+fn list_leaf_arrays(array: &ArrayRef) -> Vec<StringArray> {
+    match array.as_string_opt::<i32>() {
+        Some(strings) => vec![strings.clone()],
+        None => (array.to_data().child_data().iter())
+            .flat_map(|child| list_leaf_arrays(&make_array(child.clone())))
+            .collect(),
     }
 }

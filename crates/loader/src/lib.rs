@@ -1,40 +1,45 @@
 //! Reads uploaded files, in a process that has no database, so that a malformed file can crash or
 //! exhaust only its own load.
 
+mod column_types;
+mod concatenation;
+mod contents;
 mod csv_layout;
 mod dates;
 mod decoding;
 mod example;
 mod hive;
+mod json_columns;
+mod json_syntax;
 mod json_types;
 mod line_breaks;
 mod numbers;
 mod precision;
 mod profile;
+mod row_counts;
 mod stray_quotes;
 mod text;
 mod text_sources;
+mod totals;
 mod tuples;
+mod typed_files;
 mod typed_precision;
 
 use std::fs::File;
-use std::io::{BufReader, Read};
+use std::io::Read;
 use std::path::Path;
-use std::rc::Rc;
 
 use arrow::array::RecordBatch;
-use arrow::datatypes::{DataType, SchemaRef};
-use arrow::ipc::reader as ipc;
-use pagelayer_engine_protocol::files::{FileFormat, UploadedFile};
+use arrow::datatypes::SchemaRef;
+use pagelayer_engine_protocol::files::UploadedFile;
 use pagelayer_engine_protocol::frame::Rows;
 use pagelayer_engine_protocol::messages::ReadFile;
 use pagelayer_engine_protocol::types::*;
 
-use pagelayer_duckdb::cast::{Caster, pack_booleans};
-use pagelayer_duckdb::{Connection, Input, Instance};
-use pagelayer_duckdb::{STREAMING_SETTING, convert_path};
+use contents::Contents;
+use pagelayer_duckdb::cast::pack_booleans;
+use pagelayer_duckdb::{Connection, Input, Instance, STREAMING_SETTING};
 
-const ARROW_FILE_MAGIC: &[u8] = b"ARROW1";
 /// With the default of 10 MiB, all threads but one wait for the rows before theirs.
 const STREAMING_BUFFER_SIZE: &str = "384MiB";
 /// With one batch in each reply, the reader and the gateway mostly wait for each other.
@@ -59,8 +64,12 @@ pub struct FileReader {
 impl FileReader {
     pub fn open(instance: &'static Instance, request: ReadFile) -> EngineResult<Self> {
         let rows = match &request.files[..] {
-            [file] => open_file(instance, file, &request, false)?,
-            _ => concatenate_files(instance, request)?,
+            [file] => {
+                let contents = Contents::prepare(file, &request)
+                    .map_err(|error| explain_error(error, file, false))?;
+                read_file(instance, &contents, file, &request, false)?
+            }
+            _ => concatenation::concatenate_files(instance, request)?,
         };
         Ok(Self {
             schema: rows.schema,
@@ -76,64 +85,6 @@ impl FileReader {
             batches: group.into_iter().map(|(batch, _)| batch).collect(),
         }))
     }
-}
-
-/// Casts the rows of all files to the columns of the table, or else of the first file.
-fn concatenate_files(instance: &'static Instance, mut request: ReadFile) -> EngineResult<FileRows> {
-    let mut files = std::mem::take(&mut request.files).into_iter();
-    let first_file = files
-        .next()
-        .ok_or_else(|| EngineError::invalid("the request has no file"))?;
-    let first_rows = open_file(instance, &first_file, &request, true)?;
-    let caster = Rc::new(Caster(instance.connect()?));
-    let table = match &request.table {
-        Some(table) => table.clone(),
-        None => describe_schema(&caster.0, &first_rows.schema)?,
-    };
-    request.table = Some(table.clone());
-    let (schema, header_line) = (caster.get_schema(&table)?, first_rows.header_line);
-    let later_files = files.map(move |file| (open_file(instance, &file, &request, true), file));
-    let all_files = std::iter::once((Ok(first_rows), first_file)).chain(later_files);
-    let batches = all_files.flat_map(move |(rows, file)| {
-        let (caster, table, mut row_count) = (caster.clone(), table.clone(), 0);
-        let batches = rows.map_or_else(
-            |error| Box::new([Err(error)].into_iter()) as Batches,
-            |rows| rows.batches,
-        );
-        batches.map(move |batch| {
-            let batch = batch?;
-            let preceding_row_count = row_count;
-            row_count += batch.num_rows();
-            (caster.cast_batch(&table, batch, preceding_row_count))
-                .map_err(|error| explain_error(error, &file, true))
-        })
-    });
-    Ok(FileRows {
-        schema,
-        header_line,
-        batches: Box::new(batches),
-    })
-}
-
-/// Casts the values of Arrow's null type to text: a column of that type could store no value.
-fn replace_null_columns(instance: &'static Instance, rows: FileRows) -> EngineResult<FileRows> {
-    let fields = rows.schema.flattened_fields();
-    if fields
-        .iter()
-        .all(|field| *field.data_type() != DataType::Null)
-    {
-        return Ok(rows);
-    }
-    let caster = Caster(instance.connect()?);
-    let mut table = describe_schema(&caster.0, &rows.schema)?;
-    for column in &mut table.columns {
-        column.duckdb_type = precision::replace_null_types(&column.duckdb_type);
-    }
-    Ok(FileRows {
-        schema: caster.get_schema(&table)?,
-        header_line: rows.header_line,
-        batches: Box::new((rows.batches).map(move |batch| caster.cast_batch(&table, batch?, 0))),
-    })
 }
 
 fn describe_schema(connection: &Connection, schema: &SchemaRef) -> EngineResult<TableDefinition> {
@@ -162,111 +113,19 @@ fn create_input_table(columns: Vec<ColumnDescription>) -> TableDefinition {
     TableDefinition::new(TableName::new("", "main", "input"), columns)
 }
 
-fn open_file(
+fn read_file(
     instance: &'static Instance,
+    contents: &Contents,
     file: &UploadedFile,
     request: &ReadFile,
     errors_name_file: bool,
 ) -> EngineResult<FileRows> {
-    let (table, options) = (request.table.as_ref(), &request.options);
-    let rows = read_contents(instance, file, request).and_then(|rows| {
-        let rows = match table {
-            Some(_) => rows,
-            None => replace_null_columns(instance, rows)?,
-        };
-        hive::add_partition_columns(instance, rows, &file.client_path, table, options)
-    });
+    let rows = contents.read_rows(instance, file, request);
     let file = file.clone();
     let explain = move |error| explain_error(error, &file, errors_name_file);
     let rows = rows.map_err(&explain)?;
     let batches = Box::new(rows.batches.map(move |batch| batch.map_err(&explain)));
     Ok(FileRows { batches, ..rows })
-}
-
-fn read_contents(
-    instance: &'static Instance,
-    file: &UploadedFile,
-    request: &ReadFile,
-) -> EngineResult<FileRows> {
-    let path = decoding::decompress_file(&file.path)?;
-    let prefix = read_prefix(&path, 8)?;
-    if prefix.is_empty() {
-        return Err(EngineError::invalid("the file is empty"));
-    }
-    if prefix.starts_with(b"PK\x03\x04") || prefix.starts_with(b"\xd0\xcf\x11\xe0") {
-        return Err(EngineError::invalid(
-            "the file is a spreadsheet or a ZIP archive: save it as CSV",
-        ));
-    }
-    let binary_format = match &prefix[..] {
-        [b'P', b'A', b'R', b'1', 0..32, ..] => Some(FileFormat::Parquet),
-        _ if prefix.starts_with(&[0xff; 4]) || prefix == b"ARROW1\0\0" => Some(FileFormat::Arrow),
-        _ => None,
-    };
-    // Malformed JSON could otherwise pass for CSV.
-    let has_json_extension = Path::new(&file.client_path)
-        .extension()
-        .is_some_and(|extension| {
-            ["json", "jsonl", "ndjson"]
-                .iter()
-                .any(|name| extension.eq_ignore_ascii_case(name))
-        });
-    let convert_rows = |(schema, batches): (SchemaRef, Batches)| {
-        let (table, mut row_count) = (request.table.clone(), 0);
-        let batches = Box::new(batches.map(move |batch| {
-            let batch = batch?;
-            if let Some(table) = &table {
-                typed_precision::check_batch(table, &batch, row_count)?;
-            }
-            row_count += batch.num_rows();
-            Ok(batch)
-        }));
-        FileRows {
-            schema,
-            header_line: None,
-            batches,
-        }
-    };
-    match request.format.or(binary_format) {
-        Some(FileFormat::Arrow) => {
-            read_arrow(&path, prefix.starts_with(ARROW_FILE_MAGIC)).map(convert_rows)
-        }
-        Some(FileFormat::Parquet) => {
-            let sql = format!(
-                "FROM read_parquet({}, hive_partitioning = false)",
-                quote_string(convert_path(&path)?)
-            );
-            stream_query(instance.connect()?, &sql).map(convert_rows)
-        }
-        format => {
-            let path = decoding::decode_file(&path, request.options.encoding.as_deref())?;
-            let is_json = match format {
-                Some(format) => format == FileFormat::Json,
-                None => {
-                    has_json_extension
-                        || matches!(
-                            read_prefix(&path, 4096)?.trim_ascii_start().first(),
-                            Some(b'{' | b'[')
-                        )
-                }
-            };
-            let table = request.table.as_ref();
-            let source = match is_json {
-                true => text_sources::describe_json(instance, &path, table)?,
-                false => text_sources::describe_csv(&path, table, &request.options)?,
-            };
-            text::read_text(instance, source, table, &request.options)
-        }
-    }
-}
-
-fn read_arrow(path: &Path, is_file_format: bool) -> EngineResult<(SchemaRef, Batches)> {
-    let file = BufReader::new(File::open(path).map_err(convert_io_error)?);
-    let reader: Box<dyn arrow::array::RecordBatchReader> = match is_file_format {
-        true => Box::new(ipc::FileReader::try_new(file, None)?),
-        false => Box::new(ipc::StreamReader::try_new(file, None)?),
-    };
-    Ok((reader.schema(), Box::new(reader.map(|batch| Ok(batch?)))))
 }
 
 fn stream_query(connection: Connection, sql: &str) -> EngineResult<(SchemaRef, Batches)> {

@@ -41,7 +41,11 @@ fn has_irregular_lines(path: &Path) -> io::Result<bool> {
     {
         let is_crlf = line.ends_with(b"\r\n");
         let is_mixed = line.ends_with(b"\n") && *first_is_crlf.get_or_insert(is_crlf) != is_crlf;
-        if is_mixed || (matches!(line[0], b' ' | b'\t') && line.trim_ascii().is_empty()) {
+        let has_lone_cr = line[..line.len() - 2 * usize::from(is_crlf)].contains(&b'\r');
+        if is_mixed
+            || has_lone_cr
+            || (matches!(line[0], b' ' | b'\t') && line.trim_ascii().is_empty())
+        {
             return Ok(true);
         }
         line.clear();

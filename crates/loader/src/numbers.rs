@@ -102,6 +102,23 @@ impl Number<'_> {
                 .is_none_or(|digits| digits.bytes().all(|digit| digit == b'0'))
     }
 
+    /// The sign and the digits, if the value is an integer and the exponent is moderate.
+    pub fn convert_to_integer(&self) -> Option<String> {
+        let exponent = self.exponent.map_or(Ok(0), str::parse::<i8>).ok()?;
+        let mut digits = String::from_iter(self.get_whole_digits());
+        let length = digits.len().saturating_add_signed(exponent.into());
+        digits.push_str(self.fraction.unwrap_or_default());
+        if digits.bytes().skip(length).any(|digit| digit != b'0') {
+            return None;
+        }
+        let digits = format!("{digits:0<length$.length$}");
+        Some(match digits.trim_start_matches('0') {
+            "" => "0".to_owned(),
+            digits if self.is_negative => format!("-{digits}"),
+            digits => digits.to_owned(),
+        })
+    }
+
     /// Writes the form that DuckDB parses.
     pub fn write_to(&self, output: &mut String) {
         output.push_str(if self.is_negative { "-" } else { "" });

@@ -1,17 +1,14 @@
 //! Finds the values that DuckDB's casts from text would silently round or truncate.
 
-use std::sync::LazyLock;
-
-use arrow::array::{Array, ArrayRef, AsArray, StringArray, make_array};
+use pagelayer_duckdb::cast::shorten;
 use pagelayer_engine_protocol::files::DecimalSeparator;
-use regex::{Captures, Regex};
+use pagelayer_engine_protocol::types::{EngineError, quote_identifier, quote_string};
 
 use super::numbers::{Number, is_non_finite, parse_number};
 
 pub const FRACTION_PROBLEM: &str = "is not an exact integer";
-pub const DATE_PROBLEM: &str =
-    "has a date, which the column's type would drop: use a TIMESTAMP column";
-pub const TIME_OF_DAY_PROBLEM: &str =
+const DATE_PROBLEM: &str = "has a date, which the column's type would drop: use a TIMESTAMP column";
+const TIME_OF_DAY_PROBLEM: &str =
     "has a time of day, which the column's type would drop: use a TIMESTAMP column";
 
 /// Binary floating point leaves such digits beyond a decimal's scale, as in 0.30000000000000004.
@@ -19,11 +16,37 @@ const ROUNDING_ERROR_PREFIXES: [&str; 2] = ["000000", "999999"];
 /// A FLOAT holds every integer of this length.
 const MAX_ALWAYS_EXACT_LENGTH: usize = 7;
 
-/// Matches a type without fields and the character after it, or a quoted field name.
-static LEAF_TYPE: LazyLock<Regex> = LazyLock::new(|| {
-    Regex::new(r#"("NULL"|\b(?:ENUM\((?:'[^']*'(?:, )?)*\)|DECIMAL\([0-9, ]+\)|TIME\w* WITH TIME ZONE|[A-Z_]+))([\[,)]|$)|"[^"]*""#)
-        .expect("the pattern is valid")
-});
+/// A value that its column would change.
+pub struct InvalidValue {
+    /// In its batch.
+    row_index: usize,
+    /// What precedes the value in the error message.
+    pub prefix: &'static str,
+    pub text: String,
+    problem: String,
+}
+
+impl InvalidValue {
+    pub fn new(row_index: usize, text: &str, problem: &str) -> Self {
+        Self {
+            row_index,
+            prefix: "",
+            text: shorten(text),
+            problem: problem.to_owned(),
+        }
+    }
+
+    pub fn into_error(self, column_name: &str, preceding_row_count: usize) -> EngineError {
+        EngineError::invalid(format!(
+            "column {}, row {}: {}{} {}",
+            quote_identifier(column_name),
+            preceding_row_count + self.row_index + 1,
+            self.prefix,
+            quote_string(&self.text),
+            self.problem
+        ))
+    }
+}
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Category {
@@ -45,7 +68,7 @@ pub enum Category {
         scale: usize,
         has_zone: bool,
     },
-    /// A list, struct or map.
+    /// A list, struct, tuple or map.
     Nested,
     /// DuckDB reads its text without help.
     Other,
@@ -62,9 +85,8 @@ impl Category {
             _ => 6,
         };
         match name {
-            _ if duckdb_type.contains("UNION(") || duckdb_type.contains("VARIANT") => Self::Other,
             _ if duckdb_type.ends_with(']') => Self::Nested,
-            "STRUCT" | "MAP" => Self::Nested,
+            "STRUCT" | "MAP" | "TUPLE" => Self::Nested,
             "VARCHAR" | "BLOB" | "ENUM" | "JSON" => Self::Text,
             "FLOAT" | "DOUBLE" => Self::Float {
                 is_double: name == "DOUBLE",
@@ -100,6 +122,10 @@ impl Category {
     /// Returns what the cast of `text`, in DuckDB's spelling, would lose. The cast itself reports
     /// malformed values.
     pub fn check_precision(self, text: &str) -> Result<(), &'static str> {
+        // DuckDB accepts underscores between digits.
+        if self.is_number() && text.contains('_') {
+            return self.check_precision(&text.replace('_', ""));
+        }
         let number = || parse_number(text, DecimalSeparator::Point);
         match self {
             Self::Boolean if !matches!(text, "0" | "1") && number().is_some() => {
@@ -117,6 +143,16 @@ impl Category {
                 "does not fit a floating-point type: use a column of type HUGEINT, DECIMAL or VARCHAR",
             ),
             Self::Date | Self::Timestamp { .. } if !is_non_finite(text) => {
+                // DuckDB takes any first number for the year.
+                let year = text
+                    .trim_start_matches('-')
+                    .bytes()
+                    .take_while(u8::is_ascii_digit);
+                if (1..4).contains(&year.count()) {
+                    return Err(
+                        "does not start with a year of four digits, as 2024-12-31 does: correct it, or use the type VARCHAR",
+                    );
+                }
                 let time =
                     text.trim_start_matches(|character| matches!(character, '0'..='9' | '-' | '/'));
                 self.check_time(
@@ -190,8 +226,13 @@ fn fits_scale(number: &Number, scale: usize) -> bool {
 /// Fractions are rounded by nature. Integers must stay distinct, and no value may leave the range.
 pub fn fits_float(text: &str, is_double: bool) -> bool {
     let has_exponent = text.contains(['e', 'E']);
+    let has_fraction = || {
+        text.trim_end_matches('0')
+            .split_once('.')
+            .is_some_and(|(_, digits)| !digits.is_empty())
+    };
     if !has_exponent
-        && (text.len() <= MAX_ALWAYS_EXACT_LENGTH || (text.len() < 38 && text.contains('.')))
+        && (text.len() <= MAX_ALWAYS_EXACT_LENGTH || (text.len() < 38 && has_fraction()))
     {
         return true;
     }
@@ -213,54 +254,7 @@ pub fn fits_float(text: &str, is_double: bool) -> bool {
     ) {
         ("", "") => true,
         _ if !value.is_finite() || value == 0.0 => false,
-        _ if has_exponent || number.fraction.is_some() => true,
+        _ if has_exponent || has_fraction() => true,
         _ => whole == format!("{value:.0}") || whole == value.to_string(),
     }
-}
-
-/// Returns `duckdb_type` with VARCHAR for each type that has no fields, except JSON.
-pub fn replace_leaf_types(duckdb_type: &str) -> String {
-    replace_leaves(duckdb_type, |leaf_type| leaf_type != "JSON")
-}
-
-/// Returns `duckdb_type` with VARCHAR for the type that DuckDB infers from only null values.
-pub fn replace_null_types(duckdb_type: &str) -> String {
-    replace_leaves(duckdb_type, |leaf_type| leaf_type == "\"NULL\"")
-}
-
-fn replace_leaves(duckdb_type: &str, is_replaced: fn(&str) -> bool) -> String {
-    let replace_leaf = |captures: &Captures| match captures.get(1) {
-        Some(leaf) if is_replaced(leaf.as_str()) => format!("VARCHAR{}", &captures[2]),
-        _ => captures[0].to_owned(),
-    };
-    LEAF_TYPE
-        .replace_all(duckdb_type, replace_leaf)
-        .into_owned()
-}
-
-/// Returns the types without fields in `duckdb_type`, depth first.
-pub fn list_leaf_types(duckdb_type: &str) -> impl Iterator<Item = &str> {
-    (LEAF_TYPE.captures_iter(duckdb_type)).filter_map(|captures| Some(captures.get(1)?.as_str()))
-}
-
-/// Returns the values of each leaf, depth first, of an array whose type is from [`replace_leaf_types`].
-pub fn list_leaf_arrays(array: &ArrayRef) -> Vec<StringArray> {
-    match array.as_string_opt::<i32>() {
-        Some(strings) => vec![strings.clone()],
-        None => (array.to_data().child_data().iter())
-            .flat_map(|child| list_leaf_arrays(&make_array(child.clone())))
-            .collect(),
-    }
-}
-
-/// The first value that would lose precision as `duckdb_type`, and why, in an array whose type is
-/// from [`replace_leaf_types`].
-pub fn find_imprecise_leaf(array: &ArrayRef, duckdb_type: &str) -> Option<(String, &'static str)> {
-    let categories = list_leaf_types(duckdb_type).map(Category::from_type);
-    (list_leaf_arrays(array).iter().zip(categories)).find_map(|(strings, category)| {
-        (strings.iter().flatten()).find_map(|text| {
-            let problem = category.check_precision(text.trim()).err()?;
-            Some((text.to_owned(), problem))
-        })
-    })
 }

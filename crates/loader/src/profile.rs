@@ -25,6 +25,12 @@ pub fn is_null_marker(text: &str) -> bool {
             .any(|marker| text.eq_ignore_ascii_case(marker))
 }
 
+pub fn is_spreadsheet_error(text: &str) -> bool {
+    let is_upper_case =
+        || !text.contains(|character: char| character.is_lowercase() || character == ' ');
+    text.starts_with('#') && text.ends_with(['!', '?']) && is_upper_case()
+}
+
 fn is_boolean(text: &str) -> bool {
     text.eq_ignore_ascii_case("true") || text.eq_ignore_ascii_case("false")
 }
@@ -51,13 +57,17 @@ pub struct Profile {
     /// The type is given, so a value that does not parse is reported later and ends nothing here.
     has_fixed_type: bool,
     has_values: bool,
-    /// In a new column, the values that are not numbers, counted until there are two.
+    /// In a new column, the values that are not numbers, counted until there are two. All
+    /// spreadsheet errors count as one.
     non_numbers: Vec<Example>,
     number_count: usize,
     /// Values that are numbers only with a decimal point, only with a comma, or differently with both.
     pub point_example: Option<Example>,
     pub comma_example: Option<Example>,
     pub ambiguous_number: Option<Example>,
+    /// The first value that a numeric type would strip of a leading zero or plus sign, except a
+    /// month or a day such as 01.
+    pub code_example: Option<Example>,
     /// By decimal separator.
     has_fraction: [bool; 2],
     max_digit_count: usize,
@@ -78,6 +88,8 @@ pub struct Profile {
     has_zone: bool,
     has_local_value: bool,
     has_nanoseconds: bool,
+    /// Whether a date is outside the range of TIMESTAMP_NS.
+    has_distant_year: bool,
 }
 
 impl Profile {
@@ -94,6 +106,7 @@ impl Profile {
             point_example: None,
             comma_example: None,
             ambiguous_number: None,
+            code_example: None,
             has_fraction: [false; 2],
             max_digit_count: 0,
             fits_double: true,
@@ -108,6 +121,7 @@ impl Profile {
             has_zone: false,
             has_local_value: false,
             has_nanoseconds: false,
+            has_distant_year: false,
         }
     }
 
@@ -160,7 +174,10 @@ impl Profile {
         let (example, number) = match (&with_point, &with_comma) {
             (None, None) => {
                 self.has_fraction = [true; 2];
-                if !is_non_finite(text) && !self.has_fixed_type {
+                let is_further_error = is_spreadsheet_error(text)
+                    && (self.non_numbers.first())
+                        .is_some_and(|first| is_spreadsheet_error(&first.text));
+                if !is_non_finite(text) && !self.has_fixed_type && !is_further_error {
                     self.non_numbers.push(Example {
                         row_number,
                         text: text.to_owned(),
@@ -205,15 +222,23 @@ impl Profile {
         let is_code = number
             .exponent
             .is_some_and(|exponent| number.fraction.is_none() && !exponent.starts_with(['-', '+']));
-        !(is_code
+        let is_code = is_code
             || text.starts_with('+')
-            || (number.whole.len() > 1 && number.whole.starts_with('0')))
+            || (number.whole.len() > 1 && number.whole.starts_with('0'));
+        if is_code && text.len() > "01".len() && self.code_example.is_none() {
+            self.code_example = Some(Example {
+                row_number,
+                text: text.to_owned(),
+            });
+        }
+        !is_code
     }
 
     fn add_date(&mut self, text: &str, row_number: usize) -> bool {
         if self.has_fixed_type && is_iso_date(text) {
             return true;
         }
+        self.has_distant_year |= is_iso_date(text) && !("1678".."2262").contains(&&text[..4]);
         if is_canonical_date(text) {
             self.has_local_value = true;
             self.has_time |= text.len() > "2024-12-31".len();
@@ -297,6 +322,28 @@ impl Profile {
             && (self.has_fixed_type || !(has_both_separators || self.has_only_ip_addresses))
     }
 
+    /// Whether exactly one value is neither a number nor of another type.
+    pub fn has_outlier(&self) -> bool {
+        self.non_numbers.len() == 1 && !self.is_date && !self.is_time && !self.is_boolean
+    }
+
+    /// The type for one of several files. `None` if it has no value.
+    pub fn infer_partial_type(&self, separator: Option<DecimalSeparator>) -> Option<&'static str> {
+        let own_separator = match (
+            &self.point_example,
+            &self.comma_example,
+            &self.ambiguous_number,
+        ) {
+            (Some(_), ..) => DecimalSeparator::Point,
+            (_, Some(_), _) => DecimalSeparator::Comma,
+            // The reading with a fraction needs the wider type.
+            (.., Some(example)) if example.text.contains(',') => DecimalSeparator::Comma,
+            _ => DecimalSeparator::Point,
+        };
+        self.has_values
+            .then(|| self.infer_type(separator.unwrap_or(own_separator)))
+    }
+
     /// The narrowest type that loses nothing.
     pub fn infer_type(&self, separator: DecimalSeparator) -> &'static str {
         let has_fraction = self.has_fraction[usize::from(separator == DecimalSeparator::Comma)];
@@ -329,6 +376,11 @@ impl Profile {
             }
             | Self {
                 has_zone: true,
+                has_nanoseconds: true,
+                ..
+            }
+            | Self {
+                has_distant_year: true,
                 has_nanoseconds: true,
                 ..
             } => "VARCHAR",

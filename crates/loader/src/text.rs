@@ -4,30 +4,39 @@
 
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, RecordBatch, StringBuilder};
+use arrow::array::{Array, ArrayRef, AsArray, RecordBatch, StringArray, StringBuilder};
+use arrow::compute::interleave;
 use arrow::datatypes::Schema;
 use pagelayer_engine_protocol::files::{DateOrder, DecimalSeparator, TextOptions};
 use pagelayer_engine_protocol::types::*;
 use rayon::prelude::*;
 
+use super::column_types::ColumnType;
+use super::contents::InferredColumn;
 use super::csv_layout::find_column;
-use super::dates::{is_iso_date, parse_date, parse_time};
+use super::dates::{is_iso_date, needs_no_rewriting, parse_date, parse_time};
 use super::example::Example;
+use super::json_columns::split_objects;
 use super::json_types::JsonLeaves;
 use super::numbers::{is_non_finite, is_plain_integer, parse_number};
-use super::precision::{Category, find_imprecise_leaf, fits_float, replace_leaf_types};
-use super::profile::{Profile, is_null_marker};
+use super::precision::{Category, InvalidValue, fits_float};
+use super::profile::{Profile, is_null_marker, is_spreadsheet_error};
 use super::stray_quotes::find_merged_rows;
 use super::text_sources::{SourceColumn, TextSource};
+use super::totals::find_total;
+use super::typed_precision::find_changed_value;
 use super::{
     Batches, FileRows, NumberedBatch, create_column, create_input_table, group_batches,
     stream_query,
 };
+use pagelayer_duckdb::Instance;
 use pagelayer_duckdb::cast::{Caster, shorten};
-use pagelayer_duckdb::{Input, Instance};
 
 /// The size of the batches that the threads process at the same time.
 const GROUP_BYTES: usize = 32 << 20;
+
+/// A batch of one row, and the number of that row.
+type NumberedRow = (RecordBatch, usize);
 
 struct Column {
     source_index: usize,
@@ -35,7 +44,8 @@ struct Column {
     target: ColumnDescription,
     /// Whether the source is text. Other JSON values are cast as they are.
     is_text: bool,
-    is_json_text: bool,
+    /// Whether only the writer's engine casts it: Arrow cannot carry a NULL union.
+    has_union: bool,
     json_leaves: JsonLeaves,
     profile: Profile,
     separator: DecimalSeparator,
@@ -49,8 +59,8 @@ impl Column {
         table: Option<&TableDefinition>,
         is_json: bool,
     ) -> EngineResult<Self> {
-        let is_text = source.duckdb_type == "VARCHAR";
-        let mut target = match table {
+        let is_text = source.is_text();
+        let target = match table {
             Some(table) => find_column(table, &source.name)
                 .ok_or_else(|| create_unknown_column_error(table, &source.name))?
                 .clone(),
@@ -62,21 +72,17 @@ impl Column {
         let profile = match Category::from_type(&target.duckdb_type) {
             _ if target.duckdb_type.is_empty() => Profile::new(!is_json, true, false),
             _ if !is_text => Profile::new(false, false, true),
-            // In JSON, only a string can be 12.000 here: DuckDB prints that number as 12.0.
+            // In JSON, only a string can be 12.000 here: that number has become 12.
             category if is_json => {
                 Profile::new(category == Category::Integer, category.has_date(), true)
             }
             category => Profile::new(category.is_number(), category.has_date(), true),
         };
-        if target.duckdb_type.contains("UNION(") {
-            // The writer's engine casts it: Arrow cannot carry a NULL union.
-            target.duckdb_type.clone_from(&source.duckdb_type);
-        }
         Ok(Self {
             source_index,
+            has_union: ColumnType::parse(&target.duckdb_type).has_union(),
             target,
             is_text,
-            is_json_text: source.duckdb_type == "JSON",
             json_leaves: JsonLeaves::new(source.inferred_type.as_deref().unwrap_or_default()),
             profile,
             separator: DecimalSeparator::Point,
@@ -85,13 +91,7 @@ impl Column {
     }
 
     fn create_error(&self, text: &str, row_number: usize, problem: &str) -> EngineError {
-        let (name, value) = (
-            quote_identifier(&self.target.name),
-            quote_string(&shorten(text)),
-        );
-        EngineError::invalid(format!(
-            "column {name}, row {row_number}: {value} {problem}"
-        ))
+        InvalidValue::new(row_number - 1, text, problem).into_error(&self.target.name, 0)
     }
 
     /// Writes `text` in DuckDB's spelling, or returns what is wrong with it.
@@ -118,7 +118,7 @@ impl Column {
                 }
                 None => return Err("is not a number"),
             },
-            _ if category.has_date() && (is_iso_date(text) || is_non_finite(text)) => {
+            _ if category.has_date() && (needs_no_rewriting(text) || is_non_finite(text)) => {
                 output.push_str(text)
             }
             _ if category.has_date()
@@ -127,38 +127,58 @@ impl Column {
             {
                 output.push_str(&[&text[..4], &text[4..6], &text[6..]].join("-"));
             }
-            _ if category.has_date() => parse_date(text)
-                .and_then(|date| date.write_to(self.date_order, output))
-                .ok_or("is not a date like the column's other values, or like 2024-12-31")?,
+            _ if category.has_date() => match parse_date(text) {
+                Some(date) if date.has_ambiguous_century(self.date_order) => {
+                    return Err(
+                        "may be in the 20th or the 21st century: write the year with four digits, or use a VARCHAR column",
+                    );
+                }
+                Some(date) if date.write_to(self.date_order, output).is_some() => {}
+                // DuckDB also reads the names of time zones.
+                _ if is_iso_date(text) && !super::dates::has_half_day_suffix(text) => {
+                    output.push_str(text)
+                }
+                _ => {
+                    return Err("is not a date like the column's other values, or like 2024-12-31");
+                }
+            },
             Category::Time { .. } if let Some(time) = parse_time(text) => time.write_to(output),
             _ => output.push_str(text),
         }
         category.check_precision(output)
     }
 
-    /// DuckDB splits the lists, structs and maps, but leaves the values in them as text.
-    fn check_nested_values(&self, caster: &Caster, array: &ArrayRef) -> EngineResult<()> {
-        let text_type = replace_leaf_types(&self.target.duckdb_type);
-        let input = Input::register(RecordBatch::try_from_iter([("c0", array.clone())])?.into())?;
-        let cast = if self.is_json_text { "::JSON" } else { "" };
-        let sql = format!(
-            "SELECT TRY_CAST(c0{cast} AS {text_type}) FROM {}",
-            input.to_sql()
-        );
-        for batch in caster.0.query(&sql)?.batches {
-            if let Some((text, problem)) =
-                find_imprecise_leaf(batch.column(0), &self.target.duckdb_type)
-            {
-                let (name, value) = (
-                    quote_identifier(&self.target.name),
-                    quote_string(&shorten(&text)),
-                );
-                return Err(EngineError::invalid(format!(
-                    "column {name}: the nested value {value} {problem}"
-                )));
-            }
+    /// Gives the rows whose JSON object lacks the key the column's default.
+    fn fill_default(
+        &self,
+        caster: &Caster,
+        array: ArrayRef,
+        is_missing: &ArrayRef,
+        preceding_row_count: usize,
+    ) -> EngineResult<ArrayRef> {
+        let is_missing = is_missing.as_boolean().values();
+        let (Some(default), Some(index)) = (
+            &self.target.default_expression,
+            is_missing.set_indices().next(),
+        ) else {
+            return Ok(array);
+        };
+        if self.has_union || !caster.has_constant_default(&self.target) {
+            return Err(EngineError::invalid(format!(
+                "column {}, row {}: the JSON object lacks the key that others have, and the default {default} applies only to a whole file: give the key to all objects or to none",
+                quote_identifier(&self.target.name),
+                preceding_row_count + index + 1
+            )));
         }
-        Ok(())
+        let sql = format!("SELECT CAST({default} AS {})", self.target.duckdb_type);
+        let default =
+            pagelayer_duckdb::cast::pack_booleans(caster.0.query(&sql)?.batches.remove(0))?;
+        let indexes = (is_missing.iter().enumerate())
+            .map(|(index, is_missing)| if is_missing { (1, 0) } else { (0, index) });
+        Ok(interleave(
+            &[&array, default.column(0)],
+            &Vec::from_iter(indexes),
+        )?)
     }
 
     fn rewrite_array(
@@ -169,9 +189,6 @@ impl Column {
         preceding_row_count: usize,
     ) -> EngineResult<ArrayRef> {
         let category = Category::from_type(&self.target.duckdb_type);
-        if category == Category::Nested {
-            self.check_nested_values(caster, array)?;
-        }
         if !self.is_text || (category == Category::Text && !source.is_padded) {
             return Ok(array.clone());
         }
@@ -191,7 +208,15 @@ impl Column {
                 })?;
             builder.append_value(&output);
         }
-        Ok(Arc::new(builder.finish()))
+        let array: ArrayRef = Arc::new(builder.finish());
+        if category == Category::Nested {
+            let batch = RecordBatch::try_from_iter([("c0", array.clone())])?;
+            let [source, target] = ["VARCHAR", &self.target.duckdb_type].map(ColumnType::parse);
+            if let Some(value) = find_changed_value(&caster.0, batch, &source, &target)? {
+                return Err(value.into_error(&self.target.name, preceding_row_count));
+            }
+        }
+        Ok(array)
     }
 }
 
@@ -204,12 +229,30 @@ fn create_unknown_column_error(table: &TableDefinition, name: &str) -> EngineErr
     error
 }
 
-pub fn read_text(
-    instance: &'static Instance,
-    source: TextSource,
+/// Returns the batches of `source`, with one column for each of its columns first.
+fn read_source(instance: &Instance, source: &TextSource) -> EngineResult<Batches> {
+    let (_, batches) = stream_query(instance.connect()?, &source.query)?;
+    if source.delimiter.is_some() {
+        return Ok(batches);
+    }
+    let columns = source.columns.clone();
+    let split_batch = move |(batch, preceding_row_count): NumberedBatch| {
+        split_objects(batch.column(0).as_string(), &columns, preceding_row_count)
+    };
+    Ok(Box::new(group_batches(batches, GROUP_BYTES).flat_map(
+        move |group| match group {
+            Ok(group) => group.into_par_iter().map(&split_batch).collect(),
+            Err(error) => vec![Err(error)],
+        },
+    )))
+}
+
+/// Returns the profiled columns, and the last row with its number.
+fn create_columns(
+    instance: &Instance,
+    source: &TextSource,
     table: Option<&TableDefinition>,
-    options: &TextOptions,
-) -> EngineResult<FileRows> {
+) -> EngineResult<(Vec<Column>, Option<NumberedRow>)> {
     let named_columns = source
         .columns
         .iter()
@@ -218,23 +261,86 @@ pub fn read_text(
     let mut columns = named_columns
         .map(|(index, column)| Column::new(index, column, table, source.delimiter.is_none()))
         .collect::<EngineResult<Vec<_>>>()?;
-    profile_columns(
-        stream_query(instance.connect()?, &source.query)?.1,
-        &source,
+    let last_row = profile_columns(
+        read_source(instance, source)?,
+        source,
         &mut columns,
         table.is_none(),
     )?;
-    settle_columns(&mut columns, &source, options)?;
-
-    let mut definition =
-        create_input_table(columns.iter().map(|column| column.target.clone()).collect());
-    if let Some(table) = table {
-        definition.name = table.name.clone();
+    let row_count = last_row.as_ref().map_or(0, |(_, row_number)| *row_number);
+    match source.row_count {
+        Some(expected_count) if expected_count != row_count => Err(EngineError::invalid(format!(
+            "the file has {expected_count} rows, but DuckDB's reader found {row_count}: check its quotes and line breaks"
+        ))),
+        _ => Ok((columns, last_row)),
     }
-    let header_line = source.header_line;
-    let caster = Caster(instance.connect()?);
-    let schema = caster.get_schema(&definition)?;
-    let (source_schema, source_batches) = stream_query(instance.connect()?, &source.query)?;
+}
+
+pub fn infer_columns(
+    instance: &Instance,
+    source: TextSource,
+    options: &TextOptions,
+) -> EngineResult<Vec<InferredColumn>> {
+    let (columns, _) = create_columns(instance, &source, None)?;
+    let describe_column = |Column {
+                               target, profile, ..
+                           }| InferredColumn {
+        duckdb_type: match target.duckdb_type.is_empty() {
+            true => profile
+                .infer_partial_type(options.decimal)
+                .map(str::to_owned),
+            false => Some(target.duckdb_type),
+        },
+        name: target.name,
+        is_from_text: true,
+        has_outlier: profile.has_outlier(),
+    };
+    Ok(columns.into_iter().map(describe_column).collect())
+}
+
+fn check_totals(
+    instance: &Instance,
+    source: &TextSource,
+    columns: &[Column],
+    (last_row, row_number): NumberedRow,
+) -> EngineResult<()> {
+    let is_number = |column: &&Column| Category::from_type(&column.target.duckdb_type).is_number();
+    let columns = Vec::from_iter(columns.iter().filter(is_number));
+    let number_columns = Vec::from_iter(
+        columns
+            .iter()
+            .map(|column| (column.source_index, column.separator)),
+    );
+    let Some(index) = find_total(&last_row, &number_columns, || read_source(instance, source))?
+    else {
+        return Ok(());
+    };
+    let text = last_row
+        .column(columns[index].source_index)
+        .as_string::<i32>()
+        .value(0);
+    Err(columns[index].create_error(
+        text,
+        row_number,
+        "is the sum of the values above it: remove the row of totals, or move it up if it is data",
+    ))
+}
+
+pub fn read_text(
+    instance: &'static Instance,
+    source: TextSource,
+    table: Option<&TableDefinition>,
+    options: &TextOptions,
+) -> EngineResult<FileRows> {
+    let (mut columns, last_row) = create_columns(instance, &source, table)?;
+    settle_columns(&mut columns, &source, options)?;
+    let is_json = source.delimiter.is_none();
+    if let Some(last_row) = last_row.filter(|_| !is_json) {
+        check_totals(instance, &source, &columns, last_row)?;
+    }
+
+    let no_objects = StringArray::new_null(0);
+    let source_schema = split_objects(&no_objects, &source.columns, 0)?.schema();
     let fields = columns.iter().map(|column| {
         source_schema
             .field(column.source_index)
@@ -242,6 +348,26 @@ pub fn read_text(
             .with_name(&column.target.name)
     });
     let text_schema = Arc::new(Schema::new(Vec::from_iter(fields)));
+    let caster = Caster(instance.connect()?);
+    let mut definition =
+        create_input_table(columns.iter().map(|column| column.target.clone()).collect());
+    if let Some(table) = table {
+        definition.name = table.name.clone();
+    }
+    for (index, (target, column)) in definition.columns.iter_mut().zip(&columns).enumerate() {
+        if column.has_union {
+            let schema = Arc::new(text_schema.project(&[index])?);
+            target.duckdb_type = super::describe_schema(&caster.0, &schema)?
+                .columns
+                .remove(0)
+                .duckdb_type;
+        }
+        // The default replaces some NULLs after the cast, and the writer refuses the others.
+        target.is_nullable |= is_json && target.default_expression.is_some();
+    }
+    let header_line = source.header_line;
+    let schema = caster.get_schema(&definition)?;
+    let source_batches = read_source(instance, &source)?;
     pagelayer_engine_protocol::columns::match_columns(&definition, &text_schema)?;
     let convert_batch = move |caster: &Caster, (batch, preceding_row_count): NumberedBatch| {
         let arrays = columns.iter().map(|column| {
@@ -252,9 +378,21 @@ pub fn read_text(
                 preceding_row_count,
             )
         });
-        let batch =
+        let texts =
             RecordBatch::try_new(text_schema.clone(), arrays.collect::<EngineResult<_>>()?)?;
-        caster.cast_batch(&definition, batch, preceding_row_count)
+        let output = caster.cast_batch(&definition, texts, preceding_row_count)?;
+        if !is_json {
+            return Ok(output);
+        }
+        let (schema, arrays, _) = output.into_parts();
+        let arrays = columns.iter().zip(arrays).map(|(column, array)| {
+            let is_missing = batch.column(source.columns.len() + column.source_index);
+            column.fill_default(caster, array, is_missing, preceding_row_count)
+        });
+        Ok(RecordBatch::try_new(
+            schema,
+            arrays.collect::<EngineResult<_>>()?,
+        )?)
     };
     let batches = group_batches(source_batches, GROUP_BYTES).flat_map(move |group| match group {
         Ok(group) => group
@@ -280,19 +418,29 @@ fn get_values(group: &[NumberedBatch], column_index: usize) -> impl Iterator<Ite
     })
 }
 
+/// Returns the last row, and its number.
 fn profile_columns(
     batches: Batches,
     source: &TextSource,
     columns: &mut [Column],
     is_new_table: bool,
-) -> EngineResult<()> {
+) -> EngineResult<Option<NumberedRow>> {
+    let mut last_row = None;
     for group in group_batches(batches, GROUP_BYTES) {
         let group = group?;
+        if let Some((batch, preceding_row_count)) =
+            group.iter().rfind(|(batch, _)| batch.num_rows() > 0)
+        {
+            last_row = Some((
+                batch.slice(batch.num_rows() - 1, 1),
+                preceding_row_count + batch.num_rows(),
+            ));
+        }
         for (index, _) in source
             .columns
             .iter()
             .enumerate()
-            .filter(|(_, column)| column.name.is_empty() && column.duckdb_type == "VARCHAR")
+            .filter(|(_, column)| column.name.is_empty())
         {
             if let Some((text, row_number)) =
                 get_values(&group, index).find(|(text, _)| !text.is_empty())
@@ -335,7 +483,7 @@ fn profile_columns(
                 .for_each(|(text, row_number)| column.profile.add_value(text, row_number));
         });
     }
-    Ok(())
+    Ok(last_row)
 }
 
 /// A column whose own values do not decide follows the file's other columns, if they agree.
@@ -355,7 +503,11 @@ fn settle_columns(
     let file_has_point = numbers().any(|profile| profile.point_example.is_some());
     let file_has_comma = numbers().any(|profile| profile.comma_example.is_some());
     // In a file that separates fields with commas or has decimal points, 1,2 may be two integers.
-    let may_have_lists = (source.delimiter == Some(b',') || file_has_point)
+    let may_have_point = numbers().any(|profile| {
+        let example = profile.ambiguous_number.as_ref();
+        example.is_some_and(|example| example.text.contains('.'))
+    });
+    let may_have_lists = (source.delimiter == Some(b',') || file_has_point || may_have_point)
         && numbers().all(|profile| {
             profile.comma_example.is_none() || profile.get_possible_list().is_some()
         });
@@ -370,7 +522,17 @@ fn settle_columns(
             return Err(column.create_error(
                 text,
                 *row_number,
-                "is the column's only value that is not a number: correct it, remove its row if that holds totals or units, or create the table first",
+                if is_spreadsheet_error(text) { "is a spreadsheet's error in a column of numbers: correct it, or create the table first with a VARCHAR column" } else { "is the column's only value that is not a number: correct it, remove its row if that holds totals or units, or create the table first" },
+            ));
+        }
+        if let Some(Example { text, row_number }) = &profile.code_example
+            && source.has_inferred_table
+            && profile.holds_numbers()
+        {
+            return Err(column.create_error(
+                text,
+                *row_number,
+                "is a code, but an earlier file made the column numeric: create the table first, or load all files with the mode `replace`",
             ));
         }
         let possible_list = profile.get_possible_list().filter(|_| may_have_lists);

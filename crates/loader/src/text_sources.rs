@@ -1,5 +1,6 @@
 //! Builds the queries through which DuckDB's readers split CSV and JSON files into fields.
 
+use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
@@ -7,20 +8,20 @@ use pagelayer_engine_protocol::files::{Quote, TextOptions};
 use pagelayer_engine_protocol::types::*;
 use serde_json::json;
 
+use super::column_types::{ColumnType, replace_null_types};
 use super::csv_layout::{SAMPLE_BYTES, count_line_breaks, find_column, find_layout};
 use super::line_breaks::normalize_line_breaks;
-use super::precision::{Category, list_leaf_types, replace_leaf_types, replace_null_types};
+use super::precision::Category;
+use super::row_counts::count_rows;
 use super::{convert_io_error, read_prefix};
 use pagelayer_duckdb::{Connection, Instance, convert_path};
 
 const MAX_ROW_BYTES: usize = 16 << 20;
 const MAX_COLUMN_COUNT: usize = 10_000;
-/// A Unicode noncharacter, which marks the strings that were numbers.
-const NUMBER_MARKER: &str = "\u{fdd0}";
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct TextSource {
-    /// Selects one column for each of `columns`.
+    /// Selects one column for each of `columns`, or the text of each JSON object.
     pub query: String,
     pub columns: Vec<SourceColumn>,
     /// `None` for JSON.
@@ -29,12 +30,17 @@ pub struct TextSource {
     pub is_padded: bool,
     /// The delimiter, unless an option says whether the file has quoting.
     pub merged_row_delimiter: Option<u8>,
+    /// The number of rows that `query` must return, if it is known.
+    pub row_count: Option<usize>,
+    /// Whether the table's types come from other files, and not from the user.
+    pub has_inferred_table: bool,
 }
 
+#[derive(Clone)]
 pub struct SourceColumn {
     pub name: String,
-    /// The type in which the query returns it.
-    pub duckdb_type: String,
+    /// The type whose structure its JSON values must have.
+    pub json_target: ColumnType,
     /// The type of a new column, if the JSON syntax of its values decides that.
     pub inferred_type: Option<String>,
 }
@@ -43,8 +49,16 @@ impl SourceColumn {
     pub fn new_text(name: String) -> Self {
         Self {
             name,
-            duckdb_type: "VARCHAR".to_owned(),
+            json_target: ColumnType::parse("VARCHAR"),
             inferred_type: None,
+        }
+    }
+
+    /// Whether the source returns plain strings for it.
+    pub fn is_text(&self) -> bool {
+        match &self.json_target {
+            ColumnType::Leaf(name, _) => name != "JSON" && name != "VARIANT",
+            target => matches!(target, ColumnType::Union(_)),
         }
     }
 }
@@ -84,7 +98,14 @@ pub fn describe_csv(
     };
     let has_quotes = options.quote != Some(Quote::None);
     let quote = if has_quotes { "\"" } else { "" };
-    let path = &normalize_line_breaks(path, layout.delimiter, has_quotes)?;
+    let file = File::open(path).map_err(convert_io_error)?;
+    let (path, counts) = rayon::join(
+        || normalize_line_breaks(path, layout.delimiter, has_quotes),
+        || count_rows(file, layout.header_end, layout.delimiter, has_quotes),
+    );
+    let (path, counts) = (&path?, counts.map_err(convert_io_error)?);
+    // DuckDB's threads guess where a row starts, and may take a line of a value for one.
+    let is_parallel = !counts.has_multiline_values;
 
     let column_indexes = 0..layout.column_names.len();
     let types: Vec<_> = column_indexes
@@ -96,7 +117,7 @@ pub fn describe_csv(
         .collect();
     let query = format!(
         "FROM read_csv({}, auto_detect = false, header = false, skip = {skipped_line_count}, delim = {}, quote = '{quote}', escape = '{quote}',
-            compression = 'none', hive_partitioning = false, max_line_size = {MAX_ROW_BYTES}, buffer_size = {}, columns = {{{}}})
+            parallel = {is_parallel}, compression = 'none', hive_partitioning = false, max_line_size = {MAX_ROW_BYTES}, buffer_size = {}, columns = {{{}}})
          WHERE {}",
         quote_string(convert_path(path)?),
         quote_string(&char::from(layout.delimiter).to_string()),
@@ -112,6 +133,8 @@ pub fn describe_csv(
         header_line: layout.header_line,
         is_padded: layout.is_padded,
         merged_row_delimiter: options.quote.is_none().then_some(layout.delimiter),
+        row_count: counts.row_count,
+        has_inferred_table: false,
     })
 }
 
@@ -124,6 +147,7 @@ pub fn describe_json(
     let mut lines = prefix.trim_ascii_start().split(|byte| *byte == b'\n');
     let first_line = lines.next().unwrap_or_default();
     let format = if first_line.starts_with(b"[") {
+        check_array_end(path)?;
         "array"
     } else if serde_json::from_slice::<serde::de::IgnoredAny>(first_line).is_ok() {
         // The only format that DuckDB reads on several threads.
@@ -136,24 +160,52 @@ pub fn describe_json(
         quote_string(convert_path(path)?)
     );
     let find_keys = || find_json_keys(&instance.connect()?, &arguments);
-    let (columns, query) = match table {
-        Some(table) => select_json_text(&arguments, find_keys()?, table),
+    let columns = match table {
+        Some(table) => Vec::from_iter(find_keys()?.into_iter().map(|name| {
+            let target = find_column(table, &name).map_or("VARCHAR", |column| &column.duckdb_type);
+            SourceColumn {
+                json_target: ColumnType::parse(target),
+                inferred_type: None,
+                name,
+            }
+        })),
         // DuckDB infers types on one thread, so the other threads check the keys meanwhile.
         None => std::thread::scope(|scope| {
             let connection = instance.connect()?;
             let inference = connection.get_interrupt_handle();
             let keys = scope.spawn(move || find_keys().inspect_err(|_| inference.interrupt()));
-            let selection = select_inferred_json(&connection, &arguments);
+            let selection = infer_json_columns(&connection, &arguments);
             keys.join()
                 .expect("the key check does not panic")
                 .and(selection)
         })?,
     };
     Ok(TextSource {
-        query,
+        query: format!("SELECT json FROM read_json_objects({arguments})"),
         columns,
         ..TextSource::default()
     })
+}
+
+/// DuckDB takes an array that ends after a comma for complete.
+fn check_array_end(path: &Path) -> EngineResult<()> {
+    let read_tail = || {
+        let file = File::open(path)?;
+        let size_bytes = file.metadata()?.len();
+        let mut tail = vec![0; size_bytes.min(SAMPLE_BYTES) as usize];
+        let offset = size_bytes - tail.len() as u64;
+        file.read_exact_at(&mut tail, offset).map(|()| tail)
+    };
+    match read_tail()
+        .map_err(convert_io_error)?
+        .trim_ascii_end()
+        .last()
+    {
+        Some(b']') => Ok(()),
+        _ => Err(EngineError::invalid(
+            "Malformed JSON: the file starts an array, but does not end with its closing bracket",
+        )),
+    }
 }
 
 /// DuckDB would drop the values of a repeated key, and of keys that differ only in case.
@@ -199,106 +251,23 @@ fn find_json_keys(connection: &Connection, arguments: &str) -> EngineResult<Vec<
     }
 }
 
-/// The column `json` with each number as a string that starts with `marker`. The appended 0 makes
-/// the last match reach the end, so that no match starts inside a string.
-fn quote_numbers(marker: &str) -> String {
-    format!(
-        r#"regexp_replace(json || '0', '((?:"(?:[^"\\]|\\.)*"|[^"0-9-]|-[IiNn])*)(-?[0-9][-+.0-9eE]*)', '\1"{marker}\2"', 'g')[:-{}]"#,
-        4 + marker.chars().count()
-    )
-}
-
-/// Removes the markers from the JSON `value`, which is NULL if it lacks the structure of `target_type`.
-fn unmark_numbers(value: &str, target_type: &str) -> String {
-    let text_type = replace_leaf_types(target_type);
-    let json = format!("to_json(TRY(CAST({value} AS {text_type})))");
-    // An object or array that is stored as text must not gain quotes.
-    let json = format!(r#"regexp_replace({json}, '\\"{NUMBER_MARKER}([^\\]*)\\"', '\1', 'g')"#);
-    // DuckDB keeps the text of these numbers, and would not cast the string "2.0" to an integer.
-    let integer = r"-?[0-9]+|-?[0-9]{1,15}\.0";
-    let json = format!(r#"regexp_replace({json}, '"{NUMBER_MARKER}({integer})"', '\1', 'g')"#);
-    format!("replace({json}, '{NUMBER_MARKER}', '')::JSON")
-}
-
-/// Selects each key as text, so that the table's types and not DuckDB's guesses interpret it.
-fn select_json_text(
-    arguments: &str,
-    keys: Vec<String>,
-    table: &TableDefinition,
-) -> (Vec<SourceColumn>, String) {
-    let (mut columns, mut expressions, mut structure) =
-        (Vec::new(), Vec::new(), serde_json::Map::new());
-    for name in keys {
-        let target_type = find_column(table, &name).map_or("", |column| &column.duckdb_type);
-        let is_nested = target_type.ends_with(']')
-            || ["JSON", "VARIANT", "STRUCT(", "MAP("]
-                .iter()
-                .any(|prefix| target_type.starts_with(prefix));
-        let duckdb_type = if is_nested { "JSON" } else { "VARCHAR" };
-        let key = quote_string(&name);
-        let value = format!("struct_extract(fields, {key})");
-        let member = quote_string(&json!({ &name: duckdb_type }).to_string());
-        let select_original_text = |marker| {
-            let object = quote_numbers(marker);
-            format!("struct_extract(json_transform({object}, {member}), {key})")
-        };
-        let has_leaf = |leaf_type| list_leaf_types(target_type).any(|leaf| leaf == leaf_type);
-        // DuckDB reads a number with a fraction as a DOUBLE, which has 15 reliable digits and no
-        // trailing zeros.
-        let (needs_original_text, original_text) = match Category::from_type(target_type) {
-            Category::Text if !is_nested => (
-                format!("regexp_matches({value}, '^-?[0-9]+[.e][-0-9e]+$')"),
-                select_original_text(""),
-            ),
-            Category::Nested if has_leaf("VARCHAR") && !has_leaf("JSON") => (
-                format!(
-                    "regexp_matches({value}, '[,:\\[]-?[0-9]+[.e]') AND NOT contains({value}, '{NUMBER_MARKER}')"
-                ),
-                unmark_numbers(&select_original_text(NUMBER_MARKER), target_type),
-            ),
-            _ if target_type.contains("DECIMAL(") && !target_type.contains("JSON") => (
-                "regexp_matches(json, '[0-9.]{17}')".to_owned(),
-                select_original_text(""),
-            ),
-            _ => ("false".to_owned(), value.clone()),
-        };
-        expressions.push(format!(
-            "coalesce(if({needs_original_text}, {original_text}, NULL), {value})"
-        ));
-        structure.insert(name.clone(), duckdb_type.into());
-        columns.push(SourceColumn {
-            name,
-            duckdb_type: duckdb_type.to_owned(),
-            inferred_type: None,
-        });
-    }
-    let query = format!(
-        "SELECT {} FROM (SELECT json, json_transform(json, {}) AS fields FROM read_json_objects({arguments}))",
-        expressions.join(", "),
-        quote_string(&json!(structure).to_string())
-    );
-    (columns, query)
-}
-
-fn select_inferred_json(
-    connection: &Connection,
-    arguments: &str,
-) -> EngineResult<(Vec<SourceColumn>, String)> {
+fn infer_json_columns(connection: &Connection, arguments: &str) -> EngineResult<Vec<SourceColumn>> {
     let sql = format!(
         "SELECT column_name, column_type FROM (DESCRIBE FROM read_json({arguments}, records = true, sample_size = -1,
              map_inference_threshold = -1, field_appearance_threshold = 0, dateformat = 'iso', timestampformat = 'iso'))"
     );
-    let (mut columns, mut types) = (Vec::new(), Vec::new());
+    let mut columns = Vec::new();
     for row in connection.query_text(&sql, &[])? {
         let [name, inferred_type] = [0, 1].map(|index| row[index].clone().unwrap_or_default());
         let inferred_type = replace_null_types(&inferred_type);
-        let column = match Category::from_type(&inferred_type) {
-            // Read as text, which shows whether the type would lose precision.
-            Category::Float { .. } | Category::Nested => SourceColumn {
-                name,
-                duckdb_type: replace_leaf_types(&inferred_type),
-                inferred_type: Some(inferred_type),
-            },
+        let json_target = ColumnType::parse(&inferred_type);
+        if json_target.list_leaves().len() > MAX_COLUMN_COUNT {
+            return Err(EngineError::invalid(format!(
+                "column {} has more than {MAX_COLUMN_COUNT} distinct keys: create the table first with a MAP or JSON column",
+                quote_identifier(&name)
+            )));
+        }
+        columns.push(match Category::from_type(&inferred_type) {
             // Dates are inferred from the text by the same rules as in CSV.
             Category::Date | Category::Timestamp { .. } | Category::Time { .. } => {
                 SourceColumn::new_text(name)
@@ -308,20 +277,10 @@ fn select_inferred_json(
             }
             _ => SourceColumn {
                 name,
-                duckdb_type: inferred_type.clone(),
+                json_target,
                 inferred_type: Some(inferred_type),
             },
-        };
-        types.push(format!(
-            "{}: {}",
-            quote_string(&column.name),
-            quote_string(&column.duckdb_type)
-        ));
-        columns.push(column);
+        });
     }
-    let query = format!(
-        "FROM read_json({arguments}, records = true, columns = {{{}}})",
-        types.join(", ")
-    );
-    Ok((columns, query))
+    Ok(columns)
 }

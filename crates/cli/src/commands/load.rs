@@ -3,22 +3,26 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::os::unix::ffi::OsStrExt;
-use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Component, Path, PathBuf};
+use std::sync::{Arc, OnceLock};
 
 use anyhow::{Context, anyhow, ensure};
 use axum::body::{Body, Bytes};
 use axum::http::{Request, header};
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{Stream, StreamExt, TryStreamExt, stream};
 use pagelayer_core::{Checksum, CommitSequence};
 use pagelayer_gateway::engine::{FileFormat, TextOptions};
-use pagelayer_gateway::http::{LoadMode, LoadParameters, LoadReply, SnapshotReply};
+use pagelayer_gateway::http::{
+    INFERRED_TABLE_HEADER, LoadMode, LoadParameters, LoadReply, SnapshotReply,
+};
 use pagelayer_rpc::http::IDEMPOTENCY_KEY_HEADER;
 use serde::Serialize;
 use tempfile::NamedTempFile;
 use tokio_util::io::ReaderStream;
 
 use crate::context::CommandContext;
+use crate::file_patterns::expand_pattern;
 use crate::gateway_connection::{
     AttemptError, GatewayConnection, generate_idempotency_key, run_with_retries,
 };
@@ -59,6 +63,40 @@ struct Input {
     /// The contents of standard input or of a pipe.
     copy: Option<NamedTempFile>,
     size_bytes: u64,
+}
+
+impl Input {
+    fn get_readable_path(&self) -> &Path {
+        self.copy.as_ref().map_or(&self.path, NamedTempFile::path)
+    }
+}
+
+/// What changes when a file is written or replaced.
+#[derive(Clone, Copy, PartialEq)]
+struct FileVersion {
+    inode: u64,
+    size_bytes: u64,
+    modified_at: (i64, i64),
+}
+
+impl FileVersion {
+    fn from_metadata(metadata: &std::fs::Metadata) -> Self {
+        Self {
+            inode: metadata.ino(),
+            size_bytes: metadata.len(),
+            modified_at: (metadata.mtime(), metadata.mtime_nsec()),
+        }
+    }
+
+    fn check_unchanged(self, path: &Path, metadata: &std::fs::Metadata) -> io::Result<()> {
+        if self == Self::from_metadata(metadata) {
+            return Ok(());
+        }
+        Err(io::Error::other(format!(
+            "{} changed during its upload: write it under another name, and rename it when it is complete",
+            path.display()
+        )))
+    }
 }
 
 #[derive(Serialize)]
@@ -106,23 +144,14 @@ pub async fn run(context: &CommandContext, options: Options) -> anyhow::Result<(
 }
 
 fn expand_patterns(patterns: &[PathBuf]) -> anyhow::Result<Vec<PathBuf>> {
-    // As in a shell, `*` skips hidden files.
-    let match_options = glob::MatchOptions {
-        require_literal_leading_dot: true,
-        ..glob::MatchOptions::new()
-    };
     let mut paths = Vec::new();
     for pattern in patterns {
         if pattern == Path::new("-") || pattern.exists() {
             paths.push(pattern.clone());
             continue;
         }
-        let pattern = pattern.to_string_lossy();
-        let mut matches = glob::glob_with(&pattern, match_options)
-            .with_context(|| format!("no file is named {pattern}, and it is not a valid pattern"))?
-            .collect::<Result<Vec<_>, _>>()?;
-        matches.retain(|path| !path.is_dir());
-        ensure!(!matches.is_empty(), "no file matches {pattern}");
+        let matches = expand_pattern(pattern)?;
+        ensure!(!matches.is_empty(), "no file matches {}", pattern.display());
         paths.extend(matches);
     }
     Ok(paths)
@@ -190,13 +219,26 @@ async fn load_inputs(
             serde_urlencoded::to_string(&options.text)?
         );
         // The key depends on the path, not on `index`: a pattern may match more files next time.
-        let occurrence_count = occurrence_counts.entry(&input.path).or_default();
+        let key_path = PathBuf::from_iter(
+            input
+                .path
+                .components()
+                .filter(|component| *component != Component::CurDir),
+        );
+        let path_checksum = Checksum::compute(key_path.as_os_str().as_bytes());
+        let occurrence_count = occurrence_counts.entry(key_path).or_default();
         *occurrence_count += 1;
-        let path_checksum = Checksum::compute(input.path.as_os_str().as_bytes());
         let file_key = format!("{command_key}:{path_checksum}:{occurrence_count}");
+        let has_inferred_table = (report.files.first()).is_some_and(|file| file.reply.is_new_table);
+        // Each attempt must send the same contents.
+        let versions = OnceLock::new();
         let attempt = async |connection: GatewayConnection| {
             progress.set_bytes(loaded_bytes);
-            let request = create_request(&uri, &file_key, group, progress.clone()).await;
+            let mut request = Request::post(&uri).header(IDEMPOTENCY_KEY_HEADER, &file_key);
+            if has_inferred_table {
+                request = request.header(INFERRED_TABLE_HEADER, "true");
+            }
+            let request = create_request(request, group, &versions, progress.clone());
             connection
                 .call_json(request.map_err(AttemptError::Final)?)
                 .await
@@ -226,37 +268,57 @@ async fn load_inputs(
     Ok(report)
 }
 
-/// The body is the only file of `inputs`, or a form with all of them.
-async fn create_request(
-    uri: &str,
-    idempotency_key: &str,
+/// Returns the file's contents, and then an error unless they are those of `version`.
+fn read_chunks(
+    path: PathBuf,
+    version: FileVersion,
+    progress: Arc<Progress>,
+) -> impl Stream<Item = io::Result<Bytes>> {
+    let open = async move {
+        let file = tokio::fs::File::open(&path).await?;
+        let same_file = file.try_clone().await?;
+        let check = async move {
+            version.check_unchanged(&path, &same_file.metadata().await?)?;
+            Ok(Bytes::new())
+        };
+        let chunks = ReaderStream::with_capacity(file, UPLOAD_CHUNK_BYTES)
+            .inspect_ok(move |chunk| progress.add_bytes(chunk.len() as u64));
+        io::Result::Ok(chunks.chain(stream::once(check)))
+    };
+    stream::once(open).try_flatten()
+}
+
+/// The body is the only file of `inputs`, or a form with all of them. The first call sets `versions`.
+fn create_request(
+    request: axum::http::request::Builder,
     inputs: &[Input],
+    versions: &OnceLock<Vec<FileVersion>>,
     progress: Arc<Progress>,
 ) -> anyhow::Result<Request<Body>> {
-    let request = Request::post(uri).header(IDEMPOTENCY_KEY_HEADER, idempotency_key);
-    let get_path = |input: &Input| {
-        input
-            .copy
-            .as_ref()
-            .map_or(&*input.path, NamedTempFile::path)
-            .to_owned()
-    };
-    let read_chunks = move |file| {
-        let progress = progress.clone();
-        ReaderStream::with_capacity(file, UPLOAD_CHUNK_BYTES)
-            .inspect_ok(move |chunk| progress.add_bytes(chunk.len() as u64))
-    };
-    if let [input] = inputs {
-        let file = tokio::fs::File::open(get_path(input)).await?;
-        return Ok(request.body(Body::from_stream(read_chunks(file)))?);
+    let metadata = inputs
+        .iter()
+        .map(|input| std::fs::File::open(input.get_readable_path())?.metadata());
+    let metadata = metadata.collect::<io::Result<Vec<_>>>()?;
+    let versions =
+        versions.get_or_init(|| metadata.iter().map(FileVersion::from_metadata).collect());
+    let mut contents = Vec::new();
+    for ((input, version), metadata) in inputs.iter().zip(versions).zip(&metadata) {
+        version.check_unchanged(&input.path, metadata)?;
+        contents.push(read_chunks(
+            input.get_readable_path().to_owned(),
+            *version,
+            progress.clone(),
+        ));
+    }
+    if contents.len() == 1 {
+        return Ok(request.body(Body::from_stream(contents.remove(0)))?);
     }
     let boundary = generate_idempotency_key();
     let create_text = |text: String| stream::iter([io::Result::Ok(Bytes::from(text))]);
-    let parts = inputs.iter().map(|input| {
+    let parts = inputs.iter().zip(contents).map(|(input, contents)| {
         let name = input.path.display().to_string().replace('"', "%22").replace('\\', "%5C").replace(char::is_control, "?");
         let head = format!("--{boundary}\r\nContent-Disposition: form-data; name=\"file\"; filename=\"{name}\"\r\n\r\n");
-        let contents = stream::once(tokio::fs::File::open(get_path(input))).map_ok(read_chunks.clone());
-        create_text(head).chain(contents.try_flatten()).chain(create_text("\r\n".to_owned()))
+        create_text(head).chain(contents).chain(create_text("\r\n".to_owned()))
     });
     let chunks = stream::iter(Vec::from_iter(parts))
         .flatten()

@@ -10,7 +10,7 @@ use axum::http::{HeaderMap, header};
 use axum::{Extension, Json};
 use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt};
-use pagelayer_core::CommitSequence;
+use pagelayer_core::{Checksum, CommitSequence};
 use pagelayer_frontend::RequestContext;
 use pagelayer_frontend::http::HttpError;
 use serde::{Deserialize, Serialize};
@@ -18,10 +18,16 @@ use tokio::time::Instant;
 
 use crate::backend::convert_context;
 use crate::engine::*;
-use crate::sequencer::{IngestMode, IngestTarget, Sequencer, SequencerError};
+use crate::sequencer::{IngestMode, IngestTarget, IngestedFiles, Sequencer, SequencerError};
 
 /// An upload that sends nothing for this long is abandoned, which frees its disk space.
 const UPLOAD_IDLE_TIMEOUT: Duration = Duration::from_secs(600);
+
+/// Says that the table's types come from an earlier file of the same command. It is a header,
+/// because older gateways refuse an unknown parameter.
+pub const INFERRED_TABLE_HEADER: &str = "pagelayer-inferred-table";
+/// The most that is buffered of the text before a form's first part.
+const MAX_PREAMBLE_BYTES: usize = 16 << 20;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
 #[serde(rename_all = "snake_case")]
@@ -73,6 +79,9 @@ pub struct LoadReply {
     pub header_line: Option<u64>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub warning: Option<String>,
+    /// Whether the table did not exist, so that its types come from this request's files.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_new_table: bool,
 }
 
 pub(super) async fn load_file(
@@ -102,7 +111,7 @@ pub(super) async fn load_file(
             format,
             path,
         }),
-        Query(mut options),
+        Query(options),
     ) = (parameters?, options?);
     let reference = TableReference::parse(&table, schema)?;
     let content_type = headers
@@ -114,47 +123,33 @@ pub(super) async fn load_file(
         .transpose()
         .map_err(HttpError::invalid)?;
     let content_type = content_type.to_ascii_lowercase();
-    let charset = content_type
-        .split(';')
-        .find_map(|parameter| parameter.trim().strip_prefix("charset="));
-    options.encoding = options
-        .encoding
-        .or(charset.map(|charset| charset.trim_matches('"').to_owned()));
     let format = format.or(content_type
         .starts_with("text/csv")
         .then_some(FileFormat::Csv));
 
     let started_at = Instant::now();
     let chunks = read_chunks(body);
-    let uploads = match boundary {
-        Some(boundary) => {
-            store_parts(&file_readers, multer::Multipart::new(chunks, boundary)).await?
-        }
-        None => vec![
-            file_readers
+    let mut uploads = match boundary {
+        Some(boundary) => store_parts(&file_readers, chunks, boundary).await?,
+        None => {
+            let mut upload = file_readers
                 .store_upload(path.unwrap_or_default(), chunks)
-                .await?,
-        ],
+                .await?;
+            upload.file.charset = find_charset(&content_type);
+            vec![upload]
+        }
     };
+    for upload in &mut uploads {
+        upload.file.has_inferred_table = headers.contains_key(INFERRED_TABLE_HEADER);
+    }
     let uploaded_after = started_at.elapsed();
     let description = match mode {
         LoadMode::CreateAppend | LoadMode::Append => sequencer.describe_table(&reference).await?,
         LoadMode::Create | LoadMode::Replace => None,
     };
-    let definition = description.map(|description| description.definition.clone());
+    let definition = (description.as_ref()).map(|description| description.definition.clone());
     (sequencer.get_grant(&context)).check_tables(definition.iter().map(|table| &table.name))?;
-    let is_header_detected = definition.is_none() && options.header_line.is_none();
-    let rows = file_readers
-        .read_uploads(uploads, format, options, definition)
-        .await?;
-    let fields = rows.schema.fields();
-    let is_all_text =
-        (fields.iter()).all(|field| *field.data_type() == arrow::datatypes::DataType::Utf8);
-    let warning = (rows.header_line.filter(|_| is_header_detected && is_all_text)).map(|line| {
-        let names = Vec::from_iter(fields.iter().map(|field| field.name().as_str())).join(", ");
-        format!("all columns are text, so line {line} was taken as the header: {names:.200}; if it is data, replace the table with the option `header_line` set to 0")
-    });
-    let opened_after = started_at.elapsed();
+    let hash = hash_uploads(&reference, mode, &uploads);
     let mode = match mode {
         LoadMode::CreateAppend => IngestMode::CreateAppend,
         LoadMode::Append => IngestMode::Append,
@@ -168,12 +163,51 @@ pub(super) async fn load_file(
         is_temporary: false,
         mode,
     };
+    // The file may not parse for the table that it has created, or that has changed since.
+    if let Some(outcome) = sequencer.find_loaded_files(&context, &target, hash).await? {
+        return Ok(Json(LoadReply {
+            row_count: outcome.row_count,
+            commit_sequence: outcome.commit_sequence,
+            is_duplicate: true,
+            header_line: None,
+            warning: None,
+            is_new_table: false,
+        }));
+    }
+    let directories = (uploads.first()).map_or_else(Vec::new, |upload| {
+        list_partition_directories(&upload.file.client_path)
+    });
+    let directory_count = directories.len();
+    let is_header_detected = definition.is_none() && options.header_line.is_none();
+    let rows = file_readers
+        .read_uploads(uploads, format, options, definition)
+        .await?;
+    // The last columns may come from directories.
+    let fields = rows.schema.fields();
+    let fields = &fields[..fields
+        .len()
+        .saturating_sub(directory_count)
+        .max(1)
+        .min(fields.len())];
+    let is_all_text =
+        (fields.iter()).all(|field| *field.data_type() == arrow::datatypes::DataType::Utf8);
+    let warning = (rows.header_line.filter(|_| is_header_detected && is_all_text)).map(|line| {
+        let names = Vec::from_iter(fields.iter().map(|field| field.name().as_str())).join(", ");
+        format!("all columns are text, so line {line} was taken as the header: {names:.200}; if it is data, replace the table with the option `header_line` set to 0")
+    });
+    let opened_after = started_at.elapsed();
+    let is_new_table = description.is_none();
+    let files = IngestedFiles {
+        hash,
+        table_schema: description.map_or_else(|| rows.schema.clone(), |table| table.schema.clone()),
+    };
     let outcome = sequencer
-        .ingest(
+        .ingest_files(
             &context,
             target,
             rows.schema,
             rows.batches.map_err(SequencerError::from).boxed(),
+            Some(files),
         )
         .await?;
     tracing::debug!(?uploaded_after, ?opened_after, committed_after = ?started_at.elapsed(), "loaded a file");
@@ -183,13 +217,54 @@ pub(super) async fn load_file(
         is_duplicate: outcome.is_duplicate,
         header_line: rows.header_line,
         warning,
+        is_new_table,
     }))
+}
+
+fn list_partition_directories(client_path: &str) -> Vec<&str> {
+    let directories = client_path.rsplit('/').skip(1);
+    directories.filter(|name| name.contains('=')).collect()
+}
+
+/// It omits the options, which a repeated command may add for a later file.
+fn hash_uploads(table: &TableReference, mode: LoadMode, uploads: &[Upload]) -> u64 {
+    let mut text = format!("{} {}", mode == LoadMode::Replace, table.to_sql());
+    for upload in uploads {
+        let directories = list_partition_directories(&upload.file.client_path).join("/");
+        text.push_str(&format!("\0{} {directories}", upload.hash));
+    }
+    u128::from_le_bytes(Checksum::compute(text.as_bytes()).0) as u64
+}
+
+fn find_charset(content_type: &str) -> Option<String> {
+    let content_type = content_type.to_ascii_lowercase();
+    let mut parameters = content_type.split(';');
+    let charset = parameters.find_map(|parameter| parameter.trim().strip_prefix("charset="))?;
+    Some(charset.trim_matches('"').to_owned())
 }
 
 async fn store_parts(
     file_readers: &FileReaders,
-    mut form: multer::Multipart<'_>,
+    chunks: impl Stream<Item = EngineResult<Bytes>> + Send,
+    boundary: String,
 ) -> Result<Vec<Upload>, HttpError> {
+    // multer 3.1 may fail if the first boundary is not in the first chunk.
+    let (mut chunks, mut head) = (chunks.fuse().boxed(), Vec::new());
+    let delimiter = format!("--{boundary}").into_bytes();
+    while head.len() < MAX_PREAMBLE_BYTES
+        && let Some(chunk) = chunks.try_next().await?
+    {
+        let start = head.len().saturating_sub(delimiter.len());
+        head.extend_from_slice(&chunk);
+        if head[start..]
+            .windows(delimiter.len())
+            .any(|window| window == delimiter)
+        {
+            break;
+        }
+    }
+    let chunks = futures::stream::iter([Ok(Bytes::from(head))]).chain(chunks);
+    let mut form = multer::Multipart::new(chunks, boundary);
     let mut uploads = Vec::new();
     while let Some(part) = form.next_field().await.map_err(HttpError::invalid)? {
         let path = part.file_name().map(str::to_owned).ok_or_else(|| {
@@ -197,11 +272,13 @@ async fn store_parts(
                 "each part of a form must be a file: put the options in the query string",
             )
         })?;
-        uploads.push(
-            file_readers
-                .store_upload(path, part.map_err(EngineError::invalid))
-                .await?,
-        );
+        let charset =
+            (part.content_type()).and_then(|content_type| find_charset(content_type.as_ref()));
+        let mut upload = file_readers
+            .store_upload(path, part.map_err(EngineError::invalid))
+            .await?;
+        upload.file.charset = charset;
+        uploads.push(upload);
     }
     Ok(uploads)
 }

@@ -1,5 +1,6 @@
 //! The requests and replies of the front ends.
 
+use arrow::datatypes::SchemaRef;
 pub use pagelayer_frontend::{
     BatchStream, Description, IngestMode, IngestTarget, KeyLifetime, KeyPin, Outcome, Rows,
     TransactionId,
@@ -18,4 +19,12 @@ pub struct RequestContext {
     pub transaction_id: Option<TransactionId>,
     /// Makes a retry of an autocommit write or of a commit safe. Other requests ignore it.
     pub idempotency_key: Option<String>,
+}
+
+/// The uploaded files from which the rows of an ingest were parsed.
+pub struct IngestedFiles {
+    /// Identifies their bytes and the ingest's target, for its idempotency key.
+    pub hash: u64,
+    /// The columns for which their values were checked.
+    pub table_schema: SchemaRef,
 }

@@ -280,6 +280,38 @@ impl Sequencer {
         schema: SchemaRef,
         batches: BatchStream,
     ) -> Result<Outcome> {
+        self.ingest_files(context, target, schema, batches, None)
+            .await
+    }
+
+    /// The outcome of the ingest that has committed the key of `context` for the same files.
+    pub async fn find_loaded_files(
+        &self,
+        context: &RequestContext,
+        target: &IngestTarget,
+        file_hash: u64,
+    ) -> Result<Option<Outcome>> {
+        self.run_call(async {
+            let result = (self.0.requests)
+                .find_loaded_files(context, target, file_hash)
+                .await;
+            match result.transpose() {
+                Some(result) => self.0.log.confirm_reply(result).await.map(Some),
+                None => Ok(None),
+            }
+        })
+        .await
+    }
+
+    /// Like [`Self::ingest`], for rows that may come from `files`.
+    pub async fn ingest_files(
+        &self,
+        context: &RequestContext,
+        target: IngestTarget,
+        schema: SchemaRef,
+        batches: BatchStream,
+        files: Option<IngestedFiles>,
+    ) -> Result<Outcome> {
         // As in SQL, a single qualifier may name a catalog.
         let qualifier = (target.catalog.iter().chain(&target.schema)).find(|name| !name.is_empty());
         let is_temporary =
@@ -289,7 +321,10 @@ impl Sequencer {
         }
         let prefix = target.schema.as_ref().map(|schema| format!("{schema}."));
         let description = format!("ingest into {}{}", prefix.unwrap_or_default(), target.table);
-        let ingest = self.0.requests.ingest(context, target, schema, batches);
+        let ingest = self
+            .0
+            .requests
+            .ingest(context, target, schema, batches, files);
         let ingest = Box::pin(self.run_confirmed("ingest", ingest));
         let outcome = self
             .0

@@ -33,6 +33,8 @@ pub struct Load {
     pub mode: IngestMode,
     /// Its columns are all of the table's, in order. Only the append path takes such a load.
     pub is_positional: bool,
+    /// The columns for which the values were checked. A cast to others could change them.
+    pub expected_schema: Option<arrow::datatypes::SchemaRef>,
     pub rows: Arc<Spool>,
     pub grant: Grant,
 }
@@ -40,6 +42,30 @@ pub struct Load {
 impl Load {
     pub fn is_append(&self) -> bool {
         matches!(self.mode, IngestMode::Append | IngestMode::CreateAppend)
+    }
+
+    /// Fails if a column of the load has another type in `table` than in `expected_schema`.
+    pub fn check_column_types(&self, table: &TableDescription) -> Result<()> {
+        let Some(expected_schema) = &self.expected_schema else {
+            return Ok(());
+        };
+        let find_type = |schema: &arrow::datatypes::Schema, name: &str| {
+            let mut fields = schema.fields().iter();
+            let field = fields.find(|field| field.name().eq_ignore_ascii_case(name))?;
+            Some((field.data_type().clone(), field.metadata().clone()))
+        };
+        if *expected_schema == table.schema {
+            return Ok(());
+        }
+        let mut names = self.rows.schema().fields().iter().map(|field| field.name());
+        match names.find(|name| find_type(expected_schema, name) != find_type(&table.schema, name))
+        {
+            Some(name) => Err(SequencerError::Conflict(format!(
+                "table {} was created or changed while the file was parsed, and has another column {name:?}",
+                table.definition.name
+            ))),
+            None => Ok(()),
+        }
     }
 }
 
@@ -173,6 +199,7 @@ impl Appender {
     ) -> Result<Option<Vec<RecordBatch>>> {
         for load in loads {
             load.grant.check_tables([&description.definition.name])?;
+            load.check_column_types(description)?;
         }
         let estimates = loads
             .iter()

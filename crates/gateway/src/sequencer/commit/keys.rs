@@ -24,6 +24,8 @@ use crate::sequencer::rows::combine_hashes;
 pub use crate::volume::sequencer_record::KeyRecord;
 
 const MAX_KEY_BYTES: usize = 1024;
+/// The bits of a fingerprint that identify the files of a load.
+const FILE_BITS: u64 = u64::MAX << 32;
 /// The first half of a restore record's hash. Its fingerprint identifies the table's name, and its
 /// row count is the commit sequence of the last keyed write in the restored snapshot.
 const RESTORE_HASH_PREFIX: [u8; 8] = *b"\nrestore";
@@ -60,7 +62,11 @@ impl CommittedKey {
 
 /// A stored fingerprint is the hash of the request's description, with its low bits replaced by
 /// those of the values' hash. Release 0.1.0 stored it without that replacement.
+///
+/// The values of a file depend on its table's types, so a hash of its bytes replaces the high half.
+/// Either half identifies a duplicate.
 struct Fingerprint {
+    file_hash: Option<u64>,
     request_hash: u64,
     values_hash: Option<u64>,
 }
@@ -70,6 +76,7 @@ impl Fingerprint {
 
     fn new(request: &str, values_hash: Option<u64>) -> Self {
         Self {
+            file_hash: None,
             request_hash: u128::from_le_bytes(Checksum::compute(request.as_bytes()).0) as u64,
             values_hash: values_hash.map(|hash| combine_hashes(request, [hash])),
         }
@@ -77,11 +84,18 @@ impl Fingerprint {
 
     fn to_stored(&self) -> u64 {
         let low_bits = self.values_hash.unwrap_or(self.request_hash) & Self::VALUE_BITS;
-        (self.request_hash & !Self::VALUE_BITS) | low_bits
+        let stored = (self.request_hash & !Self::VALUE_BITS) | low_bits;
+        (self.file_hash).map_or(stored, |hash| (hash & FILE_BITS) | (stored & !FILE_BITS))
     }
 
     fn matches(&self, stored: u64) -> bool {
         match self.values_hash {
+            Some(_) if self.file_hash.is_some() => {
+                let difference = stored ^ self.to_stored();
+                difference & FILE_BITS == 0
+                    || difference & !FILE_BITS == 0
+                    || stored == self.request_hash
+            }
             Some(_) => stored == self.to_stored() || stored == self.request_hash,
             None => (stored ^ self.request_hash) & !Self::VALUE_BITS == 0,
         }
@@ -267,6 +281,28 @@ impl Keys {
         request: &str,
         values_hash: Option<u64>,
     ) -> Result<KeyCheck> {
+        self.claim_for_files(key, request, values_hash, None).await
+    }
+
+    /// The outcome of the load that committed `key`, if its files had `file_hash`.
+    pub async fn find_loaded_files(&self, key: &str, file_hash: u64) -> Option<Outcome> {
+        self.wait_until_unclaimed(key).await;
+        let committed = *(self.state.lock().committed).get(&Checksum::compute(key.as_bytes()))?;
+        if (committed.record.fingerprint ^ file_hash) & FILE_BITS != 0 {
+            return None;
+        }
+        metrics::counter!("pagelayer_gateway_duplicate_writes_total").increment(1);
+        Some(committed.to_outcome())
+    }
+
+    /// Like [`Self::claim`]. A request with the same `file_hash` matches whatever its values are.
+    pub async fn claim_for_files(
+        self: &Arc<Self>,
+        key: Option<&str>,
+        request: &str,
+        values_hash: Option<u64>,
+        file_hash: Option<u64>,
+    ) -> Result<KeyCheck> {
         let Some(key) = key else {
             return Ok(KeyCheck::New(None));
         };
@@ -277,7 +313,10 @@ impl Keys {
             )));
         }
         let hash = Checksum::compute(key.as_bytes());
-        let fingerprint = Fingerprint::new(request, values_hash);
+        let fingerprint = Fingerprint {
+            file_hash,
+            ..Fingerprint::new(request, values_hash)
+        };
         loop {
             let claim_released = self.claim_released.notified();
             {
@@ -437,6 +476,21 @@ mod tests {
         let stored = u128::from_le_bytes(Checksum::compute(request.as_bytes()).0) as u64;
         assert!(Fingerprint::new(request, Some(7)).matches(stored));
         assert!(!Fingerprint::new("ingest \"events\" 4", Some(7)).matches(stored));
+    }
+
+    #[test]
+    fn a_load_matches_by_its_files_or_by_its_values() {
+        let create_fingerprint = |values_hash, file_number: u64| Fingerprint {
+            file_hash: Some(file_number << 32),
+            ..Fingerprint::new("ingest", Some(values_hash))
+        };
+        let stored = create_fingerprint(7, 1).to_stored();
+        assert!(create_fingerprint(8, 1).matches(stored));
+        assert!(create_fingerprint(7, 2).matches(stored));
+        assert!(!create_fingerprint(8, 2).matches(stored));
+        let stored_without_files = Fingerprint::new("ingest", Some(7)).to_stored();
+        assert!(create_fingerprint(7, 1).matches(stored_without_files));
+        assert!(!create_fingerprint(8, 1).matches(stored_without_files));
     }
 
     #[test]

@@ -181,6 +181,15 @@ impl StagedLoad<'_> {
             self.create_new_table(lease).await?;
         } else if !self.create_copy_of_target(lease).await? {
             return Ok(None);
+        } else if let StagingSource::Loads(loads) = self.source
+            && loads[0].expected_schema.is_some()
+            && let Some(target) = lease
+                .describe_table(&self.target.table.to_reference())
+                .await?
+            && loads[0].check_column_types(&target).is_err()
+        {
+            // The single transaction reports it. `Attach` refuses a later change of the target.
+            return Ok(None);
         }
         self.write_source_rows(lease).await?;
         for _ in 0..MAX_CATCH_UP_ROUNDS * usize::from(is_append) {

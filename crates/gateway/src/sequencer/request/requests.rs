@@ -14,7 +14,9 @@ use super::session_scope::{create_missing_session_error, find_unkept_state};
 use super::writer::Writer;
 use crate::engine::{AnalyzedStatement, RowValues, ScriptStatement, StatementKind, TableReference};
 use crate::sequencer::activity;
-use crate::sequencer::api::{BatchStream, Description, IngestTarget, Outcome, RequestContext};
+use crate::sequencer::api::{
+    BatchStream, Description, IngestTarget, IngestedFiles, Outcome, RequestContext,
+};
 use crate::sequencer::append::Load;
 use crate::sequencer::cancellation::Cancellation;
 use crate::sequencer::catalog::Grant;
@@ -68,6 +70,7 @@ impl Requests {
         target: IngestTarget,
         schema: SchemaRef,
         batches: BatchStream,
+        files: Option<IngestedFiles>,
     ) -> Result<Outcome> {
         self.runtime.check_writable()?;
         let table = create_table_reference(&target)?;
@@ -82,6 +85,7 @@ impl Requests {
             table,
             mode: target.mode,
             is_positional: false,
+            expected_schema: files.as_ref().map(|files| files.table_schema.clone()),
             rows: Arc::new(spool),
             grant: self.get_grant(context),
         };
@@ -104,27 +108,56 @@ impl Requests {
         match self
             .log
             .keys
-            .claim(key, &request, values_hash.transpose()?)
+            .claim_for_files(
+                key,
+                &request,
+                values_hash.transpose()?,
+                files.map(|files| files.hash),
+            )
             .await?
         {
             KeyCheck::Duplicate(outcome) => {
-                if let Some(restore) = &*self.writer.last_restore.lock()
-                    && let Some((sequence, version)) = outcome
-                        .commit_sequence
-                        .zip(self.writer.catalog.get_version())
-                    && !session.has_state()
-                    && restore.has_discarded(&load.table, sequence, version)
-                {
-                    return Err(SequencerError::KeyReused(format!(
-                        "`table restore` has discarded the ingest with this idempotency key from {}: use a new key",
-                        load.table.to_sql()
-                    )));
-                }
-                (self.log.keys).check_not_discarded(&outcome, Some(vec![load.table.name]))?;
-                Ok(outcome)
+                self.check_duplicate_ingest(context, &load.table, outcome)
             }
             KeyCheck::New(claim) => self.writer.commit_loads(session, vec![load], claim).await,
         }
+    }
+
+    /// The outcome of the ingest that has committed the key of `context` for the same files.
+    pub async fn find_loaded_files(
+        &self,
+        context: &RequestContext,
+        target: &IngestTarget,
+        file_hash: u64,
+    ) -> Result<Option<Outcome>> {
+        let Some(key) = &context.idempotency_key else {
+            return Ok(None);
+        };
+        let table = create_table_reference(target)?;
+        let outcome = self.log.keys.find_loaded_files(key, file_hash).await;
+        (outcome.map(|outcome| self.check_duplicate_ingest(context, &table, outcome))).transpose()
+    }
+
+    fn check_duplicate_ingest(
+        &self,
+        context: &RequestContext,
+        table: &TableReference,
+        outcome: Outcome,
+    ) -> Result<Outcome> {
+        if let Some(restore) = &*self.writer.last_restore.lock()
+            && let Some((sequence, version)) = outcome
+                .commit_sequence
+                .zip(self.writer.catalog.get_version())
+            && !context.session.has_state()
+            && restore.has_discarded(table, sequence, version)
+        {
+            return Err(SequencerError::KeyReused(format!(
+                "`table restore` has discarded the ingest with this idempotency key from {}: use a new key",
+                table.to_sql()
+            )));
+        }
+        (self.log.keys).check_not_discarded(&outcome, Some(vec![table.name.clone()]))?;
+        Ok(outcome)
     }
 
     async fn split_script(

@@ -51,6 +51,7 @@ pub async fn create_load(space: &Arc<SpoolSpace>, statement: &Statement) -> Resu
     Ok(Some(Load {
         table: insert.table.clone(),
         mode: IngestMode::Append,
+        expected_schema: None,
         is_positional: insert.columns.is_empty(),
         rows: Arc::new(spool),
         grant: statement.grant.clone(),

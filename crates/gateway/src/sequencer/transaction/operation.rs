@@ -351,6 +351,12 @@ impl Load {
             }
             IngestMode::CreateAppend | IngestMode::Append => None,
         };
+        if self.is_append()
+            && self.expected_schema.is_some()
+            && let Some(description) = connection.describe_table(&table.to_reference()).await?
+        {
+            self.check_column_types(&description)?;
+        }
         let schema = self.rows.schema();
         if let Some(mode) = create_mode {
             let reference = TableReference {

@@ -1,0 +1,169 @@
+//! Reads Parquet and Arrow files.
+
+use std::fs::File;
+use std::io::{self, BufRead, BufReader};
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+
+use arrow::array::RecordBatch;
+use arrow::datatypes::SchemaRef;
+use arrow::ipc::reader as ipc;
+use pagelayer_duckdb::{Connection, Instance, convert_path};
+use pagelayer_engine_protocol::columns::match_columns;
+use pagelayer_engine_protocol::types::*;
+
+use super::column_types::ColumnType;
+use super::typed_precision::{find_changed_value, find_truncated_value};
+use super::{Batches, FileRows, convert_io_error, describe_schema, read_prefix, stream_query};
+
+const ARROW_FILE_MAGIC: &str = "ARROW1";
+const PARQUET_MAGIC: &str = "PAR1";
+const SCAN_BYTES: usize = 1 << 20;
+/// More than the length of a footer's size and of two magic numbers.
+const SCAN_OVERLAP_BYTES: usize = 32;
+
+pub fn read_parquet(instance: &Instance, path: &Path) -> EngineResult<(SchemaRef, Batches)> {
+    let (connection, path) = (instance.connect()?, quote_string(convert_path(path)?));
+    let sql = format!("SELECT name FROM parquet_schema({path}) WHERE precision > 38 LIMIT 1");
+    if let Some(name) = connection
+        .query_text(&sql, &[])?
+        .into_iter()
+        .flatten()
+        .flatten()
+        .next()
+    {
+        return Err(EngineError::invalid(format!(
+            "the decimal {} has a precision above 38, and DuckDB would round it to a DOUBLE: write it with a lower precision, or as text",
+            quote_identifier(&name)
+        )));
+    }
+    stream_query(
+        connection,
+        &format!("FROM read_parquet({path}, hive_partitioning = false)"),
+    )
+}
+
+pub fn read_arrow(path: &Path) -> EngineResult<(SchemaRef, Batches)> {
+    let file = BufReader::new(File::open(path).map_err(convert_io_error)?);
+    if read_prefix(path, 8)?.starts_with(ARROW_FILE_MAGIC.as_bytes()) {
+        let reader = ipc::FileReader::try_new(file, None)?;
+        return Ok((reader.schema(), Box::new(reader.map(|batch| Ok(batch?)))));
+    }
+    let mut reader = ipc::StreamReader::try_new(file, None)?;
+    let schema = reader.schema();
+    let batches = std::iter::from_fn(move || read_stream_batch(&mut reader).transpose());
+    Ok((schema, Box::new(batches)))
+}
+
+/// Continues with the next stream of the file after an end-of-stream marker.
+fn read_stream_batch(
+    reader: &mut ipc::StreamReader<BufReader<File>>,
+) -> EngineResult<Option<RecordBatch>> {
+    loop {
+        if let Some(batch) = reader.next() {
+            return Ok(Some(batch?));
+        }
+        let input = reader.get_mut();
+        if input.fill_buf().map_err(convert_io_error)?.is_empty() {
+            return Ok(None);
+        }
+        let placeholder = BufReader::new(input.get_ref().try_clone().map_err(convert_io_error)?);
+        let next_reader = ipc::StreamReader::try_new(std::mem::replace(input, placeholder), None)
+            .map_err(|error| {
+            EngineError::invalid(format!(
+                "the bytes after the end of the Arrow stream are not another stream: {error}"
+            ))
+        })?;
+        if next_reader.schema().fields() != reader.schema().fields() {
+            return Err(EngineError::invalid(
+                "the file has several Arrow streams with different columns: load each as a file of its own",
+            ));
+        }
+        *reader = next_reader;
+    }
+}
+
+/// The last footer of concatenated Parquet or Arrow files would be applied to the first file's data.
+pub fn check_not_concatenated(path: &Path) -> EngineResult<()> {
+    let prefix = read_prefix(path, 8)?;
+    let mut magics = [PARQUET_MAGIC, ARROW_FILE_MAGIC].into_iter();
+    match magics.find(|magic| prefix.starts_with(magic.as_bytes())) {
+        Some(magic) if has_inner_footer(path, magic).map_err(convert_io_error)? => {
+            Err(EngineError::invalid(
+                "the file consists of several concatenated Parquet or Arrow files: load each as a file of its own",
+            ))
+        }
+        _ => Ok(()),
+    }
+}
+
+/// Whether the size of a footer and `magic` are followed by the start of another file.
+fn has_inner_footer(path: &Path, magic: &str) -> io::Result<bool> {
+    let pattern = regex::bytes::Regex::new(&magic.repeat(2)).expect("the pattern is a literal");
+    let (file, mut buffer) = (File::open(path)?, vec![0; SCAN_BYTES + SCAN_OVERLAP_BYTES]);
+    let size_bytes = file.metadata()?.len();
+    for offset in (0..size_bytes).step_by(SCAN_BYTES) {
+        let length = (size_bytes - offset).min(buffer.len() as u64) as usize;
+        file.read_exact_at(&mut buffer[..length], offset)?;
+        for start in pattern
+            .find_iter(&buffer[..length])
+            .map(|found| found.start())
+        {
+            let Some(size) = buffer[..start].last_chunk() else {
+                continue;
+            };
+            // In a column of strings, these bytes are the length of a string that starts alike.
+            let footer_bytes = u64::from(u32::from_le_bytes(*size));
+            let following = buffer.get(start + 2 * magic.len());
+            if footer_bytes < offset + start as u64
+                && following.is_some_and(u8::is_ascii_control)
+                && footer_bytes > 2 * magic.len() as u64
+            {
+                return Ok(true);
+            }
+        }
+    }
+    Ok(false)
+}
+
+/// Makes the batches fail at a value that `table`, or a new table, would not store exactly.
+pub fn check_rows(
+    connection: Connection,
+    (schema, batches): (SchemaRef, Batches),
+    table: Option<&TableDefinition>,
+) -> EngineResult<FileRows> {
+    let mut conversions = vec![None; schema.fields().len()];
+    if let Some(table) = table {
+        let sources = describe_schema(&connection, &schema)?.columns;
+        for (column, index) in table.columns.iter().zip(match_columns(table, &schema)?) {
+            let Some(index) = index else { continue };
+            let types =
+                [&sources[index], column].map(|column| ColumnType::parse(&column.duckdb_type));
+            conversions[index] = (types[0] != types[1]).then_some(types);
+        }
+    }
+    let mut row_count = 0;
+    let batches = batches.map(move |batch| {
+        let batch = batch?;
+        for (index, conversion) in conversions.iter().enumerate() {
+            let column = batch.project(&[index])?;
+            let invalid_value = match (find_truncated_value(column.clone())?, conversion) {
+                (None, Some([source, target])) => {
+                    find_changed_value(&connection, column, source, target)?
+                }
+                (value, _) => value,
+            };
+            if let Some(mut value) = invalid_value {
+                value.prefix = "the value ";
+                return Err(value.into_error(batch.schema_ref().field(index).name(), row_count));
+            }
+        }
+        row_count += batch.num_rows();
+        Ok(batch)
+    });
+    Ok(FileRows {
+        schema,
+        header_line: None,
+        batches: Box::new(batches),
+    })
+}

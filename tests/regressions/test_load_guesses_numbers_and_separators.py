@@ -1,0 +1,48 @@
+"""A load does not guess a delimiter, a decimal separator or a type that changes a value."""
+
+import pytest
+
+from tests.regressions.load_support import Loader, Refusal
+
+
+@pytest.fixture
+def loader(shared_cluster, tmp_path):
+    return Loader(shared_cluster, tmp_path)
+
+
+@pytest.mark.parametrize("text", ["A1;12,5\nB2;7,25\n", "Hamburg, DE\tHAM\nAntwerp, BE\tANR\n"])
+@pytest.mark.parametrize("definition", [None, "a VARCHAR, b VARCHAR"])
+def test_a_tie_between_delimiters_is_refused(loader, definition, text):
+    loader.check(definition, text, Refusal("set the option `delimiter`"), "--header-line", "0")
+
+
+@pytest.mark.parametrize(
+    ("text", "expected"), [('1,"a;b"\n', ("1", "a;b")), ("12,5;3,5\n", ("12,5", "3,5"))]
+)
+def test_quotes_or_the_table_decide_the_delimiter(loader, text, expected):
+    loader.check("a VARCHAR, b VARCHAR", text, [expected], "--header-line", "0")
+
+
+def test_a_possible_list_does_not_decide_the_decimal_separator(loader):
+    loader.check(None, "weight\tlanes\n1.255\t1,2\n3.125\t4\n", Refusal("`decimal`"))
+
+
+@pytest.mark.parametrize("value", ["3, 14, 27", "10 20 30"])
+def test_a_list_is_not_a_date(loader, value):
+    loader.check(None, f'id,stops\n1,"{value}"\n', [("1", value)])
+
+
+def test_several_spreadsheet_errors_do_not_make_numbers_text(loader):
+    text = "id,rate\n1,9.5\n2,#DIV/0!\n3,100.5\n4,#REF!\n5,20.25\n6,#DIV/0!\n"
+    loader.check(None, text, Refusal("row 2: '#DIV/0!'"))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="between commas, 1.234 is a fraction")
+def test_a_point_that_may_group_digits_is_refused(loader):
+    loader.check("id INT, weight DOUBLE", "id,weight\n1,1.234\n2,12.567\n", Refusal("`decimal`"))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a fixed scale makes a DOUBLE")
+def test_versions_of_one_length_keep_their_text(loader):
+    loader.load(loader.write_file("devices.csv", "id,firmware\n1,1.10\n2,1.11\n3,2.10\n"))
+    assert loader.get_rows("firmware") in ([], [("1.10",), ("1.11",), ("2.10",)])
