@@ -14,6 +14,9 @@ FULL_ROW_GROUP_SIZE = 122_880
     [
         (1, "v2.0.0", None),
         (4, "v2.0.0", None),
+        (4, "v1.5.0", None),
+        (4, "v1.2.0", None),
+        (310, "v2.0.0", FULL_ROW_GROUP_SIZE),
     ],
 )
 def test_program_keeps_its_cells(start_cluster, seed, storage_version, row_group_size):
