@@ -19,7 +19,7 @@ Every panic aborted.
 ## Fix
 
 Each cause is fixed: `repeat`, a marker in the call's column, and one module for both uses of sqlparser that counts its tokens and joins and has a stack of 64 MiB.
-The test also tries 18 kinds of chains at the limits.
+The commands' table printer had the same format width, and has a unit test. The regression test also tries 18 kinds of chains at the limits.
 
 Programs now unwind. A hook still aborts at every panic outside `contain_panic`, which encloses the port's message decoding, parsing, rewriting, parameter conversion and row encoding, and the JSON encoding over HTTP.
 It does not enclose a whole connection, because the backend changes shared state. The request fuzzer was not extended.

@@ -62,7 +62,8 @@ pub fn format_table<const N: usize>(
         let line: String = row
             .iter()
             .zip(widths)
-            .map(|(cell, width)| format!("{cell:width$}  "))
+            // A format width above 65,535 would panic.
+            .map(|(cell, width)| cell.clone() + &" ".repeat(width - cell.chars().count() + 2))
             .collect();
         format!("{}\n", line.trim_end())
     };
@@ -77,5 +78,18 @@ pub fn summarize_sql(text: &str) -> String {
     match line.char_indices().nth(MAX_CHARACTER_COUNT) {
         Some((end, _)) => format!("{}…", &line[..end]),
         None => line,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn table_aligns_a_cell_of_any_length() {
+        let name = "é".repeat(70_000);
+        let text = format_table(["NAME", "ROWS"], [[name.clone(), "1".to_owned()]]);
+        let padding = " ".repeat(70_000 - "NAME".len());
+        assert_eq!(text, format!("NAME{padding}  ROWS\n{name}  1\n"));
     }
 }
