@@ -124,3 +124,53 @@ Embedded DuckDB 2.0.1 shows both:
 
 - A checkpoint can store `-nan` as `nan`.
 - With storage version 1.2, an update of a `UNION` column of a keyed table, whose checkpointed values are all NULL, reads as NULL in the engine. The snapshot has the new value.
+
+## Extended row groups and hidden values
+
+A model's generator with larger tables found that 52 of 309 programs differed after a replay under the rules above. The earlier one had 20 rows, no structs, and no rollback after a replay.
+The differences had three causes in DuckDB, and each now has a rule.
+
+| Cause | Rule | Bugs |
+| --- | --- | --- |
+| A row group with new rows after compressed ones is misread until a checkpoint | Checkpoint `ADD COLUMN`, `DROP COLUMN`, each replay, and struct inserts into indexed tables of old formats | [updates](bugs/replay-drops-updates-after-add-column.md), [seals](bugs/seal-shifts-structs-after-add-column.md), [failovers](bugs/failover-shifts-structs-of-indexed-table.md), [old formats](bugs/old-format-shifts-structs-of-keyed-table.md) |
+| An update is skipped if it equals the value under a NULL | Checkpoint each replay, and each transaction that updates its own bulk load | [rollbacks](bugs/rollback-after-failover-zeroes-values.md), [loads](bugs/replay-invents-values-after-bulk-load.md) |
+| A replayed column comment binds the table's expressions | Replay without the comments of partitions | [halts](bugs/partition-comments-halt-failover.md) |
+
+"With storage version 1.2, an update of a `UNION` column reads as NULL", above, has the trigger of the first cause, and such an update is now checkpointed.
+
+The checkpoint of `DROP COLUMN` stores a view's old column list. If a query then refreshes that list and nothing is written, the next snapshot still lists the old columns in its catalog, until a reader
+queries the view or any write follows. Binding every view before each such checkpoint would cure that, but pauses writes for up to 1 s. It was not built.
+
+### What the added checkpoints cost
+
+0.3.0 against these rules, three alternated runs on 32 cores at a load average of 127 to 164, so differences below a factor of two are noise. The table has 3 million keyed rows, and an upsert has 1,000. Times in ms.
+
+| | 0.3.0 | With the rules |
+| --- | --- | --- |
+| Takeover after 50 upserts of recent keys | 611, 754, 284 | 812, 693, 572 |
+| Takeover after 50 upserts of uniform keys | 3,960, 5,565, 3,053 | 4,098, 4,098, 3,926 |
+| The first write after that takeover | 81, 183, 121 | 39, 105, 90 |
+| One upsert of uniform keys, median of 50 | 167, 258, 137 | 176, 179, 133 |
+| A script of two updates, median of 50 | 39, 79, 53 | 53, 59, 43 |
+| `ADD COLUMN`, median of 5 | 86, 156, 89 | 153, 175, 142 |
+| A script that loads and updates 700,000 rows | 230, 316, 134 | 182, 185, 144 |
+| One row into 1 million keyed rows with a struct, version 1.5, median of 30 | 46, 73, 40 | 107, 68, 81 |
+
+The larger cost is availability: each newly checkpointed change fails beside a transaction that stays open for 5 s. In the tester's ALTER-heavy programs, checkpointed commits rose from 409 to 797.
+The dbt builds of tests/clients/test_dbt.py pass. A build whose `on_schema_change` alters a table beside a long model was not measured.
+
+### What the checker found afterwards
+
+`tests/replay` has that generator, on a real cluster. It also compares with an in-memory DuckDB, because a gateway and its snapshot can be wrong in the same way. It runs one transaction at a time.
+
+| Run | Programs | With a difference |
+| --- | --- | --- |
+| Cluster, 0.3.0, version 2.0, seeds from 0 | 20 | 2 (seeds 1 and 4, now in `make test`) |
+| Cluster, seeds from 100, each in the version that it draws | 72 | 0 |
+| Cluster, seeds from 400 in version 1.5, and from 500 in version 1.2 | 9 and 10 | 0 |
+| Cluster, full row groups, seeds 300 to 311 | 12 | 0 |
+| The tester's embedded runner, with interleaved transactions and the rules written again in Python: seeds from 30000, and 8723, 14518, 400, 569, 105, 143, 1715 and 3665 | 394 | 0 |
+
+The 103 programs on a cluster had 316 forks, 190 failovers and 254 seals. One more, seed 110, stopped at a statement that was invalid for its table, an error that the runner now expects.
+The goal was 3,000 programs. An earlier embedded run of 35 minutes hung without its counts, possibly because the machine's disk was full meanwhile, and is not counted.
+The embedded runner no longer reads between a commit and its own checkpoint, where the gateway admits no statement. Two of the tester's four remaining differences were there.
