@@ -17,7 +17,7 @@ The table was looked up once, before the parsing, and the commit cast as INSERT 
 
 ## Fix
 
-A load carries the column types for which its values were checked. The append path, the statement path and a staged load compare them with the table that they write, and fail with a conflict, which the command retries. With several files in one commit, each file's types are inferred, combined, and then checked against every file. In the default mode each file is its own commit, so a later code such as `01067` is refused for a column that the same command made numeric. A later command treats that column like any other numeric one.
+A load carries the column types for which its values were checked. The append path, the statement path and a staged load compare them with the table that they write, and fail with a conflict, which the command retries. With several files in one commit, each file's types are inferred, combined, and then checked against every file. In the default mode each file is its own commit, so a later code such as `01067` is refused for a column that the same command made numeric. A later command treats that column like any other numeric one. The first version described the protected staging table, which denied every staged append of a file; the test of the staged path caught that.
 
 ## Cost
 

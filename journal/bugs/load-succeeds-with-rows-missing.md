@@ -21,4 +21,4 @@ A second parser counts the rows of each CSV file, and a different count from Duc
 
 ## Cost
 
-One more pass over each CSV, Parquet and Arrow file; its time was not measured in isolation. Some ambiguous files now need `--header-line` or `--quote`.
+One more pass over each CSV, Parquet and Arrow file; on an overloaded machine, three loads of 2 million CSV rows took 2.9 to 3.3 s, and 2.2 to 2.8 s in 0.3.0. Some ambiguous files now need `--header-line` or `--quote`.

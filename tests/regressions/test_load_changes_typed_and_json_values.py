@@ -132,6 +132,8 @@ def test_other_arrow_encodings_are_checked(loader, column_type, array):
     ("column_type", "array", "expected"),
     [
         ("FLOAT", pa.array([0.1]), "0.1"),
+        ("DOUBLE", pa.array([Decimal("1.25")], pa.decimal256(40, 2)), "1.25"),
+        ("UNION(a BIGINT, b VARCHAR)", pa.array([1], pa.int32()), "1"),
         ("DOUBLE", pa.array([Decimal("0.1234567890123456789")]), "0.12345678901234568"),
         ("DECIMAL(9, 2)", pa.array([0.1 + 0.2]), "0.30"),
         ("STRUCT(a INTEGER)", pa.array([{"a": 1, "dock": None}]), "{'a': 1}"),
@@ -150,6 +152,7 @@ def test_conversions_that_keep_a_value_are_accepted(loader, column_type, array, 
 def test_a_parquet_decimal_that_duckdb_reads_as_a_double_is_refused(loader):
     array = pa.array([Decimal("12345678901234567.89")], pa.decimal256(40, 2))
     loader.check("v DECIMAL(20, 2)", encode_parquet(pa.table({"v": array})), Refusal("above 38"))
+    loader.check("v DOUBLE", encode_parquet(pa.table({"v": array})), Refusal("above 38"))
 
 
 @pytest.mark.parametrize(

@@ -9,6 +9,8 @@ pub struct RowCounts {
     /// The rows that have a value, or `None` if the parsers may disagree about a quote.
     pub row_count: Option<usize>,
     pub has_multiline_values: bool,
+    /// The size of the longest row, without its quotes.
+    pub max_row_bytes: usize,
 }
 
 pub fn count_rows(
@@ -23,8 +25,10 @@ pub fn count_rows(
         csv::ByteRecord::new(),
     );
     let (mut row_count, mut has_multiline_values, mut has_padded_quotes) = (0, false, false);
+    let mut max_row_bytes = 0;
     while parser.read_byte_record(&mut record)? {
         let text = record.as_slice();
+        max_row_bytes = max_row_bytes.max(text.len() + record.len() - 1);
         row_count += usize::from(!text.trim_ascii_start().is_empty());
         has_multiline_values =
             has_multiline_values || text.contains(&b'\n') || text.contains(&b'\r');
@@ -37,6 +41,7 @@ pub fn count_rows(
                 }));
     }
     Ok(RowCounts {
+        max_row_bytes,
         row_count: (!has_padded_quotes).then_some(row_count),
         has_multiline_values: has_multiline_values || has_padded_quotes,
     })

@@ -104,6 +104,13 @@ pub fn describe_csv(
         || count_rows(file, layout.header_end, layout.delimiter, has_quotes),
     );
     let (path, counts) = (&path?, counts.map_err(convert_io_error)?);
+    // DuckDB skips some such rows without an error.
+    if counts.max_row_bytes > MAX_ROW_BYTES {
+        return Err(EngineError::invalid(format!(
+            "a row has {} bytes, and the limit is {MAX_ROW_BYTES}: shorten it, or check it for an unterminated quote",
+            counts.max_row_bytes
+        )));
+    }
     // DuckDB's threads guess where a row starts, and may take a line of a value for one.
     let is_parallel = !counts.has_multiline_values;
 

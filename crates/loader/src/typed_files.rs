@@ -18,29 +18,38 @@ use super::{Batches, FileRows, convert_io_error, describe_schema, read_prefix, s
 
 const ARROW_FILE_MAGIC: &str = "ARROW1";
 const PARQUET_MAGIC: &str = "PAR1";
+/// From here on, a DOUBLE may be a rounded integer.
+const MIN_INEXACT_INTEGER: u64 = 1 << 53;
 const SCAN_BYTES: usize = 1 << 20;
 /// More than the length of a footer's size and of two magic numbers.
 const SCAN_OVERLAP_BYTES: usize = 32;
 
-pub fn read_parquet(instance: &Instance, path: &Path) -> EngineResult<(SchemaRef, Batches)> {
+pub fn read_parquet(
+    instance: &Instance,
+    path: &Path,
+    table: Option<&TableDefinition>,
+) -> EngineResult<(SchemaRef, Batches)> {
     let (connection, path) = (instance.connect()?, quote_string(convert_path(path)?));
-    let sql = format!("SELECT name FROM parquet_schema({path}) WHERE precision > 38 LIMIT 1");
-    if let Some(name) = connection
-        .query_text(&sql, &[])?
-        .into_iter()
-        .flatten()
-        .flatten()
-        .next()
-    {
-        return Err(EngineError::invalid(format!(
-            "the decimal {} has a precision above 38, and DuckDB would round it to a DOUBLE: write it with a lower precision, or as text",
-            quote_identifier(&name)
-        )));
+    let query = format!("FROM read_parquet({path}, hive_partitioning = false)");
+    // DuckDB reads these decimals as DOUBLEs, which is right only for a column of that type.
+    let sql = format!(
+        "SELECT name, count(*)::VARCHAR FROM parquet_schema({path}) WHERE precision > 38 GROUP BY name"
+    );
+    for row in connection.query_text(&sql, &[])? {
+        let [name, count] = [0, 1].map(|index| row[index].as_deref().unwrap_or_default());
+        let mut columns = table.iter().flat_map(|table| &table.columns);
+        let is_double = columns
+            .any(|column| column.name.eq_ignore_ascii_case(name) && column.duckdb_type == "DOUBLE");
+        let name = quote_identifier(name);
+        let sql =
+            format!("SELECT 1 FROM ({query}) WHERE abs({name}) >= {MIN_INEXACT_INTEGER} LIMIT 1");
+        if !is_double || count != "1" || !connection.query_text(&sql, &[])?.is_empty() {
+            return Err(EngineError::invalid(format!(
+                "the decimal {name} has a precision above 38, and DuckDB would round it to a DOUBLE: write it with a lower precision or as text, or create the table first with a DOUBLE column if its values are below {MIN_INEXACT_INTEGER}"
+            )));
+        }
     }
-    stream_query(
-        connection,
-        &format!("FROM read_parquet({path}, hive_partitioning = false)"),
-    )
+    stream_query(connection, &query)
 }
 
 pub fn read_arrow(path: &Path) -> EngineResult<(SchemaRef, Batches)> {

@@ -245,6 +245,10 @@ fn check_round_trip(
         Category::Time { .. } if source_category.has_date() => {
             format!("TRY_CAST('1970-01-01 ' || stored AS {source})")
         }
+        // Nor has it a cast from a union to one of its members.
+        _ if matches!(target, ColumnType::Union(_)) => {
+            format!("TRY_CAST(stored::VARCHAR AS {source})")
+        }
         _ => format!("TRY_CAST(stored AS {source})"),
     };
     let input = values.register()?;
