@@ -23,6 +23,16 @@ pub enum ColumnType {
     Map(Box<Self>, Box<Self>),
 }
 
+/// What the values of one file say about a new column.
+pub struct InferredColumn {
+    pub name: String,
+    /// `None` if they do not decide it.
+    pub duckdb_type: Option<String>,
+    pub is_from_text: bool,
+    /// Whether one value alone makes it text.
+    pub has_outlier: bool,
+}
+
 /// The offsets of the characters of `text` that are outside quotes and parentheses.
 fn find_outer_offsets(text: &str, separator: char) -> impl Iterator<Item = usize> {
     let (mut depth, mut quote) = (0, None);

@@ -9,8 +9,8 @@ use pagelayer_engine_protocol::files::UploadedFile;
 use pagelayer_engine_protocol::messages::ReadFile;
 use pagelayer_engine_protocol::types::*;
 
-use super::column_types::{NULL_TYPE, replace_null_types};
-use super::contents::{Contents, InferredColumn};
+use super::column_types::{InferredColumn, NULL_TYPE, replace_null_types};
+use super::contents::Contents;
 use super::csv_layout::find_column;
 use super::{Batches, FileRows, describe_schema, explain_error, read_file};
 

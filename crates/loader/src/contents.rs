@@ -9,7 +9,7 @@ use pagelayer_engine_protocol::files::{FileFormat, UploadedFile};
 use pagelayer_engine_protocol::messages::ReadFile;
 use pagelayer_engine_protocol::types::*;
 
-use super::column_types::{NULL_TYPE, replace_null_types};
+use super::column_types::{InferredColumn, NULL_TYPE, replace_null_types};
 use super::text_sources::{self, TextSource};
 use super::{Batches, FileRows, decoding, describe_schema, hive, read_prefix, text, typed_files};
 
@@ -19,16 +19,6 @@ pub enum Contents {
     Parquet(PathBuf),
     Json(PathBuf),
     Csv(TextSource),
-}
-
-/// What the values of one file say about a new column.
-pub struct InferredColumn {
-    pub name: String,
-    /// `None` if they do not decide it.
-    pub duckdb_type: Option<String>,
-    pub is_from_text: bool,
-    /// Whether one value alone makes it text.
-    pub has_outlier: bool,
 }
 
 impl Contents {

@@ -11,8 +11,7 @@ use pagelayer_engine_protocol::files::{DateOrder, DecimalSeparator, TextOptions}
 use pagelayer_engine_protocol::types::*;
 use rayon::prelude::*;
 
-use super::column_types::ColumnType;
-use super::contents::InferredColumn;
+use super::column_types::{ColumnType, InferredColumn};
 use super::csv_layout::find_column;
 use super::dates::{is_iso_date, needs_no_rewriting, parse_date, parse_time};
 use super::example::Example;
