@@ -1,0 +1,30 @@
+"""The gateway retries a script without a session after a conflict, also if it has a temporary table."""
+
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from tests.regressions.recover_support import call_gateway
+
+# The sleep makes both transactions insert the key before either commits.
+SCRIPT = """
+    CREATE TEMPORARY TABLE staged AS SELECT 1 AS id;
+    INSERT INTO {table} FROM staged ANTI JOIN {table} USING (id);
+    SELECT sleep_ms(4000);
+    DROP TABLE staged
+"""
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the conflict is reported as session_lost"
+)
+def test_both_scripts_succeed(shared_cluster, table_name):
+    shared_cluster.execute(f"CREATE TABLE {table_name} (id INTEGER PRIMARY KEY)")
+
+    def run_script(_):
+        return call_gateway(shared_cluster, "/v1/sql", SCRIPT.format(table=table_name))[2]
+
+    with ThreadPoolExecutor(2) as executor:
+        replies = list(executor.map(run_script, range(2)))
+    assert [reply.get("reason") for reply in replies] == [None, None]
+    assert shared_cluster.execute(f"FROM {table_name}") == [(1,)]
