@@ -1,4 +1,4 @@
-"""The gateway retries a script without a session after a conflict, also if it has a temporary table."""
+"""A script without a session is retried after a conflict, also if it has a temporary table."""
 
 from concurrent.futures import ThreadPoolExecutor
 
