@@ -217,7 +217,8 @@ class Cluster(ProcessGroup):
             # Other threads keep sockets and locks open after the main thread has become a zombie.
             if status == psutil.STATUS_ZOMBIE and process.num_threads() <= 1:
                 return "exited"
-        except psutil.NoSuchProcess:
+        # psutil passes `FileNotFoundError` on if it reads /proc while the process is being reaped.
+        except (psutil.NoSuchProcess, FileNotFoundError):
             return "exited"
         return "paused" if status == psutil.STATUS_STOPPED else "running"
 
@@ -229,7 +230,7 @@ class Cluster(ProcessGroup):
         try:
             process = self._get_handle(name)
             return [process, *process.children(recursive=True)]
-        except psutil.NoSuchProcess:
+        except (psutil.NoSuchProcess, FileNotFoundError):
             return []
 
     def signal_process(self, name: str, signal_number: int, descendants: bool = True) -> None:
