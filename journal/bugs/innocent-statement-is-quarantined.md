@@ -1,0 +1,27 @@
+# An innocent statement is refused for 10 minutes
+
+- Id: availability-27
+- Section: availability
+- Rank: 3
+- Status: open
+- Found by: a model that reproduced the admitted limits
+- Test: `tests/regressions/test_innocent_statement_is_quarantined.py`
+- Known issue: A slow statement that was running each time another client crashed the engine is refused for 10 minutes as "has crashed the engine". Change its text, or wait.
+
+## Symptom
+
+One token ended a service's engine three times with different texts. Another token's slow query was then refused, and the cause was not. The same happened to a slow script on the gateway.
+
+## Cause
+
+The quarantine counts every running statement as a suspect.
+
+## Fix
+
+Not attempted yet. Suggested: count by token too, and retry a suspect alone before refusing it.
+
+The test ends the engine through [one-query-exceeds-the-memory-ceiling](one-query-exceeds-the-memory-ceiling.md), so it needs another trigger once that is fixed. Not ported: `innocent_statement_is_quarantined_on_gateway`, which takes up to 120 s, and whose trigger is another bug, a growing index that crashes commits.
+
+## Cost
+
+Not measured.

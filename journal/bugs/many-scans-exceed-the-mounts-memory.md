@@ -1,0 +1,25 @@
+# Many concurrent scans exceed a mount's memory bound
+
+- Id: availability-41
+- Section: availability
+- Rank: 3
+- Status: open
+- Found by: a model that tested overload and resource limits
+- Test: `tests/regressions/test_many_scans_exceed_the_mounts_memory.py`
+- Known issue: With hundreds of concurrent cold scans, a mount's memory can be over 30% above `--memory-cache-size`, not within 15%. Leave headroom on its host.
+
+## Symptom
+
+With 300 threads that read a snapshot of 1.3 GB with direct I/O, a mount with a cache of 512 MiB stayed over 30% above it.
+
+## Cause
+
+Inferred: the pages in flight are outside the cache's budget, and crates/mount/src/memory.rs corrects the budget only now and then.
+
+## Fix
+
+Not attempted yet. Suggested: charge fetches to the budget.
+
+## Cost
+
+Not measured.

@@ -1,0 +1,82 @@
+"""A request that has ended the gateway's term does not do so again at each repetition."""
+
+import contextlib
+
+import pyarrow as pa
+import pytest
+from adbc_driver_manager import Error
+
+from harness.crashing_statement import CRASHING_STATEMENT, import_crashing_value
+from tests.regressions.availability_support import (
+    CheckError,
+    check_condition,
+    count_failovers,
+    create_arguments,
+    create_gateway_client,
+)
+
+
+@pytest.mark.xfail(strict=True, raises=CheckError, reason="the quarantine does not track ingests")
+def test_crashing_ingest_is_refused(start_cluster):
+    cluster = start_cluster(*create_arguments())
+    import_crashing_value(cluster)
+    client = create_gateway_client(cluster)
+    client.execute("CREATE TABLE events (id BIGINT)")
+    client.execute(
+        f"CREATE TRIGGER expire AFTER INSERT ON events FOR EACH STATEMENT {CRASHING_STATEMENT}"
+    )
+
+    def ingest_row(_):
+        with contextlib.suppress(Error):
+            cluster.ingest("events", pa.table({"id": [1]}), mode="append")
+
+    failover_count = count_failovers(client, ingest_row, 6, 3)
+    check_condition(failover_count <= 3, f"{failover_count=}")
+
+
+@pytest.mark.xfail(strict=True, raises=CheckError, reason="the quarantine compares the exact text")
+def test_crashing_statement_is_refused_with_another_literal(start_cluster):
+    cluster = start_cluster(*create_arguments())
+    import_crashing_value(cluster)
+    client = create_gateway_client(cluster)
+
+    def delete_rows(index):
+        client.send_sql(CRASHING_STATEMENT.replace("30", str(30 + index)))
+
+    failover_count = count_failovers(client, delete_rows, 6, 3)
+    check_condition(failover_count <= 3, f"{failover_count=}")
+
+
+@pytest.mark.xfail(
+    strict=True, raises=CheckError, reason="the quarantine is only in the gateways' memory"
+)
+def test_quarantine_survives_a_restart_of_both_gateways(start_cluster):
+    cluster = start_cluster(*create_arguments())
+    import_crashing_value(cluster)
+    client = create_gateway_client(cluster)
+    client.send_sql(CRASHING_STATEMENT)
+    client.wait_until_serving()
+    for name in cluster.get_process_names("gateway"):
+        cluster.kill_process(name)
+    for name in cluster.get_process_names("gateway"):
+        cluster.restart_process(name)
+    failover_count = count_failovers(client, lambda _: client.send_sql(CRASHING_STATEMENT), 1, 0)
+    check_condition(failover_count == 0, f"{failover_count=}")
+
+
+@pytest.mark.xfail(
+    strict=True, raises=CheckError, reason="the quarantine misses a failed file check"
+)
+def test_column_comment_causes_at_most_one_failover(start_cluster):
+    cluster = start_cluster(*create_arguments())
+    cluster.execute(
+        "CREATE MACRO is_rating(value) AS value BETWEEN 1 AND 5",
+        "CREATE TABLE carriers (id INTEGER PRIMARY KEY, rating INTEGER CHECK (is_rating(rating)))",
+        "CREATE TABLE loads (carrier_id INTEGER REFERENCES carriers (id))",
+    )
+    cluster.seal()
+    client = create_gateway_client(cluster)
+    cluster.restart_process(cluster.get_active_gateway())
+    sql = "COMMENT ON COLUMN carriers.rating IS 'From 1 to 5 stars'"
+    failover_count = count_failovers(client, lambda _: client.send_sql(sql), 6, 1)
+    check_condition(failover_count <= 1, f"{failover_count=}")
