@@ -1,0 +1,25 @@
+# An INSERT with RETURNING is refused because it qualifies a column with its table
+
+- Id: new
+- Section: writes
+- Rank: 3
+- Status: open
+- Found by: a model that tested the fixes of the engine's guard
+- Test: `tests/regressions/test_column_qualifier_counts_as_late_scan.py`
+- Known issue: `INSERT INTO t SELECT ? UNION ALL SELECT ? RETURNING t.id` is refused, as is such an upsert that names `t.column`. Omit the qualifier, or cast the parameters.
+
+## Symptom
+
+A regression of the [fix of statements without a plan](statement-without-plan-escapes-guard.md). `INSERT INTO orders SELECT ?, ? UNION ALL SELECT ?, ? RETURNING orders.id` fails with "DuckDB can insert rows twice", although its union scans no table. With `RETURNING id` it succeeds. 0.3.0 runs both.
+
+## Cause
+
+Without a plan, `check_late_scans` (crates/engine/src/guard/unplanned.rs) takes each occurrence of the target's name for a scan.
+
+## Fix
+
+Not attempted yet. Ignore a qualifier in the statement's own RETURNING and ON CONFLICT clauses, outside subqueries.
+
+## Cost
+
+Not measured.

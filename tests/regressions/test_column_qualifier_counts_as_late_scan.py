@@ -1,0 +1,22 @@
+"""An INSERT with RETURNING whose UNION ALL scans no table may qualify the target's columns."""
+
+import pytest
+from adbc_driver_manager import Error
+
+from tests.regressions.guard_support import execute
+
+
+@pytest.mark.xfail(strict=True, raises=Error, reason="the qualifier counts as a scan of the table")
+@pytest.mark.parametrize(
+    "suffix",
+    [
+        "RETURNING orders.id",
+        "ON CONFLICT DO UPDATE SET note = orders.note || excluded.note RETURNING id",
+    ],
+    ids=["returning", "upsert"],
+)
+def test_qualified_column_is_accepted(cluster, suffix):
+    cluster.execute("CREATE TABLE orders (id INTEGER PRIMARY KEY, note VARCHAR)")
+    sql = f"INSERT INTO orders SELECT ?, ? UNION ALL SELECT ?, ? {suffix}"
+    with cluster.connect_writer() as connection:
+        assert sorted(execute(connection, sql, [1, "a", 2, "b"])) == [(1,), (2,)]
