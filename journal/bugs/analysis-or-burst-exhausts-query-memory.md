@@ -20,6 +20,8 @@ Recurring aggregations failed with a limit of 2 GiB on 20 partitions with an ENU
 
 Not attempted yet. Suggested: estimate the plan's size from the catalog before serializing, and do not repeat an analysis that ran out of memory. None was suggested for the burst.
 
+The test of the analysis is not strict, because a query must allocate while the analysis runs. It failed in 3 of 3 runs on a loaded machine.
+
 ## Cost
 
 Not measured.

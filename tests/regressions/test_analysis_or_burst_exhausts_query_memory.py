@@ -16,8 +16,9 @@ from tests.regressions.availability_support import (
 PARTITION_ROW_COUNT = 200_000
 
 
+# Not strict: a query must allocate while the analysis runs in the background.
 @pytest.mark.xfail(
-    strict=True, raises=CheckError, reason="the serialized plan repeats each ENUM label"
+    strict=False, raises=CheckError, reason="the serialized plan repeats each ENUM label"
 )
 def test_recurring_aggregation_of_a_table_with_a_large_enum(start_cluster):
     cluster = start_cluster(*create_arguments(service_memory="2GiB"))

@@ -26,7 +26,7 @@ def test_seals_of_large_documents_keep_the_term(start_cluster):
     client = create_gateway_client(cluster)
     client.execute("CREATE TABLE documents (id INTEGER, body VARCHAR)")
     session_headers, generator = client.open_session(), random.Random(1)
-    for batch_index in range(30):
+    for batch_index in range(42):
         with (
             contextlib.suppress(Error),
             cluster.connect_writer() as connection,
