@@ -9,7 +9,6 @@ from pathlib import Path
 from bench.measure import sleep_until
 from bench.workers import Failure
 from harness import wait_until
-from harness.membership import reserve_address
 from harness.tools import get_binary_path, send_get_request
 from tests.history.faults import QUERY_MOUNT_NAMES
 from tests.history.maintenance import MaintenanceRunner
@@ -64,7 +63,7 @@ class UpgradeRunner(MaintenanceRunner):
         ):
             self.upgrade_process(name)
         self.installation.select_command(self.installation.new_binary)
-        self.upgrade_query_hosts(self.create_query_config())
+        self.upgrade_query_hosts()
         for name in get_names("mount")[len(QUERY_MOUNT_NAMES) :]:
             self.upgrade_process(name)
         for role in self.lane_locks:
@@ -76,37 +75,16 @@ class UpgradeRunner(MaintenanceRunner):
         self.restart_in_turn(name)
         time.sleep(STEP_SECONDS)
 
-    def create_query_config(self):
-        """Returns the path of a copy of reader.toml that has a query service's token."""
-        arguments = ["token", "create", "query-service", "--role", "query-service"]
-        token = self.cluster.run_cli_json(*arguments)["token"]
-        path = Path(self.cluster.description["config"]).with_name("query.toml")
-        reader_config = path.with_name("reader.toml").read_text()
-        path.touch(0o600)
-        path.write_text(reader_config.replace(self.cluster.description["reader_token"], token))
-        return path
-
-    def upgrade_query_hosts(self, query_config_path):
-        """The first service keeps its reader token until the others are upgraded."""
+    def upgrade_query_hosts(self):
         names = self.cluster.get_process_names("query")
         for name, mount_name in zip(names, QUERY_MOUNT_NAMES, strict=True):
             self.cluster.get_process(name)["command"] += self.new_query_arguments
-            if name != names[0]:
-                self.enable_sharing(name, query_config_path)
             with self.record_step("restart", name):
                 self.cluster.terminate_process(name)
                 self.restart_in_turn(mount_name)
                 self.cluster.restart_process(name)
             time.sleep(2 * STEP_SECONDS)
-        self.wait_for_peer_count(0)
-        self.enable_sharing(names[0], query_config_path)
-        self.upgrade_process(names[0])
         self.wait_for_peer_count(len(names) - 1)
-
-    def enable_sharing(self, name, query_config_path):
-        command = self.cluster.get_process(name)["command"]
-        command[command.index("--config") + 1] = str(query_config_path)
-        command += ["--listen", reserve_address()]
 
     def wait_for_peer_count(self, peer_count):
         names = self.cluster.get_process_names("query")

@@ -58,4 +58,4 @@ def test_replaced_node_does_not_evict_its_successor(start_cluster):
 
     restart_until_registered_or_exited(cluster, "storage-0")
     assert list_storage_addresses(cluster)["storage-0"] == address
-    assert "another process runs as storage node storage-0" in cluster.read_log("storage-0")
+    assert "has replaced this one as storage node storage-0" in cluster.read_log("storage-0")

@@ -98,7 +98,10 @@ fn main() -> ExitCode {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             eprintln!("error: {error:#}");
-            ExitCode::FAILURE
+            match error.is::<pagelayer_storage::NotMemberError>() {
+                true => ExitCode::from(pagelayer_storage::NotMemberError::EXIT_STATUS),
+                false => ExitCode::FAILURE,
+            }
         }
     }
 }

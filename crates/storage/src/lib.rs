@@ -16,5 +16,6 @@ mod reconciliation;
 mod service;
 
 pub use directory::get_min_available_bytes;
+pub use membership::NotMemberError;
 pub use node::{StorageNode, open, run, start};
 pub use options::{NodeOptions, Options};

@@ -1,12 +1,12 @@
 //! Registers the node with the metadata service, and sends its heartbeats.
 //!
-//! Invariant: only a new data directory adds a member, or takes the name of a running process. A
+//! Invariant: only a new data directory adds a member, or takes a name from another address. A
 //! node that was removed or replaced therefore stays out, however often it is restarted.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, bail};
 use pagelayer_client::{ClientError, Cluster};
 use pagelayer_core::NodeId;
 use pagelayer_rpc::protocol::metadata::{
@@ -14,7 +14,7 @@ use pagelayer_rpc::protocol::metadata::{
 };
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
 
-use crate::directory::FileName;
+use crate::directory::{DirectoryId, FileName};
 use crate::options::NodeOptions;
 use crate::service::Service;
 
@@ -23,6 +23,15 @@ const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(2);
 /// After this long without a heartbeat, the metadata leader marks the node as down.
 const DISCONNECTION_TIME: Duration = Duration::from_millis(1500);
 
+/// The node was removed or replaced, so a restart is refused too.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct NotMemberError(String);
+
+impl NotMemberError {
+    pub const EXIT_STATUS: u8 = 3;
+}
+
 /// Registers a node whose data directory has never been a member's.
 pub async fn register_new_node(
     service: &Service,
@@ -30,12 +39,7 @@ pub async fn register_new_node(
     options: &NodeOptions,
 ) -> anyhow::Result<NodeId> {
     let node_id = send_registration(service, cluster, options).await?;
-    let disk = service.disk.clone();
-    let remove_marker = move || {
-        disk.remove(&FileName::Unregistered.to_string())?;
-        disk.sync_directory()
-    };
-    (service.environment.run_blocking(remove_marker).await)
+    (store_directory_id(service).await)
         .context("cannot record the registration in the data directory")?;
     Ok(node_id)
 }
@@ -45,26 +49,44 @@ pub async fn register_known_node(
     service: &Service,
     cluster: &Cluster,
     options: &NodeOptions,
+    directory_id: Option<DirectoryId>,
 ) -> anyhow::Result<NodeId> {
     let name = &options.name;
-    let describe_removal = || {
-        format!(
+    let create_removal_error = || {
+        NotMemberError(format!(
             "storage node {name} was removed from the cluster: to add it again, start it with an empty --data-dir"
-        )
+        ))
+    };
+    // A full disk must not prevent an upgrade.
+    let try_store_directory_id = async || {
+        if directory_id.is_none()
+            && let Err(error) = store_directory_id(service).await
+        {
+            tracing::warn!(%error, "cannot store the id of the data directory");
+        }
     };
     let view = retry_registration(name, || cluster.refresh_view()).await?;
     let mut nodes = view.storage_nodes.iter();
     let (&node_id, node) =
-        (nodes.find(|(_, node)| node.name == *name)).with_context(describe_removal)?;
+        (nodes.find(|(_, node)| node.name == *name)).ok_or_else(create_removal_error)?;
+    // At the node's own address, an operator has put an earlier disk back.
     if node.address != options.address {
-        let reply = cluster
-            .call_node(node_id, &GetReport, HEARTBEAT_TIMEOUT)
-            .await;
-        ensure!(
-            !reply.is_ok_and(|(boot_id, _)| boot_id != service.boot_id),
-            "another process runs as storage node {name} at {}: stop this one, or that one first",
-            node.address
-        );
+        if let Some(id) = directory_id.filter(|id| *id != DirectoryId::from_boot_id(node.boot_id)) {
+            bail!(NotMemberError(format!(
+                "another data directory has replaced this one as storage node {name}, at {}: to use this one instead, stop that node and delete the file {}",
+                node.address,
+                FileName::Member(id)
+            )));
+        }
+        let reply = (cluster.call_node(node_id, &GetReport, HEARTBEAT_TIMEOUT)).await;
+        if reply.is_ok_and(|(boot_id, _)| boot_id != service.boot_id) {
+            // With an id of its own, it stays refused while that process is down.
+            try_store_directory_id().await;
+            bail!(
+                "another process runs as storage node {name} at {}: stop this one, or that one first",
+                node.address
+            );
+        }
     }
     if send_registration(service, cluster, options).await? != node_id {
         // The removal came after the view was read, so the registration has added a member.
@@ -73,9 +95,29 @@ pub async fn register_known_node(
             is_draining: true,
         };
         retry_registration(name, || cluster.call(request.clone())).await?;
-        bail!(describe_removal());
+        bail!(create_removal_error());
     }
+    try_store_directory_id().await;
     Ok(node_id)
+}
+
+async fn store_directory_id(service: &Service) -> std::io::Result<()> {
+    let (disk, id) = (
+        service.disk.clone(),
+        DirectoryId::from_boot_id(service.boot_id),
+    );
+    let write_file = move || {
+        let (marker, name) = (
+            FileName::Unregistered.to_string(),
+            FileName::Member(id).to_string(),
+        );
+        match disk.list()?.contains(&marker) {
+            true => disk.rename(&marker, &name)?,
+            false => drop(disk.open(&name)?),
+        }
+        disk.sync_directory()
+    };
+    service.environment.run_blocking(write_file).await
 }
 
 async fn send_registration(
@@ -139,13 +181,17 @@ pub async fn send_heartbeats(
                 };
                 let node = view.storage_nodes.get(&node_id);
                 if node.is_none_or(|node| node.address != options.address) {
-                    return anyhow::anyhow!(
+                    return NotMemberError(format!(
                         "this process is no longer a member of the cluster: {error}"
-                    );
+                    ))
+                    .into();
                 }
                 // This process holds the address, so the other one is dead.
                 tracing::warn!("a predecessor's registration arrived late: registering again");
-                if let Err(error) = register_known_node(&service, &cluster, options).await {
+                let directory_id = Some(DirectoryId::from_boot_id(service.boot_id));
+                if let Err(error) =
+                    register_known_node(&service, &cluster, options, directory_id).await
+                {
                     return error;
                 }
             }

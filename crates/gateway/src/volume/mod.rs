@@ -149,8 +149,13 @@ impl Volume {
     pub async fn read(&self, inode: Inode, offset: u64, length: usize) -> Result<Bytes, FileError> {
         let (kind, size_bytes) = self.get_kind_and_size(inode)?;
         let length = size_bytes.saturating_sub(offset).min(length as u64) as usize;
+        // A snapshot of another lineage may have another block size.
+        let geometry = match inode.is_snapshot_file() {
+            true => self.get_snapshot_file(inode)?.0.record().geometry,
+            false => self.0.geometry,
+        };
         let mut output = BytesMut::new();
-        for span in self.0.geometry.split_range(kind, offset, length) {
+        for span in geometry.split_range(kind, offset, length) {
             let page = self.load_page(inode, span.key.page_number).await?;
             let end = page.len().min(span.offset_in_page + span.length);
             let part = page.slice(span.offset_in_page.min(end)..end);

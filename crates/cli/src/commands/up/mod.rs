@@ -5,6 +5,7 @@ mod layout;
 mod ports;
 
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, bail};
@@ -14,6 +15,7 @@ use pagelayer_core::disk::{LocalDisk, create_private_directory};
 use pagelayer_rpc::ProcessContext;
 use pagelayer_rpc::protocol::gateway::Seal;
 use pagelayer_rpc::protocol::metadata::GetStatus;
+use pagelayer_storage::NotMemberError;
 use tokio_util::sync::CancellationToken;
 
 use self::children::Children;
@@ -94,11 +96,26 @@ async fn supervise(
         .processes
         .iter_mut()
         .try_for_each(|process| children.spawn(process))?;
+    let storage_nodes = layout
+        .processes
+        .iter()
+        .filter(|process| process.role == "storage");
+    let storage_count = AtomicUsize::new(storage_nodes.count());
+    let wait_for_failure = async {
+        loop {
+            let (name, status) = children.wait_for_exit().await?;
+            if status.code() != Some(NotMemberError::EXIT_STATUS.into()) {
+                return anyhow::Ok((name, status));
+            }
+            eprintln!("{name} is no longer a member of the cluster, so it does not run");
+            storage_count.fetch_sub(1, Ordering::Relaxed);
+        }
+    };
     tokio::select! {
-        ready = tokio::time::timeout(START_TIMEOUT, wait_until_ready(layout)) => {
+        ready = tokio::time::timeout(START_TIMEOUT, wait_until_ready(layout, &storage_count)) => {
             ready.with_context(|| format!("the cluster is not ready after {START_TIMEOUT:?}; see {}", children.get_log_path("*").display()))??;
         }
-        exit = children.wait_for_exit() => {
+        exit = wait_for_failure => {
             let (name, status) = exit?;
             let log_path = children.get_log_path(&name);
             let log = std::fs::read_to_string(&log_path).unwrap_or_default();
@@ -122,13 +139,11 @@ async fn supervise(
 }
 
 /// Waits until every process has joined and each mount shows every acknowledged write.
-async fn wait_until_ready(layout: &ClusterLayout) -> anyhow::Result<()> {
+async fn wait_until_ready(
+    layout: &ClusterLayout,
+    storage_count: &AtomicUsize,
+) -> anyhow::Result<()> {
     let cluster = Cluster::connect(&ProcessContext::from_config(Config::load(&layout.config)?)?);
-    let storage_count = layout
-        .processes
-        .iter()
-        .filter(|process| process.role == "storage")
-        .count();
     loop {
         match cluster.call(GetStatus).await {
             Ok(status) => {
@@ -142,7 +157,7 @@ async fn wait_until_ready(layout: &ClusterLayout) -> anyhow::Result<()> {
                 });
                 if has_gateways
                     && status.unreachable_metadata_nodes.is_empty()
-                    && status.storage_reports.len() >= storage_count
+                    && status.storage_reports.len() >= storage_count.load(Ordering::Relaxed)
                 {
                     break;
                 }
