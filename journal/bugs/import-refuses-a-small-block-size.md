@@ -3,10 +3,9 @@
 - Id: new
 - Section: availability
 - Rank: 3
-- Status: open
+- Status: fixed
 - Found by: a model that ported the scripts of known bugs to tests
 - Test: `tests/regressions/test_import_refuses_a_small_block_size.py`
-- Known issue: `import` can refuse a valid file with `BLOCK_SIZE 16384` as corrupt, and leaves the database unchanged. Copy it into a file with the default block size first, with `COPY FROM DATABASE`.
 
 ## Symptom
 
@@ -18,8 +17,8 @@ From reading: since the fix of [imported-keys-name-foreign-sequences](imported-k
 
 ## Fix
 
-Not attempted yet. Suggested: serve a pinned snapshot with its own geometry.
+The volume splits a read of a mounted snapshot by that snapshot's block size, instead of the term's.
 
 ## Cost
 
-Not measured.
+None.

@@ -3,10 +3,9 @@
 - Id: new
 - Section: availability
 - Rank: 3
-- Status: open
+- Status: fixed
 - Found by: a model that tested the fixes of the nodes, backups and HTTP streams
 - Test: `tests/regressions/test_local_cluster_fails_after_node_remove.py`
-- Known issue: After `node remove` of a storage node of `pagelayer up`, the next `up` on that directory exits. Empty that node's directory, and it joins again.
 
 ## Symptom
 
@@ -18,8 +17,8 @@ A regression from [removed-storage-node-rejoins](removed-storage-node-rejoins.md
 
 ## Fix
 
-Not attempted yet. Give the refusal an exit status of its own, which `up` reports and tolerates.
+A removed or replaced storage node exits with status 3. `up` reports it and goes on, and the shipped unit does not restart it.
 
 ## Cost
 
-Not measured.
+None.

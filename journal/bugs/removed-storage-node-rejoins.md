@@ -20,7 +20,7 @@ Registration took any unknown name for a new node, and any known name for a rest
 A new directory holds the file `unregistered` until its first registration. A directory without it, which includes every directory of 0.3.0, registers only if the cluster lists its name and no process answers under that name at another address.
 No Raft command changed, so a removal can still commit between the check and the registration. The node notices its new id, drains itself and exits; that race has no test.
 
-Storing the node's id in the directory was the first plan. It would have needed a write to the possibly full disks of 0.3.0 at the upgrade, and it decides no further case.
+Storing the node's id in the directory was the first plan. It would have needed a write to the possibly full disks of 0.3.0 at the upgrade, and it seemed to decide no further case. That was wrong for a replaced node: see [replaced-node-returns-while-its-successor-restarts](replaced-node-returns-while-its-successor-restarts.md).
 
 ## Cost
 

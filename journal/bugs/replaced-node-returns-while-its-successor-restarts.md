@@ -3,10 +3,9 @@
 - Id: new
 - Section: writes
 - Rank: 1
-- Status: open
+- Status: fixed
 - Found by: a model that tested the fixes of the nodes, backups and HTTP streams
 - Test: `tests/regressions/test_replaced_node_returns_while_its_successor_restarts.py`
-- Known issue: A replaced storage node that is still being restarted takes its name back whenever its successor is down. If several do, acknowledged writes are lost. Disable the old node's unit and erase its directory.
 
 ## Symptom
 
@@ -21,9 +20,11 @@ Nothing records which directory owns the name, and the old one answers a fence a
 
 ## Fix
 
-Not attempted yet. Bind the name to an identity of the directory in Raft. Without a change to Raft, a node could record a refusal or an eviction in its directory,
-and a directory that registers at another address could count as a new disk for the open log segments.
+A directory stores an id after its first registration, and each of its boot ids starts with it. The view already holds the boot id, so it shows which directory registered last, without a new Raft command. Another directory is refused at any other address.
+At the registered address it is accepted, because the runbook puts an earlier disk back there to cure `log_lost`.
+
+A directory that only 0.3.0 has run has no id. It is refused, and gets one, if its successor answers at its first start; otherwise it still takes the name back once.
 
 ## Cost
 
-Not measured.
+Format: one empty file, which 0.3.0 ignores. A boot id has 40 random bits instead of 64.

@@ -6,7 +6,7 @@
 - Status: open
 - Found by: a model that tested the operator's tools
 - Test: `tests/regressions/test_table_restore_fails_on_valid_snapshots.py`
-- Known issue: `table restore` fails for a table with a foreign key to itself, and from a snapshot whose block size differs from the current one. Read the rows from that snapshot, and load them.
+- Known issue: `table restore` fails for a table with a foreign key to itself. Read the rows from the snapshot, and load them.
 
 ## Symptom
 
@@ -18,7 +18,7 @@ A hierarchy with one child row could be restored neither in place nor with `--as
 
 ## Fix
 
-Not attempted yet. Suggested: none came with the report. The causes suggest inserting parents before their children, and serving a pinned snapshot with its own geometry.
+The block size is fixed, with [import-refuses-a-small-block-size](import-refuses-a-small-block-size.md). The foreign key was not attempted yet; the cause suggests inserting parents before their children.
 
 ## Cost
 

@@ -1,10 +1,7 @@
 """`import` accepts a valid file whose block size differs from the database's current one."""
 
-import pytest
-
 from harness import CommandError
 from tests.regressions.availability_support import (
-    CheckError,
     check_condition,
     create_arguments,
     create_gateway_client,
@@ -12,11 +9,6 @@ from tests.regressions.availability_support import (
 )
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=CheckError,
-    reason="the import's check cannot read a file with another block size",
-)
 def test_import_of_16_kib_blocks(start_cluster):
     cluster = start_cluster(*create_arguments())
     sql = "CREATE TABLE events AS SELECT hash(i) AS value FROM range(1000000) t(i)"

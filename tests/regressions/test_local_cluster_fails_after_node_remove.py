@@ -1,14 +1,9 @@
 """`pagelayer up` starts again on a directory whose cluster has removed a storage node."""
 
-import pytest
-
 from harness.commands import CommandError
 from tests.regressions.nodes_support import SERVERS_ONLY, create_events
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="`up` fails when the removed node is refused"
-)
 def test_cluster_restarts_after_node_remove(start_cluster):
     cluster = start_cluster(storage_nodes=4, **SERVERS_ONLY)
     create_events(cluster, 1000)

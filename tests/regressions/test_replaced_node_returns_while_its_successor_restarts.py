@@ -1,7 +1,5 @@
 """A replaced storage node stays out of the cluster, also while its successor is not running."""
 
-import pytest
-
 from harness import wait_until
 from harness.membership import reserve_address
 from harness.storage import wait_for_replication
@@ -30,11 +28,6 @@ def replace_node(cluster, name):
     return successor
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="a replaced node is refused only while its successor answers",
-)
 def test_rows_survive_a_restart_of_the_successors(start_cluster):
     cluster = start_cluster(**SERVERS_ONLY)
     cluster.execute("CREATE TABLE events (id INTEGER)")

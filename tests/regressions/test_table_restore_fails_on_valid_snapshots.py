@@ -30,9 +30,6 @@ def test_table_with_a_foreign_key_to_itself(start_cluster):
     )
 
 
-@pytest.mark.xfail(
-    strict=True, raises=CheckError, reason="the snapshot is read with the current block size"
-)
 def test_snapshot_with_another_block_size(start_cluster):
     cluster = start_cluster(*create_arguments())
     empty_snapshot_id = cluster.seal()

@@ -101,6 +101,7 @@ async fn supervise(
         .iter()
         .filter(|process| process.role == "storage");
     let storage_count = AtomicUsize::new(storage_nodes.count());
+    let mut removed_names = Vec::new();
     let wait_for_failure = async {
         loop {
             let (name, status) = children.wait_for_exit().await?;
@@ -108,6 +109,7 @@ async fn supervise(
                 return anyhow::Ok((name, status));
             }
             eprintln!("{name} is no longer a member of the cluster, so it does not run");
+            removed_names.push(name);
             storage_count.fetch_sub(1, Ordering::Relaxed);
         }
     };
@@ -123,6 +125,7 @@ async fn supervise(
             bail!("{name} exited during start-up ({status}); {} ends with:\n{}", log_path.display(), last_lines.join("\n"));
         }
     }
+    (layout.processes).retain(|process| !removed_names.contains(&process.name));
     write_private_file(layout_path, &serde_json::to_string_pretty(layout)?)?;
     print_report(
         global.json,
