@@ -59,6 +59,7 @@ READER_METHODS = {
     "mount.ping",
     "storage.get_page_delta",
     "storage.get_pages",
+    "storage.get_report",
     "storage.get_unpopular_page",
     "storage.inspect_log",
 }

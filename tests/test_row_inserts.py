@@ -146,10 +146,11 @@ def test_a_repeated_statement_follows_the_table_and_the_session(cursor, table_na
     assert read_texts(cursor, f"freight.main.{table_name}") == [("1", "2")]
 
 
-def test_an_error_while_preparing_leaves_a_transaction_open(shared_cluster, table_name):
+def test_an_error_while_preparing_fails_the_transaction(shared_cluster, table_name):
     shared_cluster.execute(f"CREATE TABLE {table_name} (a INT)")
     with shared_cluster.connect_writer(False) as connection, connection.cursor() as cursor:
         cursor.execute(f"INSERT INTO {table_name} VALUES (1)")
         assert not try_statement(cursor, f"INSERT INTO {table_name} VALUES (1, 2)")
-        connection.commit()
-    assert shared_cluster.execute(f"FROM {table_name}") == [(1,)]
+        with pytest.raises(Error, match="the transaction has failed"):
+            connection.commit()
+    assert shared_cluster.execute(f"FROM {table_name}") == []

@@ -22,6 +22,8 @@ The Flight front end brackets each statement, Prepare and upload of a transactio
 That alone still failed the original script: an upload starts only after the client has confirmed its early headers, so the commit overtook it. An action now waits until the earlier uploads of its connection have started (`rpc/src/http/upload_order.rs`).
 A proxy that spreads one client's calls over several connections can still reorder them.
 
+`test_an_error_while_preparing_leaves_a_transaction_open` asserted the bug: embedded DuckDB 2.0.1 stores nothing after such an error. It now asserts that the commit fails, and that no row is stored.
+
 ## Cost
 
 A client that went on after a failed Prepare must now roll back. Speed: not measured.

@@ -43,11 +43,12 @@ def test_script_that_is_retried_after_a_broken_connection_starts_in_its_own_sche
         writer.execute("SET VARIABLE step = 1")
         # Only the first attempt is endless.
         query = """
-            SELECT count(*) FROM (SELECT nextval('attempts') AS attempt),
-                range(if(attempt = 1, 1000000000000, 1)) t(i) WHERE hash(i) % 7 = 0
+            SELECT count(*) FROM range(if(getvariable('attempt') = 1, 1000000000000, 1)) t(i)
+            WHERE hash(i) % 7 = 0
         """
+        script = "SET VARIABLE attempt = nextval('archive.attempts');" + SCRIPT.format(query=query)
         with ThreadPoolExecutor(1) as executor:
-            future = executor.submit(writer.execute, SCRIPT.format(query=query))
+            future = executor.submit(writer.execute, script)
             wait_until(lambda: cluster.execute(SEQUENCE_QUERY), "the first attempt is endless")
             proxy.drop_connections()
             future.result()
