@@ -1,7 +1,7 @@
 # Design journal
 
 Each entry records one decision or one set of runs: the problem, the options tried, their figures, and what failed. An entry describes the code of its time, so its commands and defaults may have changed since.
-The [manual](../README.md#documentation) describes the product as it is now.
+The [manual](../README.md#documentation) describes the product as it is now. The [bug journal](bugs/README.md) has one entry for each bug.
 
 ## Dashboards and the query service
 

@@ -78,6 +78,18 @@ def test_journal_index_links_to_every_entry():
     assert set(index.parent.glob("*.md")) - {target for target, _ in list_links(index)} == {index}
 
 
+def test_bug_journal_agrees_with_its_index_and_the_known_issues():
+    index = REPOSITORY_ROOT / "journal/bugs/README.md"
+    entries = set(index.parent.glob("*.md")) - {index}
+    assert entries - {target for target, _ in list_links(index)} == set()
+    readme = (REPOSITORY_ROOT / "README.md").read_text()
+    for path in entries:
+        text = path.read_text()
+        known_issues = re.findall(r"(?m)^- Known issue: (.*)$", text)
+        assert len(known_issues) == ("\n- Status: open\n" in text), path
+        assert all(f"\n- {line}\n" in readme for line in known_issues), path
+
+
 def test_source_files_refer_to_existing_pages():
     patterns = ["crates/**/*.rs", "bench/**/*.py", "tests/**/*.py", "deploy/**/*.*", "journal/*.md"]
     missing_pages = [

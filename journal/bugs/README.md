@@ -1,0 +1,276 @@
+# Bug journal
+
+Each file records one bug: who found it, how it showed, its cause, its fix or what was tried, the cost, and its test. An open bug's test is expected to fail, and its `Known issue` line stands in the [README](../../README.md#known-issues).
+`Id` is the bug's name in the list that this round started from, or `new`. Rank 1 is lost or changed data, a wrong answer, a stopped database or a serious security hole; rank 2 is the same with a rarer trigger or a smaller effect, or another crash, hang or leak; rank 3 is a failed request or another broken promise.
+
+## Untried leads
+
+Each comes from reading, or from one run. None has a test.
+
+**Nodes and the log**
+
+- An interrupted `node add` of a metadata node leaves a learner, which `status` shows as a follower. A `node remove` then leaves two voters that look like three.
+- A page without any valid copy keeps its nodes repairing, which blocks every placement move, also after the runbook's `restore`.
+- A compacting node that is cut off only from the other storage nodes is never replaced (`select_compactor`).
+- `FailureHistory` survives another gateway's working term at the same recovery point, so `recover` could save appends that the table already has.
+- After `log_lost`, `recover` can use the commit sequences of lost writes again.
+- One seal while the gateway's clock is behind makes `at/TIME` name that later snapshot for earlier times (`find_by_time`; seen once).
+- A query service aborts if it cannot start a thread in `Drop` (`query/src/engines/instance.rs`; seen once, on a machine without free process ids).
+- Metadata nodes on each other's addresses, `statement cancel` at a reused address, a retired directory after its name is reused, and `table restore` or `import` near the space reserve.
+- A `Writer`, a stock client or a load balancer names no database, so it follows a reused address.
+
+**Commits and restores**
+
+- A commit can overtake an abandoned upload behind a proxy that spreads one client's calls over several connections.
+- A restored term skips the inheritance of fences if it cannot read the previous snapshot within `--stall-timeout`. Not run: that on full disks, and an idle failover that commits expired fences again.
+- The second engine that checks an import has no memory reserve. A WAL of 152 MB at a limit of 64 MB took 34 s instead of 5 s (one run).
+- The engine's reserve of three memory limits against its memory ceiling, at limits above 2 GiB.
+- The rebuild of an index at an engine's start counts against the recovery timeout.
+- An unexplained "Conflict on tuple deletion" after a DELETE that ran out of memory (seen once).
+- `recover` with two rejected tables, session records after `recover`, and an imported WAL with volatile defaults.
+- `backup restore` without `--backup` should start again whenever a newer backup has appeared. An abandoned import holds its pages for 12 hours.
+- `table restore s.d --as s.d_before` creates a table named "s.d_before" (seen once). Not run: a stored type of over 100 levels.
+- A suspended client may understate `idempotency-key-age`.
+
+**Clients**
+
+- `narrow_integers` (`flight/jdbc.rs`) turns JDBC's `setLong` values into INTEGER, which may overflow `? * ?`.
+- `INSERT INTO attached.t ... ON CONFLICT` with a stored source and a stored subquery may read two snapshots (`_open_snapshot`).
+- A pipe inside an attached view or macro, and a new reader over an exhausted generator, are not detected.
+- After a spool fails to write, a connection's next local statements raise `ResourceInUseException` (seen once).
+- An open `connect` keeps its old `ca.pem`, and fails after a change of authority. The manual does not say to restart jobs (seen once).
+- In SQLAlchemy's pool, one checkout's `USE` now reaches later checkouts across seals.
+- A second Ctrl-C during a commit, gevent, Python 3.12 and later, SQLMesh's unique-key and SCD models, and a mount's restart with two DuckDB 1.5 instances.
+- A load's 409 on a partitioned table. A gateway of 0.3.0 answers the retry of a newer gateway's load with `key_reused`.
+
+**Not tested**
+
+- JDBC writes: the Flight SQL driver was in no reachable registry.
+- Mounts that are not root: the machine had no `fusermount3`, and `/dev/fuse` was root's.
+- Upgrades with TLS or systemd, the alert rules in Prometheus, S3 errors and lost replies, and gateway clock jumps under a history checker.
+
+## Open bugs
+
+| Rank | Id | Bug |
+| --- | --- | --- |
+| 1 | new | [One large `UPDATE` or keyed `INSERT` still fills the storage disks for good](large-commit-fills-disks-for-good.md) |
+| 2 | writes-26 | [A backup succeeds but cannot be restored, also after `--full`](backup-reuses-a-corrupt-pack.md) |
+| 2 | new | [A backup that is delayed before it has a name counts as the newest, so a prune deletes newer data](delayed-backup-counts-as-newest.md) |
+| 2 | writes-31 | [A dense union whose type ids are not its members' indexes is stored as NULL](dense-union-values-become-null.md) |
+| 2 | writes-34 | [`executemany` of an upsert differs from running it row by row](executemany-differs-from-row-by-row.md) |
+| 2 | new | [A UNIQUE index is lost if its rebuild at an engine's start fails](failed-index-rebuild-admits-duplicates.md) |
+| 2 | writes-32 | [A failover drops a UNIQUE index that names a temporary type](failover-drops-unique-index.md) |
+| 2 | writes-29 | [After a timed-out begin or commit, ADBC's ingests are lost or stored wrongly](ingest-after-timed-out-begin-or-commit.md) |
+| 2 | writes-28 | [A key's fingerprint ignores the session's schema, so a write to another table is skipped](key-fingerprint-ignores-the-schema.md) |
+| 2 | writes-35 | [A large ingest fires a statement trigger several times](large-ingest-fires-statement-trigger-twice.md) |
+| 2 | new | [A lost session can go unnoticed beyond 262,144 records](lost-session-is-unnoticed-beyond-the-record-limit.md) |
+| 2 | writes-30 | [`nextval` around a large UPDATE stores wrong values, repeats ids or crashes the engine](nextval-around-a-large-update.md) |
+| 2 | new | [`node remove` takes the metadata node of an ambiguous name, and can leave one voter without a warning](node-remove-weakens-the-metadata-quorum.md) |
+| 2 | writes-38 | [A proxy that retries applies an HTTP write without a key twice](proxy-repeats-http-write.md) |
+| 2 | new | [A prune inside the copy of a manifest leaves a listed backup that cannot be restored](prune-leaves-a-damaged-backup-listed.md) |
+| 2 | new | [`recover` drops the unsealed fences, so an attempt commits although `unused` was answered](recover-forgets-fences.md) |
+| 2 | writes-37 | [`range(nextval('s'))` stores other rows than DuckDB](sequence-advances-in-each-binding.md) |
+| 2 | writes-33 | [A failover or reopen loses `OWNED BY`, and a sequence that owns itself crashes the seal](sequence-ownership-is-lost.md) |
+| 2 | new | [After `recover`, a sequence repeats the ids that the saved appends hold](sequence-repeats-after-recover.md) |
+| 2 | writes-25 | [`table restore` matches idempotency keys to tables by name](table-restore-matches-keys-by-name.md) |
+| 2 | new | [`table restore` after an undone `restore` of an old snapshot repeats and drops keyed writes](table-restore-takes-recent-keys-for-expired.md) |
+| 2 | writes-36 | [Three writes that DuckDB refuses succeed, and change stored tables](writes-that-duckdb-refuses-succeed.md) |
+| 2 | answers-26 | [An error shows another token's SQL](checkpoint-error-shows-other-tokens-sql.md) |
+| 2 | answers-32 | [A cut-off query service accepts a revoked token without end](cut-off-service-accepts-a-revoked-token.md) |
+| 2 | new | [`timestamptz::DATE = day` drops the rows of a day's 25th hour](date-filter-drops-the-25th-hour.md) |
+| 2 | new | [`/v1/snapshot` names a snapshot for a write that `recover` has dropped](dropped-write-is-reported-as-visible.md) |
+| 2 | new | [`extract(year FROM x) = 2020` matches no row of a TIMESTAMP_NS column](extract-from-nanoseconds-matches-no-row.md) |
+| 2 | answers-21 | [Another token's failed allocation arrives as a value](failed-allocation-arrives-as-a-value.md) |
+| 2 | answers-23 | [`latest` over HTTP stays old under DuckDB's metadata cache](http-metadata-cache-keeps-old-latest.md) |
+| 2 | answers-28 | [A limited token's ingest probes a forbidden table's keys](limited-ingest-probes-a-foreign-key.md) |
+| 2 | answers-27 | [A limited token drops an administrator's trigger](limited-token-drops-a-trigger.md) |
+| 2 | answers-30 | [A limited token reads a view outside its patterns](limited-token-reads-a-view-of-values.md) |
+| 2 | answers-29 | [A limited token's view comes to read a forbidden table](limited-view-changes-its-target.md) |
+| 2 | answers-31 | [Mounts send their token to any reader's address](mount-sends-its-token-to-any-reader.md) |
+| 2 | answers-22 | [POSITIONAL JOIN of a partitioned table pairs the wrong rows](positional-join-of-partitions-pairs-wrong-rows.md) |
+| 2 | answers-33 | [A reader token can run `node forget` and `token list`](reader-token-runs-administrator-commands.md) |
+| 2 | answers-24 | [`at/TIME` changes its snapshot for a time just past](recent-time-names-an-older-snapshot.md) |
+| 2 | answers-20 | [Reuse answers where DuckDB fails](reuse-answers-where-duckdb-fails.md) |
+| 2 | answers-18 | [ROLLBACK does not undo SET on the PostgreSQL port](rollback-keeps-postgres-setting.md) |
+| 2 | new | [A semi join on inequalities turns NULLs into other values](semi-join-on-inequalities-loses-nulls.md) |
+| 2 | answers-16 | [Timestamp parameters with PM or a zone abbreviation become other times](timestamp-parameter-text-has-another-meaning.md) |
+| 2 | answers-17 | [`to_timestamp` after a comparison inverts AT TIME ZONE](to-timestamp-after-comparison-inverts-time-zone.md) |
+| 2 | answers-25 | [Snapshots of two databases share size and mtime](two-databases-share-an-mtime.md) |
+| 2 | new | [A transaction's reads of an attached database have no snapshot, so a concurrent update is lost](attached-read-is-outside-the-transaction.md) |
+| 2 | new | [In a transaction, `now()` in an attached view is the time of an earlier transaction](attached-view-reads-an-earlier-transactions-time.md) |
+| 2 | new | [`close()` and the exit of a process wait for the statement of another thread](close-waits-for-another-threads-statement.md) |
+| 2 | clients-32 | [A command's error hides its commit and its key](command-error-hides-its-commit-and-key.md) |
+| 2 | new | [A query with parameters returns no rows if a common table expression is named `merge`, `update`, `insert` or `delete`](cte-name-is-taken-for-the-verb.md) |
+| 2 | clients-18 | [A download loses a nested collation](download-loses-a-nested-collation.md) |
+| 2 | new | [`executemany` gives `None` the type of other rows' values, so `coalesce(?, column)` changes stored values](executemany-gives-null-the-type-of-other-rows.md) |
+| 2 | clients-23 | [Forked workers hang](forked-worker-hangs.md) |
+| 2 | clients-19 | [`SET GLOBAL TimeZone` misses open cursors](global-time-zone-misses-open-cursors.md) |
+| 2 | clients-15 | [`LIMIT?` becomes an alias, so a DELETE of one batch deletes every row](limit-marker-becomes-an-alias.md) |
+| 2 | clients-27 | [A load guesses numbers and separators](load-guesses-numbers-and-separators.md) |
+| 2 | clients-28 | [A load takes a row for the header, or a total for a row](load-mistakes-headers-and-totals.md) |
+| 2 | clients-14 | [`COPY FROM DATABASE` and ATTACH confuse the cluster with a local database](local-database-is-confused-with-the-cluster.md) |
+| 2 | clients-16 | [A stored macro hides a cast from the CSV rule](macro-hides-a-csv-cast.md) |
+| 2 | new | [`Relation.materialize` silently drops a stored column's collation](materialize-loses-a-collation.md) |
+| 2 | clients-17 | [`connect` resolves a name on the wrong side](name-is-resolved-on-the-wrong-side.md) |
+| 2 | clients-22 | [The Python package of 0.2.0 reports a stored write as failed](old-package-denies-a-stored-write.md) |
+| 2 | new | [`connect` loses rows of a pipe that `file_search_path` or a URI names](pipe-behind-a-search-path-loses-rows.md) |
+| 2 | new | [A relation of `UNPIVOT`, `PIVOT`, `TABLE`, `SUMMARIZE` or a parenthesized `WITH` query keeps the rows of its creation](relation-of-unpivot-keeps-old-rows.md) |
+| 2 | clients-24 | [`SharedReader` deadlocks if the garbage collector returns a connection](shared-reader-deadlocks-in-garbage-collection.md) |
+| 2 | new | [Readers see a SQLMesh model without its rows while it is restated](sqlmesh-publishes-half-of-a-model-run.md) |
+| 2 | new | [A stream that queries the connection that reads it deadlocks](stream-that-queries-its-connection-deadlocks.md) |
+| 2 | new | [In a transaction, a Python variable hides the stored table if `USE` spells the schema in another case](variable-hides-table-in-transaction.md) |
+| 2 | availability-12 | [Clients take a query service's process far above its memory limit](clients-exceed-the-services-memory-limit.md) |
+| 2 | new | [A commit that loads more index pages than its memory reserve causes a failover](commit-that-loads-a-large-index-fails-over.md) |
+| 2 | availability-5 | [A gateway that is cut off from the cluster keeps its term, and its clients hang](cut-off-gateway-hangs-its-clients.md) |
+| 2 | availability-7 | [A vacuum that runs out of memory causes a failover at nearly every seal](failing-vacuum-causes-failovers.md) |
+| 2 | availability-3 | [With two full storage nodes, an added node gets no page](full-nodes-block-rebalancing.md) |
+| 2 | availability-15 | [A storage node whose disk hangs is reported as healthy](hung-disk-is-reported-as-healthy.md) |
+| 2 | availability-21 | [One ingest locks DuckDB 1.5 readers out of their database](ingest-locks-out-old-readers.md) |
+| 2 | availability-4 | [A failover beside a long transaction stops writes for over a minute](large-wal-stops-writes-after-failover.md) |
+| 2 | availability-18 | [Without a metadata leader, opens of `latest` hang for minutes](latest-hangs-without-a-leader.md) |
+| 2 | availability-6 | [One statement's memory fails other clients' commits and connections](memory-of-one-statement-fails-others.md) |
+| 2 | availability-16 | [`node remove` of a dead storage node hangs beside an idle clone](node-remove-hangs-beside-an-idle-clone.md) |
+| 2 | availability-11 | [One query passes an engine's memory ceiling](one-query-exceeds-the-memory-ceiling.md) |
+| 2 | availability-20 | [A pinned or retained snapshot is deleted early](pinned-or-retained-snapshot-is-deleted-early.md) |
+| 2 | availability-8 | [A crash of the gateway's engine repeats, because the quarantine misses it](quarantine-misses-repeated-crashes.md) |
+| 2 | availability-13 | [An engine cannot spill again after its disk was full](spilling-stays-broken-after-a-full-disk.md) |
+| 2 | new | [`table restore` fails for a table with an index on a VARIANT value or a cast to JSON](table-restore-refuses-existing-index.md) |
+| 2 | new | [One session's temporary table with a key stops all writes to indexed tables until the session ends](temporary-index-blocks-keyed-writes.md) |
+| 2 | availability-9 | [Valid values panic in the engine's conversions to and from Arrow](valid-values-panic-in-conversions.md) |
+| 2 | availability-10 | [A view that has lost a commented column causes a failover](view-comment-causes-failover.md) |
+| 3 | new | [An INSERT with RETURNING is refused because it qualifies a column with its table](column-qualifier-counts-as-late-scan.md) |
+| 3 | answers-38 | [The PostgreSQL catalog drops a partitioned table's constraints](catalog-drops-constraints-of-partitioned-table.md) |
+| 3 | new | [A column's name counts as a view or table of `main`, and gets a limited token refused](column-name-counts-as-view-or-table.md) |
+| 3 | answers-39 | [`current_user` is 'duckdb' in a query that reads a table](current-user-is-duckdb-beside-a-table.md) |
+| 3 | answers-36 | [A cursor WITH HOLD is accepted, and lost](cursor-with-hold-is-lost.md) |
+| 3 | answers-40 | [A numeric parameter below 1 prints as `.5`](decimal-parameter-loses-leading-zero.md) |
+| 3 | answers-35 | [A parameter in both the select list and GROUP BY is refused](parameter-repeated-in-group-by-is-refused.md) |
+| 3 | answers-37 | [`RESET snapshot` fails for good after a snapshot that lacks the session's schema](reset-snapshot-is-refused.md) |
+| 3 | answers-34 | [A rewritten extract fails where DuckDB answers](rewritten-extract-fails-late.md) |
+| 3 | answers-41 | [`table list` prints control characters](table-list-prints-control-characters.md) |
+| 3 | new | [Stock ADBC fails after about 200 keyed writes on one cursor](adbc-cursor-exceeds-the-header-limit.md) |
+| 3 | clients-38 | [A busy transaction is rolled back as idle](busy-transaction-is-rolled-back-as-idle.md) |
+| 3 | clients-37 | [With Polars installed, Ctrl-C does not stop dbt](dbt-ignores-sigint-beside-polars.md) |
+| 3 | new | [`Writer.ingest` fails for DataFrames that 0.3.0 stored exactly](ingest-refuses-exact-dataframes.md) |
+| 3 | new | [`Writer.ingest` of over 4 MiB with a union or list view column always fails](large-union-ingest-has-an-unknown-outcome.md) |
+| 3 | new | [A limited token cannot `COPY` a file into a table with a generated column](limited-token-cannot-copy-into-generated-columns.md) |
+| 3 | clients-33 | [A load refuses ordinary files](load-refuses-ordinary-files.md) |
+| 3 | new | [`connect` refuses a pipe that 0.3.0 loaded exactly](pipe-with-explicit-columns-is-refused.md) |
+| 3 | clients-36 | [`pagelayer sql` refuses a script for a key that nobody gave](sql-command-blames-a-key-never-given.md) |
+| 3 | new | [A stored table with a UUID, JSON, BIT, BIGNUM or TIMETZ column cannot be read by a local statement](table-with-uuid-cannot-be-downloaded.md) |
+| 3 | clients-40 | [A UHUGEINT, or dlt's Arrow dataset, cannot be fetched](uhugeint-and-dlt-arrow-cannot-be-fetched.md) |
+| 3 | clients-39 | [An autocommit write with a Python function is not retried](write-with-python-function-is-not-retried.md) |
+| 3 | availability-30 | [The analysis of a query, or a burst of joins, fails queries for memory](analysis-or-burst-exhausts-query-memory.md) |
+| 3 | new | [`pagelayer certificate` writes an invalid certificate if `ca.pem` starts with another authority](certificate-is-issued-with-another-authoritys-name.md) |
+| 3 | availability-37 | [A clone keeps its parent's later pages for ever](clone-keeps-later-pages.md) |
+| 3 | availability-24 | [A `CREATE TABLE IF NOT EXISTS` without effect fails other jobs](create-if-not-exists-fails-other-jobs.md) |
+| 3 | availability-36 | [A storage node or mount does not start on a damaged or full disk](damaged-or-full-disk-prevents-a-start.md) |
+| 3 | availability-31 | [A dead client's query goes on](dead-clients-query-keeps-running.md) |
+| 3 | availability-32 | [A dictionary is spooled again for each batch](dictionary-is-spooled-for-each-batch.md) |
+| 3 | availability-35 | [Full or failing disks fail queries on the gateway, or are reported as `invalid`](disk-faults-fail-gateway-requests.md) |
+| 3 | availability-27 | [An innocent statement is refused for 10 minutes](innocent-statement-is-quarantined.md) |
+| 3 | availability-41 | [Many concurrent scans exceed a mount's memory bound](many-scans-exceed-the-mounts-memory.md) |
+| 3 | availability-34 | [A restart of the metadata nodes forgets a dead mount](metadata-restart-forgets-dead-mount.md) |
+| 3 | availability-28 | [One token takes all engines, sessions, transactions or idempotency keys](one-token-takes-shared-limits.md) |
+| 3 | availability-38 | [An open file blocks without a metadata leader, although its lease lives](open-file-blocks-without-a-leader.md) |
+| 3 | availability-22 | [One open transaction makes snapshots over a minute old](open-transaction-delays-snapshots.md) |
+| 3 | availability-42 | [A partitioned table never rolls, or is unreadable in a clone](partitioned-table-keeps-qualified-names.md) |
+| 3 | availability-40 | [Reconnecting does not cure a lost lease](reconnect-stays-stale.md) |
+| 3 | availability-33 | [With two of three metadata nodes up, a restarted one does not vote](restarted-metadata-node-does-not-vote.md) |
+| 3 | new | [A script with a temporary table fails with `session_lost` after a conflict, although it has no session](script-with-temporary-table-is-not-retried.md) |
+| 3 | new | [A staged load into a partitioned table makes other jobs' valid statements on that table fail as `invalid`](staged-load-fails-statements-on-partitioned-table.md) |
+| 3 | availability-43 | [`table restore` fails on a self-referencing key, or another block size](table-restore-fails-on-valid-snapshots.md) |
+| 3 | new | [After a gateway's restart, `table restore` refuses snapshots whose keys have only expired](table-restore-refuses-expired-keys.md) |
+| 3 | availability-39 | [A mount's takeover drops live files, or keeps its old address](takeover-drops-files-or-keeps-old-address.md) |
+| 3 | availability-25 | [Timeouts and cancellations are ignored in a queue, or while binding](timeout-is-ignored-in-queue-or-binding.md) |
+| 3 | new | [With five or more storage nodes, two that are down stop the statements that write pages, and make the gateways fail over in a loop](two-storage-nodes-down-stop-writes.md) |
+| 3 | availability-23 | [An unrelated transaction fails or stalls a write to another table](unrelated-transaction-fails-a-write.md) |
+
+## Fixed bugs
+
+| Rank | Id | Bug |
+| --- | --- | --- |
+| 1 | writes-15 | [`currval` was wrong while another job used any sequence](currval-skips-beside-another-sequence.md) |
+| 1 | new | [The backup timer of a new, empty cluster supersedes the lost cluster's backups, so `backup restore` succeeds with an empty database](empty-cluster-supersedes-backups.md) |
+| 1 | writes-6 | [A COMMIT that fails after it has committed is repeated, so writes are stored twice](failed-commit-is-repeated.md) |
+| 1 | writes-14 | [A transaction can commit after one of its requests has failed](failed-request-leaves-transaction-committable.md) |
+| 1 | writes-5 | [After a failover, an indexed table's new rows have other rows' STRUCT values](failover-shifts-structs-of-indexed-table.md) |
+| 1 | writes-9 | [Inserts into a keyed table halt the database once its index outgrows the memory limit](growing-index-halts-the-database.md) |
+| 1 | writes-17 | [After `backup restore` or `import`, old commit sequences make retries hang or lie](imported-keys-name-foreign-sequences.md) |
+| 1 | writes-12 | [An imported view without SQL text hid its tables from the guard](imported-view-without-text-hides-tables.md) |
+| 1 | writes-8 | [Index keys that bound differently later halted the database or crashed the engine](index-keys-bind-differently.md) |
+| 1 | writes-22 | [`/ready` and the count of missing pages allow the next step of a disk roll too early](nodes-report-safety-too-early.md) |
+| 1 | new | [Before storage version 2.0, a keyed table's new rows have other rows' STRUCT values](old-format-shifts-structs-of-keyed-table.md) |
+| 1 | writes-7 | [The comments that the gateway copies to a new partition cannot be replayed, and halt the database](partition-comments-halt-failover.md) |
+| 1 | writes-21 | [A removed or replaced storage node rejoins when systemd restarts it](removed-storage-node-rejoins.md) |
+| 1 | writes-16 | [A replaced gateway acknowledges a discarded write as a duplicate](replaced-gateway-acknowledges-a-duplicate.md) |
+| 1 | new | [Replaced storage nodes take their names back while their successors restart, and acknowledged rows are lost](replaced-node-returns-while-its-successor-restarts.md) |
+| 1 | writes-1 | [A replay drops updates from NULL to a string after ADD COLUMN or DROP COLUMN](replay-drops-updates-after-add-column.md) |
+| 1 | writes-3 | [A replay invents values after a bulk load that also sets NULLs](replay-invents-values-after-bulk-load.md) |
+| 1 | writes-18 | [`restore` rolls back session records and fences](restore-forgets-sessions-and-fences.md) |
+| 1 | writes-4 | [After a failover, a rolled-back update turns acknowledged values into 0](rollback-after-failover-zeroes-values.md) |
+| 1 | writes-2 | [A seal stores other rows' STRUCT and UNION values after ADD COLUMN or DROP COLUMN](seal-shifts-structs-after-add-column.md) |
+| 1 | writes-11 | [A stale partition record hid appends, and halted the database](stale-partition-record-hides-appends.md) |
+| 1 | writes-13 | [A statement without a plan escaped checks of the guard](statement-without-plan-escapes-guard.md) |
+| 1 | writes-20 | [Storage nodes on each other's addresses lose the log silently](storage-nodes-exchange-addresses.md) |
+| 1 | writes-19 | [`table restore` goes on after Ctrl-C or a cancellation, and discards later writes](table-restore-outlives-its-command.md) |
+| 1 | new | [A storage node never fetches an uncommitted page that it has freed before, so copies dwindle while `status` counts none as missing](uncommitted-pages-are-not-fetched-again.md) |
+| 1 | writes-10 | [A write inside WITH ran once for each partition](write-in-with-repeats-per-partition.md) |
+| 1 | new | [A gateway commits requests that are meant for another database, after it has taken over a gateway's address](write-reaches-another-database.md) |
+| 1 | answers-13 | [A revoked token goes on downloading the database](download-continues-after-revocation.md) |
+| 1 | answers-10 | [An Arrow result that fails late looks complete](failed-arrow-result-looks-complete.md) |
+| 1 | answers-11 | [A limited token read any table through Flight SQL's GetTables](flight-metadata-reads-any-table.md) |
+| 1 | answers-3 | [A generated query met faults of DuckDB that the client's SQL did not](generated-query-meets-duckdb-faults.md) |
+| 1 | answers-6 | [A JSON parameter of 16 digits was rounded to an integer](json-parameter-is-rounded.md) |
+| 1 | answers-4 | [A bare `::numeric` rounded the values beside it, and overflowed in products](numeric-cast-rounds-other-values.md) |
+| 1 | answers-9 | [DuckDB 1.5 readers share a spill directory, and answer wrongly](old-readers-share-a-spill-directory.md) |
+| 1 | answers-14 | [One query of any reader aborted the query service](one-query-aborts-the-query-service.md) |
+| 1 | answers-5 | [An undeclared parameter got a type that changed the result](parameter-type-changes-result.md) |
+| 1 | answers-7 | [A JDBC script or a pipeline read several snapshots](pipeline-reads-several-snapshots.md) |
+| 1 | answers-12 | [A pooled connection kept one token's PIVOT values for the next](pivot-values-stay-on-pooled-connection.md) |
+| 1 | answers-8 | [A `Reader` loses its schema at a refresh, and reads another table](reader-refresh-resets-schema.md) |
+| 1 | answers-1 | [The analysis substituted parameters as text, so a dashboard changed its answer, and another token's](reuse-substitutes-parameters-as-text.md) |
+| 1 | answers-15 | [One stored object of any writer stopped other tokens' queries](stored-object-stops-other-tokens-queries.md) |
+| 1 | answers-2 | [`ORDER BY ... LIMIT` returned the wrong row after a DELETE or an UPDATE](top-row-is-wrong-after-delete.md) |
+| 1 | clients-8 | [`commit()` returns, but has rolled back inserts that DuckDB commits](commit-returns-after-a-rollback.md) |
+| 1 | clients-2 | [With `ignore_errors`, `connect` drops CSV rows that DuckDB keeps](ignore-errors-drops-valid-rows.md) |
+| 1 | clients-10 | [`Writer.ingest` drops index levels, and stores addresses and ordinals](ingest-changes-dataframe-values.md) |
+| 1 | clients-13 | [Typed and JSON values escape the precision check of a load](load-changes-typed-and-json-values.md) |
+| 1 | clients-12 | [A load rounds values to types from another file or another moment](load-rounds-values-to-other-types.md) |
+| 1 | new | [A load silently skips a CSV row that is far above the size limit](load-skips-oversized-rows.md) |
+| 1 | clients-11 | [A load succeeds with rows missing](load-succeeds-with-rows-missing.md) |
+| 1 | clients-5 | [dlt stores a file twice after a failover](lost-session-hides-a-stored-write.md) |
+| 1 | clients-9 | [ORDER BY is lost with `preserve_insertion_order = false`](order-by-is-lost-without-insertion-order.md) |
+| 1 | clients-1 | [`connect` stores only the last rows of a piped CSV file](piped-file-loses-rows.md) |
+| 1 | clients-7 | [The documented repeat of a stream's ingest stores no rows](repeated-stream-ingest-stores-nothing.md) |
+| 1 | clients-4 | [A retried script starts in the schema that its failed attempt selected](retried-script-writes-the-wrong-schema.md) |
+| 1 | clients-6 | [Threads that share a connection lose and repeat writes](shared-connection-loses-writes.md) |
+| 1 | clients-3 | [Ctrl-C runs a write again, or makes a call misreport a stored one](signal-repeats-or-misreports-a-write.md) |
+| 1 | availability-2 | [One failed statement fills the storage disks for good](large-write-fills-disks-for-good.md) |
+| 1 | availability-1 | [Restarted metadata nodes refuse the tokens that are newer than their Raft snapshot](metadata-restart-refuses-new-tokens.md) |
+| 2 | writes-27 | [A backup that a prune restarts counts as the newest, so the next prune deletes newer data](restarted-backup-counts-as-newest.md) |
+| 2 | new | [The runbook's steps after `recover` replay the dropped writes out of order, and lose rows](runbook-replays-saved-writes-out-of-order.md) |
+| 2 | writes-24 | [`table restore` across a `restore` repeats or drops keyed writes](table-restore-across-a-restore.md) |
+| 2 | writes-23 | [A torn block of `raft.log` destroys committed entries](torn-raft-block-loses-commits.md) |
+| 2 | new | [A decimal sum over joins was 100 times too large](decimal-sum-over-joins-loses-scale.md) |
+| 2 | answers-19 | [Reuse changed the result type of `equi_width_bins`](reuse-changes-result-type.md) |
+| 2 | clients-25 | [A connection never finds a gateway that was down when it opened](connection-never-finds-the-new-gateway.md) |
+| 2 | clients-30 | [An escaped partition directory leaves its column NULL](escaped-partition-directory-leaves-null.md) |
+| 2 | clients-20 | [The key `0` is ignored, and a key that is not ASCII never loads](idempotency-key-is-ignored-or-unsendable.md) |
+| 2 | clients-29 | [A load garbles text](load-garbles-text.md) |
+| 2 | clients-31 | [A load's key repeats a file, or refuses its own retry](load-key-repeats-or-refuses-a-file.md) |
+| 2 | clients-26 | [A load misreads dates](load-misreads-dates.md) |
+| 2 | new | [`load` succeeds with part of a file that is rewritten during its upload](load-stores-a-file-that-changed-during-its-upload.md) |
+| 2 | new | [A JSON key that only some rows lack becomes NULL, not the default](missing-json-key-ignores-the-default.md) |
+| 2 | new | [`**` follows a link such as `latest`, and its files are stored twice](recursive-pattern-loads-linked-files-twice.md) |
+| 2 | new | [A JSON array that is cut after a comma loads as complete](truncated-json-array-is-loaded.md) |
+| 2 | clients-21 | [An unpickled `SessionLostError` says that the call had no effect](unpickled-error-says-no-effect.md) |
+| 2 | availability-19 | [One damaged backup object stops all backups, or aborts a restore](damaged-backup-object-stops-backups.md) |
+| 2 | availability-14 | [`import` of a file whose WAL DuckDB rejects succeeds, and halts the database](import-of-a-rejected-wal-halts-database.md) |
+| 2 | availability-17 | [A storage node is "catching up" for ever after transient read errors](node-catches-up-for-ever-after-read-errors.md) |
+| 3 | clients-35 | [A file name that is not UTF-8 aborts `load`](file-name-aborts-load.md) |
+| 3 | clients-34 | [Valid multipart loads are refused](valid-multipart-load-is-refused.md) |
+| 3 | new | [`import` refuses a valid file with a small block size](import-refuses-a-small-block-size.md) |
+| 3 | new | [After `node remove`, `pagelayer up` no longer starts on its directory](local-cluster-fails-after-node-remove.md) |
+| 3 | availability-26 | [A commit that is refused for its key keeps the transaction's locks](refused-commit-keeps-its-locks.md) |
+| 3 | availability-29 | [A temporary view blocks other limited tokens](temporary-view-blocks-other-tokens.md) |
