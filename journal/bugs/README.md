@@ -87,6 +87,8 @@ Each comes from reading, or from one run. None has a test.
 | 2 | answers-30 | [A limited token reads a view outside its patterns](limited-token-reads-a-view-of-values.md) |
 | 2 | answers-29 | [A limited token's view comes to read a forbidden table](limited-view-changes-its-target.md) |
 | 2 | answers-31 | [Mounts send their token to any reader's address](mount-sends-its-token-to-any-reader.md) |
+| 2 | new | [A percentile of a bare cast to `numeric` is truncated to the operand's scale](percentile-of-numeric-cast-is-truncated.md) |
+| 2 | new | [A JDBC script that reads an older snapshot cannot reset it, and leaves its connection there](pipeline-cannot-reset-its-snapshot.md) |
 | 2 | answers-22 | [POSITIONAL JOIN of a partitioned table pairs the wrong rows](positional-join-of-partitions-pairs-wrong-rows.md) |
 | 2 | answers-33 | [A reader token can run `node forget` and `token list`](reader-token-runs-administrator-commands.md) |
 | 2 | answers-24 | [`at/TIME` changes its snapshot for a time just past](recent-time-names-an-older-snapshot.md) |
@@ -144,10 +146,14 @@ Each comes from reading, or from one run. None has a test.
 | 3 | answers-39 | [`current_user` is 'duckdb' in a query that reads a table](current-user-is-duckdb-beside-a-table.md) |
 | 3 | answers-36 | [A cursor WITH HOLD is accepted, and lost](cursor-with-hold-is-lost.md) |
 | 3 | answers-40 | [A numeric parameter below 1 prints as `.5`](decimal-parameter-loses-leading-zero.md) |
+| 3 | new | [An explicit decimal cast in a macro, a lambda or a reused alias is refused as an implicit one](explicit-decimal-cast-is-refused.md) |
+| 3 | new | [A JSON integer above 64 bits fails beside a text column, after a parameter in arithmetic](long-json-integer-fails-beside-text.md) |
 | 3 | answers-35 | [A parameter in both the select list and GROUP BY is refused](parameter-repeated-in-group-by-is-refused.md) |
 | 3 | answers-37 | [`RESET snapshot` fails for good after a snapshot that lacks the session's schema](reset-snapshot-is-refused.md) |
 | 3 | answers-34 | [A rewritten extract fails where DuckDB answers](rewritten-extract-fails-late.md) |
+| 3 | new | [The check for rounded decimals refuses queries whose results were exact](rounding-check-refuses-exact-results.md) |
 | 3 | answers-41 | [`table list` prints control characters](table-list-prints-control-characters.md) |
+| 3 | new | [A text parameter after a `*` in a set operation is refused](text-parameter-after-star-is-refused.md) |
 | 3 | new | [Stock ADBC fails after about 200 keyed writes on one cursor](adbc-cursor-exceeds-the-header-limit.md) |
 | 3 | clients-38 | [A busy transaction is rolled back as idle](busy-transaction-is-rolled-back-as-idle.md) |
 | 3 | clients-37 | [With Polars installed, Ctrl-C does not stop dbt](dbt-ignores-sigint-beside-polars.md) |
