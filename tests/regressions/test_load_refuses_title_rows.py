@@ -1,0 +1,24 @@
+"""`load` ignores the title rows that a spreadsheet has padded with delimiters."""
+
+import pytest
+
+from tests.regressions.load_support import Loader
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the title row is taken for data")
+@pytest.mark.parametrize(
+    ("definition", "contents"),
+    [
+        (None, "Monthly report,,\nname,pieces,pallets\nAcme,1,2\nOrion,,\n"),
+        ("name VARCHAR, pieces INTEGER", "Monthly report,\nname,pieces\nAcme,1\nOrion,\n"),
+        (
+            "name VARCHAR, day DATE, pieces INTEGER",
+            "Exported,2026-01-05,\n,,\nname,day,pieces\nAcme,2026-01-01,1\nOrion,2026-01-01,\n",
+        ),
+    ],
+    ids=["new_table", "existing_table", "above_empty_row"],
+)
+def test_a_title_row_is_ignored(shared_cluster, tmp_path, definition, contents):
+    Loader(shared_cluster, tmp_path).check(
+        definition, contents, [("Acme",), ("Orion",)], columns="name"
+    )
