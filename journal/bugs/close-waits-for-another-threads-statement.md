@@ -3,10 +3,9 @@
 - Id: new
 - Section: clients
 - Rank: 2
-- Status: open
+- Status: fixed
 - Found by: a model that tested the fixes of the Python package
 - Test: `tests/regressions/test_close_waits_for_another_threads_statement.py`
-- Known issue: While another thread runs a statement on a `pagelayer.connect` connection or a `Writer`, `close()` waits for it. So does the exit of a process with such a connection. Call the connection's `interrupt()` first.
 
 ## Symptom
 
@@ -18,7 +17,9 @@ The locks of [the fix for shared connections](shared-connection-loses-writes.md)
 
 ## Fix
 
-Not attempted yet. Request the `Cancellation` of the running call while `close` waits for its lock.
+`run_with_preemption` interrupts the holder of the lock every 50 ms until it gets the lock. A cancelled call of a `Writer` raises `OutcomeUnknownError`, or an ADBC error if it had no effect. A connection's session ends permanently, so that the other thread cannot continue a transaction with autocommit.
+
+`close()` still waits for a commit, and for the check of a commit's key.
 
 ## Cost
 

@@ -3,10 +3,9 @@
 - Id: new
 - Section: clients
 - Rank: 3
-- Status: open
+- Status: fixed
 - Found by: a model that tested the fixes of the Python package
 - Test: `tests/regressions/test_ingest_refuses_exact_dataframes.py`
-- Known issue: `Writer.ingest` fails for an object column with a zoned time that is after the year 9999 in UTC, and for an index whose name is the empty string. Pass an Arrow table.
 
 ## Symptom
 
@@ -18,7 +17,7 @@
 
 ## Fix
 
-Not attempted yet. Compare times as integers, and take the empty name for no name.
+A column of only zoned times without nanoseconds is not compared, because Arrow converts those exactly. An index level named `""` counts as unnamed. Such a late time inside a list or a dictionary still raises `OverflowError`.
 
 ## Cost
 

@@ -3,10 +3,9 @@
 - Id: new
 - Section: clients
 - Rank: 3
-- Status: open
+- Status: fixed
 - Found by: a model that tested the fixes of the Python package
 - Test: `tests/regressions/test_pipe_with_explicit_columns_is_refused.py`
-- Known issue: `pagelayer.connect` refuses to insert from a pipe even with explicit columns and no detection, which 0.3.0 loaded. Use `COPY table FROM`, or save the file.
 
 ## Symptom
 
@@ -18,7 +17,7 @@
 
 ## Fix
 
-Not attempted yet. Allow such a scan in a statement that executes it once. `read_json` with one column still samples the file unless `records` is given, and 0.3.0 lost those rows.
+The local source of an INSERT or a CREATE TABLE AS is executed once, so it may read a pipe if `may_read_during_bind` is false. `/dev/null` is not a pipe. `read_json` still samples the file for GeoJSON, and for one column without `records`, so those stay refused. So does a pipe in a statement that also reads a stored table, because its probes can execute the scan again.
 
 ## Cost
 

@@ -3,10 +3,9 @@
 - Id: new
 - Section: clients
 - Rank: 2
-- Status: open
+- Status: fixed
 - Found by: a model that tested the fixes of the Python package
 - Test: `tests/regressions/test_stream_that_queries_its_connection_deadlocks.py`
-- Known issue: A statement of `pagelayer.connect` hangs if it reads a pyarrow `Scanner` or an `__arrow_c_stream__` object whose generator calls the same connection. Use a `cursor()` in the generator.
 
 ## Symptom
 
@@ -18,8 +17,8 @@
 
 ## Fix
 
-Not attempted yet. Take every object for a stream, except the known types that are in memory.
+Every object counts as a stream, except the in-memory types of NumPy, pandas, Polars and Arrow. So does the argument of `from_arrow`. A registered fsspec filesystem that calls its own connection is not covered, and was not tested.
 
 ## Cost
 
-Not measured.
+The generator's call raises `ResourceInUseException`, whereas 0.3.0 ran it: it needs a `cursor()`. After `from_arrow` of a stream, each concurrent call on that connection raises that error instead of waiting.

@@ -9,7 +9,7 @@ import duckdb
 import pyarrow as pa
 import pytest
 
-from tests.clients.jobs.faults import raise_sigint_at
+from tests.clients.jobs.faults import WORKER, raise_sigint_at
 from tests.clients.jobs.runner import REFUSAL_REASONS, run_job
 from tests.clients.support import connect
 
@@ -27,7 +27,8 @@ def test_refusal_reasons_are_documented():
 
 
 @pytest.mark.parametrize("statement", ["SELECT 1", "COMMIT", "ROLLBACK"])
-def test_signal_loses_no_acknowledged_write(shared_cluster, table_name, statement):
+@pytest.mark.parametrize("path_part", ["dbapi/session.py", "pagelayer/cancellation.py", WORKER])
+def test_signal_loses_no_acknowledged_write(shared_cluster, table_name, statement, path_part):
     with connect(shared_cluster) as connection, connection.cursor() as observer:
         connection.execute(f"CREATE TABLE {table_name} (id INTEGER)")
         for event_index in itertools.count():
@@ -36,7 +37,7 @@ def test_signal_loses_no_acknowledged_write(shared_cluster, table_name, statemen
             if statement != "SELECT 1":
                 connection.execute(f"INSERT INTO {table_name} VALUES (1)")
             with contextlib.suppress(KeyboardInterrupt):
-                with raise_sigint_at(event_index, "dbapi/session.py"):
+                with raise_sigint_at(event_index, path_part):
                     connection.execute(statement)
                 break
             expected = [(2,)]

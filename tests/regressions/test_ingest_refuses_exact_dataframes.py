@@ -4,13 +4,10 @@ import datetime
 import zoneinfo
 
 import pandas as pd
-import pytest
-from adbc_driver_manager import ProgrammingError
 
 from tests.regressions.python_package_support import create_writer
 
 
-@pytest.mark.xfail(strict=True, raises=OverflowError, reason="the check converts the time to UTC")
 def test_last_local_time_of_the_year_9999_is_stored(shared_cluster, table_name):
     end = datetime.datetime(9999, 12, 31, 23, 59, 59, tzinfo=zoneinfo.ZoneInfo("America/New_York"))
     frame = pd.DataFrame({"valid_until": pd.Series([end], dtype=object)})
@@ -20,7 +17,6 @@ def test_last_local_time_of_the_year_9999_is_stored(shared_cluster, table_name):
     assert shared_cluster.execute(query) == [(end.timestamp(),)]
 
 
-@pytest.mark.xfail(strict=True, raises=ProgrammingError, reason="the index becomes a column")
 def test_index_with_an_empty_name_is_dropped(shared_cluster, table_name):
     with create_writer(shared_cluster) as writer:
         writer.ingest(table_name, pd.DataFrame({"id": [7]}).rename_axis(""), mode="create")

@@ -25,6 +25,8 @@ class Stream:
         return reader.__arrow_c_stream__()
 if form == "scanner":
     source = pa.dataset.Scanner.from_batches(generate_batches(), schema=batch.schema)
+elif form == "relation":
+    source = connection.from_arrow(Stream())
 else:
     source = Stream()
 print(flush=True)
@@ -32,10 +34,7 @@ connection.execute(f"INSERT INTO {table} FROM source")
 """
 
 
-@pytest.mark.xfail(
-    strict=True, raises=subprocess.TimeoutExpired, reason="the stream waits for its own statement"
-)
-@pytest.mark.parametrize("form", ["scanner", "capsule"])
+@pytest.mark.parametrize("form", ["scanner", "capsule", "relation"])
 def test_insert_of_the_stream_ends(shared_cluster, table_name, form):
     shared_cluster.execute(f"CREATE TABLE {table_name} (id BIGINT)")
     arguments = [Path(pagelayer.__file__).parents[1], form, table_name]

@@ -6,11 +6,54 @@ import socket
 import socketserver
 import sys
 import threading
+import time
+from unittest import mock
 from urllib.parse import urlsplit
+
+from pagelayer.cancellation import WorkerCall
+
+# The path part that stands for the gateway calls, which run on a worker thread.
+WORKER = "worker thread"
+WORKER_FILES = ("dbapi/session.py", "pagelayer/writer.py")
+
+
+def raise_sigint_at(event_index, path_part):
+    if path_part == WORKER:
+        return raise_sigint_from_worker(event_index)
+    return raise_sigint_on_main_thread(event_index, path_part)
 
 
 @contextlib.contextmanager
-def raise_sigint_at(event_index, path_part):
+def raise_sigint_from_worker(event_index):
+    """Stops the worker at a call or return in `WORKER_FILES` until SIGINT has cancelled it."""
+    run_call = WorkerCall.run
+
+    def run_with_profiler(call):
+        def count_event(frame, event, _):
+            nonlocal event_index
+            if event in ("call", "c_return") and frame.f_code.co_filename.endswith(WORKER_FILES):
+                event_index -= 1
+                if event_index == -1:
+                    signal.pthread_kill(threading.main_thread().ident, signal.SIGINT)
+                    while not call.cancellation.is_requested:
+                        time.sleep(0.002)
+
+        sys.setprofile(count_event)
+        try:
+            run_call(call)
+        finally:
+            sys.setprofile(None)
+
+    previous_handler = signal.signal(signal.SIGINT, signal.default_int_handler)
+    try:
+        with mock.patch.object(WorkerCall, "run", run_with_profiler):
+            yield
+    finally:
+        signal.signal(signal.SIGINT, previous_handler)
+
+
+@contextlib.contextmanager
+def raise_sigint_on_main_thread(event_index, path_part):
     """Raises SIGINT at a call or return, where CPython runs handlers, in the matching files."""
 
     def count_event(frame, event, _):

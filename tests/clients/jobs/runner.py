@@ -19,7 +19,7 @@ import pyarrow as pa
 from pagelayer import discovery
 
 from harness import Cluster
-from tests.clients.jobs.faults import ReplyDroppingProxy, raise_sigint_at
+from tests.clients.jobs.faults import WORKER, ReplyDroppingProxy, raise_sigint_at
 from tests.clients.jobs.generator import COMPARED_TABLES, FRAMES, JobGenerator, generate_rows
 from tests.clients.support import LOCAL_CONFIG, connect
 
@@ -120,11 +120,10 @@ class JobRun:
         if self._random.random() < 0.5:
             index = self._random.randrange(2 if is_control else 4)
             return f"lost reply {index}", self._proxy.drop_reply_at(index)
-        path_part, limit = self._random.choice(
-            [("dbapi/session.py", 30), ("dbapi/executor.py", 16), ("dbapi/router.py", 150)][
-                : 2 if is_control else 3
-            ]
-        )
+        limits = [("dbapi/session.py", 30), ("dbapi/executor.py", 16)]
+        limits += [("pagelayer/cancellation.py", 30), (WORKER, 60)]
+        limits += [] if is_control else [("dbapi/router.py", 150)]
+        path_part, limit = self._random.choice(limits)
         index = self._random.randrange(12 if is_control else limit)
         return f"signal {index} in {path_part}", raise_sigint_at(index, path_part)
 

@@ -153,6 +153,21 @@ def run_without_signals(function: Callable[[], Value]) -> Value:
     return call.value
 
 
+def run_with_preemption(
+    lock: "threading.RLock", interrupt_holder: Callable[[], None], function: Callable[[], None]
+) -> None:
+    """Calls `function` under `lock`, and `interrupt_holder` while another thread holds that."""
+    try:
+        while not lock.acquire(timeout=POLL_INTERVAL_SECONDS):
+            get_cancellation().check()
+            interrupt_holder()
+        function()
+    finally:
+        # A signal handler can raise before or after the acquisition.
+        with contextlib.suppress(RuntimeError):
+            lock.release()
+
+
 class Lockable(Protocol):
     _lock: "threading.RLock"
 

@@ -2,6 +2,7 @@
 
 import datetime
 import sys
+from collections.abc import Sized
 from typing import Any
 
 import pyarrow as pa
@@ -10,13 +11,19 @@ import pyarrow as pa
 EXACT_OBJECT_KINDS = {"boolean", "bytes", "decimal", "empty", "floating", "integer", "string"}
 
 
+def is_in_memory(data: Any) -> bool:
+    """Whether `data` holds its rows. The scan of any other object may run Python code."""
+    packages = {item.__module__.partition(".")[0] for item in type(data).__mro__}
+    return isinstance(data, Sized) and bool(packages & {"numpy", "pandas", "polars", "pyarrow"})
+
+
 def convert_to_table(data: Any) -> pa.Table:
     pandas = sys.modules.get("pandas")
     if pandas is None or not isinstance(data, pandas.DataFrame):
         return pa.table(data)
     # A named index level is data. An unnamed one holds row numbers.
     names = data.index.names
-    unnamed_levels = [level for level, name in enumerate(names) if name is None]
+    unnamed_levels = [level for level, name in enumerate(names) if name in (None, "")]
     has_index = len(unnamed_levels) < len(names)
     if has_index and unnamed_levels:
         data = data.set_axis(data.index.droplevel(unnamed_levels))
@@ -27,6 +34,9 @@ def convert_to_table(data: Any) -> pa.Table:
         dtype = getattr(source.dtype, "categories", source).dtype
         if dtype != "object" or pandas.api.types.infer_dtype(source) in EXACT_OBJECT_KINDS:
             continue
+        # Python cannot compare such times beyond the year 9999 in UTC.
+        if all(map(is_exact_instant, source.dropna())):
+            continue
         for value, converted in zip(source, column.to_pylist(), strict=True):
             if not is_same_value(value, converted):
                 raise ValueError(
@@ -34,6 +44,15 @@ def convert_to_table(data: Any) -> pa.Table:
                     f"{value!r} as {converted!r}: convert the column to one type, or to text"
                 )
     return table
+
+
+def is_exact_instant(value: Any) -> bool:
+    """Whether `value` is a datetime with a time zone and without nanoseconds."""
+    return (
+        isinstance(value, datetime.datetime)
+        and value.tzinfo is not None
+        and not getattr(value, "nanosecond", 0)
+    )
 
 
 def is_same_value(value: Any, converted: Any) -> bool:

@@ -15,6 +15,7 @@ from typing import Any, Literal, NoReturn, Self, TypeVar
 
 import adbc_driver_flightsql.dbapi as flight_sql
 import pyarrow as pa
+from adbc_driver_manager import AdbcStatusCode
 
 from pagelayer.batches import Replayable, ingest_replayable
 from pagelayer.cancellation import (
@@ -23,6 +24,8 @@ from pagelayer.cancellation import (
     get_cancellation,
     run_exclusively,
     run_with_cancellation,
+    run_with_preemption,
+    run_without_signals,
 )
 from pagelayer.discovery import DATABASE_HEADER
 from pagelayer.failures import OutcomeUnknownError, ResultLostError, SessionLostError, parse_failure
@@ -144,6 +147,8 @@ class Writer:
         self._call_timeout_seconds = call_timeout_seconds
         self._retry_state = RetryState(retry_timeout_seconds)
         self._lock = threading.RLock()
+        self._running_call: Cancellation | None = None
+        self._is_cancelled_by_close = False
         # The `uncertain_since` and the fence id of each key whose write may have committed.
         self._uncertain_writes: dict[str, tuple[float, str]] = {}
         # The row counts of the ingests among them. A repeat must not send a consumed stream.
@@ -337,10 +342,20 @@ class Writer:
             run_with_cancellation(lambda: self._fence_attempts(idempotency_key), Cancellation())
         raise CallCancelledError
 
-    @run_exclusively
     def close(self) -> None:
-        """Ends the session. A later call opens a new one, without settings or temporary objects."""
-        self._disconnect(None)
+        """Ends the session. A later call opens a new one, without settings or temporary objects.
+
+        It cancels the running call of another thread.
+        """
+        self._preempt_running_call(lambda: self._disconnect(None))
+
+    def _preempt_running_call(self, function: Callable[[], None]) -> None:
+        def cancel_call() -> None:
+            if (cancellation := self._running_call) is not None:
+                self._is_cancelled_by_close = True
+                cancellation.request()
+
+        run_without_signals(lambda: run_with_preemption(self._lock, cancel_call, function))
 
     def _record_outcome(self, key: str | None) -> None:
         state = self._retry_state
@@ -440,6 +455,7 @@ class Writer:
             finally:
                 close_cursor(cursor)
 
+    @run_exclusively
     def _write(
         self,
         call: Callable[[flight_sql.Cursor], Value],
@@ -448,4 +464,21 @@ class Writer:
         is_cursor_shared: bool = False,
     ) -> Value:
         key = create_key(idempotency_key)
-        return self.call_with_retries(call, is_cursor_shared, may_create_state, idempotency_key=key)
+        self._is_cancelled_by_close = False
+        self._running_call = get_cancellation()
+        try:
+            return self.call_with_retries(
+                call, is_cursor_shared, may_create_state, idempotency_key=key
+            )
+        except CallCancelledError:
+            if not self._is_cancelled_by_close:
+                raise
+            message = "close() has cancelled the call"
+            if key in self._uncertain_writes:
+                message += ", which may have taken effect"
+                raise OutcomeUnknownError(message, key, Reason.CANCELLED) from None
+            raise flight_sql.OperationalError(
+                message, status_code=AdbcStatusCode.CANCELLED
+            ) from None
+        finally:
+            self._running_call = None

@@ -13,6 +13,7 @@ from typing import Any, Self
 import duckdb
 from duckdb import StatementType
 
+from pagelayer.cancellation import run_with_preemption
 from pagelayer.dbapi.errors import (
     ConnectionResultLostError,
     create_unsupported_error,
@@ -20,7 +21,6 @@ from pagelayer.dbapi.errors import (
 )
 from pagelayer.dbapi.executor import Executor
 from pagelayer.dbapi.local import LocalInstance, check_setting_is_local
-from pagelayer.dbapi.pipes import check_has_no_pipe
 from pagelayer.dbapi.relation import Relation, quote_table_name
 from pagelayer.dbapi.request import Request, convert_parameters, create_request
 from pagelayer.dbapi.resolver import Query, Variables, find_variable
@@ -29,6 +29,7 @@ from pagelayer.dbapi.router import REFUSAL_ERRORS, Router
 from pagelayer.dbapi.session import Session
 from pagelayer.dbapi.visibility import wait_for_snapshot
 from pagelayer.discovery import ClusterConfig, Gateway, list_gateways, load_config
+from pagelayer.frames import is_in_memory
 
 FETCH_METHODS = {
     *("df", "fetch_df", "fetch_df_chunk", "fetchall", "fetchdf", "fetchmany", "fetchnumpy"),
@@ -119,15 +120,23 @@ class Connection:
         self.close()
 
     def close(self) -> None:
-        """Rolls back an open transaction, and closes the cursors too."""
-        for cursor in list(self._cursors):
-            cursor.close()
-        with self._call_lock:
+        """Interrupts a running statement, rolls back a transaction, and closes the cursors too."""
+
+        def interrupt_statement() -> None:
+            # The lock's holder may be another `close`.
+            with contextlib.suppress(duckdb.ConnectionException):
+                self.interrupt()
+
+        def close_resources() -> None:
             self._close_session()
             self._result = None
             self._router.local.close()
             self._outlines.close()
             self._close_instance()
+
+        for cursor in list(self._cursors):
+            cursor.close()
+        run_with_preemption(self._call_lock, interrupt_statement, close_resources)
 
     def cursor(self) -> "Connection":
         """Another connection, with its own transactions, settings and temporary objects."""
@@ -302,7 +311,9 @@ class Connection:
 
     def _create_local_relation(self, name: str, /, *arguments: Any, **options: Any) -> Relation:
         for argument in [*arguments[:1], *options.values()] * (name != "values"):
-            check_has_no_pipe(argument)
+            self._instance.pipes.check_has_no_pipe(argument)
+            if name == "from_arrow" and not is_in_memory(argument):
+                self._router.has_stream_relation = True
         if name in ("from_csv_auto", "read_csv"):
             # Its SQL stays DuckDB's own, because a subquery would change how it parses the file.
             outline = getattr(self._outlines, name)(*arguments, **options)
@@ -422,5 +433,4 @@ def get_caller_variables() -> Variables:
 def close_session(session: Session, process_id: int) -> None:
     # A forked child must not end its parent's session.
     if os.getpid() == process_id:
-        session.rollback()
-        session.close()
+        session.terminate()

@@ -11,6 +11,7 @@ from duckdb import StatementType
 from pagelayer.dbapi.errors import create_transaction_error, create_unsupported_error
 from pagelayer.dbapi.gateway_catalog import Column
 from pagelayer.dbapi.local import LOCAL_SETTING_PREFIXES, ORDER_SETTING, check_setting_is_local
+from pagelayer.dbapi.pipes import PATH_SETTINGS
 from pagelayer.dbapi.request import Request
 from pagelayer.dbapi.resolver import (
     Resolver,
@@ -151,6 +152,10 @@ class Executor:
         path = tokens.read_name(index)[0]
         name = "schema" if tokens.get_word(0) == "use" else path[0].lower()
         if name == ORDER_SETTING:
+            return router.create_result()
+        if name in PATH_SETTINGS:
+            router.run_locally(request).fetchall()
+            self.instance.pipes.record_settings(router.local)
             return router.create_result()
         if statement_type != StatementType.SET:
             is_local = name.startswith(LOCAL_SETTING_PREFIXES)

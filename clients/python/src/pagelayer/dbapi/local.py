@@ -9,6 +9,7 @@ import duckdb
 
 from pagelayer.dbapi.errors import create_unsupported_error
 from pagelayer.dbapi.functions import FUNCTIONS_QUERY, classify_functions, list_words
+from pagelayer.dbapi.pipes import PipeDetector
 from pagelayer.dbapi.syntax import Syntax, analyze_statement
 from pagelayer.dbapi.tokens import Tokens, quote_identifier, quote_literal
 from pagelayer.optimizers import add_faulty_optimizers
@@ -62,6 +63,8 @@ class LocalInstance:
         self._parser = self.root.cursor()
         self._lock = threading.Lock()
         self.reload_time_zone()
+        self.pipes = PipeDetector()
+        self.pipes.record_settings(self._parser)
         self.function_names: set[str] = set()
         self.database_names: set[str] = set()
         # Each step of routing asks for the same statement, and a job repeats it with new constants.

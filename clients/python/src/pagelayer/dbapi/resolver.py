@@ -13,7 +13,6 @@ import duckdb
 from pagelayer.dbapi.equivalence import create_csv_error, may_be_csv
 from pagelayer.dbapi.errors import create_unsupported_error
 from pagelayer.dbapi.functions import list_words
-from pagelayer.dbapi.pipes import is_pipe
 from pagelayer.dbapi.request import Request, replace_references
 from pagelayer.dbapi.router import Router
 from pagelayer.dbapi.syntax import WRITE_WORDS, Syntax
@@ -148,7 +147,8 @@ class Resolver:
                 # DuckDB recognizes a file by its extension.
                 may_be_file = value is None and "." in ".".join(path)
                 is_file = may_be_file and (
-                    is_pipe(".".join(path)) or self._instance.has_source(quote_identifier(*path))
+                    self._instance.pipes.is_pipe(".".join(path))
+                    or self._instance.has_source(quote_identifier(*path))
                 )
                 if (value is None and not is_file) or self._catalog.has_table(path):
                     continue

@@ -55,6 +55,7 @@ from pagelayer.dbapi.values import (
     has_null_union,
     import_table,
 )
+from pagelayer.frames import is_in_memory
 
 # A table that a local statement reads is copied whole into this process's memory.
 MAXIMUM_DOWNLOAD_ROW_COUNT = 10_000_000
@@ -84,11 +85,13 @@ class Router:
         self._inexact_variables: set[str] = set()
         self._view_names: set[str] = set()
         self._reads_stream = False
+        # A local relation does not show that it reads a stream.
+        self.has_stream_relation = False
 
     @property
     def may_run_python(self) -> bool:
         """Whether the current statement may call a Python function or read a Python stream."""
-        return self._reads_stream or bool(self.instance.function_names)
+        return self._reads_stream or self.has_stream_relation or bool(self.instance.function_names)
 
     def run(self, request: Request, is_described: bool = False) -> Result:
         syntax = self.instance.analyze(request.sql)
@@ -242,15 +245,17 @@ class Router:
                 self._view_names.remove(name)
             self._reads_stream = False
 
-    def check_reads_no_pipe(self, request: Request) -> None:
+    def check_reads_no_pipe(self, request: Request, is_executed_once: bool = False) -> None:
         """Call it before `request` is bound, unless that also runs it."""
         tokens = self.instance.analyze(request.sql).tokens
         for reference in self.split_references(request)[0]:
             if reference.path in request.file_paths:
-                pipes.check_has_no_pipe(".".join(reference.path))
+                self.instance.pipes.check_has_no_pipe(".".join(reference.path))
             elif reference.is_function and reference.token_range and not reference.is_correlated:
                 call = tokens.get_text(*reference.token_range)
-                pipes.check_has_no_pipe(self._evaluate_first_argument(request, call))
+                argument = self._evaluate_first_argument(request, call)
+                if not is_executed_once or pipes.may_read_during_bind(call, argument):
+                    self.instance.pipes.check_has_no_pipe(argument)
 
     def _evaluate_first_argument(self, request: Request, call: str) -> Any:
         """Returns None unless it is a constant."""
@@ -349,13 +354,17 @@ class Router:
         self._clock.prepare_statement(uses_defaults or self._reads_clock(request))
         for name, value in request.objects.items():
             self._view_names.add(name)
-            self._reads_stream |= isinstance(value, pa.RecordBatchReader)
+            self._reads_stream |= not (
+                isinstance(value, duckdb.DuckDBPyRelation) or is_in_memory(value)
+            )
             self.local.register(name, value)
         return request.bind_by_position()
 
-    def _bind_locally(self, request: Request) -> duckdb.DuckDBPyRelation:
+    def _bind_locally(
+        self, request: Request, is_executed_once: bool = False
+    ) -> duckdb.DuckDBPyRelation:
         sql, values = self._prepare_locally(request)
-        self.check_reads_no_pipe(request)
+        self.check_reads_no_pipe(request, is_executed_once)
         return self.local.sql(sql, params=values)
 
     def _download_inputs(self, request: Request) -> Request:
@@ -435,7 +444,7 @@ class Router:
         session, syntax = self.session, self.instance.analyze(request.sql)
         uploads.files.enter_context(self._open_snapshot(source, is_uploaded=True))
         source = self._download_inputs(source)
-        relation = self._bind_locally(source)
+        relation = self._bind_locally(source, is_executed_once=True)
         if syntax.verb == "create":
             equivalence.check_has_no_collation(relation, "the query's rows")
         elif any(self._reads_csv(source, item) for item in self.split_references(source)[0]):

@@ -22,12 +22,7 @@ import pyarrow as pa
 from adbc_driver_manager import AdbcStatement
 from adbc_driver_manager._reader import AdbcRecordBatchReader
 
-from pagelayer.cancellation import (
-    CallCancelledError,
-    Cancellation,
-    get_cancellation,
-    run_exclusively,
-)
+from pagelayer.cancellation import CallCancelledError, get_cancellation, run_exclusively
 from pagelayer.dbapi.errors import (
     ConnectionOutcomeUnknownError,
     InterruptOutcomeUnknownError,
@@ -103,7 +98,6 @@ class Session(Writer):
         self._applied_time_zone = "UTC"
         self._initialized_connection: flight_sql.Connection | None = None
         self._upload_names: set[str] = set()
-        self._running_call: Cancellation | None = None
 
     @property
     def is_in_user_transaction(self) -> bool:
@@ -167,6 +161,16 @@ class Session(Writer):
     def interrupt(self) -> None:
         if (cancellation := self._running_call) is not None:
             cancellation.request()
+
+    def terminate(self) -> None:
+        """Ends the session permanently, so that no other thread continues its call in a new one."""
+
+        def end_session() -> None:
+            self.fail_transaction(would_fail_in_duckdb=False)
+            self._reset_driver_transaction()
+            self._disconnect("the connection is closed")
+
+        self._preempt_running_call(end_session)
 
     def check_usable(self) -> None:
         if self._session_loss_cause is not None:
