@@ -3,10 +3,9 @@
 - Id: new
 - Section: clients
 - Rank: 2
-- Status: open
+- Status: fixed
 - Found by: a model that tested the clients and connectors
 - Test: `tests/regressions/test_cte_name_is_taken_for_the_verb.py`
-- Known issue: With `pagelayer.connect`, a query with parameters returns no rows if a common table expression has the unquoted name `merge`, `update`, `insert`, `delete` or `truncate`. Quote or rename it.
 
 ## Symptom
 
@@ -18,7 +17,7 @@
 
 ## Fix
 
-Not attempted yet. Skip each definition of the `WITH` clause by its grammar, or take the verb from the parser's statement type.
+A word after `WITH`, `RECURSIVE` or a comma is a name, and the search for the verb continues.
 
 ## Cost
 

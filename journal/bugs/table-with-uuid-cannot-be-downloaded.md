@@ -3,10 +3,9 @@
 - Id: new
 - Section: clients
 - Rank: 3
-- Status: open
+- Status: fixed
 - Found by: a model that tested the clients and connectors
 - Test: `tests/regressions/test_table_with_uuid_cannot_be_downloaded.py`
-- Known issue: With `pagelayer.connect`, a Python function over a stored table with a UUID, JSON, BIT, BIGNUM or TIMETZ column fails, and so does its copy into an attached file. Cast those columns to VARCHAR in a temporary table.
 
 ## Symptom
 
@@ -18,7 +17,7 @@
 
 ## Fix
 
-Not attempted yet. Skip the fields that have `pagelayer:duckdb_type`.
+The probe skips the fields that have `pagelayer:duckdb_type`.
 
 ## Cost
 

@@ -3,10 +3,9 @@
 - Id: new
 - Section: clients
 - Rank: 2
-- Status: open
+- Status: fixed
 - Found by: a model that tested the clients and connectors
 - Test: `tests/regressions/test_variable_hides_table_in_transaction.py`
-- Known issue: In a transaction of `pagelayer.connect`, after `USE` or `SET search_path` with another case than the schema's, a DataFrame variable is read instead of the table of the same name. Spell the schema as it was created.
 
 ## Symptom
 
@@ -18,7 +17,7 @@ In a transaction, `GatewayCatalog.has_table` (clients/python/src/pagelayer/dbapi
 
 ## Fix
 
-Not attempted yet. Compare both sides in lowercase.
+Both sides are compared in lowercase.
 
 ## Cost
 

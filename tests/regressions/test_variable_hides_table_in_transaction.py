@@ -5,12 +5,8 @@ import pytest
 
 from tests.clients.support import connect
 
-XFAIL = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="has_table compares schema names case-sensitively"
-)
 
-
-@pytest.mark.parametrize("is_case_changed", [pytest.param(True, marks=XFAIL), False])
+@pytest.mark.parametrize("is_case_changed", [True, False])
 def test_transaction_reads_the_stored_table(shared_cluster, table_name, is_case_changed):
     schema = table_name.upper()
     orders = pd.DataFrame({"id": [1, 2]})  # noqa: F841

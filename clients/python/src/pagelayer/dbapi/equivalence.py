@@ -18,6 +18,7 @@ from pagelayer.dbapi.request import Request, get_alias
 from pagelayer.dbapi.syntax import Syntax
 from pagelayer.dbapi.tokens import quote_identifier
 from pagelayer.dbapi.tree import Reference, list_expressions
+from pagelayer.dbapi.values import TYPE_KEY
 
 CSV_PATTERN = re.compile(r"read_(single_)?csv|\.[ct]sv", re.IGNORECASE)
 SKIPPED_ROWS_PATTERN = re.compile(r"ignore_errors|rejects", re.IGNORECASE)
@@ -97,8 +98,9 @@ def format_collation_probe(source: str, schema: pa.Schema) -> str | None:
     """Returns a query for whether a text column of `source` has a collation."""
     tests = [
         COLLATION_TEST.format(COLLATION_SAMPLE.format(f"#{index + 1}"))
-        for index, column_type in enumerate(schema.types)
-        if column_type in (pa.string(), pa.large_string(), pa.string_view())
+        for index, field in enumerate(schema)
+        if field.type in (pa.string(), pa.large_string(), pa.string_view())
+        and TYPE_KEY not in (field.metadata or {})
     ]
     return f"SELECT {' OR '.join(tests)} FROM (FROM {source} LIMIT 0)" if tests else None
 

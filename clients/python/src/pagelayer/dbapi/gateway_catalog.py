@@ -64,7 +64,7 @@ class GatewayCatalog:
                 return "." not in path[-1]
             return True
         # A binding error would fail the transaction.
-        condition = "list_contains(current_schemas(true), schema_name)"
+        condition = "lower(schema_name) IN (SELECT lower(unnest(current_schemas(true))))"
         if len(path) > 1:
             qualifier = quote_literal(path[-2].lower())
             condition = f"{qualifier} IN (lower(schema_name), lower(database_name))"

@@ -45,9 +45,17 @@ class Request:
         if not markers:
             return self.sql
         tokens = Tokens(self.sql)
-        return tokens.replace_spans(
-            (span, markers[name]) for span, name in tokens.list_parameters()
-        )
+
+        def get_separator(neighbor: bytes) -> str:
+            """Without it, `LIMIT?` would become the identifier `LIMIT$1`."""
+            return " " if neighbor.isalnum() or neighbor == b"_" or not neighbor.isascii() else ""
+
+        replacements = []
+        for (start, end), name in tokens.list_parameters():
+            prefix = get_separator(tokens.source[start - 1 : start])
+            suffix = get_separator(tokens.source[end : end + 1])
+            replacements.append(((start, end), prefix + markers[name] + suffix))
+        return tokens.replace_spans(replacements)
 
     def bind_by_position(self) -> tuple[str, list[Any]]:
         names = self.list_parameter_names()

@@ -10,6 +10,7 @@ from pagelayer.dbapi.tree import Reads, Scope, TreeReader
 
 QUERY_WORDS = ("select", "from", "with", "values", "table", "(", "pivot", "unpivot")
 WRITE_WORDS = ("insert", "update", "delete", "merge", "truncate")
+CTE_PREFIX_WORDS = ("with", "recursive", ",")
 
 
 @dataclass(kw_only=True)
@@ -49,7 +50,11 @@ def analyze_statement(parser: duckdb.DuckDBPyConnection, tokens: Tokens) -> Synt
     syntax = Syntax(tokens=tokens)
     verb_index = 0
     if tokens.get_word(0) == "with":
-        verb_index = tokens.find_word(1, *WRITE_WORDS, "select", "from", "values", "pivot")
+        verbs = (*WRITE_WORDS, "select", "from", "values", "pivot")
+        verb_index = tokens.find_word(1, *verbs)
+        # Most verbs are also valid names of a common table expression.
+        while verb_index < len(tokens) and tokens.get_word(verb_index - 1) in CTE_PREFIX_WORDS:
+            verb_index = tokens.find_word(verb_index + 1, *verbs)
     syntax.verb = tokens.get_word(verb_index)
     read_target(syntax, verb_index)
     if form := convert_to_query(syntax, verb_index):
