@@ -27,7 +27,7 @@ Making the second case fatal too would be simpler, but any client's SELECT could
 
 ROLLBACK can run out of memory in the same two ways, and only the first one is evidence. So it runs with 16 MiB above the limit, set through the C API, which needs no query. A failed BEGIN is rolled back too.
 
-A failed commit that has changed temporary objects is not repeated. Its session is lost.
+A failed commit that has changed temporary objects is not repeated on its connection. Its session is lost, unless the script has created all of its state ([script-with-temporary-table-is-not-retried.md](script-with-temporary-table-is-not-retried.md)).
 
 The first form of the test, with a growing `list()` as in the original scripts, passed on 0.3.0 after 40 s. Queries that ask for the whole limit at once made 0.3.0 fail in 3 of 3 runs of 20 s. The test is still a race.
 A runaway query can still make a commit fail inside DuckDB's flush, which costs a failover and no data.

@@ -3,10 +3,9 @@
 - Id: new
 - Section: availability
 - Rank: 3
-- Status: open
+- Status: fixed
 - Found by: a model that tested the fixes of commits, keys and restores
 - Test: `tests/regressions/test_script_with_temporary_table_is_not_retried.py`
-- Known issue: A script that uses a temporary table is not retried if its commit conflicts, as when two jobs insert one key. It fails with `session_lost`, even without a session, and has no effect. Send it again.
 
 ## Symptom
 
@@ -22,8 +21,10 @@ A request without a session, or in a session that had no state before it, has no
 
 ## Fix
 
-Not attempted yet. Suggested: if the connection had no state before the request, discard it and return the original error, so that the retry runs on a new connection.
+If the session had no state before the write, a failed commit replaces its connection and keeps its error. A retry runs on the new connection, and the session stays usable.
+
+With autocommit off, the session is still lost: settings outlive a rollback, so a new connection would silently undo the client's `USE`.
 
 ## Cost
 
-Not measured.
+One new engine connection for each such failure. Speed: not measured.

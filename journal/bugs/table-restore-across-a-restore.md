@@ -17,7 +17,7 @@ After `restore` and a `table restore` from a later snapshot, a repeated write wa
 
 ## Fix
 
-The bound is now the newest key in the snapshot's own key table. If the database lacks that key, and it has not expired, the command needs `--as`.
+The bound is now the newest key in the snapshot's own key table. If the database lacks that key, and it may not have expired, the command needs `--as` ([table-restore-refuses-expired-keys.md](table-restore-refuses-expired-keys.md)).
 
 ## Cost
 

@@ -3,10 +3,9 @@
 - Id: new
 - Section: availability
 - Rank: 3
-- Status: open
+- Status: fixed
 - Found by: a model that tested the fixes of commits, keys and restores
 - Test: `tests/regressions/test_table_restore_refuses_expired_keys.py`
-- Known issue: If all idempotency keys expire and the gateway then restarts or fails over, `table restore` can refuse older snapshots and blame a `restore` that never ran. Use `--as NAME`, and copy the rows.
 
 ## Symptom
 
@@ -22,9 +21,11 @@ The expired key then looks recent until the clock has caught up, which takes the
 
 ## Fix
 
-Not attempted yet. Suggested: decide from the snapshot's `sealed_at` whether a job may still repeat its writes, as for [table-restore-takes-recent-keys-for-expired.md](table-restore-takes-recent-keys-for-expired.md).
-A restart only sets the clock back, so it never makes a key expire before the retention has passed since that seal.
+The first seal of a lineage stores a marker in `append_progress_v1`: a row with the lineage and no table name. If a snapshot has the current lineage's marker, no `restore` or `import` has followed it, so a missing key has expired.
+
+The suggested fix, `sealed_at` alone, would refuse a recent snapshot whose newest key has just expired. It remains the rule for snapshots without that marker.
 
 ## Cost
 
-Not measured.
+One more row in the progress table, whose format is unchanged. By its source, 0.3.0 ignores the row.
+A snapshot that 0.3.0 sealed has no marker. If its newest key has expired, it needs `--as` until it is older than the retention. Speed: not measured.

@@ -3,10 +3,9 @@
 - Id: new
 - Section: writes
 - Rank: 2
-- Status: open
+- Status: fixed
 - Found by: a model that tested the fixes of commits, keys and restores
 - Test: `tests/regressions/test_table_restore_takes_recent_keys_for_expired.py`
-- Known issue: After you undo a `restore` of a snapshot older than the key retention, `table restore` from a snapshot between the two lets repeated writes be stored twice, or acknowledged although discarded. Use `--as NAME`.
 
 ## Symptom
 
@@ -22,9 +21,11 @@ A `restore` sets the key clock back to the restored snapshot's newest key, and u
 
 ## Fix
 
-Not attempted yet. Suggested: a snapshot's newest key that the database lacks counts as expired only if the snapshot's `sealed_at` is older than the retention.
-Also take the bound from the newest key that both have, or 0: a key that only the snapshot has proves nothing about the database's earlier writes.
+Key clocks are no longer compared. If the database lacks the newest key of a snapshot from another lineage, the command needs `--as` until the snapshot's `sealed_at` is older than the retention. After that, the bound of the discarded writes is 0.
+[table-restore-refuses-expired-keys.md](table-restore-refuses-expired-keys.md) describes how the lineage is known.
+
+The test no longer expects a key to hold if the machine has stalled for longer than the retention.
 
 ## Cost
 
-Not measured.
+This one decision uses the wall clock. For one retention after its seal, a snapshot of another lineage is refused even if its newest key has only expired.

@@ -3,10 +3,9 @@
 - Id: new
 - Section: availability
 - Rank: 2
-- Status: open
+- Status: fixed
 - Found by: a model that tested the fixes of commits, keys and restores
 - Test: `tests/regressions/test_temporary_index_blocks_keyed_writes.py`
-- Known issue: If the keys or indexes of temporary tables exceed `--engine-memory-limit`, all clients' writes to indexed tables fail until those tables are dropped or their sessions end. Give large temporary tables no key.
 
 ## Symptom
 
@@ -22,8 +21,10 @@ On 0.3.0 the session's insert ended the engine after 460,000 keys, and other wri
 
 ## Fix
 
-Not attempted yet. Suggested: refuse writes to indexed temporary tables at a lower threshold than others, such as half of the limit, and name temporary tables in the error.
+A write to an indexed temporary table is refused once indexes take three quarters of the limit. Its commit checks again, which covers one large statement and `CREATE INDEX`. `DROP TABLE` is never refused.
+
+Half of the limit was suggested. But a seal may leave up to half to the database's own indexes, so small temporary tables could have been refused for good.
 
 ## Cost
 
-Not measured.
+DuckDB reports one total for all indexes. So the database's indexes can also cause that refusal, until the seal that it starts. Speed: not measured.

@@ -1,7 +1,5 @@
 """`table restore` accepts a snapshot whose keys have expired, also after a gateway's restart."""
 
-import pytest
-
 from harness import wait_until
 from tests.regressions.recover_support import call_gateway
 from tests.test_recovery import stop_gateways
@@ -10,9 +8,6 @@ from tests.test_sessions import fail_over
 RETENTION_OPTION = "--idempotency-key-retention="
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a restart sets the key clock back to 0"
-)
 def test_snapshot_with_an_expired_key_is_restored(start_cluster):
     cluster = start_cluster(f"--gateway-arg={RETENTION_OPTION}1s")
     cluster.execute("CREATE TABLE events (id INTEGER)")

@@ -11,9 +11,6 @@ from tests.regressions.test_growing_index_halts_the_database import format_inser
 BATCH_SIZE = 20_000
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a temporary index can exceed the memory limit"
-)
 def test_keyed_write_succeeds_beside_a_large_temporary_index(start_cluster):
     cluster = start_with_tables(start_cluster, "64MB", "id TEXT PRIMARY KEY")
     with cluster.connect_writer() as connection, connection.cursor() as cursor:
@@ -27,3 +24,21 @@ def test_keyed_write_succeeds_beside_a_large_temporary_index(start_cluster):
         cluster.seal()
         _, _, reply = call_gateway(cluster, "/v1/sql", format_insert(0, 1))
         assert "error" not in reply, reply
+
+
+@pytest.mark.parametrize(
+    "statement",
+    ["CREATE INDEX ids{index} ON t{index} (id)", "ALTER TABLE t{index} ADD PRIMARY KEY (id)"],
+)
+def test_keyed_write_succeeds_after_definitions_of_temporary_indexes(start_cluster, statement):
+    cluster = start_with_tables(start_cluster, "64MB", "id TEXT PRIMARY KEY")
+    rows = f"SELECT sha256(range::TEXT) AS id FROM range({3 * BATCH_SIZE})"
+    with cluster.connect_writer() as connection:
+        with pytest.raises(Error, match="indexed temporary tables"):
+            for index in range(40):
+                connection.execute(f"CREATE TEMPORARY TABLE t{index} AS {rows}").close()
+                sql = statement.format(index=index)
+                connection.execute(sql).close()
+        _, _, reply = call_gateway(cluster, "/v1/sql", format_insert(0, 1))
+        assert "error" not in reply, reply
+        connection.execute("DROP TABLE t0").close()

@@ -143,7 +143,9 @@ impl StatementExecutor {
             .then(|| self.cache.start_change(self.is_in_transaction));
         let analysis = &approved.analysis;
         // A definition, such as DROP TABLE, can release an index.
-        if analysis.writes_database && analysis.kind != StatementKind::Definition {
+        if analysis.kind == StatementKind::Definition {
+            self.record_temporary_definition(&analysis.written_tables);
+        } else if analysis.writes_database || !analysis.written_tables.is_empty() {
             self.admit_write(&analysis.written_tables, analysis.writes_unknown_tables)?;
         }
         let result = self.execute(approved, parameters)?;

@@ -6,6 +6,7 @@
 //! - Statements keep a quarter of the configured limit beside the indexes.
 //! - No write to an indexed table starts while indexes take the whole configured limit. The next
 //!   checkpoint releases their pages.
+//! - No checkpoint releases the index of a temporary table, so its writes stop at three quarters.
 //! - A commit gets more memory than any statement, and a checkpoint or replay more than any commit.
 
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
@@ -153,15 +154,36 @@ impl MemoryLimit {
         self.check_indexes(self.configured_bytes, writes_index)
     }
 
+    /// Call it before a statement that writes to a temporary table, and before its commit.
+    pub fn admit_temporary_write(
+        &self,
+        writes_temporary_index: impl FnOnce() -> EngineResult<bool>,
+    ) -> EngineResult<()> {
+        let max_bytes = self.configured_bytes / 4 * 3;
+        self.update(false);
+        if !self.has_index_bytes(max_bytes) || !writes_temporary_index()? {
+            return Ok(());
+        }
+        Err(EngineError {
+            kind: EngineErrorKind::ResourceExhausted,
+            cause: Some(ErrorCause::IndexMemory),
+            message: format!(
+                "keys and indexes take {} bytes of memory, and writes to indexed temporary tables stop at {max_bytes} bytes, three quarters of --engine-memory-limit: drop such tables or create them without keys, retry after the next seal, or raise the limit",
+                self.index_bytes.load(Relaxed)
+            ),
+        })
+    }
+
+    fn has_index_bytes(&self, min_bytes: u64) -> bool {
+        self.index_bytes.load(Relaxed) >= min_bytes && self.measure_indexes() >= min_bytes
+    }
+
     fn check_indexes(
         &self,
         max_bytes: u64,
         writes_index: impl FnOnce() -> EngineResult<bool>,
     ) -> EngineResult<()> {
-        if self.index_bytes.load(Relaxed) < max_bytes
-            || self.measure_indexes() < max_bytes
-            || !writes_index()?
-        {
+        if !self.has_index_bytes(max_bytes) || !writes_index()? {
             return Ok(());
         }
         Err(EngineError {

@@ -44,9 +44,27 @@ impl StatementExecutor {
         let mut writes = self.writes.borrow_mut();
         writes.tables.extend(tables.iter().cloned());
         writes.has_unknown_tables |= has_unknown_tables;
+        self.admit_temporary_write(tables)?;
         self.get_memory_limit().map_or(Ok(()), |limit| {
             limit.admit_write(|| Ok(has_unknown_tables || has_index(&self.connection, tables)?))
         })
+    }
+
+    /// Call it before a definition of `tables`, which can build an index. The commit checks its size.
+    pub fn record_temporary_definition(&self, tables: &[TableName]) {
+        let temporary_tables = tables.iter().filter(|table| table.is_temporary());
+        (self.writes.borrow_mut().tables).extend(temporary_tables.cloned());
+    }
+
+    fn admit_temporary_write<'a>(
+        &self,
+        tables: impl IntoIterator<Item = &'a TableName>,
+    ) -> EngineResult<()> {
+        let tables = Vec::from_iter(tables.into_iter().filter(|table| table.is_temporary()));
+        match self.get_memory_limit().filter(|_| !tables.is_empty()) {
+            Some(limit) => limit.admit_temporary_write(|| has_index(&self.connection, tables)),
+            None => Ok(()),
+        }
     }
 
     /// Runs several statements in the open transaction, or in a new one.
@@ -81,6 +99,7 @@ impl StatementExecutor {
             let Some(limit) = self.get_memory_limit() else {
                 return Ok(None);
             };
+            self.admit_temporary_write(&writes.tables)?;
             limit.reserve_for_commit(writes.row_count, || {
                 Ok(writes.has_unknown_tables || has_index(&self.connection, &writes.tables)?)
             })

@@ -1,7 +1,7 @@
 //! The engines that run beside the main one.
 
 use async_trait::async_trait;
-use pagelayer_core::SnapshotSelector;
+use pagelayer_core::{SnapshotId, SnapshotSelector, Timestamp};
 use pagelayer_rpc::protocol::metadata::SnapshotView;
 
 use super::catalog::Grant;
@@ -32,6 +32,9 @@ pub trait QueryRunner: Send + Sync + 'static {
     async fn launch_engine(&self, name: &str, source: SnapshotSource)
     -> EngineResult<SecondEngine>;
 
+    /// Returns the snapshot's `sealed_at`.
+    async fn get_seal_time(&self, snapshot_id: SnapshotId) -> EngineResult<Timestamp>;
+
     /// Runs a writer's query on the latest snapshot. `name` is a unique identifier that needs no
     /// quotes. Dropping the future ends the query. No error is fatal.
     async fn run_query(&self, name: &str, query: &str, grant: &Grant) -> EngineResult<QueryResult>;
@@ -40,7 +43,7 @@ pub trait QueryRunner: Send + Sync + 'static {
     async fn export_table(
         &self,
         name: &str,
-        snapshot_id: pagelayer_core::SnapshotId,
+        snapshot_id: SnapshotId,
         table: &TableName,
     ) -> EngineResult<(TableCopy, QueryResult)>;
 }

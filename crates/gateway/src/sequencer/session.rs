@@ -166,6 +166,14 @@ impl Sessions {
         Ok(())
     }
 
+    /// Closes the leased connection, and continues on one without state. A failure closes the session.
+    pub async fn replace_connection(&self, lease: &mut ConnectionLease) -> Result<()> {
+        let connection = (self.runtime.connections.acquire().await)
+            .inspect_err(|_| lease.record_commit_error(&SequencerError::SessionLost))?;
+        lease.connection = Some(connection);
+        Ok(())
+    }
+
     /// The connection has no open transaction.
     pub fn release_connection(&self, mut lease: ConnectionLease) {
         let connection = lease

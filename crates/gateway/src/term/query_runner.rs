@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
-use pagelayer_core::{SnapshotId, SnapshotSelector};
+use pagelayer_core::{SnapshotId, SnapshotSelector, Timestamp};
 use tokio::sync::Semaphore;
 
 use crate::engine::{
@@ -82,6 +82,11 @@ impl QueryRunner for SnapshotQueryRunner {
         let resources = std::mem::replace(&mut second.resources, Box::new(()));
         second.resources = Box::new((resources, directory));
         Ok(second)
+    }
+
+    async fn get_seal_time(&self, snapshot_id: SnapshotId) -> EngineResult<Timestamp> {
+        let snapshot = self.volume.pin_snapshot(SnapshotSelector::Id(snapshot_id));
+        Ok(snapshot.await.map_err(EngineError::fatal)?.sealed_at)
     }
 
     async fn run_query(&self, name: &str, query: &str, grant: &Grant) -> EngineResult<QueryResult> {

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use pagelayer_client::{ClientError, Lease, SnapshotPin, SnapshotReader};
-use pagelayer_core::{FileId, PageKey, SnapshotSelector};
+use pagelayer_core::{FileId, PageKey, SnapshotSelector, Timestamp};
 use pagelayer_rpc::protocol::metadata::SnapshotView;
 use pagelayer_rpc::protocol::storage::ReadPriority;
 
@@ -24,6 +24,7 @@ pub(super) struct MountedSnapshots {
 
 /// Its files exist until it is dropped.
 pub struct MountedSnapshot {
+    pub sealed_at: Timestamp,
     volume: Volume,
     number: u64,
     _pin: Option<SnapshotPin>,
@@ -65,10 +66,11 @@ impl Volume {
     pub fn mount_snapshot(&self, view: SnapshotView, pin: Option<SnapshotPin>) -> MountedSnapshot {
         let mut views = self.0.mounted_snapshots.lock();
         views.next_number += 1;
-        let number = views.next_number;
+        let (number, sealed_at) = (views.next_number, view.record.sealed_at);
         let reader = SnapshotReader::new(&self.0.cluster, self.0.database_id, view);
         views.readers.insert(number, reader);
         MountedSnapshot {
+            sealed_at,
             volume: self.clone(),
             number,
             _pin: pin,

@@ -178,12 +178,11 @@ impl Keys {
         self.state.lock().claimed.contains(&hash)
     }
 
-    /// Whether the database lacks the write of a snapshot's `key`, which a job may still repeat.
-    pub fn is_missing(&self, key: &CommittedKey) -> bool {
+    /// Whether the database has a snapshot's `key`, for the same write.
+    pub fn contains_key(&self, key: &CommittedKey) -> bool {
         let state = self.state.lock();
         let current = state.committed.get(&key.record.hash);
-        key.record.clock_seconds >= self.get_expiry_clock_seconds()
-            && current.is_none_or(|current| current.commit_sequence != key.commit_sequence)
+        current.is_some_and(|current| current.commit_sequence == key.commit_sequence)
     }
 
     /// Returns new records for those of `keys` that the database lacks.

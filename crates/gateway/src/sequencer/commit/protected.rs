@@ -2,6 +2,7 @@
 //! because an update would block checkpoints.
 //!
 //! - `append_progress`: the database holds a table's appends of one lineage up to `log_position`.
+//!   A row without a table name, the *lineage marker*, identifies the lineage that sealed a snapshot.
 //! - `idempotency_keys`: one row for each committed key. A statement's row has commit sequence 0,
 //!   and the next seal adds a second row with the number.
 
@@ -25,6 +26,8 @@ use crate::sequencer::connections::ConnectionPool;
 use crate::sequencer::error::{Result, SequencerError};
 
 const MAX_IDS_PER_DELETE: usize = 1000;
+/// Above every log position, so the marker is deleted only by another lineage.
+const LINEAGE_MARKER_POSITION: CommitSequence = CommitSequence(i64::MAX as u64);
 const KEY_COLUMNS: [&str; 6] = [
     "hash_high",
     "hash_low",
@@ -39,6 +42,7 @@ pub struct ProtectedTables {
     lineage: u64,
     /// They are created at the first write, so that an imported database stays unchanged until then.
     creation: OnceCell<()>,
+    lineage_marker: OnceCell<()>,
 }
 
 impl ProtectedTables {
@@ -50,6 +54,7 @@ impl ProtectedTables {
             catalog,
             lineage,
             creation,
+            lineage_marker: OnceCell::new(),
         })
     }
 
@@ -127,6 +132,22 @@ impl ProtectedTables {
             }
         }
         Ok(progress)
+    }
+
+    pub async fn has_lineage_marker(&self, connection: &mut dyn EngineConnection) -> Result<bool> {
+        Ok((self.read_progress(connection).await?).contains_key(&self.get_name("")))
+    }
+
+    /// Has no effect if the marker exists.
+    pub async fn insert_lineage_marker(&self, connection: &mut dyn EngineConnection) -> Result<()> {
+        let insert = move || async move {
+            if self.has_lineage_marker(connection).await? {
+                return Ok(());
+            }
+            let marker = (self.get_name(""), LINEAGE_MARKER_POSITION);
+            self.insert_progress(connection, &[marker]).await
+        };
+        self.lineage_marker.get_or_try_init(insert).await.copied()
     }
 
     pub async fn insert_progress(

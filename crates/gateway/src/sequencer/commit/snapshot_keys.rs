@@ -20,6 +20,13 @@ impl SnapshotKeys {
         }
     }
 
+    /// False also if the snapshot has no lineage marker, as those of release 0.3.0.
+    pub async fn is_in_lineage(&self, lineage_id: u64) -> Result<bool> {
+        let mut connection = self.0.engine.connect().await?;
+        let tables = ProtectedTables::new(&mut *connection, lineage_id).await?;
+        Ok(tables.exist() && tables.has_lineage_marker(&mut *connection).await?)
+    }
+
     /// The fences and the records of sessions.
     pub async fn list_facts(&self) -> Result<Vec<CommittedKey>> {
         let fingerprint = compute_fingerprint(FACT_REQUEST);

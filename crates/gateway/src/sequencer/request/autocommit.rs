@@ -62,6 +62,7 @@ impl Autocommit {
         let mut write = Write {
             autocommit: self,
             expected: self.predict_footprint(lease, request, &plan).await?,
+            has_earlier_state: lease.has_state(),
             lease,
             request,
             owner: Owner::new(&self.log),
@@ -142,6 +143,8 @@ impl Autocommit {
 struct Write<'a> {
     autocommit: &'a Autocommit,
     lease: &'a mut ConnectionLease,
+    /// Whether the session had temporary objects or settings before the request.
+    has_earlier_state: bool,
     request: &'a WriteRequest,
     owner: Owner,
     /// Those of `request`, or the statement that reads the result of `long_query`.
@@ -217,7 +220,7 @@ impl Write<'_> {
         self.expected.extend(&transaction.footprint);
         let committed_at = Instant::now();
         let result = match result {
-            Ok(outcome) => self.request.commit(transaction, self.lease, outcome).await,
+            Ok(outcome) => self.commit(transaction, outcome).await,
             Err(error) => (transaction.rollback(&mut **self.lease).await).and(Err(error)),
         };
         self.attempts_left -= 1;
@@ -259,6 +262,29 @@ impl Write<'_> {
             self.expected.exclusive = self.expected.get_written();
         }
         Ok(ControlFlow::Continue(WritePath::Transaction))
+    }
+
+    /// A failed commit keeps its changes to temporary objects. If the request has created all of the
+    /// session's state, a new connection undoes them.
+    async fn commit(&mut self, mut transaction: Transaction, outcome: Outcome) -> Result<Outcome> {
+        let is_disposable =
+            transaction.footprint.writes_temporary_objects && !self.has_earlier_state;
+        transaction.is_connection_disposable = is_disposable;
+        let result = self.request.commit(transaction, self.lease, outcome).await;
+        if is_disposable && result.is_err() {
+            self.saved_settings = None;
+            let replacement = self
+                .autocommit
+                .sessions
+                .replace_connection(self.lease)
+                .await;
+            // Only these errors are retried. Any other one must keep its outcome.
+            if let Err(SequencerError::Conflict(_) | SequencerError::ResourceExhausted(_)) = result
+            {
+                replacement.map_err(|_| SequencerError::SessionLost)?;
+            }
+        }
+        result
     }
 
     /// Also true for the spill and spool space, which other statements share too.

@@ -55,7 +55,7 @@ pub async fn restore_table(
     runtime.crash_point("table_restore.after_export").await;
     let mut snapshot_sequence = None;
     if let (Some(claim), None) = (&mut claim, &request.new_name) {
-        let lookup = find_last_kept_sequence(&**runner, log, &name, request.snapshot_id);
+        let lookup = find_last_kept_sequence(runtime, &**runner, log, &name, request.snapshot_id);
         let sequence = cancellation.run(runtime.refusal.run(lookup)).await???;
         claim.mark_as_restore(&table.name, sequence);
         snapshot_sequence = Some(sequence);
@@ -105,26 +105,38 @@ pub async fn restore_table(
 /// Returns the commit sequence above which the snapshot has no keyed write. Its own sequence is no
 /// such bound, because `restore` gives old contents a new one.
 async fn find_last_kept_sequence(
+    runtime: &Runtime,
     runner: &dyn QueryRunner,
     log: &CommitLog,
     name: &str,
     snapshot_id: SnapshotId,
 ) -> Result<CommitSequence> {
     let source = SnapshotSource::Pinned(SnapshotSelector::Id(snapshot_id));
-    let find_key = async {
-        let engine = runner
-            .launch_engine(&format!("{name}_keys"), source)
-            .await?;
-        SnapshotKeys(engine).find_newest_write().await
+    let find_sequence = async {
+        let engine_name = format!("{name}_keys");
+        let keys = SnapshotKeys(runner.launch_engine(&engine_name, source).await?);
+        let Some(key) = keys.find_newest_write().await? else {
+            return Ok(Some(CommitSequence(0)));
+        };
+        // Within one lineage, only expiry removes a key.
+        if log.keys.contains_key(&key) || keys.is_in_lineage(runtime.store.get_lineage_id()).await?
+        {
+            return Ok(Some(key.commit_sequence));
+        }
+        // The key clocks of two lineages are unrelated. The key's sequence is no bound either,
+        // because the snapshot may lack earlier writes of the database.
+        let sealed_at = runner.get_seal_time(snapshot_id).await?;
+        let age = runtime.environment.wall_time().duration_since(sealed_at);
+        Result::<_>::Ok(
+            (age > runtime.options.idempotency_key_retention).then_some(CommitSequence(0)),
+        )
     };
     // A failure of that engine does not end the term.
-    let key = (find_key.await).map_err(|error| SequencerError::Invalid(error.to_string()))?;
-    match key {
-        Some(key) if log.keys.is_missing(&key) => Err(SequencerError::Invalid(
-            "it has writes whose idempotency keys a later `restore` or `import` has removed, so a job that repeats them would store them twice: restore it with --as NAME, and copy the rows".to_owned(),
-        )),
-        key => Ok(key.map_or(CommitSequence(0), |key| key.commit_sequence)),
-    }
+    let sequence =
+        (find_sequence.await).map_err(|error| SequencerError::Invalid(error.to_string()))?;
+    sequence.ok_or_else(|| SequencerError::Invalid(
+        "it has writes whose idempotency keys a later `restore` or `import` has removed, so a job that repeats them would store them twice: restore it with --as NAME, and copy the rows".to_owned(),
+    ))
 }
 
 fn format_statements(

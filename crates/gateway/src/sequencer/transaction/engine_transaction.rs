@@ -152,6 +152,7 @@ impl Transactions {
                 checkpoint_lock: None,
                 _priority: None,
                 retryable_since: None,
+                is_connection_disposable: false,
                 start_bytes: self.runtime.store.get_space().get_written_bytes(),
                 exclusive_locks,
                 ticket,
@@ -179,6 +180,8 @@ pub struct Transaction {
     checkpoint_lock: Option<tokio::sync::OwnedMutexGuard<()>>,
     _priority: Option<PriorityRequest>,
     retryable_since: Option<Instant>,
+    /// The caller replaces the connection if the commit fails, so the error is never `SessionLost`.
+    pub is_connection_disposable: bool,
     /// What the engine had written to the database file when it began.
     start_bytes: u64,
     pub exclusive_locks: Vec<TableLock>,
@@ -428,7 +431,7 @@ impl Transaction {
             SequencerError::Conflict(_)
             | SequencerError::ResourceExhausted(_)
             | SequencerError::Invalid(_)
-                if self.footprint.writes_temporary_objects =>
+                if self.footprint.writes_temporary_objects && !self.is_connection_disposable =>
             {
                 tracing::warn!(%error, "a failed commit has changed temporary objects");
                 SequencerError::SessionLost
