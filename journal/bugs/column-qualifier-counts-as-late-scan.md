@@ -3,10 +3,9 @@
 - Id: new
 - Section: writes
 - Rank: 3
-- Status: open
+- Status: fixed
 - Found by: a model that tested the fixes of the engine's guard
 - Test: `tests/regressions/test_column_qualifier_counts_as_late_scan.py`
-- Known issue: `INSERT INTO t SELECT ? UNION ALL SELECT ? RETURNING t.id` is refused, as is such an upsert that names `t.column`. Omit the qualifier, or cast the parameters.
 
 ## Symptom
 
@@ -18,7 +17,7 @@ Without a plan, `check_late_scans` (crates/engine/src/guard/unplanned.rs) takes 
 
 ## Fix
 
-Not attempted yet. Ignore a qualifier in the statement's own RETURNING and ON CONFLICT clauses, outside subqueries.
+A name before a dot is a qualifier or a schema, never the scanned table. Before it refuses, the check scans the statement again without those occurrences, and refuses only if the statement, or a view, macro or trigger that it reaches, still names the table.
 
 ## Cost
 

@@ -3,10 +3,9 @@
 - Id: new
 - Section: writes
 - Rank: 2
-- Status: open
+- Status: fixed
 - Found by: a model that tested the fixes of the engine's guard
 - Test: `tests/regressions/test_failed_index_rebuild_admits_duplicates.py`
-- Known issue: A UNIQUE index on a VARIANT value or a cast to JSON is rebuilt at each gateway start. If that lacks memory or finds duplicates in UTC, the index is lost and duplicates are stored. Index a stored column instead.
 
 ## Symptom
 
@@ -21,8 +20,16 @@ A regression of the [fix of unstable index keys](index-keys-bind-differently.md)
 
 ## Fix
 
-Not attempted yet. Refuse writes to a table while the record of a dropped UNIQUE index exists, which would also cover [the index on a temporary type](failover-drops-unique-index.md). Try the rebuild again at each start.
+The view that records a dropped UNIQUE index now names its table (crates/engine/src/index_records.rs). While it exists, that table refuses inserts, updates, merges, ingests and ALTER TABLE. It accepts DELETE and DROP TABLE. Each start tries the rebuild again, so a user can delete the duplicates or raise the memory limit, and restart the gateway. `DROP VIEW` of the record accepts writes without the index; the error has that statement.
+
+A start runs the record's statement, so clients may no longer create or alter a view with the records' prefix. A record of 0.3.0 names no table, and refuses nothing.
+
+Rejected: a refusal in the engine's append call. It also applies acknowledged appends, which a gateway of 0.3.0 can have accepted during a rolling upgrade.
+
+Not covered: `table restore` from a snapshot that has the record instead of the index restores the table without that index.
 
 ## Cost
+
+Such a table is unavailable for writes until the index is rebuilt or the user drops the record. An ingest outside the append path makes one more call to the engine; its time was not measured.
 
 In one run each on a busy machine, with 3 million rows and two engine threads, a failover with a successful rebuild took 5.6 s. It took 1.9 s on 0.3.0.

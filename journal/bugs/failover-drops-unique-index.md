@@ -3,10 +3,9 @@
 - Id: writes-32
 - Section: writes
 - Rank: 2
-- Status: open
+- Status: fixed
 - Found by: a model that tested the documented limitations
 - Test: `tests/regressions/test_failover_drops_unique_index.py`
-- Known issue: If an imported UNIQUE index names a temporary type, a failover after a write to its table drops the index, and duplicates are then stored. Before the import, create the index again without that type.
 
 ## Symptom
 
@@ -18,8 +17,10 @@ The new engine cannot bind the index, so crates/engine/src/index_repair.rs drops
 
 ## Fix
 
-Not attempted yet. Refuse the import, or writes to a table that has such an index or has lost a unique one.
+The index is still dropped, because no checkpoint can run with it. Its table then [refuses every write that could add a key](failed-index-rebuild-admits-duplicates.md), until the user drops the view that records the index.
 
 ## Cost
 
-Not measured.
+That table accepts only deletes meanwhile.
+
+Speed was not measured.

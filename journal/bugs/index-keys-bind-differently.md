@@ -19,7 +19,7 @@ DuckDB stores an index's expression by name, and binds it again after a restart.
 
 The guard refuses an index with a VARIANT value, a cast to JSON from anything but text, or a cast from JSON to a type with a time zone. It refuses an ADD COLUMN whose name an index uses for something else. DuckDB itself refuses to rename the table or its columns.
 
-For existing databases and imported files, a writing engine drops such an index before it binds any, so the replayed writes are kept. `status` reports it as `index_dropped`. A UNIQUE index with an unstable cast is built again at once, in UTC, so its constraint holds. The connections that bind indexes now stay open.
+For existing databases and imported files, a writing engine drops such an index before it binds any, so the replayed writes are kept. `status` reports it as `index_dropped`. A UNIQUE index with an unstable cast is built again at once, in UTC. If a UNIQUE index stays dropped, its table [accepts only deletes](failed-index-rebuild-admits-duplicates.md). The connections that bind indexes now stay open.
 
 Checked once with real binaries: two clusters that 0.3.0 had halted, one by each cause, resumed with all their writes after their gateways restarted on this build.
 

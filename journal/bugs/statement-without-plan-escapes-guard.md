@@ -17,7 +17,7 @@ DuckDB serializes no plan for a PIVOT without an IN list, or for a parameter of 
 
 ## Fix
 
-Beside DESCRIBE, SHOW or SUMMARIZE, every name is also split at its dots, so the views and sequences behind it are found. Without a plan, such a statement also reads unknown tables. An INSERT or MERGE without a plan that returns rows, to the client or to a trigger, is refused if it names its own table and has a UNION ALL.
+Beside DESCRIBE, SHOW or SUMMARIZE, every name is also split at its dots, so the views and sequences behind it are found. Without a plan, such a statement also reads unknown tables. An INSERT or MERGE without a plan that returns rows, to the client or to a trigger, is refused if it names its own table, other than as a qualifier, and has a UNION ALL.
 
 The guard's Rust tests and the limited token's refusals now also run beside a PIVOT and beside an untyped parameter.
 

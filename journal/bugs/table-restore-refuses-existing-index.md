@@ -3,10 +3,9 @@
 - Id: new
 - Section: availability
 - Rank: 2
-- Status: open
+- Status: fixed
 - Found by: a model that tested the fixes of the engine's guard
 - Test: `tests/regressions/test_table_restore_refuses_existing_index.py`
-- Known issue: `table restore` fails if the table has an index on a VARIANT value or a cast to JSON in that snapshot. Read the table through a mount of the snapshot, and load its rows instead.
 
 ## Symptom
 
@@ -18,8 +17,12 @@ crates/gateway/src/sequencer/table_copy.rs copies each index of the snapshot's t
 
 ## Fix
 
-Not attempted yet. Restore the rows, and treat such an index as the repair at an engine's start does. Omit the check for a statement that creates nothing.
+Before it creates an expression index, the restore sets a variable to the path of its rows. That path has the random name of a hidden catalog, so no client can set it. The guard then accepts the index. The variable makes the connection private to the restore, so its time zone stays UTC, and the engine keeps it open, because the index has a pointer to it. The next start treats the index as any other of its kind.
+
+The guard also accepts `CREATE INDEX IF NOT EXISTS` if the index exists.
 
 ## Cost
 
-Not measured.
+Each such restore keeps one idle DuckDB connection until the engine reopens the database.
+
+Speed was not measured.

@@ -6,7 +6,6 @@ from adbc_driver_manager import Error
 from tests.regressions.guard_support import execute
 
 
-@pytest.mark.xfail(strict=True, raises=Error, reason="the qualifier counts as a scan of the table")
 @pytest.mark.parametrize(
     "suffix",
     [
@@ -20,3 +19,16 @@ def test_qualified_column_is_accepted(cluster, suffix):
     sql = f"INSERT INTO orders SELECT ?, ? UNION ALL SELECT ?, ? {suffix}"
     with cluster.connect_writer() as connection:
         assert sorted(execute(connection, sql, [1, "a", 2, "b"])) == [(1,), (2,)]
+
+
+def test_scan_beside_a_qualifier_is_refused(cluster):
+    cluster.execute(
+        """CREATE SCHEMA orders; CREATE TABLE orders.orders (id INTEGER, note VARCHAR);
+        CREATE VIEW orders.recent AS FROM orders.orders"""
+    )
+    with cluster.connect_writer() as connection:
+        for source in ["orders.orders", "orders.recent", "query_table('orders.orders')"]:
+            sql = f"""INSERT INTO orders.orders SELECT length([?]), 'a'
+                UNION ALL FROM {source} RETURNING orders.id"""
+            with pytest.raises(Error, match="can insert rows twice"):
+                execute(connection, sql, [1])

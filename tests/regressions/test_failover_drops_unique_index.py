@@ -1,28 +1,18 @@
 """An imported UNIQUE index that names a temporary type never admits a duplicate."""
 
 import duckdb
-import pytest
 
 from tests.regressions.guard_support import (
     EMBEDDED_CONFIG,
     fail_over,
 )
 from tests.regressions.nodes_support import SERVERS_ONLY
-from tests.regressions.outcome_support import (
-    WrongOutcomeError,
-    check_one_of,
-    try_sql,
-)
+from tests.regressions.outcome_support import check_one_of, try_sql
 
 CREATE_TYPE = "CREATE TEMP TYPE state_type AS ENUM ('open', 'void')"
 INSERT = f"{CREATE_TYPE}; INSERT INTO orders VALUES ('open')"
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=WrongOutcomeError,
-    reason="the checkpoint drops an index that it cannot bind",
-)
 def test_duplicate_is_refused_after_a_failover(start_cluster, tmp_path):
     cluster, path = start_cluster(**SERVERS_ONLY), tmp_path / "freight.duckdb"
     with duckdb.connect(config=EMBEDDED_CONFIG) as connection:

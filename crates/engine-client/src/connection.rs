@@ -381,6 +381,11 @@ impl EngineConnection for ProcessConnection {
         self.call(request, &[Rows::empty(schema)]).await.map(drop)
     }
 
+    async fn check_unique_indexes(&mut self, table: &TableName) -> EngineResult<()> {
+        let request = Request::CheckUniqueIndexes(table.clone());
+        self.call(request, &[]).await.map(drop)
+    }
+
     async fn resolve_table(&mut self, table: &TableReference) -> EngineResult<TableName> {
         match self
             .call(Request::ResolveTable(table.clone()), &[])

@@ -251,6 +251,10 @@ pub trait EngineConnection: Send + 'static {
     /// The name that `table` has if it exists, or would have once created.
     async fn resolve_table(&mut self, table: &TableReference) -> EngineResult<TableName>;
 
+    /// Fails if `table` has lost a UNIQUE index. `append` does not check that, because it also
+    /// inserts acknowledged rows.
+    async fn check_unique_indexes(&mut self, table: &TableName) -> EngineResult<()>;
+
     /// `None` if the connection has the default settings.
     async fn get_cast_settings(&mut self) -> EngineResult<Option<CastSettings>>;
 

@@ -79,6 +79,7 @@ pub enum Request {
     Rollback,
     DescribeTable(TableReference),
     ResolveTable(TableReference),
+    CheckUniqueIndexes(TableName),
     /// The rows.
     Append(TableName),
     RewriteLastRows(TableName, u64),

@@ -8,7 +8,10 @@ use serde::{Deserialize, Serialize};
 pub const PROTECTED_SCHEMA: &str = "__pagelayer";
 /// Followed by an index's name, it names the view that records that the engine has dropped the index.
 pub const DROPPED_INDEX_PREFIX: &str = "pagelayer_dropped_index_";
-/// Its tables. The suffix is the format version.
+/// Followed by the quoted path of a table restore's rows, it lets that connection create the indexes
+/// that clients may not. The engine then keeps the connection open.
+pub const RESTORE_SOURCE_SETTING: &str = "SET VARIABLE pagelayer_restore_source = ";
+/// The tables of [`PROTECTED_SCHEMA`]. The suffix is the format version.
 pub const PROGRESS_TABLE: &str = "append_progress_v1";
 pub const KEY_TABLE: &str = "idempotency_keys_v1";
 pub const PROTECTED_TABLES: [&str; 2] = [PROGRESS_TABLE, KEY_TABLE];

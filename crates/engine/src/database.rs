@@ -247,6 +247,7 @@ fn open_file(mut instance: Instance, options: &OpenOptions) -> EngineResult<Inst
     if writer.is_some_and(|writer| !writer.is_fork) {
         repair_unstable_indexes(&instance)?;
     }
+    crate::index_records::detect_records(&instance.connect()?)?;
     bind_indexes(&instance)?;
     if has_removed_comments {
         crate::partition_comments::restore_column_comments(&instance)?;

@@ -2,7 +2,7 @@
 //! an index prevents every checkpoint (journal/named-types.md), or every start.
 //!
 //! The transaction that drops an index also creates a view that records it. `status` reports that
-//! view, so no constraint is lost silently.
+//! view, and [`crate::index_records`] refuses the writes that a UNIQUE index would have checked.
 
 use std::collections::BTreeMap;
 
@@ -12,8 +12,10 @@ use serde_json::Value;
 use crate::catalog::entries::{QueryFormatter, list_entries};
 use crate::catalog::{get_items, get_path, get_plan};
 use crate::duckdb::{Connection, Instance};
+use crate::index_records::{list_records, start_record_creation};
 use crate::indexes::keys::{find_unstable_conversion, list_column_names};
 use crate::indexes::{bind_indexes, connect_to_table, retain_connection};
+use crate::statement_cache::CatalogChange;
 
 /// One row for each expression. DuckDB puts all but a column in parentheses.
 const EXPRESSIONS_SQL: &str =
@@ -42,7 +44,7 @@ pub fn repair_indexes(instance: &Instance, checkpoint_error: &EngineError) -> En
         if let Err(error) = index.bind_expressions(&connection)
             && error.has_cause(ErrorCause::MissingType)
         {
-            index.replace_with_record(&connection, &error)?;
+            index.replace_with_record(&connection, &error, false)?;
             dropped_indexes.push((index, error));
         }
     }
@@ -61,10 +63,50 @@ pub fn repair_indexes(instance: &Instance, checkpoint_error: &EngineError) -> En
     Ok(!dropped_indexes.is_empty())
 }
 
+/// Repairs the unstable indexes, and repeats each rebuild that failed or was interrupted at an earlier
+/// start. Call it before the indexes are bound.
+pub fn repair_unstable_indexes(instance: &Instance) -> EngineResult<()> {
+    let records = list_records(&instance.connect()?)?;
+    let mut unique_indexes = drop_unstable_indexes(instance)?;
+    for record in records {
+        let Some(comment) = record.rebuild_comment else {
+            continue;
+        };
+        let (connection, _) = connect_to_table(instance, &record.schema, &record.table)?;
+        let index = Index {
+            schema: record.schema,
+            table: record.table,
+            name: record.index_name,
+            statement: record.statement,
+            comment,
+            query: String::new(),
+        };
+        unique_indexes.push((index, connection));
+    }
+    if !unique_indexes.is_empty() {
+        // CREATE INDEX may bind the table's other indexes.
+        bind_indexes(instance)?;
+    }
+    for (index, connection) in unique_indexes {
+        let name = index.format_name(&index.name);
+        match index.create(&connection) {
+            Ok(()) => {
+                retain_connection(connection);
+                crate::print_error(&format!("rebuilt index {name}"));
+            }
+            Err(error) if error.is_fatal() => return Err(error),
+            Err(error) => crate::print_error(&format!(
+                "cannot rebuild index {name}, so its table accepts only deletes: {error}"
+            )),
+        }
+    }
+    Ok(())
+}
+
 /// Drops each index whose stored keys may differ from those that it would compute now: binding it
 /// fails fatally at a replayed delete. An imported file can have one, as can a database of release 0.3.0.
-/// A UNIQUE index that kept its meaning is built again. Call it before the indexes are bound.
-pub fn repair_unstable_indexes(instance: &Instance) -> EngineResult<()> {
+/// Returns the UNIQUE indexes that kept their meaning, each with a connection that can build it again.
+fn drop_unstable_indexes(instance: &Instance) -> EngineResult<Vec<(Index, Connection)>> {
     let connection = instance.connect()?;
     // A field access is listed as a plain column if its struct has the table's name.
     let sql = "SELECT 1 FROM system.main.duckdb_indexes() AS indexes
@@ -73,7 +115,7 @@ pub fn repair_unstable_indexes(instance: &Instance) -> EngineResult<()> {
             system.main.lower(system.main.replace(tables.sql, '\"', '')),
             system.main.lower(system.main.replace(tables.table_name, '\"', '')))) > 2";
     if !connection.has_rows(sql, &[])? {
-        return Ok(());
+        return Ok(Vec::new());
     }
     let entries = list_entries(&connection, &["TABLE_ENTRY", "INDEX_ENTRY"])?;
     let formatter = QueryFormatter::new()?;
@@ -96,27 +138,15 @@ pub fn repair_unstable_indexes(instance: &Instance) -> EngineResult<()> {
         } else {
             continue;
         };
-        index.replace_with_record(&connection, &EngineError::invalid(&cause))?;
+        let is_rebuilt = added_column.is_none() && entry["constraint_type"] == "UNIQUE";
+        index.replace_with_record(&connection, &EngineError::invalid(&cause), is_rebuilt)?;
         let name = index.format_name(&index.name);
         crate::print_error(&format!("dropped index {name}, because {cause}"));
-        if added_column.is_none() && entry["constraint_type"] == "UNIQUE" {
+        if is_rebuilt {
             unique_indexes.push((index, connection));
         }
     }
-    // CREATE INDEX may bind the table's other indexes.
-    bind_indexes(instance)?;
-    for (index, connection) in unique_indexes {
-        let name = index.format_name(&index.name);
-        match index.create(&connection) {
-            Ok(()) => {
-                retain_connection(connection);
-                crate::print_error(&format!("rebuilt index {name}"));
-            }
-            Err(error) if error.is_fatal() => return Err(error),
-            Err(error) => crate::print_error(&format!("cannot rebuild index {name}: {error}")),
-        }
-    }
-    Ok(())
+    Ok(unique_indexes)
 }
 
 /// A column that `index` names, although it follows all columns that the index was created on.
@@ -220,14 +250,24 @@ impl Index {
         &self,
         connection: &Connection,
         error: &EngineError,
+        is_rebuilt_at_start: bool,
     ) -> EngineResult<()> {
+        let mut columns = vec![("statement", &self.statement), ("cause", &error.message)];
+        if self.statement.starts_with("CREATE UNIQUE ") {
+            columns.push(("table_name", &self.table));
+        }
+        if is_rebuilt_at_start {
+            columns.push(("rebuild_comment", &self.comment));
+        }
+        let format_column =
+            |(name, text): (&str, &String)| format!("{} AS {name}", quote_string(text));
+        let _change = start_record_creation();
         let sql = format!(
             "BEGIN; DROP INDEX {};
-            CREATE OR REPLACE VIEW {} AS SELECT {} AS statement, {} AS cause; COMMIT",
+            CREATE OR REPLACE VIEW {} AS SELECT {}; COMMIT",
             self.format_path(connection, &self.name),
             self.format_record_path(connection),
-            quote_string(&self.statement),
-            quote_string(&error.message),
+            Vec::from_iter(columns.into_iter().map(format_column)).join(", "),
         );
         connection.run(&sql).map(drop)
     }
@@ -262,6 +302,8 @@ impl Index {
     /// Replaces its record.
     fn create(&self, connection: &Connection) -> EngineResult<()> {
         let record_path = self.format_record_path(connection);
+        connection.parse_one(&self.statement)?;
+        let _change = CatalogChange::start();
         connection.run(&format!("BEGIN; DROP VIEW {record_path}"))?;
         connection.run(&self.statement)?;
         connection.run("COMMIT")?;

@@ -22,6 +22,24 @@ pub fn retain_connection(connection: Connection) {
     BINDING_CONNECTIONS.lock().push(connection);
 }
 
+/// Whether the gateway runs a table restore on `connection`. No client knows the random name of the
+/// hidden catalog that has its rows.
+pub fn is_table_restore(connection: &Connection) -> EngineResult<bool> {
+    let sql = "SELECT system.main.getvariable('pagelayer_restore_source')::VARCHAR";
+    let source = connection.query_value(sql, &[])?.unwrap_or_default();
+    let parts = Vec::from_iter(source.split('.'));
+    let [catalog, schema, name] = parts[..] else {
+        return Ok(false);
+    };
+    if !catalog.starts_with("table_restore_")
+        || catalog.eq_ignore_ascii_case(connection.get_catalog())
+    {
+        return Ok(false);
+    }
+    let path = connection.find_table(&TableName::new(catalog, schema, name).to_reference())?;
+    Ok(path.is_some_and(|path| path[0] == catalog))
+}
+
 /// Call it after the database is detached and attached again, before any other statement.
 pub fn rebind_indexes(instance: &Instance) -> EngineResult<()> {
     BINDING_CONNECTIONS.lock().clear();

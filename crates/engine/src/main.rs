@@ -12,6 +12,7 @@ mod executor;
 mod files;
 mod guard;
 mod index_listing;
+mod index_records;
 mod index_repair;
 mod indexes;
 mod interrupt;

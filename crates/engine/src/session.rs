@@ -10,6 +10,8 @@ use crate::database::{Database, WriterState};
 use crate::duckdb::StatementType::*;
 use crate::executor::{MAX_SHORT_INSERT_BYTES, StatementExecutor};
 use crate::guard::{check_spelling, check_table_is_writable, get_control_kind};
+use crate::index_records::check_unique_indexes;
+use crate::indexes::{is_table_restore, retain_connection};
 use crate::interrupt::CallState;
 use crate::memory_ceiling::run_planning;
 use crate::new_views::NewViews;
@@ -21,8 +23,31 @@ use crate::{catalog, partition, staging, tables};
 pub struct Session {
     executor: StatementExecutor,
     database: &'static Database,
+    /// Whether it may have created an index that keeps a pointer to its connection.
+    is_table_restore: bool,
     /// The last field, so that it outlives the connection's transaction.
     database_use: Option<DatabaseUse<'static>>,
+}
+
+impl Drop for Session {
+    fn drop(&mut self) {
+        if !self.is_table_restore {
+            return;
+        }
+        self.executor.discard_result();
+        // Closing the connection ends an open transaction, and its indexes with it.
+        if self.executor.is_in_transaction {
+            return;
+        }
+        let _database_use = (self.database_use.take())
+            .or_else(|| Some(self.database.writer.as_ref()?.reopener.start_use()));
+        if let Ok(replacement) = self.database.instance.connect() {
+            retain_connection(std::mem::replace(
+                &mut self.executor.connection,
+                replacement,
+            ));
+        }
+    }
 }
 
 impl Session {
@@ -31,6 +56,7 @@ impl Session {
         Ok(Self {
             executor: StatementExecutor::new(database, calls)?,
             database,
+            is_table_restore: false,
             database_use: None,
         })
     }
@@ -69,6 +95,7 @@ impl Session {
             | Request::Begin
             | Request::DescribeTable(_)
             | Request::ResolveTable(_)
+            | Request::CheckUniqueIndexes(_)
             | Request::Append(_)
             | Request::RewriteLastRows(..)
             | Request::CountUncommittedRows(_)
@@ -158,6 +185,9 @@ impl Session {
             Request::Execute(sql) => {
                 let (changed_row_count, schema) =
                     self.executor.execute_sql(&sql, get_batch(rows))?;
+                if sql.starts_with(RESTORE_SOURCE_SETTING) {
+                    self.is_table_restore |= is_table_restore(&self.executor.connection)?;
+                }
                 streams.extend(schema.map(Rows::empty));
                 Reply::RowCount(changed_row_count)
             }
@@ -200,6 +230,9 @@ impl Session {
             Request::Rollback => self.executor.rollback().map(|()| Reply::Done)?,
             Request::DescribeTable(table) => self.describe_table(&table, &mut streams)?,
             Request::ResolveTable(table) => Reply::Name(tables::resolve_table(connection, &table)?),
+            Request::CheckUniqueIndexes(table) => {
+                check_unique_indexes(connection, &[table]).map(|()| Reply::Done)?
+            }
             Request::Append(table) => {
                 (self.executor).admit_write(std::slice::from_ref(&table), false)?;
                 Reply::RowCount(self.append_rows(&table, require_rows(rows)?)?)

@@ -23,6 +23,13 @@ fn get_catalog_version() -> Option<u64> {
 
 pub struct CatalogChange(());
 
+impl CatalogChange {
+    pub fn start() -> Self {
+        CHANGE_COUNTS.lock().0 += 1;
+        Self(())
+    }
+}
+
 impl Drop for CatalogChange {
     fn drop(&mut self) {
         CHANGE_COUNTS.lock().1 += 1;
@@ -83,10 +90,7 @@ impl<T> StatementCache<T> {
     pub fn start_change(&mut self, is_in_transaction: bool) -> Option<CatalogChange> {
         self.reset(None);
         self.has_uncommitted_change = is_in_transaction;
-        (!is_in_transaction).then(|| {
-            CHANGE_COUNTS.lock().0 += 1;
-            CatalogChange(())
-        })
+        (!is_in_transaction).then(CatalogChange::start)
     }
 
     /// Call it before COMMIT or ROLLBACK, and keep the result meanwhile.

@@ -88,6 +88,10 @@ pub fn describe_table(
         .columns
         .iter()
         .all(|column| caster.has_constant_default(column));
+    // Neither the append path nor a staged load checks for the record.
+    definition.has_indexes |=
+        crate::index_records::find_record(connection, std::slice::from_ref(&definition.name))?
+            .is_some();
     definition.inserts_need_checkpoint = (definition.has_keys || definition.has_indexes)
         && inserts_need_checkpoint(connection, &[&path[0], &path[1], &path[2]])?;
     let base_table = TableName::new(&path[0], &path[1], &path[2]).to_reference();

@@ -38,11 +38,11 @@ fn check_dropped_indexes(database: &DatabaseObservation) -> Vec<Problem> {
         severity: Severity::Warning,
         subject: format!("{name}.{}.{}", index.schema, index.name),
         message: format!(
-            "index {:?}.{:?} of database {name} was dropped, because it could not be bound as it was created; if it was UNIQUE, its table now accepts duplicates",
+            "index {:?}.{:?} of database {name} was dropped, because it could not be bound as it was created; if it was UNIQUE, its table accepts only deletes, unless release 0.3.0 dropped it",
             index.schema, index.name
         ),
         remedy: format!(
-            "Create it again on a stored type or column. The view {:?}.{:?} has its statement and the cause; drop that view to clear this problem.",
+            "Create it again on a stored type or column. The view {:?}.{:?} has its statement and the cause; drop that view to accept writes without the index, and to clear this problem.",
             index.schema, index.view_name
         ),
     });

@@ -11,6 +11,7 @@ use super::macros::{check_macro_name, check_stored_expressions};
 use super::plan::{Inspector, get_items, get_text};
 use crate::catalog::{create_table_name, get_path};
 use crate::index_listing::{has_index, query_indexes};
+use crate::index_records::check_view_name;
 
 /// A database's objects but indexes and macros: oid, type, catalog, schema, name, and the table that it is part of.
 const OBJECTS_SQL: &str = "
@@ -66,6 +67,11 @@ impl Inspector<'_> {
         }
         if operator == "CREATE_MACRO" && entry_type == Some("MACRO_ENTRY") {
             check_macro_name(self.connection, get_text(info, "name"))?;
+        }
+        if operator == "CREATE_VIEW" || operator == "ALTER" {
+            let new_names = ["new_view_name", "new_table_name"].map(|key| info[key].as_str());
+            (new_names.into_iter().flatten().chain(path.last().copied()))
+                .try_for_each(check_view_name)?;
         }
         let names = self.resolve_path(&path)?;
         // It is logged even if the object is missing.

@@ -5,19 +5,33 @@ use serde_json::Value;
 
 use super::references::normalize_name;
 use crate::catalog::entries::list_entries;
-use crate::catalog::{CATALOG_FILTER, INDEXED_TABLES_SQL, get_items, get_path, query_catalog};
+use crate::catalog::{
+    CATALOG_FILTER, INDEXED_TABLES_SQL, create_table_name, get_items, get_path, query_catalog,
+};
 use crate::duckdb::Connection;
-use crate::index_listing::list_index_types;
+use crate::index_listing::{has_index, list_index_types};
+use crate::indexes::is_table_restore;
 use crate::indexes::keys::{find_unstable_conversion, list_column_names};
 use crate::sql::TokenCursor;
 
-/// `expressions` are the bound keys of a CREATE INDEX.
-pub fn check_index_keys(expressions: &Value) -> EngineResult<()> {
-    find_unstable_conversion(expressions).map_or(Ok(()), |conversion| {
-        Err(EngineError::invalid(format!(
-            "an index cannot use {conversion}: DuckDB computes its keys with the connection that created the index, and in that connection's time zone; store the value in a column, and index that"
-        )))
-    })
+/// `node` is the plan of a CREATE INDEX. An index of a restored table is accepted: its connection has
+/// the default time zone, stays open, and runs nothing else.
+pub fn check_index_keys(connection: &Connection, node: &Value) -> EngineResult<()> {
+    let Some(conversion) = find_unstable_conversion(&node["unbound_expressions"]) else {
+        return Ok(());
+    };
+    if node["info"]["on_conflict"] == "IGNORE_ON_CONFLICT"
+        && let Some(name) = create_table_name(&get_path(&node["info"]))
+        && has_index(connection, &name)?
+    {
+        return Ok(());
+    }
+    if is_table_restore(connection)? {
+        return Ok(());
+    }
+    Err(EngineError::invalid(format!(
+        "an index cannot use {conversion}: DuckDB computes its keys with the connection that created the index, and in that connection's time zone; store the value in a column, and index that"
+    )))
 }
 
 /// Refuses an ADD COLUMN whose name an index of the table uses for something else.

@@ -41,6 +41,7 @@ use self::seed::{SEED_FUNCTION, check_seed_calls, create_seed_error};
 pub use self::syntax::{check_spelling, get_control_kind};
 use crate::duckdb::StatementType::*;
 use crate::duckdb::{Connection, Signature, Statement};
+use crate::index_records::check_unique_indexes;
 use crate::new_views::ViewChange;
 use crate::partition::{self, PartitionStatement, Rewrite};
 use crate::sql::TokenCursor;
@@ -226,6 +227,16 @@ impl Guard {
         result?;
 
         let analysis = &mut approved.analysis;
+        // A second write is that of a WITH clause or of a trigger.
+        let has_one_write = analysis.written_tables.len() == 1 && !analysis.repeats_write;
+        let may_add_keys = match statement_type {
+            DUCKDB_V2_STATEMENT_TYPE_DROP => false,
+            DUCKDB_V2_STATEMENT_TYPE_CREATE | DUCKDB_V2_STATEMENT_TYPE_DELETE => !has_one_write,
+            _ => true,
+        };
+        if may_add_keys {
+            check_unique_indexes(connection, &analysis.written_tables)?;
+        }
         analysis.sequence_arguments = reached.list_sequence_arguments();
         analysis.returns_rows =
             kind == StatementKind::Query || cursor.find_returning_clause().is_some();
@@ -381,7 +392,10 @@ impl Guard {
         inspector.has_plan = false;
         let reached = self.expand(inspector.connection, references)?;
         self.check_definitions(inspector.connection, references, &reached)?;
-        inspector.inspect_names(cursor, &reached, &self.scanner)
+        let connection = inspector.connection;
+        inspector.inspect_names(cursor, &reached, &self.scanner, |references| {
+            self.expand(connection, references)
+        })
     }
 
     fn complete_rewrite(&self, rewrite: &mut Rewrite, inspector: &Inspector) -> EngineResult<()> {

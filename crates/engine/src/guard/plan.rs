@@ -173,7 +173,7 @@ impl<'a> Inspector<'a> {
                 }
                 self.is_in_index = operator == "CREATE_INDEX";
                 if self.is_in_index {
-                    check_index_keys(&node["unbound_expressions"])?;
+                    check_index_keys(self.connection, node)?;
                 }
                 check_type_depth(&node["info"])?;
                 self.visit_definition(operator, &node["info"])?;

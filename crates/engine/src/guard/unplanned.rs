@@ -13,6 +13,19 @@ use super::references::{Reference, References, Scanner, normalize_name};
 use super::syntax::QUERY_VERBS;
 use crate::sql::TokenCursor;
 
+/// The statement with a placeholder for each `name` that precedes a dot, where it names no scanned table.
+fn replace_qualifiers(cursor: &TokenCursor, name: &str) -> String {
+    let (mut sql, mut offset) = (String::new(), 0);
+    for (index, token) in cursor.iter().enumerate() {
+        if cursor.is_at(index + 1, &["."]) && normalize_name(token.text) == name {
+            sql += &cursor.sql[offset..token.range.start];
+            sql += " pagelayer_qualifier";
+            offset = token.range.end;
+        }
+    }
+    sql + &cursor.sql[offset..]
+}
+
 impl Inspector<'_> {
     /// `reached` is all that the statement reaches, and has nothing denied.
     pub fn inspect_names(
@@ -20,6 +33,7 @@ impl Inspector<'_> {
         cursor: &TokenCursor,
         reached: &References,
         scanner: &Scanner,
+        expand: impl Fn(&References) -> EngineResult<References>,
     ) -> EngineResult<()> {
         // A WITH clause that the cursor misreads would hide the write that follows it.
         for start in cursor.find_nested_statements() {
@@ -74,7 +88,14 @@ impl Inspector<'_> {
                 named_tables.push(table);
             }
         }
-        self.check_late_scans(reached, &named_tables)?;
+        let connection = self.connection;
+        self.check_late_scans(reached, &named_tables, |table| {
+            let name = normalize_name(&table.name);
+            let sql = replace_qualifiers(cursor, &name);
+            let mut references = scanner.scan(connection, &TokenCursor::new(connection, &sql)?)?;
+            references.0.insert(Reference::Schema(name.clone()));
+            Ok(expand(&references)?.has(&Reference::Name(name)))
+        })?;
         self.analysis.read_tables.append(&mut named_tables);
         if self.analysis.kind == StatementKind::Modify {
             self.analysis.updates_in_place = true;
@@ -104,15 +125,19 @@ impl Inspector<'_> {
         &self,
         reached: &References,
         named_tables: &[TableName],
+        is_more_than_qualifier: impl Fn(&TableName) -> EngineResult<bool>,
     ) -> EngineResult<()> {
         let is_computed = reached.has(&Reference::ComputedTable);
         let has_union = (reached.has_word("union") && reached.has_word("all"))
             || reached.has(&Reference::TableList);
-        let is_scanned_late = |table| is_computed || (has_union && named_tables.contains(table));
-        match self.returning_tables.iter().any(is_scanned_late) {
-            true => Err(create_late_scan_error()),
-            false => Ok(()),
+        for table in &self.returning_tables {
+            if is_computed
+                || (has_union && named_tables.contains(table) && is_more_than_qualifier(table)?)
+            {
+                return Err(create_late_scan_error());
+            }
         }
+        Ok(())
     }
 
     /// Returns the target's name, if the statement at `verb` has a target.

@@ -2,8 +2,8 @@
 
 use crate::engine::{
     CONSTRAINTS_SQL, EngineConnection, EngineError, EngineResult, PARTITION_INFIX,
-    PARTITION_OPTION, PROTECTED_SCHEMA, TableName, TableReference, format_dependency_schemas_query,
-    format_search_path_setting, quote_identifier, quote_string,
+    PARTITION_OPTION, PROTECTED_SCHEMA, RESTORE_SOURCE_SETTING, TableName, TableReference,
+    format_dependency_schemas_query, format_search_path_setting, quote_identifier, quote_string,
 };
 
 /// All of a table but its rows, its triggers and its ownership of sequences.
@@ -160,6 +160,12 @@ impl TableCopy {
                 None => format!("TABLE {table_sql}"),
             };
             statements.push(format_comment(object, text));
+        }
+        if (self.indexes.iter()).any(|index| index.expressions.matches('(').count() > 1) {
+            statements.push(format!(
+                "{RESTORE_SOURCE_SETTING}{}",
+                quote_string(source_sql)
+            ));
         }
         for index in &self.indexes {
             let reference = TableReference {

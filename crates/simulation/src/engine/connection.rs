@@ -151,6 +151,8 @@ impl ModelConnection {
             let names = self.get_tables().into_keys();
             let rows: Vec<_> = names.map(|name| vec![Value::Text(name)]).collect();
             self.result = convert_to_batch(&rows);
+        } else if sql.contains("duckdb_memory()") {
+            // The model reports no memory.
         } else if sql.contains("duckdb_sequences()") {
             // The model has no sequences.
         } else if sql.starts_with("SELECT") {
@@ -337,6 +339,11 @@ impl EngineConnection for ModelConnection {
         } else {
             (self.make_change(Change::CreateTable(table.name.clone()))).await?;
         }
+        Ok(())
+    }
+
+    /// The model has no indexes.
+    async fn check_unique_indexes(&mut self, _: &TableName) -> EngineResult<()> {
         Ok(())
     }
 

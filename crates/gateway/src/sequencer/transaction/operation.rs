@@ -357,6 +357,7 @@ impl Load {
         {
             self.check_column_types(&description)?;
         }
+        connection.check_unique_indexes(table).await?;
         let schema = self.rows.schema();
         if let Some(mode) = create_mode {
             let reference = TableReference {
