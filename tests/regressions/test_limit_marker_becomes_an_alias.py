@@ -1,6 +1,5 @@
 """A parameter marker that directly follows a keyword is still a parameter."""
 
-
 from tests.clients.support import connect
 from tests.regressions.outcome_support import (
     check_one_of,
