@@ -6,7 +6,7 @@
 - Status: open
 - Found by: a model that tested the fixes of the query service's reuse and its PostgreSQL port
 - Test: `tests/regressions/test_explicit_decimal_cast_is_refused.py`
-- Known issue: On the PostgreSQL port, a query with `::numeric` or a numeric parameter fails with 22003 if a macro, a lambda or a reused alias casts to fewer decimal places. Use `round`, or a subquery.
+- Known issue: On the PostgreSQL port, a query with `::numeric` or a numeric parameter fails with 22003 if a macro, a lambda or a reused alias casts to `DECIMAL(38, s)` with fewer places. Cast to at most 37 digits.
 
 ## Symptom
 
@@ -19,7 +19,12 @@ From reading: DuckDB gives an expanded expression the location of its reference,
 
 ## Fix
 
-Not attempted yet. DuckDB's common type drops places only at a width of 38, so pass casts to a narrower type, except in a recursive query and in `lag` and `lead`.
+Partly fixed. DuckDB's common type drops places only at a width of 38. So a narrower cast now passes, unless DuckDB could have added it to match another value:
+in a later argument that has the decimal type of another argument, in `list_reduce`, or in the recursive branch of a query (`list_adapted_values`).
+The plans of about 16,500 calls of DuckDB 2.0.1's functions and operators, with two decimal types and their lists, had a narrower implicit cast only in `lag`, `lead`, `list_resize`, `list_reduce` and recursive queries,
+apart from comparisons that cast a number to a list.
+
+Still open: an expanded cast to 38 digits, or in one of those positions. Its node in the plan equals that of an implicit cast, so passing it could round silently. The check would have to expand macros and aliases itself.
 
 ## Cost
 

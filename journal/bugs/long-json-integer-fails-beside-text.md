@@ -3,10 +3,9 @@
 - Id: new
 - Section: answers
 - Rank: 3
-- Status: open
+- Status: fixed
 - Found by: a model that tested the fixes of the query service's reuse and its PostgreSQL port
 - Test: `tests/regressions/test_long_json_integer_fails_beside_text.py`
-- Known issue: Over HTTP, a JSON integer above 64 bits is a DECIMAL if an earlier parameter is in arithmetic, so a comparison with a text column casts the column and can fail. Send it as a string.
 
 ## Symptom
 
@@ -19,8 +18,11 @@ DuckDB describes no type for the second parameter, and `convert_long_number` (cr
 
 ## Fix
 
-Not attempted yet. Describe the statement again with constants for the parameters whose types are known.
+For a long integer without a described type, the request describes the statement again, with constants for all other parameters (crates/frontend/src/http/parameter_probe.rs). If that gives a text type, the integer is sent as text.
+No other type is taken from it, because `greatest(1, ?)` would give the integer a type that cannot hold it. Other strings become NULL, so that they cannot make a comparison textual.
+
+The integer stays a DECIMAL after 32 such descriptions, and in a statement with named parameters. The fraction of 38 places beside a BIGINT still fails: no DECIMAL holds both, and 0.3.0 rounded it to an integer.
 
 ## Cost
 
-Not measured.
+One more description for each such integer. Not measured.

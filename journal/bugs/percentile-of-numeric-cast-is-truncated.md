@@ -6,7 +6,7 @@
 - Status: open
 - Found by: a model that tested the fixes of the query service's reuse and its PostgreSQL port
 - Test: `tests/regressions/test_percentile_of_numeric_cast_is_truncated.py`
-- Known issue: On the PostgreSQL port, `median`, `percentile_cont` and `mad` of `x::numeric` keep only the decimal places of `x`, so the median of 1 and 2 is 1. Cast to `double precision` instead.
+- Known issue: On the PostgreSQL port, `median`, `percentile_cont` and `mad` keep only the decimal places of `x` if `x::numeric` is in a subquery, CASE or most functions: the median of 1 and 2 is 1. Cast to `double precision`.
 
 ## Symptom
 
@@ -19,8 +19,11 @@
 
 ## Fix
 
-Not attempted yet. Make the cast a DOUBLE in the argument of these functions, as PostgreSQL's `percentile_cont` does, or refuse their decimal form in the check.
+Partly fixed. If the argument of `percentile_cont`, `quantile_cont`, `median` or `mad` is such a cast, or arithmetic, `round` or `coalesce` of one, the port makes it a DOUBLE (`rewrite_interpolation`).
+
+Still open: a cast in a subquery, in CASE or in another function, whose type the text does not show. The check of the plan could refuse every decimal percentile,
+but it cannot tell this one from `median(price)` beside a numeric parameter, which has DuckDB's meaning and works on 0.3.0. That was not built.
 
 ## Cost
 
-Not measured.
+Such a result is a `double precision`, not a `numeric`. Speed not measured.

@@ -3,10 +3,9 @@
 - Id: new
 - Section: answers
 - Rank: 2
-- Status: open
+- Status: fixed
 - Found by: a model that tested the fixes of the query service's reuse and its PostgreSQL port
 - Test: `tests/regressions/test_pipeline_cannot_reset_its_snapshot.py`
-- Known issue: On the PostgreSQL port, a JDBC script or a pipeline fails at `RESET snapshot` or `RESET ALL` after a query, and the connection keeps the older snapshot. Send the reset by itself, or use `SET LOCAL snapshot`.
 
 ## Symptom
 
@@ -20,8 +19,10 @@ So does a single `SELECT set_config('snapshot', ...)` that a Flush follows. In o
 
 ## Fix
 
-Not attempted yet. In an implicit transaction, end the transaction before a change of `snapshot`, or apply the change at its end and refuse only a later query.
+Before a change of `snapshot`, an implicit transaction ends the backend's transaction and continues in a new one, with its local settings (`release_implicit_snapshot` in crates/frontend/src/postgres/session.rs).
+So a script can also read several snapshots by name. The change is still refused after BEGIN, and after a statement that may have created a temporary object: without that object, its name could silently mean a stored table.
+A script that fails before its reset keeps the snapshot that it set, as on 0.3.0.
 
 ## Cost
 
-Not measured.
+None outside a change of `snapshot`. Not measured.

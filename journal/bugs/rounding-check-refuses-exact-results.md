@@ -19,7 +19,13 @@ On the tested rows, 0.3.0 equals PostgreSQL; on other rows it would round. A vie
 
 ## Fix
 
-Not attempted yet. The check knows the operand's location and the required scale, so the port could cast the wider side and run the query again. An overflow would then be an error.
+No code was written. Three designs were rejected on paper:
+
+- Failing only when a value is rounded does not answer `greatest(sum(id)::numeric, 0.01)`, because DuckDB rounds 0.01 before it compares.
+- Running the query again with more places in each bare cast misses `round(weight::numeric, 1)`, whose scale `round` sets, and changes the scale of unrelated columns.
+- Casting the wider side needs its location. The plan has only that of the rounded operand, and none inside a view.
+
+Suggested: find the siblings of the rounded operand in the syntax tree, cast them to its scale, and check the new plan again. An overflow would then be an error.
 
 ## Cost
 

@@ -3,10 +3,9 @@
 - Id: new
 - Section: answers
 - Rank: 3
-- Status: open
+- Status: fixed
 - Found by: a model that tested the fixes of the query service's reuse and its PostgreSQL port
 - Test: `tests/regressions/test_text_parameter_after_star_is_refused.py`
-- Known issue: On the PostgreSQL port, `SELECT *, name FROM a UNION ALL SELECT *, $1 FROM b` fails with 42P18 if the driver declares no type. Write `$1::text`.
 
 ## Symptom
 
@@ -18,8 +17,9 @@ A regression that [its fix](parameter-type-changes-result.md) documents. Postgre
 
 ## Fix
 
-Not attempted yet. Count the position from the end of the described columns if no `*` follows. Or accept text if the result types are the same with NULL and with text.
+If no `*`, `COLUMNS` or `unnest` follows the value, its position counts from the end. The probe compares it with that field of the operation's row, and DuckDB computes the number of columns when it binds.
+So the value has the type of the other branches, whether that is text or not. Between two such expansions its position is unknown, and a parameter still needs a cast, as the manual says.
 
 ## Cost
 
-Not measured.
+No further description. Not measured.

@@ -6,20 +6,26 @@ import pytest
 
 from harness.query import QueryClient
 
+NUMBER = 12345678901234567890
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="without a described type the integer is a DECIMAL, so DuckDB casts the column",
+
+@pytest.mark.parametrize(
+    ("condition", "parameters"),
+    [
+        ("id + ? > 0 AND code = ?", [1, NUMBER]),
+        ("code IN ($3, $2) AND id + $1 > 0 AND '?' <> $4", [1, NUMBER, NUMBER + 1, "a"]),
+        ("id * ? > 0 AND code = ?", [NUMBER, NUMBER]),
+        ("id + ? = 2 AND greatest(?, ?) > 1e19", [1, "9", NUMBER]),
+        ("id + ? = 2 AND greatest(?, ?) > 1e20", [1, 9 * 10**19, 2 * 10**20]),
+    ],
 )
-def test_tracking_number_matches(cluster):
-    number = 12345678901234567890
+def test_tracking_number_matches(cluster, condition, parameters):
     cluster.execute(
-        f"CREATE TABLE parcels AS FROM (VALUES (1, '{number}'), (2, 'none')) AS rows(id, code)"
+        f"CREATE TABLE parcels AS FROM (VALUES (1, '{NUMBER}'), (2, 'none')) AS rows(id, code)"
     )
     cluster.seal()
-    sql = "SELECT id FROM parcels WHERE id + ? > 0 AND code = ?"
-    body = json.dumps({"sql": sql, "parameters": [1, number]})
+    sql = f"SELECT id FROM parcels WHERE {condition}"
+    body = json.dumps({"sql": sql, "parameters": parameters})
     connection = QueryClient(cluster).start_request(body, {"content-type": "application/json"})
     reply = json.load(connection.getresponse())
     connection.close()

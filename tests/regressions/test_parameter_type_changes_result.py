@@ -67,8 +67,8 @@ def test_described_parameter_has_the_type_of_the_other_branch(connections):
     assert types[0] == types[1] != []
 
 
-def test_parameter_after_a_star_is_refused(connections):
-    sql = "SELECT *, id FROM orders UNION ALL SELECT *, $1 FROM orders"
+def test_parameter_between_stars_is_refused(connections):
+    sql = "SELECT *, id, * FROM orders UNION ALL SELECT *, $1, * FROM orders"
     with pytest.raises(psycopg.errors.IndeterminateDatatype):
         connections[0].execute(sql, ["10"])
 

@@ -2,16 +2,46 @@
 
 import pytest
 
-from tests.regressions.postgres_support import open_connections
+from tests.regressions.postgres_support import check_rows, open_connections
+
+
+@pytest.fixture(scope="module")
+def connections():
+    with open_connections() as connections:
+        yield connections
+
+
+@pytest.mark.parametrize(
+    "order",
+    [
+        "id::numeric",
+        "CAST(id AS numeric) DESC NULLS LAST",
+        "(id::numeric + 1) * 3",
+        "round(coalesce(rate::numeric, 0), 2)",
+        "day - DATE '2026-01-01' + id::numeric::int",
+    ],
+)
+def test_percentile_matches_postgres(connections, order):
+    sql = f"SELECT percentile_cont(0.5) WITHIN GROUP (ORDER BY {order}) FROM orders"
+    check_rows(connections, sql)
+
+
+def test_functions_of_duckdb_interpolate(connections):
+    sql = """SELECT median(id::numeric), mad(DISTINCT id::numeric),
+        quantile_cont(id::numeric, [0.25, 0.5]), round(median(id::numeric)::numeric, 1),
+        percentile_disc(1) WITHIN GROUP (ORDER BY (id + 9007199254740991)::numeric) FROM orders"""
+    rows = connections[0].execute(sql).fetchall()
+    assert rows == [(1.5, 0.5, [1.25, 1.5], 1.5, 9007199254740993)]
+    sql = "SELECT epoch(median(id::numeric * to_hours(1))) FROM orders"
+    assert connections[0].execute(sql).fetchall() == [(5400,)]
 
 
 @pytest.mark.xfail(
     strict=True,
     raises=AssertionError,
-    reason="the cast has its operand's scale, and DuckDB interpolates in that type",
+    reason="a subquery's cast has its operand's scale, and DuckDB interpolates in that type",
 )
-def test_median_lies_between_two_integers():
-    sql = "SELECT percentile_cont(0.5) WITHIN GROUP (ORDER BY id::numeric) FROM orders"
-    with open_connections() as connections:
-        actual, expected = (connection.execute(sql).fetchall() for connection in connections)
-    assert actual == expected == [(1.5,)]
+def test_percentile_of_a_subquery_matches_postgres(connections):
+    sql = """SELECT percentile_cont(0.5) WITHIN GROUP (ORDER BY amount)
+        FROM (SELECT id::numeric AS amount FROM orders) AS amounts"""
+    check_rows(connections, sql)

@@ -2,8 +2,10 @@
 //!
 //! If the common type of two decimals needs more than 38 digits, DuckDB drops decimal places, as in
 //! `coalesce(sum(price), 0.004)`. The bound plan has each such implicit cast.
+//! It also casts a value to the type of the first argument, as in `lag`, or of a recursive query.
 
 use std::collections::BTreeSet;
+use std::ptr;
 
 use arrow::array::RecordBatch;
 use pagelayer_engine_protocol::reader::EXACT_DECIMALS_COMMENT;
@@ -16,6 +18,20 @@ use crate::duckdb::Connection;
 
 /// The offset and the length of an expression in the text.
 type Location = (u64, u64);
+
+const MAX_DECIMAL_WIDTH: u64 = 38;
+/// These cast their arguments to a common type, and never to the type of one of them.
+const UNIFYING_FUNCTIONS: [&str; 9] = [
+    "+",
+    "-",
+    "*",
+    "/",
+    "//",
+    "%",
+    "greatest",
+    "least",
+    "list_value",
+];
 
 /// The guard has approved `sql`. It passes unless it is a SELECT with one plan.
 pub fn check_statement(
@@ -50,6 +66,10 @@ pub fn check_statement(
             operand_locations.extend(get_location(node));
         }
     });
+    let mut adapted_values = BTreeSet::new();
+    visit_nodes(&plan, &mut |node| {
+        adapted_values.extend(list_adapted_values(node).into_iter().map(ptr::from_ref));
+    });
     let mut result = Ok(());
     visit_nodes(&plan, &mut |node| {
         if node["type"] == "OPERATOR_CAST"
@@ -60,6 +80,7 @@ pub fn check_statement(
                 < count_constant_places(operand)
                     .unwrap_or(source_scale)
                     .min(source_scale)
+            && (width >= MAX_DECIMAL_WIDTH || adapted_values.contains(&ptr::from_ref(node)))
             && is_implicit_cast(node, operand, &operand_locations)
         {
             result = Err(EngineError::invalid(format!(
@@ -70,7 +91,46 @@ pub fn check_statement(
     result
 }
 
-fn visit_nodes(node: &Value, visit: &mut impl FnMut(&Value)) {
+/// The expressions of `node` that DuckDB may cast to the type of another value. Every other cast
+/// that drops decimal places below [`MAX_DECIMAL_WIDTH`] is explicit, whatever its location.
+fn list_adapted_values(node: &Value) -> Vec<&Value> {
+    let children = get_items(&node["children"]);
+    if node["type"] == "LOGICAL_RECURSIVE_CTE" {
+        let branches = children.iter().skip(1);
+        return Vec::from_iter(branches.flat_map(|branch| get_items(&branch["expressions"])));
+    }
+    let name = get_items(&node["qname"]["path"])
+        .last()
+        .and_then(Value::as_str);
+    if name.is_some_and(|name| name.ends_with("reduce")) {
+        let mut values = Vec::new();
+        visit_nodes(node, &mut |value| values.push(value));
+        return values;
+    }
+    let is_call = node["type"] == "BOUND_FUNCTION"
+        || node["expression_class"] == "BOUND_AGGREGATE"
+        || node["expression_class"] == "BOUND_WINDOW";
+    if !is_call || name.is_some_and(|name| UNIFYING_FUNCTIONS.contains(&name)) {
+        return Vec::new();
+    }
+    let mut sizes = Vec::new();
+    for child in children {
+        visit_nodes(get_type(child), &mut |data_type| {
+            if data_type["id"] == "DECIMAL" {
+                sizes.extend(get_decimal_size(data_type));
+            }
+        });
+    }
+    sizes.sort_unstable();
+    let shares_size = |child: &&Value| {
+        get_decimal_size(get_type(child)).is_some_and(|size| {
+            sizes.get(sizes.partition_point(|other| *other < size) + 1) == Some(&size)
+        })
+    };
+    Vec::from_iter(children.iter().skip(1).filter(shares_size))
+}
+
+fn visit_nodes<'a>(node: &'a Value, visit: &mut impl FnMut(&'a Value)) {
     if let Some(fields) = node.as_object() {
         visit(node);
         fields.values().for_each(|child| visit_nodes(child, visit));

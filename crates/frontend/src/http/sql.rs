@@ -6,7 +6,7 @@ use arrow::array::{
     ArrayRef, BooleanArray, Decimal128Array, Float64Array, Int64Array, NullArray, RecordBatch,
     StringArray,
 };
-use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, Field, Fields, Schema};
+use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, Field, Schema};
 use arrow::error::ArrowError;
 use arrow::ipc::writer::StreamWriter;
 use axum::Extension;
@@ -25,6 +25,7 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 
 use super::HttpError;
+use super::parameter_probe::format_probe;
 use crate::protocol::EXECUTION_HEADER;
 use crate::{
     Backend, ExecutionReport, Outcome, Reply, RequestContext, RequestError, Rows, SNAPSHOT_HEADER,
@@ -37,6 +38,8 @@ const MAX_INLINE_JSON_ROWS: usize = 1000;
 const JSON_THREAD_COUNT: usize = 3;
 /// A number with at most this many digits converts between DECIMAL and DOUBLE without loss.
 const MAX_EXACT_DIGIT_COUNT: usize = f64::DIGITS as usize;
+/// The most descriptions that a request takes for long integers without a described type.
+const MAX_PROBE_COUNT: usize = 32;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -128,22 +131,50 @@ async fn parse_json_request(
     }
     let is_long_number =
         |text: &str| is_number(text) && convert_number(text, MAX_EXACT_DIGIT_COUNT).is_none();
-    let mut parameter_fields = Fields::empty();
+    let mut expected_types = Vec::new();
     if (request.parameters.iter()).any(|raw_value| is_long_number(raw_value.get())) {
         let description = backend.describe(context, &request.sql).await?;
-        parameter_fields = description.parameter_schema.fields().clone();
+        let fields = description.parameter_schema.fields();
+        expected_types.extend(fields.iter().map(|field| field.data_type().clone()));
+    }
+    // DuckDB describes no type after a parameter in arithmetic. As a DECIMAL, an identifier would
+    // make it cast a text column.
+    let values = Vec::from_iter(request.parameters.iter().map(|raw_value| raw_value.get()));
+    let untyped_integers =
+        (expected_types.iter_mut().zip(&values).enumerate()).filter(|(_, (data_type, text))| {
+            data_type.is_null() && is_long_number(text) && is_integer(text)
+        });
+    let untyped_integers = Vec::from_iter(untyped_integers.take(MAX_PROBE_COUNT));
+    for (index, (expected_type, _)) in untyped_integers {
+        let Some(sql) = format_probe(&request.sql, &values, index) else {
+            break;
+        };
+        match backend.describe(context, &sql).await {
+            Ok(description) => {
+                if let [field] = &description.parameter_schema.fields()[..]
+                    && field.data_type().is_string()
+                {
+                    *expected_type = field.data_type().clone();
+                }
+            }
+            Err(RequestError::Invalid(_)) => break,
+            Err(error) => return Err(error.into()),
+        }
     }
     let (fields, columns): (Vec<_>, Vec<_>) = (request.parameters.iter().enumerate())
         .map(|(index, raw_value)| {
-            let expected_type = parameter_fields.get(index).map(|field| field.data_type());
-            convert_parameter(index, raw_value.get(), expected_type)
+            convert_parameter(index, raw_value.get(), expected_types.get(index))
         })
         .collect::<Result<_, _>>()?;
     let batch = RecordBatch::try_new(Arc::new(Schema::new(fields)), columns);
     Ok((request.sql, vec![batch.map_err(HttpError::invalid)?]))
 }
 
-fn is_number(json_text: &str) -> bool {
+fn is_integer(number_text: &str) -> bool {
+    !number_text.contains(['.', 'e', 'E'])
+}
+
+pub(super) fn is_number(json_text: &str) -> bool {
     json_text.starts_with(|first: char| first == '-' || first.is_ascii_digit())
 }
 
@@ -211,7 +242,7 @@ fn convert_number(text: &str, max_digit_count: usize) -> Option<ArrayRef> {
 /// fraction to an integer or a DECIMAL. It describes no type in arithmetic, nor after such a parameter.
 fn convert_long_number(text: &str, expected_type: Option<&DataType>) -> Option<ArrayRef> {
     let known_type = expected_type.filter(|data_type| !data_type.is_null());
-    let is_integer = !text.contains(['.', 'e', 'E']);
+    let is_integer = is_integer(text);
     let is_text_exact = known_type
         .is_some_and(|data_type| is_integer || !data_type.is_numeric() || data_type.is_floating());
     let convert_to_text = || Arc::new(StringArray::from(vec![text])) as ArrayRef;

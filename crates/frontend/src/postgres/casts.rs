@@ -2,11 +2,14 @@
 //! All other text stays as it is. docs/guide/postgres.md lists the cases.
 
 use std::cell::Cell;
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use super::error::{Error, PROGRAM_LIMIT_EXCEEDED, Result};
 use super::parameters::Parameter;
-use super::tokens::{Token, TokenKind, join_tokens, strip_phrase, tokenize_sql};
+use super::tokens::{
+    Token, TokenKind, find_symbol, is_any, join_tokens, strip_phrase, tokenize_sql,
+};
 use super::type_name::TypeName;
 use super::types::{Scalar, Type};
 
@@ -48,6 +51,11 @@ const KEYWORDS: &str = "all and any asymmetric between both by case distinct els
     glob having ilike in leading like limit not offset on or placing qualify returning select some \
     symmetric then to trailing using values when where zone";
 
+/// DuckDB interpolates a DECIMAL argument of these without further decimal places.
+const INTERPOLATING_FUNCTIONS: &str = "median mad quantile_cont";
+/// What can precede a parenthesis whose result is a decimal if its content is.
+const DECIMAL_CALLERS: &str = "round abs coalesce nullif greatest least by distinct ( + - *";
+
 struct Rewriter<'t, 'a> {
     tokens: &'t [Token<'a>],
     /// For a `)`, a `]` or an `END`, the index of the token that opens it.
@@ -56,6 +64,8 @@ struct Rewriter<'t, 'a> {
     edits: Vec<(Range<usize>, String)>,
     float_scale: FloatScale,
     has_numeric_cast: Cell<bool>,
+    /// The indexes of the last tokens of the operands whose type is that of a bare cast to NUMERIC.
+    numeric_end_indexes: BTreeSet<usize>,
 }
 
 pub fn rewrite_casts(sql: String, float_scale: FloatScale) -> Result<RewrittenSql> {
@@ -66,6 +76,7 @@ pub fn rewrite_casts(sql: String, float_scale: FloatScale) -> Result<RewrittenSq
         edits: Vec::new(),
         float_scale,
         has_numeric_cast: Cell::new(false),
+        numeric_end_indexes: BTreeSet::new(),
     };
     let (mut open_indexes, mut rewritten_bytes) = (Vec::<usize>::new(), 0);
     for (index, token) in tokens.iter().enumerate() {
@@ -73,16 +84,18 @@ pub fn rewrite_casts(sql: String, float_scale: FloatScale) -> Result<RewrittenSq
             token.is(word)
                 && (index == 0 || !(tokens[index - 1].is(".") || tokens[index - 1].is("as")))
         };
+        let mut edit = None;
         if matches!(token.text, "(" | "[") || is_keyword("case") {
             open_indexes.push(index);
         } else if matches!(token.text, ")" | "]") {
             rewriter.opening_indexes[index] = open_indexes.pop();
+            edit = rewriter.rewrite_interpolation(index);
         } else if is_keyword("end") {
             rewriter.opening_indexes[index] = open_indexes.pop_if(|open| tokens[*open].is("case"));
-        } else if (rewriter.edits.last()).is_none_or(|(range, _)| range.end <= index)
-            && let Some((range, text)) =
-                rewriter.create_edit(index, open_indexes.last().copied())?
-        {
+        } else if (rewriter.edits.last()).is_none_or(|(range, _)| range.end <= index) {
+            edit = rewriter.create_edit(index, open_indexes.last().copied())?;
+        }
+        if let Some((range, text)) = edit {
             rewritten_bytes += text.len();
             if rewritten_bytes > MAX_REWRITTEN_BYTES {
                 let message = format!(
@@ -139,7 +152,7 @@ impl Rewriter<'_, '_> {
 
     /// The edit for the `::`, the `AS` or the number at `index`, inside the bracket at `open_index`.
     fn create_edit(
-        &self,
+        &mut self,
         index: usize,
         open_index: Option<usize>,
     ) -> Result<Option<(Range<usize>, String)>> {
@@ -165,7 +178,77 @@ impl Rewriter<'_, '_> {
             return Ok(self.rewrite_decimal_literal(index));
         }
         let text = self.rewrite_cast(function, &range, operand, &target)?;
+        if target.scalar == Scalar::Numeric
+            && target.modifiers.is_empty()
+            && target.dimension_count == 0
+        {
+            self.numeric_end_indexes.insert(range.end - 1);
+        }
         Ok(text.map(|text| (range, text)))
+    }
+
+    /// Whether `range` is arithmetic on a bare cast to NUMERIC. Its brackets have been read.
+    fn is_numeric_expression(&self, range: Range<usize>) -> bool {
+        let (mut end, mut has_numeric_operand) = (range.end, false);
+        while end > range.start {
+            let index = end - 1;
+            if is_any(
+                self.tokens.get(index),
+                "interval select from < > = | is in between",
+            ) {
+                return false;
+            }
+            has_numeric_operand |=
+                self.numeric_end_indexes.contains(&index) && !self.tokens[end].is(":");
+            end = self.opening_indexes[index].unwrap_or(index);
+        }
+        has_numeric_operand
+    }
+
+    /// If the bracket at `close_index` ends a percentile of a bare cast to NUMERIC, makes its
+    /// argument a DOUBLE, as PostgreSQL does. Unlike a cast, a product also accepts an interval.
+    fn rewrite_interpolation(&mut self, close_index: usize) -> Option<(Range<usize>, String)> {
+        let open_index = self.opening_indexes[close_index]?;
+        let (caller, mut start) = (self.tokens[..open_index].last(), open_index + 1);
+        if self
+            .numeric_end_indexes
+            .last()
+            .is_none_or(|index| *index < start)
+        {
+            return None;
+        }
+        if is_any(caller, DECIMAL_CALLERS) && self.is_numeric_expression(start..close_index) {
+            self.numeric_end_indexes.insert(close_index);
+        }
+        let is_percentile = self.follows(start + 2, ") within group ( order by")
+            && (self.opening_indexes[open_index - 3])
+                .is_some_and(|open| self.follows(open, "percentile_cont"));
+        if is_percentile {
+            start += 2;
+        } else if !is_any(caller, INTERPOLATING_FUNCTIONS) {
+            return None;
+        }
+        start += usize::from(is_any(self.tokens.get(start), "distinct all"));
+        let arguments = self.tokens.get(start..close_index)?;
+        let lengths =
+            [",", "asc", "desc", "nulls", "order"].map(|word| find_symbol(arguments, word));
+        let end = start
+            + lengths
+                .into_iter()
+                .flatten()
+                .min()
+                .unwrap_or(arguments.len());
+        // An edit can only replace the last edits, so it includes the other arguments.
+        self.is_numeric_expression(start..end).then(|| {
+            let (argument, rest) = (
+                self.format_range(start..end),
+                self.format_range(end..close_index),
+            );
+            (
+                start..close_index,
+                format!("({argument}) * 1::DOUBLE{rest}"),
+            )
+        })
     }
 
     /// Python's Decimal and Java's BigDecimal print as `1.5E-7`, which is a DOUBLE to DuckDB.
@@ -486,6 +569,7 @@ mod tests {
             "'1'",
             " END",
             "[]",
+            " median(",
         ];
         for number in 0..parts.len().pow(4) {
             let sql = String::from_iter(

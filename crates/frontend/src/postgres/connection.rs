@@ -4,7 +4,7 @@
 //! description always matches its rows.
 //!
 //! The statements of one Query message, or before one Sync, run in an implicit transaction, and so
-//! read one snapshot. A single statement needs none.
+//! read one snapshot until they select another. A single statement needs none.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, OnceLock};
@@ -96,7 +96,6 @@ pub struct Connection<'a> {
     foreign_data_detector: ForeignDataDetector,
     /// At most two messages, which `is_last_statement` has read ahead.
     next_messages: VecDeque<Frontend>,
-    has_implicit_transaction: bool,
 }
 
 fn create_missing_portal_error(name: &str) -> Error {
@@ -115,7 +114,6 @@ impl<'a> Connection<'a> {
             portals: BTreeMap::new(),
             foreign_data_detector: ForeignDataDetector::default(),
             next_messages: VecDeque::new(),
-            has_implicit_transaction: false,
         }
     }
 
@@ -145,7 +143,7 @@ impl<'a> Connection<'a> {
                     None => self.wire.read_message(MAX_MESSAGE_BYTES).await?,
                 };
             }
-            if self.has_implicit_transaction
+            if self.session.has_implicit_transaction()
                 && let Err(error) = self.end_transaction().await
             {
                 self.report_error(error).await?;
@@ -191,14 +189,7 @@ impl<'a> Connection<'a> {
             )
     }
 
-    async fn begin_implicit_transaction(&mut self) -> Result<()> {
-        self.session.begin_transaction().await?;
-        self.has_implicit_transaction = true;
-        Ok(())
-    }
-
     async fn end_transaction(&mut self) -> Result<()> {
-        self.has_implicit_transaction = false;
         self.portals.clear();
         self.session.end_transaction().await
     }
@@ -247,7 +238,7 @@ impl<'a> Connection<'a> {
                 if self.may_begin_implicitly(&portal)
                     && !self.is_last_statement(Some(&name)).await?
                 {
-                    self.begin_implicit_transaction().await?;
+                    self.session.begin_implicit_transaction().await?;
                 }
                 let schema = self.describe_portal(&mut portal).await?;
                 queue_description(self.wire, schema.as_deref(), &portal.formats)?;
@@ -256,7 +247,7 @@ impl<'a> Connection<'a> {
             Frontend::Execute(execute) => {
                 let (name, mut portal) = self.take_portal(execute.name)?;
                 if self.may_begin_implicitly(&portal) && !self.is_last_statement(None).await? {
-                    self.begin_implicit_transaction().await?;
+                    self.session.begin_implicit_transaction().await?;
                 }
                 let max_row_count = if execute.max_rows > 0 {
                     execute.max_rows as usize
@@ -298,7 +289,7 @@ impl<'a> Connection<'a> {
         for command in commands {
             let mut portal = Portal::from_command(command);
             if is_script && self.may_begin_implicitly(&portal) {
-                self.begin_implicit_transaction().await?;
+                self.session.begin_implicit_transaction().await?;
             }
             if let Some(schema) = self.describe_portal(&mut portal).await? {
                 queue_description(self.wire, Some(&schema), &portal.formats)?;
@@ -532,10 +523,7 @@ impl<'a> Connection<'a> {
                     result.copy_rows(self.wire, options).await?
                 ));
             }
-            Command::Begin => {
-                self.has_implicit_transaction = false;
-                self.session.begin_transaction().await.and(Ok("BEGIN"))?
-            }
+            Command::Begin => self.session.begin_transaction().await.and(Ok("BEGIN"))?,
             Command::Commit | Command::Rollback => {
                 let is_commit =
                     matches!(command, Command::Commit) && self.session.check_not_failed().is_ok();

@@ -25,7 +25,7 @@ mod session;
 mod settings;
 mod startup;
 mod syntax;
-mod tokens;
+pub(crate) mod tokens;
 mod type_name;
 mod types;
 mod wire;

@@ -19,13 +19,17 @@ use super::datetime_functions::translate_calls;
 use super::error::*;
 use super::parameters::Parameter;
 use super::settings::{REUSE, SNAPSHOT_ID, Settings, parse_timeout};
-use super::tokens::tokenize_sql;
+use super::tokens::{is_any, tokenize_sql};
 use super::types::Type;
 use super::zone::{convert_zone, normalize_zone};
 use crate::{Backend, ClientOrigin, RequestContext, Rows, SessionScope};
 
 #[derive(Default)]
 struct Transaction {
+    /// It ends with its script or its pipeline.
+    is_implicit: bool,
+    /// A statement may have created a temporary object, or set the seed.
+    may_have_temporary_objects: bool,
     has_failed: bool,
     /// A statement may have changed a temporary object after a savepoint.
     has_changes: bool,
@@ -125,7 +129,11 @@ impl Session {
                 self.forward_setting(name, &contain_panic(|| convert_zone(&value))?)
                     .await?
             }
-            "snapshot" | REUSE => self.forward_setting(name, &value).await?,
+            "snapshot" => {
+                self.release_implicit_snapshot().await?;
+                self.forward_setting(name, &value).await?
+            }
+            REUSE => self.forward_setting(name, &value).await?,
             // Tools name PostgreSQL's default schemas, which usually do not exist.
             "search_path" if self.forward_setting(name, &value).await.is_err() => {
                 let is_default = |schema: &str| {
@@ -142,6 +150,19 @@ impl Session {
             entry.or_insert(self.settings.get_value(name).to_owned());
         }
         self.settings.set_value(name, value);
+        Ok(())
+    }
+
+    /// The backend's transaction keeps its first snapshot, so an implicit transaction continues in a
+    /// new one. That would drop temporary objects, so with those the backend refuses the change.
+    async fn release_implicit_snapshot(&mut self) -> Result<()> {
+        if self.transaction.is_implicit
+            && !self.transaction.may_have_temporary_objects
+            && let Some(id) = self.context.transaction_id.take()
+        {
+            self.backend.rollback_transaction(&self.context, id).await?;
+            self.begin_implicit_transaction().await?;
+        }
         Ok(())
     }
 
@@ -204,12 +225,23 @@ impl Session {
         }
     }
 
-    /// Does nothing in a transaction.
+    pub fn has_implicit_transaction(&self) -> bool {
+        self.transaction.is_implicit
+    }
+
+    pub async fn begin_implicit_transaction(&mut self) -> Result<()> {
+        self.begin_transaction().await?;
+        self.transaction.is_implicit = true;
+        Ok(())
+    }
+
+    /// In a transaction, it only makes that explicit.
     pub async fn begin_transaction(&mut self) -> Result<()> {
         if self.context.transaction_id.is_none() {
             self.context.transaction_id =
                 Some(self.backend.begin_transaction(&self.context).await?);
         }
+        self.transaction.is_implicit = false;
         Ok(())
     }
 
@@ -302,6 +334,11 @@ impl Session {
         let has_word = |word| tokenize_sql(sql).iter().any(|token| token.is(word));
         self.transaction.has_changes |= self.transaction.has_savepoint
             && (reply.outcome.rows.is_none() || has_word("returning"));
+        if self.transaction.is_implicit {
+            let is_setting = || is_any(tokenize_sql(sql).first(), "set reset use");
+            self.transaction.may_have_temporary_objects |=
+                (reply.outcome.rows.is_none() && !is_setting()) || has_word("setseed");
+        }
         if reply.outcome.rows.is_none() && (has_word("use") || has_word("schema")) {
             self.reload_search_path().await?;
         }

@@ -15,6 +15,10 @@ use crate::{Backend, Description, RequestContext, RequestError};
 
 /// The most descriptions that one statement's inference may request.
 const MAX_CALL_COUNT: usize = 256;
+/// For fewer slots, a bisection takes about as many descriptions as [`Inference::are_unused`] saves.
+const MIN_UNUSED_SLOT_COUNT: usize = 4;
+/// A column that no table has.
+const MISSING_COLUMN: &str = "__pagelayer_missing_column";
 
 /// A slot for which DuckDB infers nothing gets the first of these with which the statement binds.
 /// Like PostgreSQL, this prefers text, and then float8 among the numbers.
@@ -69,7 +73,7 @@ impl Inference<'_> {
                     _ => true,
                 };
                 unresolved.extend(group.into_iter().filter(may_choose_type));
-            } else {
+            } else if group.len() < slot_count || !self.are_unused(&group).await? {
                 let halves = [group.split_off(group.len() / 2), group];
                 groups.extend(halves.into_iter().filter(|half| !half.is_empty()));
             }
@@ -107,8 +111,18 @@ impl Inference<'_> {
         format_sample(value_type.filter(|value_type| !value_type.is_string()))
     }
 
-    /// `indexes` are sorted. Returns whether the probe binds.
-    async fn probe_slots(&mut self, indexes: &[usize]) -> Result<bool> {
+    /// Whether the slots at `indexes` are literals that DuckDB never binds, as in an unused CTE.
+    async fn are_unused(&mut self, indexes: &[usize]) -> Result<bool> {
+        let is_literal = |index: &usize| self.template.slots[*index].parameter_index.is_none();
+        if indexes.len() < MIN_UNUSED_SLOT_COUNT || !indexes.iter().all(is_literal) {
+            return Ok(false);
+        }
+        let sql = self.format_probe(indexes, |_| MISSING_COLUMN.to_owned())?;
+        Ok(self.describe_sql(sql).await?.is_some())
+    }
+
+    /// `format_slot` receives a position in `indexes`, which are sorted.
+    fn format_probe(&self, indexes: &[usize], format_slot: fn(usize) -> String) -> Result<String> {
         let (slots, mut sql) = (&self.template.slots, String::new());
         for token in tokenize_sql(&self.probe.sql) {
             sql += token.prefix;
@@ -116,7 +130,7 @@ impl Inference<'_> {
                 TokenKind::Parameter(number) if usize::from(number) <= slots.len() => {
                     let index = usize::from(number) - 1;
                     sql += &match indexes.binary_search(&index) {
-                        Ok(position) => format!("${}", position + 1),
+                        Ok(position) => format_slot(position),
                         Err(_) if self.probe.changes_type(index, slots[index].context) => {
                             "NULL".to_owned()
                         }
@@ -126,6 +140,13 @@ impl Inference<'_> {
                 _ => sql += token.text,
             }
         }
+        Ok(sql)
+    }
+
+    /// `indexes` are sorted. Returns whether the probe binds.
+    async fn probe_slots(&mut self, indexes: &[usize]) -> Result<bool> {
+        let slots = &self.template.slots;
+        let sql = self.format_probe(indexes, |position| format!("${}", position + 1))?;
         let Some(description) = self.describe_sql(sql).await? else {
             return Ok(false);
         };

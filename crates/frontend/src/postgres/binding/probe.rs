@@ -25,6 +25,15 @@ const MAX_PARSED_TOKEN_COUNT: usize = 4000;
 const MAX_COPIED_EXPRESSION_COUNT: usize = 32;
 /// Stands for the `#` of DuckDB's positional column reference, which sqlparser lacks.
 const POSITION_PREFIX: &str = "__pagelayer_position_";
+/// Names that stand for the row of a set operation and for its number of columns, with the SQL that
+/// sqlparser lacks. DuckDB folds `typeof` when it binds, so that number is a constant.
+const ROW_EXPRESSIONS: [(&str, &str); 2] = [
+    ("__pagelayer_row", "row(UNPACK(COLUMNS(*)))"),
+    (
+        "__pagelayer_column_count",
+        "len(list_value(UNPACK(typeof(COLUMNS(*)))))",
+    ),
+];
 
 /// The backend caches the description of a statement only if that reads no clock.
 const CLOCKS: [(&str, &str); 3] = [
@@ -93,6 +102,9 @@ impl Probe {
             probe.sql = statement.to_string();
         }
         probe.sql = probe.sql.replace(POSITION_PREFIX, "#");
+        for (name, expression) in ROW_EXPRESSIONS {
+            probe.sql = probe.sql.replace(name, expression);
+        }
         probe
     }
 
@@ -192,6 +204,10 @@ fn compare_set_columns(template: &Template, texts: &mut [String]) {
             let column = match column {
                 Column::Position(position) => format!("{POSITION_PREFIX}{position}"),
                 Column::Alias(alias_index) => template.tokens[*alias_index].text.to_owned(),
+                Column::FromEnd(count) => {
+                    let [(row, _), (column_count, _)] = ROW_EXPRESSIONS;
+                    format!("struct_extract_at({row}, {column_count} - {count})")
+                }
                 Column::Unknown => continue,
             };
             conditions.push(format!("${} = {column}", index + 1));

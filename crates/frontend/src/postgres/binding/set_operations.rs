@@ -28,7 +28,9 @@ pub enum Column {
     Position(usize),
     /// In UNION BY NAME, the index of the alias's token.
     Alias(usize),
-    /// It follows a `*`.
+    /// It follows a `*`, and precedes this number of columns.
+    FromEnd(usize),
+    /// The numbers of columns before and after it are unknown.
     Unknown,
 }
 
@@ -38,6 +40,8 @@ enum Item {
     Untyped(usize, Option<usize>),
     /// It can expand to any number of columns.
     Star,
+    /// It has an `unnest` or a nested `COLUMNS`, which can give several columns.
+    Expandable,
     Typed,
 }
 
@@ -219,7 +223,11 @@ impl Finder<'_, '_> {
 
     fn parse_items(&self, list: &[usize]) -> Vec<Item> {
         let items = list.split(|index| self.tokens[*index].is(","));
-        Vec::from_iter(items.map(|item| self.parse_item(item)))
+        Vec::from_iter(
+            items
+                .filter(|item| !item.is_empty())
+                .map(|item| self.parse_item(item)),
+        )
     }
 
     fn parse_item(&self, item: &[usize]) -> Item {
@@ -228,8 +236,12 @@ impl Finder<'_, '_> {
             (self.tokens[*index].is("*") && is_first)
                 || strip_phrase(&self.tokens[*index..], "columns (").is_some()
         };
+        let tokens = &self.tokens[item[0]..=self.end_indexes[item[item.len() - 1]]];
+        let is_expanding_call =
+            |pair: &[Token]| is_any(pair.first(), "columns unnest unlist") && pair[1].is("(");
         let (mut index, alias_index) = match *item {
             _ if item.iter().enumerate().any(is_star) => return Item::Star,
+            _ if tokens.windows(2).any(is_expanding_call) => return Item::Expandable,
             [index] => (index, None),
             [index, keyword, alias] if self.tokens[keyword].is("as") => (index, Some(alias)),
             [index, alias]
@@ -262,6 +274,8 @@ impl Finder<'_, '_> {
         // Equal counts of stars are taken to expand equally, as in `SELECT *, $1` in each branch.
         let list_keys = |row: &[Item]| {
             let mut star_count = 0;
+            let last_expansion =
+                (row.iter()).rposition(|item| matches!(item, Item::Star | Item::Expandable));
             Vec::from_iter(row.iter().enumerate().filter_map(|(position, item)| {
                 star_count += usize::from(matches!(item, Item::Star));
                 let Item::Untyped(index, alias_index) = *item else {
@@ -272,7 +286,13 @@ impl Finder<'_, '_> {
                         ((self.tokens[alias].to_value(), 0, 0), Column::Alias(alias))
                     }
                     None if self.is_by_name => return None,
-                    _ if star_count > 0 => ((String::new(), position, star_count), Column::Unknown),
+                    _ if star_count > 0 => {
+                        let column = match last_expansion < Some(position) {
+                            true => Column::FromEnd(row.len() - position - 1),
+                            false => Column::Unknown,
+                        };
+                        ((String::new(), position, star_count), column)
+                    }
                     _ => ((String::new(), position, 0), Column::Position(position + 1)),
                 };
                 Some((key, (index, column)))
@@ -304,6 +324,7 @@ mod tests {
                     Column::Alias(alias) => {
                         format!("{}={}", tokens[*index].text, tokens[*alias].text)
                     }
+                    Column::FromEnd(count) => format!("{}#-{count}", tokens[*index].text),
                     Column::Unknown => format!("{}?", tokens[*index].text),
                 }
             });
@@ -331,7 +352,10 @@ mod tests {
                 "$2#2",
             ),
             ("SELECT *, $1 FROM a UNION SELECT *, $2 FROM b", ""),
-            ("SELECT *, id FROM a UNION SELECT b.*, $1 FROM b", "$1?"),
+            ("SELECT *, id FROM a UNION SELECT b.*, $1 FROM b", "$1#-0"),
+            ("FROM a UNION SELECT *, $1, id, FROM b", "$1#-1"),
+            ("FROM a UNION SELECT *, $1, * FROM b", "$1?"),
+            ("FROM a UNION SELECT *, $1, -(COLUMNS(*)) FROM b", "$1?"),
             ("FROM a UNION ALL BY NAME SELECT $1 AS id", "$1=id"),
             (
                 "WITH RECURSIVE r(n) AS (SELECT 1 UNION SELECT $1 FROM r) FROM r",

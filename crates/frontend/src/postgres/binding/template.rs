@@ -79,12 +79,12 @@ impl<'a> Template<'a> {
         let set_columns = BTreeMap::from_iter(set_operations.iter().flat_map(|operation| {
             (operation.values.iter()).map(move |(index, column)| (*index, (operation, *column)))
         }));
-        // The token before each open parenthesis, or an open bracket itself.
+        // The token before each open parenthesis, or an open bracket that may have a typed item.
         let mut callers = Vec::new();
         for (index, token) in tokens.iter().enumerate() {
             match token.text {
                 "(" => callers.push(tokens[..index].last()),
-                "[" => callers.push(Some(token)),
+                "[" => callers.push((!is_text_array(&tokens, index)).then_some(token)),
                 ")" | "]" => drop(callers.pop()),
                 _ => {}
             }
@@ -139,6 +139,16 @@ impl<'a> Template<'a> {
         }
         Ok(output)
     }
+}
+
+/// Whether the bracket at `open_index` starts an array of only strings and NULLs. That is an array
+/// of text, in PostgreSQL too. A single string can also be the subscript of a map.
+fn is_text_array(tokens: &[Token], open_index: usize) -> bool {
+    let rest = &tokens[open_index + 1..];
+    let length = (rest.iter())
+        .take_while(|token| token.kind == TokenKind::String || is_any(Some(token), ", null"))
+        .count();
+    is_any(rest.get(length), "]") && (length > 1 || is_any(tokens[..open_index].last(), "array"))
 }
 
 fn create_slot(
@@ -316,6 +326,7 @@ mod tests {
                 "code = ANY($1) AND code IN ('a', '7') AND code LIKE '%' || 'a'",
                 "{a,b}",
             ),
+            ("code = ANY(ARRAY['0.50', NULL, '1.50']::text[])", ""),
             (
                 "to_timestamp($1) - INTERVAL 1 DAY < sent_at AND id = $1",
                 "1700000000",
