@@ -18,7 +18,7 @@ DuckDB infers no type in a set operation, and unifies the branches to text witho
 ## Fix
 
 `binding/set_operations.rs` finds the untyped values that are whole columns of a set operation or of VALUES. The probe replaces each by NULL, and compares the parameter with the operation's result column, so DuckDB infers the type.
-It reads tokens, because sqlparser lacks some of DuckDB's syntax and has a size limit. A parameter after a `*` has no known position, and is refused with 42P18.
+It reads tokens, because sqlparser lacks some of DuckDB's syntax and has a size limit. A parameter between two `*` has no known position, and is refused with 42P18.
 A literal gets the type only if it starts with a number, so that `UNION ALL SELECT 'Total'` keeps working. Literals in arrays, in `lag` and `lead`, and in dollar quotes are typed too.
 
 A statement with a numeric fraction as a parameter gets the check of [the numeric cast](numeric-cast-rounds-other-values.md), and is refused instead of rounded. The exact value would need a cast of the other operand.
