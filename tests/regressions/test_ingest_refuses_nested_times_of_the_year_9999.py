@@ -1,0 +1,24 @@
+"""`Writer.ingest` stores a zoned time of the year 9999 inside a list or a struct."""
+
+import datetime
+import zoneinfo
+
+import pandas as pd
+import pytest
+
+from tests.regressions.python_package_support import create_writer
+
+END = datetime.datetime(9999, 12, 31, 23, 59, 59, tzinfo=zoneinfo.ZoneInfo("America/New_York"))
+
+
+@pytest.mark.xfail(strict=True, raises=OverflowError, reason="the comparison overflows in UTC")
+@pytest.mark.parametrize(
+    ("value", "expression"),
+    [([END], "validity[1]"), ({"until": END}, "validity.until")],
+    ids=["list", "struct"],
+)
+def test_nested_time_is_stored(shared_cluster, table_name, value, expression):
+    with create_writer(shared_cluster) as writer:
+        writer.ingest(table_name, pd.DataFrame({"validity": [value]}), mode="create")
+    query = f"SELECT epoch({expression}) FROM {table_name}"
+    assert shared_cluster.execute(query) == [(END.timestamp(),)]
