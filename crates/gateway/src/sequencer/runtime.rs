@@ -189,7 +189,7 @@ impl Runtime {
     }
 }
 
-fn create_low_space_error() -> SequencerError {
+pub fn create_low_space_error() -> SequencerError {
     SequencerError::ResourceExhausted(LOW_SPACE_MESSAGE.to_owned())
 }
 

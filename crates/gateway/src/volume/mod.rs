@@ -41,6 +41,7 @@ use pagelayer_client::{ClientError, Cluster, PageCache, PageWriter, SnapshotRead
 use pagelayer_core::{DatabaseId, Epoch, FileId, FileSizes, Geometry, PageKey, PageRef};
 use pagelayer_rpc::protocol::storage::ReadPriority;
 use parking_lot::Mutex;
+pub use space::LARGE_WRITE_BYTES;
 pub use standby::Standby;
 pub use store::VolumeStore;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
@@ -139,6 +140,10 @@ impl Volume {
             return Ok((file, size_bytes));
         }
         self.with_file(inode, |file| (file.kind(), file.size_bytes()))
+    }
+
+    pub fn get_geometry(&self) -> Geometry {
+        self.0.geometry
     }
 
     pub fn get_file_sizes(&self) -> FileSizes {

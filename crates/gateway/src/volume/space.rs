@@ -18,7 +18,7 @@ const POLL_INTERVAL: Duration = Duration::from_secs(1);
 const MIN_RESERVE_BYTES: u64 = 96 << 20;
 const MAX_RESERVE_BYTES: u64 = 2 << 30;
 /// A transaction is large once the engine has written this much since it began.
-const LARGE_WRITE_BYTES: u64 = 16 << 20;
+pub const LARGE_WRITE_BYTES: u64 = 16 << 20;
 
 #[derive(Clone, Copy, Default)]
 struct SpaceState {
@@ -47,6 +47,14 @@ impl StorageSpace {
 
     pub fn get_written_bytes(&self) -> u64 {
         self.0.borrow().written_bytes
+    }
+
+    /// The bytes that fit until the reserve begins, or `u64::MAX` while that is unknown.
+    pub fn get_usable_bytes(&self) -> u64 {
+        let state = self.0.borrow();
+        (state.limit_bytes).map_or(u64::MAX, |limit_bytes| {
+            limit_bytes.saturating_sub(state.written_bytes)
+        })
     }
 
     pub fn is_low(&self) -> bool {

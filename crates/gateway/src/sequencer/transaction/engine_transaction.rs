@@ -15,6 +15,7 @@ use super::admission::{
     AbortReason, Admission, AdmissionTicket, Owner, PriorityRequest, SHORT_TRANSACTION_AGE,
     TransactionClass,
 };
+use super::commit_size::{CommitSize, StatementStart};
 use super::operation::{Operation, Plan};
 use crate::engine::EngineConnection;
 use crate::sequencer::activity::track_wait;
@@ -27,7 +28,7 @@ use crate::sequencer::commit::{
 };
 use crate::sequencer::error::{Result, SequencerError};
 use crate::sequencer::rows::ROW_GROUP_ROWS;
-use crate::sequencer::runtime::Runtime;
+use crate::sequencer::runtime::{Runtime, create_low_space_error};
 use crate::sequencer::session::ConnectionLease;
 
 /// How long a transaction that holds an exclusive lock waits for another lock. It ends deadlocks.
@@ -154,6 +155,7 @@ impl Transactions {
                 retryable_since: None,
                 is_connection_disposable: false,
                 start_bytes: self.runtime.store.get_space().get_written_bytes(),
+                commit_size: CommitSize::default(),
                 exclusive_locks,
                 ticket,
             };
@@ -184,6 +186,7 @@ pub struct Transaction {
     pub is_connection_disposable: bool,
     /// What the engine had written to the database file when it began.
     start_bytes: u64,
+    commit_size: CommitSize,
     pub exclusive_locks: Vec<TableLock>,
     pub ticket: AdmissionTicket,
 }
@@ -309,17 +312,44 @@ impl Transaction {
         if plan.footprint.uses_sequences {
             _sequence_use = Some(self.manager.log.sequences.start_use(&plan.footprint).await);
         }
+        let start = StatementStart::measure(connection, &self.manager.runtime, plan).await?;
         let interrupter = connection.get_interrupter();
         let work = operation.run(plan, connection, &self.manager.runtime, &self.ticket);
         let work = self
             .ticket
             .cancellation
             .run_interruptibly(&interrupter, work);
-        tokio::select! {
+        let outcome = tokio::select! {
             biased;
             result = cancellation.run_interruptibly(&interrupter, work) => result,
             never = self.abort_on_low_space(), if plan.footprint.writes_database => match never {},
+        }?;
+        if let Some(start) = start {
+            (self.commit_size)
+                .record_statement(
+                    connection,
+                    &self.manager.runtime,
+                    plan,
+                    start,
+                    outcome.row_count.unwrap_or(0),
+                )
+                .await?;
         }
+        Ok(outcome)
+    }
+
+    /// Fails if the WAL of the commit and the next checkpoint may not fit on the storage nodes.
+    async fn check_commit_size(&self, connection: &mut dyn EngineConnection) -> Result<()> {
+        let (runtime, tables) = (&self.manager.runtime, self.footprint.get_written());
+        if (self.commit_size)
+            .exceeds_space(connection, runtime, &tables)
+            .await?
+        {
+            self.ticket
+                .abort(AbortReason::LowSpace, create_low_space_error());
+            return Err(create_low_space_error());
+        }
+        Ok(())
     }
 
     async fn abort_on_low_space(&self) -> std::convert::Infallible {
@@ -384,6 +414,7 @@ impl Transaction {
         keys: Vec<KeyRecord>,
         cancellation: &Cancellation,
     ) -> Result<CommitSequence> {
+        self.check_commit_size(connection).await?;
         self.check_updated_inserts(connection).await?;
         let Transactions { catalog, log, .. } = &*self.manager;
         let (changed, locked) = (&self.footprint.exclusive, &self.exclusive_tables);

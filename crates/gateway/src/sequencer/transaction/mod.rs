@@ -1,6 +1,7 @@
 //! The statement path: the engine transactions of clients.
 
 mod admission;
+mod commit_size;
 mod engine_transaction;
 mod operation;
 mod write_request;
