@@ -138,8 +138,8 @@ The differences had three causes in DuckDB, and each now has a rule.
 
 "With storage version 1.2, an update of a `UNION` column reads as NULL", above, has the trigger of the first cause, and such an update is now checkpointed.
 
-The checkpoint of `DROP COLUMN` stores a view's old column list. If a query then refreshes that list and nothing is written, the next snapshot still lists the old columns in its catalog, until a reader
-queries the view or any write follows. Binding every view before each such checkpoint would cure that, but pauses writes for up to 1 s. It was not built.
+The checkpoint of `DROP COLUMN` first stored a view's old column list. If a query then refreshed that list and nothing was written, the next snapshot still listed the old columns in its catalog, until a reader
+queried the view or any write followed. That checkpoint now [binds the table's views first](bugs/snapshot-lists-a-views-dropped-column.md).
 
 ### What the added checkpoints cost
 

@@ -98,8 +98,6 @@ def test_dropped_column_of_a_view_stays_dropped(cluster, is_snapshot):
     query = "SELECT column_name, comment FROM duckdb_columns() WHERE table_name = 'all_events'"
     expected = cluster.execute("ALTER TABLE events DROP COLUMN kind", "FROM all_events", query)
     assert expected == [("id", None)]
-    # The ALTER's checkpoint has the view's old columns, and an empty WAL causes no other.
-    cluster.execute("INSERT INTO events SELECT 1")
     fail_over(cluster)
     if is_snapshot:
         cluster.seal()

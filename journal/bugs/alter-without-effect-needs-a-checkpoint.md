@@ -3,10 +3,9 @@
 - Id: new
 - Section: availability
 - Rank: 3
-- Status: open
+- Status: fixed
 - Found by: a model that tested the fixes of the WAL's replay
 - Test: `tests/regressions/test_alter_without_effect_needs_a_checkpoint.py`
-- Known issue: `ADD COLUMN IF NOT EXISTS` and `DROP COLUMN IF EXISTS` need a checkpoint even if they change nothing, so they fail with `ABORTED` beside a transaction that stays open for 5 s. Retry, or check `duckdb_columns()` first.
 
 ## Symptom
 
@@ -21,8 +20,11 @@ The test's first version used `pagelayer sql`, and passed: that command retries,
 
 ## Fix
 
-Not attempted yet. Suggested: list an `ADD COLUMN IF NOT EXISTS` whose column exists, a `DROP COLUMN IF EXISTS` whose column does not, and an `ALTER` of a missing table.
+`has_no_effect` lists an `ADD COLUMN IF NOT EXISTS` whose column exists, a `DROP COLUMN IF EXISTS` whose column does not, and an `ALTER TABLE IF EXISTS` of a missing table.
+The gateway plans a statement again inside its transaction unless the catalog is unchanged, so an earlier or a concurrent statement cannot give it an effect without a checkpoint.
+
+As on 0.3.0, any `ALTER` of a table with dependencies or stored expressions keeps its checkpoint.
 
 ## Cost
 
-Not measured.
+One scan of `duckdb_columns()` for each such plan. Not measured.

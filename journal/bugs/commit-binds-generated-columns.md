@@ -3,10 +3,9 @@
 - Id: new
 - Section: availability
 - Rank: 3
-- Status: open
+- Status: fixed
 - Found by: a model that tested the fixes of the WAL's replay
 - Test: `tests/regressions/test_commit_binds_generated_columns.py`
-- Known issue: A transaction that writes to a table and then updates it fails at its commit, if a generated column names a type outside the search path. Run `USE` with the table's schema, and keep it until the commit.
 
 ## Symptom
 
@@ -21,8 +20,8 @@ runs `FROM table LIMIT 0`, which binds every generated column with the session's
 
 ## Fix
 
-Not attempted yet. Suggested: read the column names from `duckdb_columns()`.
+The count reads the column names from `duckdb_columns()`, which binds no generated column.
 
 ## Cost
 
-Not measured.
+Such a commit scans `duckdb_columns()` once for each table that it counts. Not measured.

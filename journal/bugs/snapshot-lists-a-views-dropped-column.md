@@ -3,10 +3,9 @@
 - Id: new
 - Section: answers
 - Rank: 3
-- Status: open
+- Status: fixed
 - Found by: a model that tested the fixes of the WAL's replay
 - Test: `tests/regressions/test_snapshot_lists_a_views_dropped_column.py`
-- Known issue: After `DROP COLUMN`, a snapshot's catalog can still list that column and its comment for a view over the table, although the gateway does not. Queries of the view are right. Create the view again.
 
 ## Symptom
 
@@ -21,8 +20,11 @@ The ALTER's checkpoint stores the view's old columns. A query refreshes them onl
 
 ## Fix
 
-Not attempted yet. Suggested: before the checkpoint of an `ADD COLUMN` or `DROP COLUMN`, bind the views whose text names that table. Binding every view pauses writes for up to 1 s.
+A commit records the tables that it has altered. Its checkpoint first binds the views that may read them, directly or through other views. `test_dropped_column_of_a_view_stays_dropped` has its original statements again.
+
+As after a recovery, some views keep their old columns until a query binds them and a write follows: those that call a sequence function or do not bind in time, and before storage version 1.5
+those that have, or read a view that has, a column comment. Binding those could crash DuckDB's checkpoint.
 
 ## Cost
 
-Not measured.
+Other statements wait while the views are bound. The checkpoint starts no binding after 1 s, and interrupts each after 1 s. Not measured.

@@ -81,6 +81,19 @@ pub fn read_definition(connection: &Connection, path: &[String]) -> EngineResult
     Ok(definition)
 }
 
+/// The column names of a table or a view, or none if it is missing. Binds no generated column, and
+/// does not bind a view again.
+pub fn list_columns(connection: &Connection, table: &TableName) -> EngineResult<Vec<String>> {
+    let sql = "SELECT database_name, schema_name, table_name, column_name
+        FROM system.main.duckdb_columns() WHERE system.main.lower(table_name) = system.main.lower($1)";
+    let rows = connection.query_strings(sql, &[&table.name])?.into_iter();
+    Ok(Vec::from_iter(rows.filter_map(
+        |[catalog, schema, name, column]| {
+            (TableName::new(&catalog, &schema, &name) == *table).then_some(column)
+        },
+    )))
+}
+
 /// 0 if the query has no row.
 pub fn query_number(connection: &Connection, sql: &str) -> EngineResult<u64> {
     let text = connection.query_value(sql, &[])?;

@@ -150,6 +150,7 @@ impl StatementExecutor {
         }
         let result = self.execute(approved, parameters)?;
         if self.is_in_transaction {
+            self.writes.get_mut().record_altered_tables(analysis);
             let view_change = approved.view_change.as_ref();
             (self.new_views).record_statement(&self.connection, view_change, &approved.analysis)?;
         }

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use pagelayer_engine_protocol::types::*;
 use serde_json::Value;
 
-use crate::catalog::{create_table_name, get_items, get_path};
+use crate::catalog::{create_table_name, get_items, get_path, list_columns};
 use crate::duckdb::Connection;
 
 /// A statement that creates a view, or alters a table or a view without changing its columns.
@@ -90,16 +90,4 @@ impl NewViews {
                 .is_none_or(|names| names.iter().any(|name| name.eq_ignore_ascii_case(column)))
         })
     }
-}
-
-/// Does not bind the view again.
-fn list_columns(connection: &Connection, view: &TableName) -> EngineResult<Vec<String>> {
-    let sql = "SELECT database_name, schema_name, table_name, column_name
-        FROM system.main.duckdb_columns() WHERE system.main.lower(table_name) = system.main.lower($1)";
-    let rows = connection.query_strings(sql, &[&view.name])?.into_iter();
-    Ok(Vec::from_iter(rows.filter_map(
-        |[catalog, schema, name, column]| {
-            (TableName::new(&catalog, &schema, &name) == *view).then_some(column)
-        },
-    )))
 }

@@ -11,7 +11,9 @@ use pagelayer_engine_protocol::constraints::CONSTRAINTS_SQL;
 use pagelayer_engine_protocol::types::{EngineResult, TableName};
 use serde_json::Value;
 
-use crate::catalog::{INDEXED_TABLES_SQL, create_table_name, get_items, get_path, query_number};
+use crate::catalog::{
+    INDEXED_TABLES_SQL, create_table_name, get_items, get_path, list_columns, query_number,
+};
 use crate::duckdb::Connection;
 use crate::index_listing::has_index;
 use crate::partition;
@@ -39,7 +41,9 @@ pub fn replays_exactly(connection: &Connection, plan: &Value) -> EngineResult<bo
         }
         "LOGICAL_DROP" => is_relation("type"),
         "LOGICAL_ALTER" => match info["type"].as_str().unwrap_or_default() {
-            "ALTER_TABLE" => is_listed_table_change(info),
+            "ALTER_TABLE" => {
+                is_listed_table_change(info) || has_no_effect(connection, info, &path)?
+            }
             "ALTER_VIEW" => info["alter_view_type"] == "RENAME_VIEW",
             "SET_COMMENT" => is_relation("entry_catalog_type"),
             // A replay knows only the columns that a view had when it was last stored.
@@ -76,6 +80,31 @@ fn is_listed_table_change(info: &Value) -> bool {
         info["alter_table_type"].as_str(),
         Some("RENAME_TABLE" | "RENAME_COLUMN" | "SET_NOT_NULL" | "DROP_NOT_NULL")
     )
+}
+
+/// Whether `IF EXISTS` or `IF NOT EXISTS` skips this `ALTER TABLE`. A plan is used only with the catalog
+/// that it was made for, and no other transaction changes that catalog's snapshot.
+fn has_no_effect(connection: &Connection, info: &Value, path: &[&str]) -> EngineResult<bool> {
+    let skips_missing_table = info["if_not_found"] == "RETURN_NULL";
+    let Some(table) = create_table_name(path) else {
+        // Only a missing table has an incomplete path.
+        return Ok(skips_missing_table && path.len() < 3);
+    };
+    let columns = list_columns(connection, &table)?;
+    if columns.is_empty() {
+        return Ok(skips_missing_table);
+    }
+    // DuckDB ignores the case of ASCII letters only.
+    let has_column = |name: &str| (columns.iter()).any(|column| column.eq_ignore_ascii_case(name));
+    Ok(match info["alter_table_type"].as_str() {
+        Some("ADD_COLUMN") if info["if_column_not_exists"] == true => {
+            info["new_column"]["name"].as_str().is_some_and(has_column)
+        }
+        Some("REMOVE_COLUMN") if info["if_column_exists"] == true => {
+            (info["removed_column"].as_str()).is_some_and(|name| !has_column(name))
+        }
+        _ => false,
+    })
 }
 
 /// Whether the object that a `CREATE ... IF NOT EXISTS` names exists.
@@ -230,27 +259,26 @@ const FIRST_UNCOMMITTED_ROW_ID: u64 = 36_028_797_018_960_000;
 /// The most rows that the connection's transaction has inserted into `name`, or into one of its
 /// partitions. 0 if it is no table.
 pub fn count_uncommitted_rows(connection: &Connection, name: &TableName) -> EngineResult<u64> {
-    let tables = match connection.find_table(&name.to_reference())? {
-        Some(_) => vec![name.to_sql()],
-        None => partition::find_table(connection, name)?.map_or(Vec::new(), |table| {
-            Vec::from_iter(
-                table
-                    .numbers
-                    .iter()
-                    .map(|number| table.get_partition_sql(number)),
-            )
-        }),
+    let (tables, columns) = if connection.find_table(&name.to_reference())?.is_some() {
+        (vec![name.to_sql()], list_columns(connection, name)?)
+    } else if let Some(table) = partition::find_table(connection, name)? {
+        let partitions = (table.numbers.iter()).map(|number| table.get_partition_sql(number));
+        let newest_name = table.get_newest_reference().name;
+        let newest_partition = TableName::new(&name.catalog, &name.schema, &newest_name);
+        (
+            partitions.collect(),
+            list_columns(connection, &newest_partition)?,
+        )
+    } else {
+        return Ok(0);
+    };
+    // A column of this name hides the row id, so every row counts.
+    let filter = match (columns.iter()).any(|column| column.eq_ignore_ascii_case("rowid")) {
+        true => String::new(),
+        false => format!("WHERE rowid >= {FIRST_UNCOMMITTED_ROW_ID}"),
     };
     let mut max_row_count = 0;
     for table in tables {
-        let schema = connection.query(&format!("FROM {table} LIMIT 0"))?.schema;
-        // A column of this name hides the row id, so every row counts.
-        let filter = match (schema.fields().iter())
-            .any(|field| field.name().eq_ignore_ascii_case("rowid"))
-        {
-            true => String::new(),
-            false => format!("WHERE rowid >= {FIRST_UNCOMMITTED_ROW_ID}"),
-        };
         let sql = format!("SELECT system.main.count(*) FROM {table} {filter}");
         max_row_count = max_row_count.max(query_number(connection, &sql)?);
     }

@@ -13,7 +13,7 @@ use crate::catalog::entries::restore_view_statements;
 use crate::duckdb::{Connection, Instance};
 
 /// Schema, view, column and comment.
-const COMMENTS_SQL: &str = "SELECT schema_name, table_name, column_name, comment FROM system.main.duckdb_columns()
+pub const COMMENTS_SQL: &str = "SELECT schema_name, table_name, column_name, comment FROM system.main.duckdb_columns()
     WHERE comment IS NOT NULL AND table_oid IN (SELECT view_oid FROM system.main.duckdb_views() WHERE NOT internal)";
 
 #[derive(Default)]

@@ -19,6 +19,19 @@ pub struct TransactionWrites {
     tables: BTreeSet<TableName>,
     has_unknown_tables: bool,
     pub row_count: u64,
+    /// The commit's checkpoint stores the columns of their views.
+    altered_tables: Vec<TableName>,
+}
+
+impl TransactionWrites {
+    /// Call it after each statement that has succeeded in the transaction.
+    pub fn record_altered_tables(&mut self, analysis: &StatementAnalysis) {
+        let defines_only_tables =
+            analysis.kind == StatementKind::Definition && analysis.defined_objects.is_empty();
+        if defines_only_tables && analysis.needs_checkpoint && analysis.writes_database {
+            (self.altered_tables).extend(analysis.written_tables.iter().cloned());
+        }
+    }
 }
 
 /// Whether one of `tables` has a key or an index.
@@ -113,7 +126,9 @@ impl StatementExecutor {
             Ok(()) => Ok(()),
             Err(error) if error.is_fatal() => Err(error),
             Err(error) => self.resolve_commit(error),
-        }
+        }?;
+        (self.database.guard).record_altered_tables(writes.altered_tables);
+        Ok(())
     }
 
     /// Returns the outcome of a COMMIT that has returned `error`.

@@ -52,6 +52,8 @@ pub struct Guard {
     definitions: RwLock<Option<Definitions>>,
     /// The views that this engine has yet to bind. `None` until they are listed.
     unbound_views: parking_lot::Mutex<Option<Vec<[String; 3]>>>,
+    /// The tables whose views have yet to be added to `unbound_views`.
+    altered_tables: parking_lot::Mutex<Vec<TableName>>,
 }
 
 pub struct ApprovedStatement {
@@ -126,6 +128,7 @@ impl Guard {
             scanner: Scanner::new(connection)?,
             definitions: RwLock::default(),
             unbound_views: None.into(),
+            altered_tables: Default::default(),
         })
     }
 

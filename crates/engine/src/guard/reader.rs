@@ -38,6 +38,7 @@ impl Guard {
         Self {
             scanner: self.scanner.clone(),
             unbound_views: Default::default(),
+            altered_tables: Default::default(),
             definitions: RwLock::new(self.definitions.read().expect("no holder panics").clone()),
         }
     }

@@ -1,7 +1,7 @@
-//! Refreshes the column lists of views after a recovery.
+//! Refreshes the column lists of views after a recovery, and before the checkpoint of an `ALTER TABLE`.
 //!
 //! DuckDB updates a view's columns whenever a query binds it, and does not log that. Without this
-//! the catalog would list a dropped column and its comment again after a failover.
+//! the catalog would list a dropped column and its comment again after a failover, or in a snapshot.
 
 use std::sync::mpsc;
 use std::time::Duration;
@@ -10,16 +10,22 @@ use pagelayer_engine_protocol::types::*;
 
 use super::Guard;
 use super::builtins::SEQUENCE_FUNCTIONS;
+use super::references::{Reference, References, normalize_name};
 use crate::data_limit::raise_data_limit;
 use crate::duckdb::{Connection, Instance};
 use crate::sql::TokenCursor;
-use crate::view_comments::stores_comments_by_position;
+use crate::view_comments::{COMMENTS_SQL, stores_comments_by_position};
 
 /// Binding evaluates the arguments of table functions and expands nested views, so it has no bound.
 const BIND_TIMEOUT: Duration = Duration::from_secs(1);
 const LOCK_TIMEOUT: Duration = Duration::from_millis(20);
 
 impl Guard {
+    /// Makes the next [`Self::bind_views_once`] bind the views of `tables`. Call it after their commit.
+    pub fn record_altered_tables(&self, tables: Vec<TableName>) {
+        self.altered_tables.lock().extend(tables);
+    }
+
     /// Call it before the catalog is read or checkpointed. A failover does not wait for it. Once
     /// `should_stop` is true, it leaves the remaining views to the next call.
     pub fn bind_views_once(
@@ -34,7 +40,8 @@ impl Guard {
                 None => {}
             }
         };
-        if slot.as_ref().is_some_and(Vec::is_empty) {
+        let altered_tables = std::mem::take(&mut *self.altered_tables.lock());
+        if altered_tables.is_empty() && slot.as_ref().is_some_and(Vec::is_empty) {
             return Ok(());
         }
         let connection = instance.connect()?;
@@ -43,6 +50,18 @@ impl Guard {
             Some(views) => views,
             None => slot.insert(list_views(&connection)?),
         };
+        if !altered_tables.is_empty() {
+            match self.list_dependent_views(&connection, &altered_tables) {
+                Ok(dependent_views) => {
+                    views.retain(|path| !dependent_views.contains(path));
+                    views.extend(dependent_views);
+                }
+                Err(error) if error.is_fatal() => return Err(error),
+                Err(error) => crate::print_error(&format!(
+                    "cannot list the views of an altered table, so they keep their columns: {error}"
+                )),
+            }
+        }
         while let Some(path) = views.pop_if(|_| !should_stop()) {
             let sql = format!(
                 "FROM {}",
@@ -55,6 +74,38 @@ impl Guard {
             }
         }
         Ok(())
+    }
+
+    /// The views that may read one of `tables`, directly or through other views and macros. Omits each
+    /// that may read a view which [`list_views`] omits, because its binding would bind that view too.
+    fn list_dependent_views(
+        &self,
+        connection: &Connection,
+        tables: &[TableName],
+    ) -> EngineResult<Vec<[String; 3]>> {
+        let create_reference = |name: &str| Reference::Name(normalize_name(name));
+        let commented_views = match stores_comments_by_position(connection)? {
+            true => connection.query_strings(COMMENTS_SQL, &[])?,
+            false => Vec::new(),
+        };
+        let mut dependent_views = Vec::new();
+        for path in list_views(connection)? {
+            let [_, schema, view] = &path;
+            let references = [
+                create_reference(view),
+                Reference::Schema(normalize_name(schema)),
+            ];
+            let reached = self.expand_shared(connection, &References(references.into()))?;
+            let may_read = |name: &str| {
+                reached.has(&create_reference(name)) || reached.has(&Reference::ComputedTable)
+            };
+            if tables.iter().any(|table| may_read(&table.name))
+                && !(commented_views.iter()).any(|[_, name, _, _]| may_read(name))
+            {
+                dependent_views.push(path);
+            }
+        }
+        Ok(dependent_views)
     }
 
     /// Skips a query whose binding could read a file or advance a sequence.
