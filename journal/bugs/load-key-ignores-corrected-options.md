@@ -3,10 +3,9 @@
 - Id: new
 - Section: clients
 - Rank: 3
-- Status: open
+- Status: fixed
 - Found by: a model that tested the fixes of file loads
 - Test: `tests/regressions/test_load_key_ignores_corrected_options.py`
-- Known issue: `load` with a used key and another `--date-order` or `--decimal` says `already loaded` and keeps the misread values. Use a new key for the correction.
 
 ## Symptom
 
@@ -18,7 +17,7 @@ A regression. After `--mode replace --idempotency-key k --date-order mdy`, the s
 
 ## Fix
 
-Not attempted yet. Hash the options too. A command that adds an option for a later file then matches by the values, as on 0.3.0.
+The hash covers the format, the options and the charset. With other options, a file is parsed and is a duplicate only if its values are equal.
 
 ## Cost
 

@@ -6,7 +6,7 @@
 - Status: open
 - Found by: a model that tested file loads
 - Test: `tests/regressions/test_load_mistakes_headers_and_totals.py`
-- Known issue: For a new table of only text, `load` takes a first row of data for the header, with a warning, if it has a word such as `City` or differs from the other rows in case. Set `--header-line 0` for a file without a header.
+- Known issue: For a new table of only text, `load` takes the first row of a file without a header for the column names, with a warning. Set `--header-line 0` for such a file.
 
 ## Symptom
 
@@ -18,10 +18,10 @@ The first row was the header unless it had a typed value. Nothing looked for tot
 
 ## Fix
 
-Fixed: a last row that sums those above it, with a label or with only numbers, is refused. For a new table, a first row that does not stand out from the others asks for `header_line`. The warning ignores the columns of directories.
+Fixed: a last row that sums those above it, with a label or with only numbers, is refused. The warning ignores the columns of directories.
 
-Open: a first row of data that contains a usual column name, such as `Kansas City`, or differs from the other rows in case, is still the header, with the warning. Only demanding `header_line` for every file of text would end that, and the manual promises that such files load.
+Open: a first row of only text is still the header, with the warning. A rule that it must stand out from the other rows [refused ordinary headers](load-refuses-ordinary-text-headers.md), and was removed. Only demanding `header_line` for every file of text would end that, and the manual promises that such files load.
 
 ## Cost
 
-A file whose last row has a total's label, or an empty first cell and only numbers, is read once more. Some files of only text now need `--header-line`. Speed was not measured.
+A file whose last row has a total's label, or an empty first cell and only numbers, is read once more. Speed was not measured.

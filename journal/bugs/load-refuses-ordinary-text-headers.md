@@ -3,10 +3,9 @@
 - Id: new
 - Section: clients
 - Rank: 3
-- Status: open
+- Status: fixed
 - Found by: a model that tested the fixes of file loads
 - Test: `tests/regressions/test_load_refuses_ordinary_text_headers.py`
-- Known issue: For a new table of only text, `load` refuses a header whose names have the same case as the values, such as `Origin,Destination`. Set `--header-line 1`.
 
 ## Symptom
 
@@ -18,7 +17,7 @@ A regression: the manual of 0.3.0 promised that these load, with a warning. `Ori
 
 ## Fix
 
-Not attempted yet. Undo that rule and keep the warning. At least accept, with `replace`, names that the replaced table has, and split names in camel case into words.
+The rule is removed, and the warning stays. That reopens a part of [the bug that it was meant to fix](load-mistakes-headers-and-totals.md).
 
 ## Cost
 

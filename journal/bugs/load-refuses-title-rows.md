@@ -3,10 +3,9 @@
 - Id: new
 - Section: clients
 - Rank: 3
-- Status: open
+- Status: fixed
 - Found by: a model that tested the fixes of file loads
 - Test: `tests/regressions/test_load_refuses_title_rows.py`
-- Known issue: `load` refuses a title row padded with delimiters, such as `Monthly report,,`, if a data row has only one value or the title has a date or number. Set `--header-line`.
 
 ## Symptom
 
@@ -18,7 +17,9 @@ A regression: the manual says that title rows are ignored, and 0.3.0 loaded thes
 
 ## Fix
 
-Not attempted yet. Compare with the median number of filled cells, and never take a row with one filled text cell for data in a file of several columns.
+A row is compared with the median number of filled cells, and one cell of text is a title in a file of several columns. So is a row whose first word is one of a few, such as `Report` or `Exported`.
+
+One case stays refused on purpose: in a file of one text column, a line directly above the name cannot be told from a value, and skipping it lost rows. The manual asks for `header_line` there.
 
 ## Cost
 

@@ -3,10 +3,9 @@
 - Id: new
 - Section: clients
 - Rank: 2
-- Status: open
+- Status: fixed
 - Found by: a model that tested the fixes of file loads
 - Test: `tests/regressions/test_load_repeats_a_file_after_the_upgrade.py`
-- Known issue: A `load --idempotency-key` that ran with the 0.3.0 command stores its files again when the newer command repeats it, if their paths contain `./` or `//`. Finish such loads before upgrading.
 
 ## Symptom
 
@@ -18,7 +17,7 @@ The key hashes the normalized path (crates/cli/src/commands/load.rs:222), and no
 
 ## Fix
 
-Not attempted yet. If the two keys differ, send the earlier one in a header, and let the gateway answer with its outcome if it is committed. Or hash a literal path as written, and keep only the normalization of patterns.
+If a path differs from its normalized form, the command also sends the key of the path as it is written, in a header. The gateway uses that key if it is committed. A gateway of 0.3.0 ignores the header, so the gateways must be upgraded before the command.
 
 ## Cost
 

@@ -3,10 +3,9 @@
 - Id: new
 - Section: clients
 - Rank: 2
-- Status: open
+- Status: fixed
 - Found by: a model that tested the fixes of file loads
 - Test: `tests/regressions/test_load_stores_rounded_totals.py`
-- Known issue: `load` stores a row of totals whose sum is rounded, whose label has three words, or that is not the last row, which doubles sums. Remove such rows first.
 
 ## Symptom
 
@@ -18,7 +17,9 @@ Not a regression. A spreadsheet sums unrounded values, so `Total,61.00` follows 
 
 ## Fix
 
-Not attempted yet. Allow half a unit of the last digit for each row, examine the last row that has a number, and accept any label that starts with `Total`.
+The check examines the last row with a number among the last 10, and takes any label whose first word is one such as `Total`. A labeled sum of fractions may differ by half a unit of the last decimal place for each row, up to 1%.
+
+A total in the first row is stored, as the manual says. Refusing it would leave no way to load a row that only looks like a total.
 
 ## Cost
 

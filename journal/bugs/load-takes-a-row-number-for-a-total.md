@@ -3,10 +3,9 @@
 - Id: new
 - Section: clients
 - Rank: 3
-- Status: open
+- Status: fixed
 - Found by: a model that tested the fixes of file loads
 - Test: `tests/regressions/test_load_takes_a_row_number_for_a_total.py`
-- Known issue: `load` refuses a last row with a value such as `Total SA` if any number in it is the sum of those above, such as the id 3 after 1 and 2. No option overrides it: reorder the rows.
 
 ## Symptom
 
@@ -18,7 +17,9 @@ With a label in any cell, `find_total` (crates/loader/src/totals.rs:101) needs o
 
 ## Fix
 
-Not attempted yet. Ignore a column that counts the rows, or columns left of the label, and provide a way to accept the row.
+A column of consecutive numbers is no total if it is left of the label, or if the row has another number.
+
+The rows `net,100`, `tax,19`, `total,119` stay refused on purpose: they cannot be told from a total, and storing totals was the worse bug. No option was added; the error advises to move the row up.
 
 ## Cost
 

@@ -17,7 +17,7 @@ The walker of the glob library follows symbolic links under `**`.
 
 ## Fix
 
-As in a shell and in DuckDB, `**` follows no link. A link that the pattern names, or matches with `*`, is followed.
+`**` follows no link to a directory that it lists anyway. The first fix followed no link at all, which [omitted files](recursive-pattern-omits-linked-directories.md). A link that the pattern names, or matches with `*`, is followed.
 
 ## Cost
 

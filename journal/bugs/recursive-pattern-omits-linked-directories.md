@@ -3,10 +3,9 @@
 - Id: new
 - Section: clients
 - Rank: 2
-- Status: open
+- Status: fixed
 - Found by: a model that tested the fixes of file loads
 - Test: `tests/regressions/test_recursive_pattern_omits_linked_directories.py`
-- Known issue: A pattern with `**` in `load` silently omits directories that are symbolic links, which 0.3.0 loaded. Name such a directory in a pattern of its own.
 
 ## Symptom
 
@@ -18,7 +17,7 @@ A regression, though a documented one. With `exports/2025` as a link to another 
 
 ## Fix
 
-Not attempted yet. Follow a link unless its canonical target is visited anyway, or print a warning for each link that is skipped.
+`**` follows links after it has listed the real directories. It skips a link whose target it has listed, or whose target contains the link.
 
 ## Cost
 

@@ -3,10 +3,9 @@
 - Id: new
 - Section: clients
 - Rank: 2
-- Status: open
+- Status: fixed
 - Found by: a model that tested the fixes of file loads
 - Test: `tests/regressions/test_replace_combines_types_with_loss.py`
-- Known issue: `load --mode replace` of several files rounds a decimal if another file has floats, and makes a list `JSON[]`, which compares as text, if one file has only `[]`. Create the table first and append.
 
 ## Symptom
 
@@ -18,8 +17,10 @@ A regression: 0.3.0 stored all of these exactly. Silently: DECIMAL 1234567.89 be
 
 ## Fix
 
-Not attempted yet. Keep the first file's type if it holds every file's values, and widen only otherwise, never from a decimal to a float. Treat `[]`, `{}` and a column of only NULLs as deciding no type.
+A column keeps its first type if a trial read shows that it holds the other files' values. A number type is not kept for strings of JSON, Parquet or Arrow, nor FLOAT for wider fractions. Otherwise the column widens, to DOUBLE instead of FLOAT, and a decimal whose digits an inferred float would lose is refused. Empty lists and columns of only NULLs decide no type.
+
+A later directory whose column the first file lacks stays an error with `replace`, on purpose: ignoring it dropped its value.
 
 ## Cost
 
-Not measured.
+A file whose type is wider than the first file's is read again, at worst once for each such column and once for all. Speed was not measured.

@@ -3,10 +3,9 @@
 - Id: new
 - Section: clients
 - Rank: 2
-- Status: open
+- Status: fixed
 - Found by: a model that tested the fixes of file loads
 - Test: `tests/regressions/test_resumed_load_strips_a_refused_code.py`
-- Known issue: If `load` refuses a code such as `01234` for a column that an earlier file made numeric, repeating the command with the key in its error stores 1234. Change the column to VARCHAR first.
 
 ## Symptom
 
@@ -18,7 +17,7 @@ The reply for a duplicate has `is_new_table: false` (crates/gateway/src/http/loa
 
 ## Fix
 
-Not attempted yet. Send the header also if the first file is a duplicate and the mode may create the table, or record with the key that it created the table.
+The hash that is recorded with a load's key covers whether the table was new, so the reply for a duplicate reports that. It is also found if the first run had no options and the repetition adds some. It is not found if the repetition changes other options or the first file's bytes, or for a key of 0.3.0.
 
 ## Cost
 

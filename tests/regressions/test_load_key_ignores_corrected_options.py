@@ -1,11 +1,8 @@
 """A load's key is not a duplicate if other options give its file other values."""
 
-import pytest
-
 from tests.regressions.load_support import Loader
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the file's hash omits the options")
 def test_a_key_with_another_date_order_is_refused(shared_cluster, tmp_path):
     loader = Loader(shared_cluster, tmp_path)
     path = loader.write_file("a.csv", "id,day\n1,01/02/2027\n")

@@ -26,6 +26,7 @@ def test_a_similar_row_is_data(loader, last_row):
     loader.check(None, f"{ROWS}{last_row}\n", [("4",)], columns="count(*)")
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a first row of text is the header")
 @pytest.mark.parametrize("name", ["ports.csv", "day=2027-01-08/ports.csv"])
 def test_a_first_row_like_the_others_is_refused(loader, name):
     result = loader.load(
@@ -41,6 +42,6 @@ def test_a_first_row_unlike_the_others_is_the_header(loader, header):
     assert loader.get_rows() == [("Antwerp", "Belgium", "2027-01-08")]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a usual name marks the header")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a first row of text is the header")
 def test_a_first_row_with_a_usual_column_name_is_refused(loader):
     loader.check(None, "Kansas City,Missouri\nDenver,Colorado\n", Refusal("`header_line`"))

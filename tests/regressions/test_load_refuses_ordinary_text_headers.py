@@ -5,7 +5,6 @@ import pytest
 from tests.regressions.load_support import Loader
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the header is taken for data")
 @pytest.mark.parametrize(
     "contents",
     [

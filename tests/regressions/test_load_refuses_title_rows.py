@@ -5,7 +5,6 @@ import pytest
 from tests.regressions.load_support import Loader
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the title row is taken for data")
 @pytest.mark.parametrize(
     ("definition", "contents"),
     [
@@ -15,8 +14,14 @@ from tests.regressions.load_support import Loader
             "name VARCHAR, day DATE, pieces INTEGER",
             "Exported,2026-01-05,\n,,\nname,day,pieces\nAcme,2026-01-01,1\nOrion,2026-01-01,\n",
         ),
+        (
+            "name VARCHAR, day DATE, pieces INTEGER",
+            "Exported,2026-01-05,\nname,day,pieces\nAcme,2026-01-01,1\nOrion,2026-01-01,\n",
+        ),
+        ("name VARCHAR, pieces INTEGER", "Report year,2026\nname,pieces\nAcme,1\nOrion,2\n"),
+        (None, "Shipments,,\nname,pieces,pallets\nAcme,,\nOrion,,\n"),
     ],
-    ids=["new_table", "existing_table", "above_empty_row"],
+    ids=["new_table", "existing_table", "above_empty_row", "date", "number", "sparse_rows"],
 )
 def test_a_title_row_is_ignored(shared_cluster, tmp_path, definition, contents):
     Loader(shared_cluster, tmp_path).check(

@@ -2,15 +2,12 @@
 
 import urllib.request
 
-import pytest
-
 from tests.regressions.load_support import Loader
 
 # The checksum of `./a.csv` in the keys of release 0.3.0.
 PATH_CHECKSUM = "2ca42256eb3832b2d5955ca6d8755b74"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the key of the path has changed")
 def test_a_key_of_the_previous_release_skips_its_file(shared_cluster, tmp_path, monkeypatch):
     loader = Loader(shared_cluster, tmp_path)
     contents, key = loader.write_file("a.csv", "id\n1\n").read_bytes(), loader.table_name

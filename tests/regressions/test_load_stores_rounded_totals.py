@@ -5,9 +5,6 @@ import pytest
 from tests.regressions.load_support import Loader, Refusal
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="only an exact sum in the last row is detected"
-)
 @pytest.mark.parametrize(
     "last_rows", ["Total,61.00", "Total,60.99\nEnd of report,", "Total all regions,60.99"]
 )

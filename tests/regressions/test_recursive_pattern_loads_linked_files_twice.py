@@ -1,4 +1,4 @@
-"""`**` in a pattern of `load` follows no symbolic link and enters no hidden directory."""
+"""`**` in a pattern of `load` lists no directory again through a link, and no hidden directory."""
 
 import pytest
 
@@ -10,7 +10,7 @@ def loader(shared_cluster, tmp_path):
     return Loader(shared_cluster, tmp_path)
 
 
-def test_a_link_to_a_directory_is_not_followed(loader):
+def test_a_link_to_a_listed_directory_is_not_followed(loader):
     for index, name in enumerate(["0.csv", "1/a/b.csv", "2/a.csv", ".partial/a.csv"]):
         loader.write_file(name, f"id\n{index}\n")
     (loader.directory / "latest").symlink_to("2")

@@ -1,6 +1,7 @@
 //! Expands file patterns as a shell does. The walker of the crate `glob` skips or panics at names
-//! that are not UTF-8, and follows symbolic links under `**`, which lists a file twice.
+//! that are not UTF-8, and lists a directory under `**` again for each symbolic link to it.
 
+use std::collections::BTreeSet;
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
@@ -25,23 +26,16 @@ pub fn expand_pattern(pattern: &Path) -> anyhow::Result<Vec<PathBuf>> {
                 pattern.display()
             )
         })?;
-        let mut directories = std::mem::take(&mut paths);
-        while let Some(directory) = directories.pop() {
+        let directories = std::mem::take(&mut paths);
+        if text == "**" {
+            paths = list_directories(directories)?;
+            continue;
+        }
+        for directory in directories {
             for entry in list_entries(&directory)? {
-                let path = directory.join(entry.file_name());
-                let name = entry.file_name().to_string_lossy().into_owned();
-                if text != "**" {
-                    paths.extend(
-                        name_pattern
-                            .matches_with(&name, match_options)
-                            .then_some(path),
-                    );
-                } else if entry.file_type()?.is_dir() && !name.starts_with('.') {
-                    directories.push(path);
+                if name_pattern.matches_with(&entry.file_name().to_string_lossy(), match_options) {
+                    paths.push(directory.join(entry.file_name()));
                 }
-            }
-            if text == "**" {
-                paths.push(directory);
             }
         }
     }
@@ -49,6 +43,44 @@ pub fn expand_pattern(pattern: &Path) -> anyhow::Result<Vec<PathBuf>> {
     paths.sort();
     paths.dedup();
     Ok(paths)
+}
+
+/// Returns `pending` and the directories below them that are not hidden. It follows a symbolic
+/// link last, and only to a directory that it has not listed and that does not contain the link.
+fn list_directories(mut pending: Vec<PathBuf>) -> anyhow::Result<Vec<PathBuf>> {
+    let (mut directories, mut links) = (Vec::new(), BTreeSet::new());
+    let (mut visited, mut is_below_link) = (BTreeSet::new(), false);
+    let resolve_path = |path: &Path| Path::new(".").join(path).canonicalize();
+    while let Some(directory) = pending.pop().or_else(|| {
+        is_below_link = true;
+        links.pop_first()
+    }) {
+        let entries = list_entries(&directory)?;
+        if entries.is_empty() {
+            continue;
+        }
+        let real_path = resolve_path(&directory)?;
+        if !visited.insert(real_path.clone()) && is_below_link {
+            continue;
+        }
+        for entry in entries {
+            let path = directory.join(entry.file_name());
+            if entry.file_name().as_encoded_bytes().starts_with(b".") {
+                continue;
+            }
+            let file_type = entry.file_type()?;
+            if file_type.is_dir() {
+                pending.push(path);
+            } else if file_type.is_symlink()
+                && path.is_dir()
+                && !real_path.starts_with(resolve_path(&path)?)
+            {
+                links.insert(path);
+            }
+        }
+        directories.push(directory);
+    }
+    Ok(directories)
 }
 
 /// A file and a missing directory have no entries.

@@ -24,11 +24,14 @@ pub enum ColumnType {
 }
 
 /// What the values of one file say about a new column.
+#[derive(Clone)]
 pub struct InferredColumn {
     pub name: String,
     /// `None` if they do not decide it.
     pub duckdb_type: Option<String>,
     pub is_from_text: bool,
+    /// Whether the format distinguishes the string "1" from the number 1.
+    pub has_string_type: bool,
     /// Whether one value alone makes it text.
     pub has_outlier: bool,
 }
@@ -116,14 +119,50 @@ impl ColumnType {
         }
     }
 
+    /// Returns a type with the fields of both. `merge_leaves` decides where they differ otherwise,
+    /// unless `other` has [`NULL_TYPE`] there.
+    pub fn merge(&self, other: &Self, merge_leaves: &mut impl FnMut(&Self, &Self) -> Self) -> Self {
+        match (self, other) {
+            _ if self == other || other.is_leaf(NULL_TYPE) => self.clone(),
+            (Self::List(element, length), Self::List(other_element, other_length)) => {
+                let length = if length == other_length { length } else { "" };
+                Self::List(
+                    element.merge(other_element, merge_leaves).into(),
+                    length.to_owned(),
+                )
+            }
+            (Self::Map(key, value), Self::Map(other_key, other_value)) => Self::Map(
+                key.merge(other_key, merge_leaves).into(),
+                value.merge(other_value, merge_leaves).into(),
+            ),
+            (Self::Struct(members), Self::Struct(other_members)) => {
+                let mut members = members.clone();
+                for (name, member) in other_members {
+                    match find_member(&members, name) {
+                        Some(index) => {
+                            members[index].1 = members[index].1.merge(member, merge_leaves)
+                        }
+                        None => members.push((name.clone(), member.clone())),
+                    }
+                }
+                Self::Struct(members)
+            }
+            _ => merge_leaves(self, other),
+        }
+    }
+
     /// Returns the type with VARCHAR for each leaf that `is_replaced` accepts.
     pub fn replace_leaves(&self, is_replaced: fn(&str) -> bool) -> Self {
-        let replace = |child: &Self| child.replace_leaves(is_replaced);
+        self.replace_leaves_with(is_replaced, "VARCHAR")
+    }
+
+    pub fn replace_leaves_with(&self, is_replaced: fn(&str) -> bool, replacement: &str) -> Self {
+        let replace = |child: &Self| child.replace_leaves_with(is_replaced, replacement);
         let replace_members = |members: &Members| {
             Vec::from_iter((members.iter()).map(|(name, member)| (name.clone(), replace(member))))
         };
         match self {
-            Self::Leaf(name, _) if is_replaced(name) => Self::parse("VARCHAR"),
+            Self::Leaf(name, _) if is_replaced(name) => Self::parse(replacement),
             Self::Leaf(..) => self.clone(),
             Self::List(element, length) => Self::List(replace(element).into(), length.clone()),
             Self::Struct(members) => Self::Struct(replace_members(members)),

@@ -2,14 +2,14 @@
 
 use std::rc::Rc;
 
+use pagelayer_duckdb::Instance;
 use pagelayer_duckdb::cast::Caster;
-use pagelayer_duckdb::{Connection, Instance};
-use pagelayer_engine_protocol::columns::{create_unknown_column_error, match_columns};
+use pagelayer_engine_protocol::columns::match_columns;
 use pagelayer_engine_protocol::files::UploadedFile;
 use pagelayer_engine_protocol::messages::ReadFile;
 use pagelayer_engine_protocol::types::*;
 
-use super::column_types::{InferredColumn, NULL_TYPE, replace_null_types};
+use super::common_types::infer_types;
 use super::contents::Contents;
 use super::csv_layout::find_column;
 use super::{Batches, FileRows, describe_schema, explain_error, read_file};
@@ -89,60 +89,4 @@ fn check_columns(
         ))),
         None => Ok(rows),
     }
-}
-
-/// Gives each column of `table` a type for the values of all files.
-fn infer_types(
-    instance: &'static Instance,
-    files: &[UploadedFile],
-    contents: &[Contents],
-    request: &ReadFile,
-    table: &mut TableDefinition,
-) -> EngineResult<()> {
-    let connection = instance.connect()?;
-    let mut types: Vec<Option<String>> = vec![None; table.columns.len()];
-    for (file, contents) in files.iter().zip(contents) {
-        let explain = |error| explain_error(error, file, true);
-        for column in contents
-            .infer_columns(instance, file, request)
-            .map_err(explain)?
-        {
-            let index = find_column(table, &column.name)
-                .and_then(|found| table.columns.element_offset(found))
-                .ok_or_else(|| explain(create_unknown_column_error(table, &column.name)))?;
-            types[index] = combine_types(&connection, types[index].take(), column);
-        }
-    }
-    for (column, duckdb_type) in table.columns.iter_mut().zip(types) {
-        if let Some(duckdb_type) = duckdb_type {
-            column.duckdb_type = replace_null_types(&duckdb_type);
-        }
-    }
-    Ok(())
-}
-
-/// The result need not hold every value: reading a file checks that.
-fn combine_types(
-    connection: &Connection,
-    earlier: Option<String>,
-    column: InferredColumn,
-) -> Option<String> {
-    let (earlier, later) = match (earlier, column.duckdb_type) {
-        (Some(earlier), _) if column.has_outlier => return Some(earlier),
-        (Some(earlier), Some(later)) if earlier != later => (earlier, later),
-        (earlier, later) => return earlier.or(later),
-    };
-    // As in one file, timestamps of which only some have an offset stay text.
-    let has_mixed_offsets =
-        column.is_from_text && earlier.ends_with("ZONE") != later.ends_with("ZONE");
-    if earlier == "VARCHAR" || later == "VARCHAR" || has_mixed_offsets {
-        return Some("VARCHAR".to_owned());
-    }
-    let sql = format!("SELECT typeof([NULL::{earlier}, NULL::{later}][1])");
-    let common_type = connection.query_value(&sql, &[]).ok().flatten();
-    Some(
-        common_type
-            .filter(|name| name != NULL_TYPE)
-            .unwrap_or(earlier),
-    )
 }

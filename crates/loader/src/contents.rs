@@ -9,7 +9,7 @@ use pagelayer_engine_protocol::files::{FileFormat, UploadedFile};
 use pagelayer_engine_protocol::messages::ReadFile;
 use pagelayer_engine_protocol::types::*;
 
-use super::column_types::{InferredColumn, NULL_TYPE, replace_null_types};
+use super::column_types::{InferredColumn, replace_null_types};
 use super::text_sources::{self, TextSource};
 use super::{Batches, FileRows, decoding, describe_schema, hive, read_prefix, text, typed_files};
 
@@ -103,7 +103,12 @@ impl Contents {
         let rows = match self.open(instance, table)? {
             Source::Text(source) => read_text(source)?,
             Source::Typed(rows) => {
-                let rows = typed_files::check_rows(instance.connect()?, rows, table)?;
+                let rows = typed_files::check_rows(
+                    instance.connect()?,
+                    rows,
+                    table,
+                    file.has_inferred_table,
+                )?;
                 match table {
                     Some(_) => rows,
                     None => replace_null_columns(instance, rows)?,
@@ -131,12 +136,15 @@ impl Contents {
     ) -> EngineResult<Vec<InferredColumn>> {
         let mut columns = match self.open(instance, None)? {
             Source::Text(source) => text::infer_columns(instance, source, &request.options)?,
-            Source::Typed((schema, _)) => {
+            Source::Typed((schema, batches)) => {
                 let columns = describe_schema(&instance.connect()?, &schema)?.columns;
-                Vec::from_iter(columns.into_iter().map(|column| InferredColumn {
+                let has_values = find_columns_with_values(batches, columns.len())?;
+                let columns = columns.into_iter().zip(has_values);
+                Vec::from_iter(columns.map(|(column, has_values)| InferredColumn {
                     name: column.name,
-                    duckdb_type: Some(column.duckdb_type).filter(|name| name != NULL_TYPE),
+                    duckdb_type: has_values.then_some(column.duckdb_type),
                     is_from_text: false,
+                    has_string_type: true,
                     has_outlier: false,
                 }))
             }
@@ -147,6 +155,19 @@ impl Contents {
         }
         Ok(columns)
     }
+}
+
+/// Returns for each column whether it has a value other than NULL.
+fn find_columns_with_values(mut batches: Batches, column_count: usize) -> EngineResult<Vec<bool>> {
+    let mut has_values = vec![false; column_count];
+    while has_values.contains(&false)
+        && let Some(batch) = batches.next()
+    {
+        for (has_values, array) in has_values.iter_mut().zip(batch?.columns()) {
+            *has_values |= array.logical_null_count() < array.len();
+        }
+    }
+    Ok(has_values)
 }
 
 enum Source {

@@ -1,7 +1,7 @@
 //! Finds the delimiter and the header of a CSV file. DuckDB's sniffer does not know the table's
 //! column names, and takes a title row that a spreadsheet padded with delimiters for the header.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use pagelayer_engine_protocol::files::{DecimalSeparator, Quote, TextOptions};
 use pagelayer_engine_protocol::types::*;
@@ -15,7 +15,17 @@ pub const SAMPLE_BYTES: u64 = 1 << 20;
 const SAMPLE_ROW_COUNT: usize = 200;
 /// The name of an unnamed first column, which is the index of a data frame.
 const INDEX_COLUMN_NAME: &str = "column0";
-const COLUMN_NAME_WORDS: &str = "address category city code comment company country customer description email id item key label name note product region status text title type url value";
+/// The first words of titles such as `Exported,2027-01-08`.
+const TITLE_WORDS: [&str; 8] = [
+    "created",
+    "date",
+    "export",
+    "exported",
+    "generated",
+    "period",
+    "printed",
+    "report",
+];
 const DELIMITERS: [u8; 4] = *b",;\t|";
 
 pub struct Layout {
@@ -232,7 +242,7 @@ pub fn find_layout(
         })?,
         // A row of values that happens to contain a column name is not the header.
         (None, Some(_)) if let Some(index) = find_header_by_names(&rows, count_known_names) => index,
-        (None, _) => find_header_by_shape(&rows, usual_width, table.is_none())?,
+        (None, _) => find_header_by_shape(&rows, usual_width)?,
     };
 
     let header = &rows[header_index];
@@ -363,11 +373,11 @@ fn find_skipped_data<'a>(
         }
     };
     let column_kinds = Vec::from_iter((0..header.cells.len()).map(get_column_kind));
-    let min_filled_count = data_rows
-        .iter()
-        .map(|row| row.count_filled_cells())
-        .min()
-        .unwrap_or(header.count_filled_cells().min(2));
+    let mut filled_counts = Vec::from_iter(data_rows.iter().map(|row| row.count_filled_cells()));
+    filled_counts.sort_unstable();
+    let median_filled_count = (filled_counts.get(filled_counts.len() / 2).copied()).unwrap_or(0);
+    // One cell of text is a title, unless the file has only one column.
+    let min_filled_count = median_filled_count.max(header.count_filled_cells().min(2));
     // An empty row below a row marks it as a title.
     let is_separated = |index: usize| {
         (index..header_index).any(|index| {
@@ -384,7 +394,10 @@ fn find_skipped_data<'a>(
         let has_typed_value = kinds.clone().any(|(kind, expected)| {
             kind != CellKind::Text && (kind == expected || data_rows.is_empty())
         });
-        let is_label = row.cells[0].trim_end().ends_with(':') || row.cells[0].starts_with('#');
+        let first_word = row.cells[0].split_whitespace().next().unwrap_or_default();
+        let is_label = row.cells[0].trim_end().ends_with(':')
+            || row.cells[0].starts_with('#')
+            || (TITLE_WORDS.iter()).any(|word| first_word.eq_ignore_ascii_case(word));
         row.cells.len() >= header.count_filled_cells()
             && filled_count > 0
             && !is_label
@@ -430,38 +443,9 @@ fn is_code<'a>(cell: &str, values: impl Iterator<Item = &'a String>) -> bool {
             && values.all(|value| get_pattern(value) == pattern))
 }
 
-/// Whether `cell` is a usual column name, or differs in kind from the `values` below it.
-fn stands_out(cell: &str, values: &[&str]) -> bool {
-    let get_style = |text: &str| {
-        (
-            text.starts_with(char::is_uppercase),
-            text.contains(char::is_lowercase),
-            text.contains(char::is_numeric),
-            text.contains('_'),
-        )
-    };
-    let (cell, distinct_values) = (cell.trim(), BTreeSet::from_iter(values));
-    let mut words = cell.split(|character: char| !character.is_alphabetic());
-    cell.is_empty()
-        || words.any(|word| {
-            COLUMN_NAME_WORDS
-                .split(' ')
-                .any(|name| word.eq_ignore_ascii_case(name))
-        })
-        || values
-            .iter()
-            .all(|value| get_style(value) != get_style(cell))
-        || values.iter().any(|value| is_typed_value(value))
-        || 2 * distinct_values.len() <= values.len()
-}
-
 /// The first row that is about as full as the rows of data. It must not have a cell that is a
-/// number, date, time, boolean or code, or that its column repeats, and must stand out from them.
-fn find_header_by_shape(
-    rows: &[Row],
-    usual_width: usize,
-    is_new_table: bool,
-) -> EngineResult<usize> {
+/// number, date, time, boolean or code, or that its column repeats.
+fn find_header_by_shape(rows: &[Row], usual_width: usize) -> EngineResult<usize> {
     let max_filled_count = rows
         .iter()
         .filter(|row| row.cells.len() == usual_width)
@@ -482,22 +466,7 @@ fn find_header_by_shape(
             )
             || (!cell.trim().is_empty() && rows[index + 1..].iter().any(is_repeated))
     };
-    let is_name = |(column_index, cell): (usize, &String)| {
-        let values = rows[index + 1..]
-            .iter()
-            .filter_map(|row| row.cells.get(column_index));
-        stands_out(
-            cell,
-            &Vec::from_iter(
-                values
-                    .map(|value| value.trim())
-                    .filter(|value| !value.is_empty()),
-            ),
-        )
-    };
-    // An existing table refuses the cells of a row of data as unknown columns.
-    let is_undecided = is_new_table && !row.cells.iter().enumerate().any(is_name);
-    if is_undecided || row.cells.iter().enumerate().any(is_data) {
+    if row.cells.iter().enumerate().any(is_data) {
         return Err(EngineError::invalid(format!(
             "line {} looks like data, not column names: {}; set the option `header_line` to the line of the names, or to 0 if there are none",
             row.line,

@@ -40,6 +40,11 @@ impl JsonLeaves {
         }
     }
 
+    /// Whether all values of the leaves were null, or their lists empty.
+    pub fn is_empty(&self) -> bool {
+        self.first_values.iter().all(|(_, value)| value.is_none())
+    }
+
     /// Fails with a description of the first two values of a leaf that differ in type.
     pub fn add_values(&mut self, array: &ArrayRef) -> Result<(), String> {
         if self.first_values.is_empty() {

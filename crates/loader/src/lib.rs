@@ -2,6 +2,7 @@
 //! exhaust only its own load.
 
 mod column_types;
+mod common_types;
 mod concatenation;
 mod contents;
 mod csv_layout;

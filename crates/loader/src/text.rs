@@ -11,7 +11,7 @@ use pagelayer_engine_protocol::files::{DateOrder, DecimalSeparator, TextOptions}
 use pagelayer_engine_protocol::types::*;
 use rayon::prelude::*;
 
-use super::column_types::{ColumnType, InferredColumn};
+use super::column_types::{ColumnType, InferredColumn, NULL_TYPE, replace_null_types};
 use super::csv_layout::find_column;
 use super::dates::{is_iso_date, needs_no_rewriting, parse_date, parse_time};
 use super::example::Example;
@@ -33,6 +33,9 @@ use pagelayer_duckdb::cast::{Caster, shorten};
 
 /// The size of the batches that the threads process at the same time.
 const GROUP_BYTES: usize = 32 << 20;
+
+/// The most rows at the end of a file that may be a total and its footer.
+const LAST_ROW_COUNT: usize = 10;
 
 /// A batch of one row, and the number of that row.
 type NumberedRow = (RecordBatch, usize);
@@ -65,7 +68,7 @@ impl Column {
                 .clone(),
             None => create_column(
                 &source.name,
-                source.inferred_type.clone().unwrap_or_default(),
+                (source.inferred_type.as_deref().map(replace_null_types)).unwrap_or_default(),
             ),
         };
         let profile = match Category::from_type(&target.duckdb_type) {
@@ -211,7 +214,7 @@ impl Column {
         if category == Category::Nested {
             let batch = RecordBatch::try_from_iter([("c0", array.clone())])?;
             let [source, target] = ["VARCHAR", &self.target.duckdb_type].map(ColumnType::parse);
-            if let Some(value) = find_changed_value(&caster.0, batch, &source, &target)? {
+            if let Some(value) = find_changed_value(&caster.0, batch, &source, &target, false)? {
                 return Err(value.into_error(&self.target.name, preceding_row_count));
             }
         }
@@ -246,12 +249,12 @@ fn read_source(instance: &Instance, source: &TextSource) -> EngineResult<Batches
     )))
 }
 
-/// Returns the profiled columns, and the last row with its number.
+/// Returns the profiled columns, and the last rows with their numbers.
 fn create_columns(
     instance: &Instance,
     source: &TextSource,
     table: Option<&TableDefinition>,
-) -> EngineResult<(Vec<Column>, Option<NumberedRow>)> {
+) -> EngineResult<(Vec<Column>, Vec<NumberedRow>)> {
     let named_columns = source
         .columns
         .iter()
@@ -260,18 +263,18 @@ fn create_columns(
     let mut columns = named_columns
         .map(|(index, column)| Column::new(index, column, table, source.delimiter.is_none()))
         .collect::<EngineResult<Vec<_>>>()?;
-    let last_row = profile_columns(
+    let last_rows = profile_columns(
         read_source(instance, source)?,
         source,
         &mut columns,
         table.is_none(),
     )?;
-    let row_count = last_row.as_ref().map_or(0, |(_, row_number)| *row_number);
+    let row_count = last_rows.last().map_or(0, |(_, row_number)| *row_number);
     match source.row_count {
         Some(expected_count) if expected_count != row_count => Err(EngineError::invalid(format!(
             "the file has {expected_count} rows, but DuckDB's reader found {row_count}: check its quotes and line breaks"
         ))),
-        _ => Ok((columns, last_row)),
+        _ => Ok((columns, last_rows)),
     }
 }
 
@@ -281,18 +284,24 @@ pub fn infer_columns(
     options: &TextOptions,
 ) -> EngineResult<Vec<InferredColumn>> {
     let (columns, _) = create_columns(instance, &source, None)?;
-    let describe_column = |Column {
-                               target, profile, ..
-                           }| InferredColumn {
-        duckdb_type: match target.duckdb_type.is_empty() {
-            true => profile
-                .infer_partial_type(options.decimal)
-                .map(str::to_owned),
-            false => Some(target.duckdb_type),
-        },
-        name: target.name,
-        is_from_text: true,
-        has_outlier: profile.has_outlier(),
+    let describe_column = |column: Column| {
+        let duckdb_type = match &source.columns[column.source_index].inferred_type {
+            None => (column.profile.infer_partial_type(options.decimal)).map(str::to_owned),
+            Some(_) if column.target.duckdb_type == "VARCHAR" => Some(column.target.duckdb_type),
+            // DuckDB infers JSON from no values, as in an empty list.
+            Some(name) if column.json_leaves.is_empty() => Some(
+                (ColumnType::parse(name).replace_leaves_with(|leaf| leaf == "JSON", NULL_TYPE))
+                    .to_string(),
+            ),
+            Some(name) => Some(name.clone()),
+        };
+        InferredColumn {
+            duckdb_type,
+            name: column.target.name,
+            is_from_text: true,
+            has_string_type: source.delimiter.is_none(),
+            has_outlier: column.profile.has_outlier(),
+        }
     };
     Ok(columns.into_iter().map(describe_column).collect())
 }
@@ -301,7 +310,7 @@ fn check_totals(
     instance: &Instance,
     source: &TextSource,
     columns: &[Column],
-    (last_row, row_number): NumberedRow,
+    last_rows: Vec<NumberedRow>,
 ) -> EngineResult<()> {
     let is_number = |column: &&Column| Category::from_type(&column.target.duckdb_type).is_number();
     let columns = Vec::from_iter(columns.iter().filter(is_number));
@@ -310,6 +319,15 @@ fn check_totals(
             .iter()
             .map(|column| (column.source_index, column.separator)),
     );
+    let has_number = |(row, _): &NumberedRow| {
+        number_columns.iter().any(|(index, _)| {
+            let mut texts = row.column(*index).as_string::<i32>().iter().flatten();
+            texts.any(|text| !is_null_marker(text.trim()))
+        })
+    };
+    let Some((last_row, row_number)) = last_rows.into_iter().rfind(has_number) else {
+        return Ok(());
+    };
     let Some(index) = find_total(&last_row, &number_columns, || read_source(instance, source))?
     else {
         return Ok(());
@@ -331,11 +349,11 @@ pub fn read_text(
     table: Option<&TableDefinition>,
     options: &TextOptions,
 ) -> EngineResult<FileRows> {
-    let (mut columns, last_row) = create_columns(instance, &source, table)?;
+    let (mut columns, last_rows) = create_columns(instance, &source, table)?;
     settle_columns(&mut columns, &source, options)?;
     let is_json = source.delimiter.is_none();
-    if let Some(last_row) = last_row.filter(|_| !is_json) {
-        check_totals(instance, &source, &columns, last_row)?;
+    if !is_json {
+        check_totals(instance, &source, &columns, last_rows)?;
     }
 
     let no_objects = StringArray::new_null(0);
@@ -417,24 +435,22 @@ fn get_values(group: &[NumberedBatch], column_index: usize) -> impl Iterator<Ite
     })
 }
 
-/// Returns the last row, and its number.
+/// Returns the last rows, and their numbers.
 fn profile_columns(
     batches: Batches,
     source: &TextSource,
     columns: &mut [Column],
     is_new_table: bool,
-) -> EngineResult<Option<NumberedRow>> {
-    let mut last_row = None;
+) -> EngineResult<Vec<NumberedRow>> {
+    let mut last_rows = Vec::new();
     for group in group_batches(batches, GROUP_BYTES) {
         let group = group?;
-        if let Some((batch, preceding_row_count)) =
-            group.iter().rfind(|(batch, _)| batch.num_rows() > 0)
-        {
-            last_row = Some((
-                batch.slice(batch.num_rows() - 1, 1),
-                preceding_row_count + batch.num_rows(),
-            ));
-        }
+        let rows = group.iter().rev().flat_map(|(batch, preceding_row_count)| {
+            let indexes = (0..batch.num_rows()).rev();
+            indexes.map(move |index| (batch.slice(index, 1), preceding_row_count + index + 1))
+        });
+        last_rows = (rows.chain(last_rows.into_iter().rev()).take(LAST_ROW_COUNT)).collect();
+        last_rows.reverse();
         for (index, _) in source
             .columns
             .iter()
@@ -482,7 +498,7 @@ fn profile_columns(
                 .for_each(|(text, row_number)| column.profile.add_value(text, row_number));
         });
     }
-    Ok(last_row)
+    Ok(last_rows)
 }
 
 /// A column whose own values do not decide follows the file's other columns, if they agree.

@@ -265,8 +265,8 @@ fn infer_json_columns(connection: &Connection, arguments: &str) -> EngineResult<
     );
     let mut columns = Vec::new();
     for row in connection.query_text(&sql, &[])? {
-        let [name, inferred_type] = [0, 1].map(|index| row[index].clone().unwrap_or_default());
-        let inferred_type = replace_null_types(&inferred_type);
+        let [name, partial_type] = [0, 1].map(|index| row[index].clone().unwrap_or_default());
+        let inferred_type = replace_null_types(&partial_type);
         let json_target = ColumnType::parse(&inferred_type);
         if json_target.list_leaves().len() > MAX_COLUMN_COUNT {
             return Err(EngineError::invalid(format!(
@@ -285,7 +285,7 @@ fn infer_json_columns(connection: &Connection, arguments: &str) -> EngineResult<
             _ => SourceColumn {
                 name,
                 json_target,
-                inferred_type: Some(inferred_type),
+                inferred_type: Some(partial_type),
             },
         });
     }

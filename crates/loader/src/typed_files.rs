@@ -140,6 +140,7 @@ pub fn check_rows(
     connection: Connection,
     (schema, batches): (SchemaRef, Batches),
     table: Option<&TableDefinition>,
+    has_inferred_table: bool,
 ) -> EngineResult<FileRows> {
     let mut conversions = vec![None; schema.fields().len()];
     if let Some(table) = table {
@@ -158,7 +159,7 @@ pub fn check_rows(
             let column = batch.project(&[index])?;
             let invalid_value = match (find_truncated_value(column.clone())?, conversion) {
                 (None, Some([source, target])) => {
-                    find_changed_value(&connection, column, source, target)?
+                    find_changed_value(&connection, column, source, target, has_inferred_table)?
                 }
                 (value, _) => value,
             };

@@ -109,16 +109,18 @@ impl Values {
 }
 
 /// Finds a value in the only column of `batch`, of type `source`, that a cast to `target` changes.
+/// A float may round the fraction of a decimal only if a user chose it: unless `is_inferred_target`.
 pub fn find_changed_value(
     connection: &Connection,
     batch: RecordBatch,
     source: &ColumnType,
     target: &ColumnType,
+    is_inferred_target: bool,
 ) -> EngineResult<Option<InvalidValue>> {
     let rows = normalize_rows(batch.into())?;
     let (field, array) = (&rows.schema.fields()[0], rows.batches[0].column(0));
     let values = Values::select(field, array, (0..array.len()).map(|index| (index, index)))?;
-    check_values(connection, &values, source, target)
+    check_values(connection, &values, source, target, is_inferred_target)
 }
 
 fn check_values(
@@ -126,6 +128,7 @@ fn check_values(
     values: &Values,
     source: &ColumnType,
     target: &ColumnType,
+    is_inferred_target: bool,
 ) -> EngineResult<Option<InvalidValue>> {
     use ColumnType::*;
     if source == target
@@ -149,10 +152,16 @@ fn check_values(
             return Ok(None);
         }
         Leaf(name, Category::Text) if name != "BLOB" => {
-            return check_texts(connection, values, target);
+            return check_texts(connection, values, target, is_inferred_target);
         }
         Leaf(name, category) => {
-            return check_round_trip(connection, values, (name, *category), target);
+            return check_round_trip(
+                connection,
+                values,
+                (name, *category),
+                target,
+                is_inferred_target,
+            );
         }
         List(element, _) => vec![("", element)],
         Map(key, value) => vec![("", key), ("", value)],
@@ -181,11 +190,18 @@ fn check_values(
                     values,
                     (&source.to_string(), Category::Nested),
                     target,
+                    is_inferred_target,
                 );
             }
         };
         let invalid_value = match child_target {
-            Some(child_target) => check_values(connection, child, child_source, child_target)?,
+            Some(child_target) => check_values(
+                connection,
+                child,
+                child_source,
+                child_target,
+                is_inferred_target,
+            )?,
             None => (!child.array.is_empty()).then(|| {
                 let name = quote_identifier(name);
                 child.describe_value(
@@ -205,6 +221,7 @@ fn check_texts(
     connection: &Connection,
     values: &Values,
     target: &ColumnType,
+    is_inferred_target: bool,
 ) -> EngineResult<Option<InvalidValue>> {
     if let ColumnType::Leaf(_, category) = target {
         let texts = cast(&values.array, &DataType::Utf8View)?;
@@ -225,7 +242,9 @@ fn check_texts(
     for batch in connection.query(&sql)?.batches {
         let indexes = (0..batch.num_rows()).zip(row_indexes.by_ref());
         let values = Values::select(&batch.schema_ref().fields()[0], batch.column(0), indexes)?;
-        if let Some(value) = check_values(connection, &values, &text_type, target)? {
+        if let Some(value) =
+            check_values(connection, &values, &text_type, target, is_inferred_target)?
+        {
             return Ok(Some(value));
         }
     }
@@ -238,15 +257,21 @@ fn check_round_trip(
     values: &Values,
     (source, source_category): (&str, Category),
     target: &ColumnType,
+    is_inferred_target: bool,
 ) -> EngineResult<Option<InvalidValue>> {
     let category = Category::from_type(&target.to_string());
+    let must_keep_digits = is_inferred_target
+        && matches!(
+            (source_category, category),
+            (Category::Decimal { .. }, Category::Float { .. })
+        );
     let restored = match category {
         // DuckDB has no cast from a time to a timestamp.
         Category::Time { .. } if source_category.has_date() => {
             format!("TRY_CAST('1970-01-01 ' || stored AS {source})")
         }
-        // Nor has it a cast from a union to one of its members.
-        _ if matches!(target, ColumnType::Union(_)) => {
+        // Nor has it a cast from a union to one of its members. A float stands for its shortest text.
+        _ if matches!(target, ColumnType::Union(_)) || must_keep_digits => {
             format!("TRY_CAST(stored::VARCHAR AS {source})")
         }
         _ => format!("TRY_CAST(stored AS {source})"),
@@ -267,7 +292,7 @@ fn check_round_trip(
     }
     // As from text, a float takes any fraction, and a decimal ignores a floating-point error.
     let is_approximate = match category {
-        Category::Float { .. } => source_category.is_number(),
+        Category::Float { .. } => source_category.is_number() && !must_keep_digits,
         Category::Decimal { .. } => matches!(source_category, Category::Float { .. }),
         _ => false,
     };

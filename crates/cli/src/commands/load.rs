@@ -14,7 +14,7 @@ use futures::{Stream, StreamExt, TryStreamExt, stream};
 use pagelayer_core::{Checksum, CommitSequence};
 use pagelayer_gateway::engine::{FileFormat, TextOptions};
 use pagelayer_gateway::http::{
-    INFERRED_TABLE_HEADER, LoadMode, LoadParameters, LoadReply, SnapshotReply,
+    ALTERNATE_KEY_HEADER, INFERRED_TABLE_HEADER, LoadMode, LoadParameters, LoadReply, SnapshotReply,
 };
 use pagelayer_rpc::http::IDEMPOTENCY_KEY_HEADER;
 use serde::Serialize;
@@ -192,7 +192,7 @@ async fn load_inputs(
         inputs.iter().map(|input| input.size_bytes).sum(),
     ));
     let mut report = Report::default();
-    let mut occurrence_counts = BTreeMap::<_, u64>::new();
+    let (mut occurrence_counts, mut literal_counts) = (BTreeMap::new(), BTreeMap::new());
     let mut loaded_bytes = 0;
     // The old rows must stay if any file fails, so a replacement is one request.
     let group_size = if options.mode == LoadMode::Replace {
@@ -225,16 +225,19 @@ async fn load_inputs(
                 .components()
                 .filter(|component| *component != Component::CurDir),
         );
-        let path_checksum = Checksum::compute(key_path.as_os_str().as_bytes());
-        let occurrence_count = occurrence_counts.entry(key_path).or_default();
-        *occurrence_count += 1;
-        let file_key = format!("{command_key}:{path_checksum}:{occurrence_count}");
-        let has_inferred_table = (report.files.first()).is_some_and(|file| file.reply.is_new_table);
+        let has_other_spelling = key_path.as_os_str() != input.path.as_os_str();
+        let file_key = create_file_key(command_key, key_path, &mut occurrence_counts);
+        // Committed keys of release 0.3.0 hash the path as it is written.
+        let alternate_key = create_file_key(command_key, input.path.clone(), &mut literal_counts);
+        let has_inferred_table = (report.files.iter()).any(|file| file.reply.is_new_table);
         // Each attempt must send the same contents.
         let versions = OnceLock::new();
         let attempt = async |connection: GatewayConnection| {
             progress.set_bytes(loaded_bytes);
             let mut request = Request::post(&uri).header(IDEMPOTENCY_KEY_HEADER, &file_key);
+            if has_other_spelling {
+                request = request.header(ALTERNATE_KEY_HEADER, &alternate_key);
+            }
             if has_inferred_table {
                 request = request.header(INFERRED_TABLE_HEADER, "true");
             }
@@ -266,6 +269,18 @@ async fn load_inputs(
         report.files.push(file_report);
     }
     Ok(report)
+}
+
+/// Counts `path` in `occurrence_counts`, so that a path that a command repeats is loaded again.
+fn create_file_key(
+    command_key: &str,
+    path: PathBuf,
+    occurrence_counts: &mut BTreeMap<PathBuf, u64>,
+) -> String {
+    let path_checksum = Checksum::compute(path.as_os_str().as_bytes());
+    let occurrence_count = occurrence_counts.entry(path).or_default();
+    *occurrence_count += 1;
+    format!("{command_key}:{path_checksum}:{occurrence_count}")
 }
 
 /// Returns the file's contents, and then an error unless they are those of `version`.

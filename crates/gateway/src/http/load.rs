@@ -26,6 +26,8 @@ const UPLOAD_IDLE_TIMEOUT: Duration = Duration::from_secs(600);
 /// Says that the table's types come from an earlier file of the same command. It is a header,
 /// because older gateways refuse an unknown parameter.
 pub const INFERRED_TABLE_HEADER: &str = "pagelayer-inferred-table";
+/// Replaces the idempotency key if a write has been committed with it.
+pub const ALTERNATE_KEY_HEADER: &str = "pagelayer-alternate-key";
 /// The most that is buffered of the text before a form's first part.
 const MAX_PREAMBLE_BYTES: usize = 16 << 20;
 
@@ -93,7 +95,7 @@ pub(super) async fn load_file(
     (context, headers): (RequestContext, HeaderMap),
     body: Body,
 ) -> Result<Json<LoadReply>, HttpError> {
-    let context = convert_context(&context)?;
+    let mut context = convert_context(&context)?;
     if let Some((name, _)) = pairs?
         .iter()
         .find(|(name, _)| !PARAMETER_NAMES.contains(&name.as_str()))
@@ -149,7 +151,16 @@ pub(super) async fn load_file(
     };
     let definition = (description.as_ref()).map(|description| description.definition.clone());
     (sequencer.get_grant(&context)).check_tables(definition.iter().map(|table| &table.name))?;
-    let hash = hash_uploads(&reference, mode, &uploads);
+    if let Some(key) = (headers.get(ALTERNATE_KEY_HEADER)).and_then(|key| key.to_str().ok())
+        && sequencer.has_key(key)
+    {
+        context.idempotency_key = Some(key.to_owned());
+    }
+    let files_text = describe_uploads(&reference, mode, &uploads);
+    let compute_hash = |options: &TextOptions, is_new_table: bool| {
+        let text = format!("{files_text}\0{format:?} {options:?} {is_new_table}");
+        u128::from_le_bytes(Checksum::compute(text.as_bytes()).0) as u64
+    };
     let mode = match mode {
         LoadMode::CreateAppend => IngestMode::CreateAppend,
         LoadMode::Append => IngestMode::Append,
@@ -164,16 +175,20 @@ pub(super) async fn load_file(
         mode,
     };
     // The file may not parse for the table that it has created, or that has changed since.
-    if let Some(outcome) = sequencer.find_loaded_files(&context, &target, hash).await? {
-        return Ok(Json(LoadReply {
-            row_count: outcome.row_count,
-            commit_sequence: outcome.commit_sequence,
-            is_duplicate: true,
-            header_line: None,
-            warning: None,
-            is_new_table: false,
-        }));
+    for is_new_table in [false, true] {
+        let hash = compute_hash(&options, is_new_table);
+        if let Some(outcome) = sequencer.find_loaded_files(&context, &target, hash).await? {
+            return Ok(Json(LoadReply {
+                row_count: outcome.row_count,
+                commit_sequence: outcome.commit_sequence,
+                is_duplicate: true,
+                header_line: None,
+                warning: None,
+                is_new_table,
+            }));
+        }
     }
+    let hash = compute_hash(&options, description.is_none());
     let directories = (uploads.first()).map_or_else(Vec::new, |upload| {
         list_partition_directories(&upload.file.client_path)
     });
@@ -196,7 +211,7 @@ pub(super) async fn load_file(
         format!("all columns are text, so line {line} was taken as the header: {names:.200}; if it is data, replace the table with the option `header_line` set to 0")
     });
     let opened_after = started_at.elapsed();
-    let is_new_table = description.is_none();
+    let mut is_new_table = description.is_none();
     let files = IngestedFiles {
         hash,
         table_schema: description.map_or_else(|| rows.schema.clone(), |table| table.schema.clone()),
@@ -204,12 +219,17 @@ pub(super) async fn load_file(
     let outcome = sequencer
         .ingest_files(
             &context,
-            target,
+            target.clone(),
             rows.schema,
             rows.batches.map_err(SequencerError::from).boxed(),
             Some(files),
         )
         .await?;
+    // A repeated command may add an option for a later file.
+    if outcome.is_duplicate && !is_new_table {
+        let hash = compute_hash(&TextOptions::default(), true);
+        is_new_table = (sequencer.find_loaded_files(&context, &target, hash).await?).is_some();
+    }
     tracing::debug!(?uploaded_after, ?opened_after, committed_after = ?started_at.elapsed(), "loaded a file");
     Ok(Json(LoadReply {
         row_count: outcome.row_count,
@@ -226,14 +246,15 @@ fn list_partition_directories(client_path: &str) -> Vec<&str> {
     directories.filter(|name| name.contains('=')).collect()
 }
 
-/// It omits the options, which a repeated command may add for a later file.
-fn hash_uploads(table: &TableReference, mode: LoadMode, uploads: &[Upload]) -> u64 {
+/// Returns a text that identifies `uploads` and their destination.
+fn describe_uploads(table: &TableReference, mode: LoadMode, uploads: &[Upload]) -> String {
     let mut text = format!("{} {}", mode == LoadMode::Replace, table.to_sql());
     for upload in uploads {
         let directories = list_partition_directories(&upload.file.client_path).join("/");
-        text.push_str(&format!("\0{} {directories}", upload.hash));
+        let charset = upload.file.charset.as_deref().unwrap_or_default();
+        text.push_str(&format!("\0{} {charset} {directories}", upload.hash));
     }
-    u128::from_le_bytes(Checksum::compute(text.as_bytes()).0) as u64
+    text
 }
 
 fn find_charset(content_type: &str) -> Option<String> {

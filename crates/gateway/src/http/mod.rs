@@ -11,7 +11,7 @@ use axum::extract::rejection::QueryRejection;
 use axum::http::StatusCode;
 use axum::routing::{get, post};
 use axum::{Extension, Json};
-pub use load::{INFERRED_TABLE_HEADER, LoadMode, LoadParameters, LoadReply};
+pub use load::{ALTERNATE_KEY_HEADER, INFERRED_TABLE_HEADER, LoadMode, LoadParameters, LoadReply};
 use pagelayer_core::CommitSequence;
 pub use pagelayer_frontend::http::ErrorReply;
 use pagelayer_frontend::http::HttpError;
