@@ -1,0 +1,29 @@
+"""`DROP INDEX` releases a temporary index that has reached the limit of temporary indexes."""
+
+import contextlib
+
+import pytest
+from adbc_driver_manager import Error
+
+from tests.regressions.test_growing_index_halts_the_database import start_with_tables
+
+BATCH_SIZE = 10_000
+# Their index exceeds three quarters of 64 MB.
+ROW_COUNT = 420_000
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the commit of DROP INDEX is refused")
+def test_drop_index_succeeds_at_the_limit(start_cluster):
+    cluster = start_with_tables(start_cluster, "64MB", "id TEXT")
+    with cluster.connect_writer() as connection, connection.cursor() as cursor:
+        cursor.execute("CREATE TEMPORARY TABLE staged (id TEXT); CREATE INDEX ids ON staged (id)")
+        with contextlib.suppress(Error):
+            for start in range(0, ROW_COUNT, BATCH_SIZE):
+                source = f"range({start}, {start + BATCH_SIZE})"
+                cursor.execute(f"INSERT INTO staged SELECT sha256(range::TEXT) FROM {source}")
+        try:
+            cursor.execute("DROP INDEX ids")
+        except Error as error:
+            assert "indexed temporary tables" not in str(error)
+            raise
+        cursor.execute("INSERT INTO staged VALUES ('last')")
