@@ -6,7 +6,7 @@
 - Status: open
 - Found by: a model that tested the fixes of the PostgreSQL port's pipelines, rounding check and parameter types
 - Test: `tests/regressions/test_set_column_is_misaligned_after_star.py`
-- Known issue: On the PostgreSQL port, `SELECT *, $1 ... UNION SELECT id, $2` fails with 42P18. If the branches' stars differ in width, or a quoted number is between two stars, the column can become text and sort as text. Cast the values.
+- Known issue: On the PostgreSQL port, a quoted number between two `*` in a branch of a set operation makes its column text, so it sorts as text. Cast the value.
 
 ## Symptom
 
@@ -21,8 +21,9 @@ In the first case the probe has only NULLs in the column, and DuckDB infers no t
 
 ## Fix
 
-Not attempted yet. If any branch has an expansion, key each value that no expansion follows by its position from the end. Choose text if the probe's column has only NULLs.
+Partly fixed. A value that no expansion follows is keyed by its position from the end, and a branch without an expansion takes that key if another branch has it. That cures the refusal and the stars of different widths.
+A literal between two expansions still has no position, and stays text. Refusing it, as a parameter there is refused, would also refuse columns that are text anyway.
 
 ## Cost
 
-Not measured.
+None.

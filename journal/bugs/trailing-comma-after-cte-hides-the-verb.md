@@ -3,10 +3,9 @@
 - Id: new
 - Section: clients
 - Rank: 2
-- Status: open
+- Status: fixed
 - Found by: a model that tested the fixes of the Python package
 - Test: `tests/regressions/test_trailing_comma_after_cte_hides_the_verb.py`
-- Known issue: In `pagelayer.connect`, a write with a comma after its last common table expression finds no DataFrame or local file, and returns no row count. Remove the comma.
 
 ## Symptom
 
@@ -18,8 +17,8 @@
 
 ## Fix
 
-Not attempted yet. Take a word for a name only if it is not `SELECT` or `FROM`, and `AS` or `USING` follows it or its column list.
+A verb after a comma is a name only if AS or USING follows it or its column list.
 
 ## Cost
 
-Not measured.
+None.

@@ -3,10 +3,9 @@
 - Id: new
 - Section: answers
 - Rank: 2
-- Status: open
+- Status: fixed
 - Found by: a model that tested the fixes of the PostgreSQL port's pipelines, rounding check and parameter types
 - Test: `tests/regressions/test_value_after_expanded_columns_gets_wrong_type.py`
-- Known issue: On the PostgreSQL port, a string or an undeclared parameter after `f(COLUMNS(...))` or `unnest(struct)` in a UNION gets an earlier column's type: '007' becomes '7', or the query fails. Cast the value.
 
 ## Symptom
 
@@ -21,9 +20,8 @@ With the quoted name in `SELECT *, $1, "unnest"(s)`, the position from the end i
 
 ## Fix
 
-Not attempted yet. Treat a preceding `Item::Expandable` like a star, so that the position counts from the end, and match quoted names.
-That needs [the keys of the columns](set-column-is-misaligned-after-star.md) to count from the end too, or `SELECT unnest(list), $1 UNION SELECT 1, $2` would be refused.
+`unnest` and a nested `COLUMNS`, also with a quoted name, count as expansions like a star, so a later value has its position from the end.
 
 ## Cost
 
-Not measured.
+None.

@@ -1,6 +1,5 @@
 """An untyped value after a `*` in a set operation has the type that PostgreSQL gives it."""
 
-import psycopg
 import pytest
 
 from tests.regressions.postgres_support import check_rows, open_connections
@@ -12,21 +11,11 @@ def connections():
         yield connections
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=psycopg.errors.IndeterminateDatatype,
-    reason="untyped values of one column count as values of two columns",
-)
 def test_parameters_label_both_branches(connections):
     sql = "SELECT *, $1 FROM ids UNION ALL SELECT id, $2 FROM orders"
     check_rows(connections, sql, ["actual", "forecast"])
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="untyped values of two columns count as values of one column, which stays text",
-)
 def test_stars_of_different_widths_keep_numbers(connections):
     sql = """SELECT max(n) FROM (SELECT *, $1 AS n, 5 FROM ids
         UNION ALL SELECT *, $2 FROM (SELECT id, 9 AS n FROM ids) AS pairs) AS branches"""

@@ -1,13 +1,10 @@
 """A write is recognized after a list of common table expressions that ends with a comma."""
 
-import duckdb
 import pyarrow as pa
-import pytest
 
 from tests.clients.support import connect
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the verb is taken for a CTE's name")
 def test_insert_returns_its_row_count(shared_cluster, table_name):
     with connect(shared_cluster) as connection:
         connection.execute(f"CREATE TABLE {table_name} (id INTEGER)")
@@ -15,9 +12,6 @@ def test_insert_returns_its_row_count(shared_cluster, table_name):
         assert connection.execute(sql).fetchall() == [(1,)]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=duckdb.CatalogException, reason="the verb is taken for a CTE's name"
-)
 def test_delete_reads_a_local_table(shared_cluster, table_name):
     with connect(shared_cluster) as connection:
         connection.execute(f"CREATE TABLE {table_name} AS SELECT range AS id FROM range(2)")

@@ -11,11 +11,6 @@ def connection():
         yield connections[0]
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="the position of the value counts an expansion as one column",
-)
 @pytest.mark.parametrize(
     ("select_list", "parameters"),
     [

@@ -1,7 +1,10 @@
 //! Builds a variant of a statement that has only one parameter, so that DuckDB describes its type.
 
-use super::sql::is_number;
 use crate::postgres::tokens::{TokenKind, tokenize_sql};
+
+pub(super) fn is_number(json_text: &str) -> bool {
+    json_text.starts_with(|first: char| first == '-' || first.is_ascii_digit())
+}
 
 /// `sql` with `$1` for the parameter at `kept_index`, and constants for the others, whose JSON
 /// texts are `values`. `None` unless all placeholders are `?`, or all are like `$1`.

@@ -25,7 +25,7 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 
 use super::HttpError;
-use super::parameter_probe::format_probe;
+use super::parameter_probe::{format_probe, is_number};
 use crate::protocol::EXECUTION_HEADER;
 use crate::{
     Backend, ExecutionReport, Outcome, Reply, RequestContext, RequestError, Rows, SNAPSHOT_HEADER,
@@ -172,10 +172,6 @@ async fn parse_json_request(
 
 fn is_integer(number_text: &str) -> bool {
     !number_text.contains(['.', 'e', 'E'])
-}
-
-pub(super) fn is_number(json_text: &str) -> bool {
-    json_text.starts_with(|first: char| first == '-' || first.is_ascii_digit())
 }
 
 fn convert_parameter(

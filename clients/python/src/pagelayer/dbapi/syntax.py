@@ -53,7 +53,7 @@ def analyze_statement(parser: duckdb.DuckDBPyConnection, tokens: Tokens) -> Synt
         verbs = (*WRITE_WORDS, "select", "from", "values", "pivot")
         verb_index = tokens.find_word(1, *verbs)
         # Most verbs are also valid names of a common table expression.
-        while verb_index < len(tokens) and tokens.get_word(verb_index - 1) in CTE_PREFIX_WORDS:
+        while is_cte_name(tokens, verb_index):
             verb_index = tokens.find_word(verb_index + 1, *verbs)
     syntax.verb = tokens.get_word(verb_index)
     read_target(syntax, verb_index)
@@ -64,6 +64,18 @@ def analyze_statement(parser: duckdb.DuckDBPyConnection, tokens: Tokens) -> Synt
         syntax.has_tree, syntax.has_star = bool(tree), form.has_implicit_star
         TreeReader(form, syntax).visit_node(tree, Scope(is_output=True))
     return syntax
+
+
+def is_cte_name(tokens: Tokens, index: int) -> bool:
+    """The list of common table expressions may end with a comma, which the verb then follows."""
+    if tokens.get_word(index - 1) not in CTE_PREFIX_WORDS:
+        return False
+    if tokens.get_word(index) in ("select", "from"):
+        return False
+    next_index = index + 1
+    if tokens.get_word(next_index) == "(":
+        next_index = tokens.find_word(next_index, ")") + 1
+    return tokens.get_word(next_index) in ("as", "using")
 
 
 def read_target(syntax: Syntax, verb_index: int) -> None:

@@ -34,6 +34,17 @@ pub enum Column {
     Unknown,
 }
 
+/// Equal for the values of different branches that are in one column.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+enum ColumnKey {
+    Name(String),
+    /// The position of the item, and the count of expansions before it. Equal counts are taken to
+    /// expand equally.
+    FromStart(usize, usize),
+    /// The number of columns after it.
+    FromEnd(usize),
+}
+
 #[derive(Clone, Copy)]
 enum Item {
     /// The indexes of its token and of its alias's.
@@ -237,8 +248,13 @@ impl Finder<'_, '_> {
                 || strip_phrase(&self.tokens[*index..], "columns (").is_some()
         };
         let tokens = &self.tokens[item[0]..=self.end_indexes[item[item.len() - 1]]];
-        let is_expanding_call =
-            |pair: &[Token]| is_any(pair.first(), "columns unnest unlist") && pair[1].is("(");
+        let is_expanding_call = |pair: &[Token]| {
+            let name = pair[0].text.trim_matches('"');
+            pair[1].is("(")
+                && ["columns", "unnest", "unlist"]
+                    .iter()
+                    .any(|word| name.eq_ignore_ascii_case(word))
+        };
         let (mut index, alias_index) = match *item {
             _ if item.iter().enumerate().any(is_star) => return Item::Star,
             _ if tokens.windows(2).any(is_expanding_call) => return Item::Expandable,
@@ -271,35 +287,45 @@ impl Finder<'_, '_> {
 
     /// A column of only untyped values is text, in PostgreSQL too.
     fn list_mixed_values(&self, rows: &[Vec<Item>]) -> BTreeMap<usize, Column> {
-        // Equal counts of stars are taken to expand equally, as in `SELECT *, $1` in each branch.
-        let list_keys = |row: &[Item]| {
-            let mut star_count = 0;
-            let last_expansion =
-                (row.iter()).rposition(|item| matches!(item, Item::Star | Item::Expandable));
-            Vec::from_iter(row.iter().enumerate().filter_map(|(position, item)| {
-                star_count += usize::from(matches!(item, Item::Star));
+        let is_expansion = |item: &Item| matches!(item, Item::Star | Item::Expandable);
+        let mut values = Vec::new();
+        for row in rows {
+            let (mut expansion_count, last_expansion) = (0, row.iter().rposition(is_expansion));
+            for (position, item) in row.iter().enumerate() {
+                expansion_count += usize::from(is_expansion(item));
                 let Item::Untyped(index, alias_index) = *item else {
-                    return None;
+                    continue;
                 };
+                let following_count = row.len() - position - 1;
                 let (key, column) = match alias_index {
-                    Some(alias) if self.is_by_name => {
-                        ((self.tokens[alias].to_value(), 0, 0), Column::Alias(alias))
-                    }
-                    None if self.is_by_name => return None,
-                    _ if star_count > 0 => {
-                        let column = match last_expansion < Some(position) {
-                            true => Column::FromEnd(row.len() - position - 1),
-                            false => Column::Unknown,
-                        };
-                        ((String::new(), position, star_count), column)
-                    }
-                    _ => ((String::new(), position, 0), Column::Position(position + 1)),
+                    Some(alias) if self.is_by_name => (
+                        ColumnKey::Name(self.tokens[alias].to_value()),
+                        Column::Alias(alias),
+                    ),
+                    None if self.is_by_name => continue,
+                    _ if expansion_count == 0 => (
+                        ColumnKey::FromStart(position, 0),
+                        Column::Position(position + 1),
+                    ),
+                    _ if last_expansion < Some(position) => (
+                        ColumnKey::FromEnd(following_count),
+                        Column::FromEnd(following_count),
+                    ),
+                    _ => (
+                        ColumnKey::FromStart(position, expansion_count),
+                        Column::Unknown,
+                    ),
                 };
-                Some((key, (index, column)))
-            }))
-        };
+                // Without an expansion, its position from the end is known too.
+                let end_key = (last_expansion.is_none() && !self.is_by_name)
+                    .then_some(ColumnKey::FromEnd(following_count));
+                values.push((key, end_key, (index, column)));
+            }
+        }
+        let keys = BTreeSet::from_iter(values.iter().map(|(key, ..)| key.clone()));
         let mut columns = BTreeMap::<_, Vec<_>>::new();
-        for (key, value) in rows.iter().flat_map(|row| list_keys(row)) {
+        for (key, end_key, value) in values {
+            let key = end_key.filter(|key| keys.contains(key)).unwrap_or(key);
             columns.entry(key).or_default().push(value);
         }
         let mixed_columns = columns
@@ -354,6 +380,9 @@ mod tests {
             ("SELECT *, $1 FROM a UNION SELECT *, $2 FROM b", ""),
             ("SELECT *, id FROM a UNION SELECT b.*, $1 FROM b", "$1#-0"),
             ("FROM a UNION SELECT *, $1, id, FROM b", "$1#-1"),
+            ("FROM a UNION SELECT max(COLUMNS(*)), '7' FROM b", "'7'#-0"),
+            ("SELECT unnest(list), $1 FROM a UNION SELECT 1, $2", ""),
+            ("SELECT $1, * FROM a UNION SELECT $2, 1", ""),
             ("FROM a UNION SELECT *, $1, * FROM b", "$1?"),
             ("FROM a UNION SELECT *, $1, -(COLUMNS(*)) FROM b", "$1?"),
             ("FROM a UNION ALL BY NAME SELECT $1 AS id", "$1=id"),
