@@ -1,0 +1,25 @@
+# A last row of data is refused as a total if it is half the sum of the others
+
+- Id: new
+- Section: clients
+- Rank: 3
+- Status: open
+- Found by: a model that tested the fixes of file loads
+- Test: `tests/regressions/test_load_takes_half_a_sum_for_a_total.py`
+- Known issue: `load` refuses a last CSV row with a name such as `Total SA` if one of its numbers is about half the sum of those above it. Move that row up.
+
+## Symptom
+
+A regression: 0.3.0 loaded `Shell,1.79`, `BP,1.82`, `Total,1.80`. The error now says that 1.80 is the sum of the values above it. `Shell,1`, `BP,1`, `Total SA,1` is refused too.
+
+## Cause
+
+`find_total` (crates/loader/src/totals.rs:113) allows for subtotals with the factor 3, without checking that another row has a label.
+
+## Fix
+
+Not attempted yet. Use the factor 3 only if an earlier row has a label or an empty first cell.
+
+## Cost
+
+Not measured.
