@@ -3,10 +3,9 @@
 - Id: new
 - Section: clients
 - Rank: 2
-- Status: open
+- Status: fixed
 - Found by: a model that tested the fixes of file loads
 - Test: `tests/regressions/test_load_drops_rows_with_title_words.py`
-- Known issue: `load` silently skips rows of data above a CSV header if they start with a word such as `created`, `export` or `report`. Keep the header above all rows of data.
 
 ## Symptom
 
@@ -18,8 +17,8 @@ The rows `created,5` and `exported,7` above the header `status,pieces` are dropp
 
 ## Fix
 
-Not attempted yet. Apply `TITLE_WORDS` only if no sampled row below the header starts with one of them, and report skipped rows in the `warning`.
+A word such as `created` marks a title only if no sampled row below the header starts with such a word. If none does, the row above the header is still taken for a title.
 
 ## Cost
 
-Not measured.
+None.

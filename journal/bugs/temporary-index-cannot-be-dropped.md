@@ -20,7 +20,9 @@ Probably `index_count` of `duckdb_tables()` includes a dropped index until the c
 
 ## Fix
 
-Not attempted yet. Suggested: do not record the table of a `DROP` statement.
+Suggested: do not record the table of a `DROP` statement.
+
+Tried: exempting a DROP from the commit's check. The DROP then commits, but the next insert into the table is still refused, with the index's 49 MB still counted. The change was not kept, and why the index still counts was not examined.
 
 ## Cost
 

@@ -1,11 +1,8 @@
 """A load does not silently skip rows of data above the header, whatever their first word is."""
 
-import pytest
-
 from tests.regressions.load_support import Loader, Refusal
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the first word marks a title")
 def test_rows_of_data_above_the_header_are_refused(shared_cluster, tmp_path):
     contents = "created,5\nexported,7\nstatus,pieces\ncreated,6\nprinted,7\n"
     Loader(shared_cluster, tmp_path).check(

@@ -384,6 +384,15 @@ fn find_skipped_data<'a>(
             rows[index + 1].count_filled_cells() == 0 || rows[index + 1].line > rows[index].line + 1
         })
     };
+    let starts_with_title_word = |row: &Row| {
+        let first_word = (row.cells.first()).and_then(|cell| cell.split_whitespace().next());
+        first_word.is_some_and(|first| {
+            TITLE_WORDS
+                .iter()
+                .any(|word| first.eq_ignore_ascii_case(word))
+        })
+    };
+    let has_title_words_in_data = data_rows.iter().any(|row| starts_with_title_word(row));
     let is_data = |(index, row): &(usize, &Row)| {
         let kinds = row
             .cells
@@ -394,10 +403,9 @@ fn find_skipped_data<'a>(
         let has_typed_value = kinds.clone().any(|(kind, expected)| {
             kind != CellKind::Text && (kind == expected || data_rows.is_empty())
         });
-        let first_word = row.cells[0].split_whitespace().next().unwrap_or_default();
         let is_label = row.cells[0].trim_end().ends_with(':')
             || row.cells[0].starts_with('#')
-            || (TITLE_WORDS.iter()).any(|word| first_word.eq_ignore_ascii_case(word));
+            || (starts_with_title_word(row) && !has_title_words_in_data);
         row.cells.len() >= header.count_filled_cells()
             && filled_count > 0
             && !is_label
