@@ -83,6 +83,12 @@ Each comes from reading, or from one run. None has a test.
 - A second Ctrl-C during a commit, gevent, Python 3.12 and later, SQLMesh's unique-key and SCD models, and a mount's restart with two DuckDB 1.5 instances.
 - A load's 409 on a partitioned table. A gateway of 0.3.0 answers the retry of a newer gateway's load with `key_reused`.
 
+**Large commits and `ALTER`**
+
+- With 2 GiB or more of usable space, a slow small write appears, from the code, to be charged the engine's whole memory for changes.
+- Concurrent large commits that each fit, small appends to a keyed table near the reserve, and a slow view after a failover.
+- The fix of `commit-binds-generated-columns` was read, but only its own test has run against it.
+
 **Not tested**
 
 - JDBC writes: the Flight SQL driver was in no reachable registry.
@@ -172,6 +178,7 @@ Each comes from reading, or from one run. None has a test.
 | 2 | availability-20 | [A pinned or retained snapshot is deleted early](pinned-or-retained-snapshot-is-deleted-early.md) |
 | 2 | availability-8 | [A crash of the gateway's engine repeats, because the quarantine misses it](quarantine-misses-repeated-crashes.md) |
 | 2 | new | [A renamed child table leaves a stale foreign key, and a DELETE from its parent causes a failover](renamed-child-table-causes-failover.md) |
+| 2 | new | [An ALTER TABLE blocks the gateway while a slow view of its table is bound](slow-view-blocks-alter-checkpoint.md) |
 | 2 | availability-13 | [An engine cannot spill again after its disk was full](spilling-stays-broken-after-a-full-disk.md) |
 | 2 | availability-9 | [Valid values panic in the engine's conversions to and from Arrow](valid-values-panic-in-conversions.md) |
 | 2 | availability-10 | [A view that has lost a commented column causes a failover](view-comment-causes-failover.md) |
@@ -227,6 +234,7 @@ Each comes from reading, or from one run. None has a test.
 | 3 | availability-43 | [`table restore` fails on a self-referencing key, or another block size](table-restore-fails-on-valid-snapshots.md) |
 | 3 | availability-39 | [A mount's takeover drops live files, or keeps its old address](takeover-drops-files-or-keeps-old-address.md) |
 | 3 | new | [`DROP INDEX` on a temporary table is refused once indexes take three quarters of the memory limit](temporary-index-cannot-be-dropped.md) |
+| 3 | new | [Another session's temporary table makes a commit fail with "disks are nearly full"](temporary-table-counts-as-commit-size.md) |
 | 3 | availability-25 | [Timeouts and cancellations are ignored in a queue, or while binding](timeout-is-ignored-in-queue-or-binding.md) |
 | 3 | new | [With five or more storage nodes, two that are down stop the statements that write pages, and make the gateways fail over in a loop](two-storage-nodes-down-stop-writes.md) |
 | 3 | availability-23 | [An unrelated transaction fails or stalls a write to another table](unrelated-transaction-fails-a-write.md) |
