@@ -11,6 +11,7 @@
 ## Symptom
 
 With 300 threads that read a snapshot of 1.3 GB with direct I/O, a mount with a cache of 512 MiB stayed over 30% above it.
+The test later stayed within the bound in a full CI run, with no fix of the mount's memory. So its expected failure is not strict.
 
 ## Cause
 

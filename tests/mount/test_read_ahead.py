@@ -49,5 +49,8 @@ def test_map_follows_a_table_that_several_checkpoints_wrote(cluster):
         cluster.seal()
         cluster.execute(statement)
     snapshot_id = cluster.seal()
-    assert wait_for_map(cluster) == count_blocks(cluster, "t")
+    mapped_block_count = wait_for_map(cluster)
+    # The map also covers the gateway's internal tables.
+    tables = cluster.query("SELECT schema_name || '.' || table_name FROM duckdb_tables()")
+    assert mapped_block_count == sum(count_blocks(cluster, name) for (name,) in tables)
     assert hash_path(cluster.endpoints.get_database_path()) == hash_export(cluster, snapshot_id)

@@ -21,8 +21,9 @@ from tests.regressions.availability_support import (
 HEADER_BYTES, BLOCK_BYTES, READER_COUNT = 12_288, 262_144, 300
 
 
+# Not strict: the peak depends on how many fetches overlap, which the test cannot force.
 @pytest.mark.xfail(
-    strict=True, raises=CheckError, reason="pages in flight are outside the cache's budget"
+    strict=False, raises=CheckError, reason="pages in flight are outside the cache's budget"
 )
 def test_concurrent_direct_scans(start_cluster):
     cluster = start_cluster(*create_arguments(mounts=1), "--mount-arg=--memory-cache-size=512MiB")
