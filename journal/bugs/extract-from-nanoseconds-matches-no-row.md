@@ -6,7 +6,7 @@
 - Status: open
 - Found by: a model that tested the query service's reuse
 - Test: `tests/regressions/test_extract_from_nanoseconds_matches_no_row.py`
-- Known issue: In DuckDB 2.0.1, a filter on `extract(year FROM x)` or `date_part` of a TIMESTAMP_NS column can match no rows. Write `year(x)`, or cast the column to TIMESTAMP.
+- Known issue: In stock DuckDB 2.0.1 and the Python package's readers, a filter on `extract` or `date_part` of a TIMESTAMP_NS can match wrong rows. Write `year(x)`, or disable the optimizers `filter_pushdown,statistics_propagation`.
 
 ## Symptom
 
@@ -14,13 +14,15 @@ The count is 0 instead of 366. Stock DuckDB 2.0.1 gives the same. `year(x)` and 
 
 ## Cause
 
-DuckDB's optimizer replaces the scan by an empty result. It probably reads the column's nanosecond statistics as microseconds; that was not confirmed in its source.
+`DatePartUnaryStatistics` (DuckDB's date_part.cpp) reads the statistics of a TIMESTAMP_NS as microseconds.
 
 ## Fix
 
-No single disabled rule gives the right count. It takes both `filter_pushdown` and `statistics_propagation`, without which no scan skips a row group, so that was not applied.
-Suggested: upgrade DuckDB, or refuse a plan that has `date_part` of a TIMESTAMP_NS value.
+Fixed on gateways and query services (crates/engine/src/planner_faults.rs). If a statement's bound plan has such a call, a temporary macro `date_part` hides the value's statistics until the statement ends. It also applies in views.
+A cast to TIMESTAMP would round, and so change the part. A database with its own macro `date_part`, a generated column, and a statement that calls a sequence function keep the fault.
+
+Still open in the Python package's readers, which hand out a stock connection: no statement passes through pagelayer's code, and the setting would apply to every query. It takes both `filter_pushdown` and `statistics_propagation`.
 
 ## Cost
 
-None so far.
+Such a filter skips no row group. Every statement that reaches `extract` or `date_part` is bound once more. Not measured.

@@ -6,7 +6,7 @@
 - Status: open
 - Found by: a model that fixed reuse, with generated queries; an earlier tester saw it in DuckDB's tests
 - Test: `tests/regressions/test_semi_join_on_inequalities_loses_nulls.py`
-- Known issue: In DuckDB 2.0.1, a SEMI or ANTI JOIN on two inequalities and a further condition, without an equality, can turn NULLs into other values or return wrong rows. Writing it with EXISTS gave the right result in our test.
+- Known issue: In stock DuckDB 2.0.1 and the Python package's readers, a SEMI or ANTI JOIN on two inequalities and a further condition can lose NULLs or rows. Write EXISTS, or set `nested_loop_join_threshold` to 1000000000000.
 
 ## Symptom
 
@@ -18,10 +18,11 @@ DuckDB's semi IEJoin with a residual condition drops the validity of its left in
 
 ## Fix
 
-No optimizer rule chooses that operator. `merge_join_threshold` does not apply to semi joins: the answer stayed wrong. `nested_loop_join_threshold` turns every range join into a nested loop,
-so that a join of 200,000 rows with 20,000 bands took 8.2 s instead of 0.08 s, and the cost is quadratic. It was not applied.
-Suggested: upgrade DuckDB, or raise that threshold only for a statement whose plan has such a join.
+Fixed on gateways and query services (crates/engine/src/planner_faults.rs). If a statement's bound plan has a semi or anti join with a residual or a third condition, it runs with the maximum `nested_loop_join_threshold`.
+Hash joins do not depend on that setting. No optimizer rule chooses the IEJoin, and `merge_join_threshold` does not apply to semi joins. A statement that calls a sequence function is not checked.
+
+Still open in the Python package's readers, which hand out a stock connection: no statement passes through pagelayer's code, and the setting would apply to every query. It makes every range join quadratic.
 
 ## Cost
 
-None so far.
+The range joins of such a statement are nested loops: a join of 200,000 rows with 20,000 bands took 8.2 s instead of 0.08 s in stock DuckDB. Every statement that reaches SEMI or ANTI is bound once more.

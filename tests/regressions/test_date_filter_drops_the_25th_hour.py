@@ -4,35 +4,64 @@ import datetime
 
 import pytest
 
-from harness.query import QueryClient
-from tests.regressions.guard_support import (
-    execute,
-)
-from tests.regressions.outcome_support import (
-    WrongOutcomeError,
-    check_one_of,
-    create_schema,
-)
+from tests.regressions.guard_support import execute
+from tests.regressions.outcome_support import WrongOutcomeError, check_one_of, create_schema
+from tests.regressions.planner_support import SERVERS, connect_server, query_reader
+
+DAY = datetime.date(2025, 11, 2)
+SET_ZONE = "SET TimeZone = 'America/New_York'"
+FILTERS = [
+    ("events WHERE time::DATE = '2025-11-02'", None),
+    ("events WHERE '2025-11-02' >= date(time)", None),
+    ("events WHERE NOT time::DATE > '2025-11-02'", None),
+    ("events WHERE time::DATE BETWEEN '2025-11-01' AND DATE '2025-11-03' - 1", None),
+    ("events WHERE time::DATE <= DATE '2025-11-01' + INTERVAL 1 DAY", None),
+    ("events WHERE time::DATE = ?", [DAY]),
+    ("events WHERE $2 AND time::DATE IN ($1)", ["2025-11-02", True]),
+    ("days WHERE day = '2025-11-02'", None),
+]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=WrongOutcomeError, reason="DuckDB widens the bound by too little"
-)
-@pytest.mark.parametrize("server", ["gateway", "query_service"])
-def test_row_in_the_last_hour_matches_its_date(shared_cluster, server):
+@pytest.fixture
+def schema(shared_cluster):
     with create_schema(shared_cluster) as schema:
         shared_cluster.execute(
-            f"CREATE TABLE {schema}.events AS SELECT TIMESTAMPTZ '2025-11-03 04:30:00Z' AS time"
+            f"CREATE TABLE {schema}.events AS SELECT TIMESTAMPTZ '2025-11-03 04:30:00Z' AS time",
+            f"CREATE VIEW {schema}.days AS SELECT time::DATE AS day FROM {schema}.events",
         )
         shared_cluster.seal()
-        open_connection = (
-            shared_cluster.connect_writer
-            if server == "gateway"
-            else QueryClient(shared_cluster).connect_flight
-        )
-        with open_connection() as connection:
-            execute(connection, "SET TimeZone = 'America/New_York'")
-            days = execute(connection, f"SELECT time::DATE FROM {schema}.events")
-            assert days == [(datetime.date(2025, 11, 2),)]
-            sql = f"SELECT count(*) FROM {schema}.events WHERE time::DATE = '2025-11-02'"
-            check_one_of(execute(connection, sql), [(1,)])
+        yield schema
+
+
+@pytest.mark.parametrize("server", SERVERS)
+def test_row_in_the_last_hour_matches_its_date(shared_cluster, schema, server):
+    with connect_server(shared_cluster, server) as connection:
+        execute(connection, SET_ZONE)
+        assert execute(connection, f"SELECT time::DATE FROM {schema}.events") == [(DAY,)]
+        for source, parameters in FILTERS:
+            sql = f"SELECT count(*) FROM {schema}.{source}"
+            assert execute(connection, sql, parameters) == [(1,)], source
+
+
+@pytest.mark.parametrize("server", SERVERS)
+def test_other_days_keep_the_optimizer(shared_cluster, schema, server):
+    sql = f"""SELECT count(*), current_setting('enable_optimizer') FROM {schema}.events
+        WHERE time::DATE BETWEEN '2025-11-02' AND {{}}"""
+    with connect_server(shared_cluster, server) as connection:
+        execute(connection, SET_ZONE)
+        assert execute(connection, sql.format("'2025-11-02'")) == [(1, False)]
+        assert execute(connection, sql.format("DATE '2025-11-02' + 1")) == [(1, True)]
+        assert execute(connection, sql.format("?"), ["2025-11-03"]) == [(1, True)]
+
+
+def test_delete_removes_the_row(shared_cluster, schema):
+    with shared_cluster.connect_writer() as connection:
+        execute(connection, SET_ZONE)
+        execute(connection, f"DELETE FROM {schema}.events WHERE time::DATE <= ?", [DAY])
+        assert execute(connection, f"FROM {schema}.events") == []
+
+
+@pytest.mark.xfail(strict=True, raises=WrongOutcomeError, reason="a Reader has no check of plans")
+def test_reader_matches_the_row(shared_cluster, schema):
+    sql = f"{SET_ZONE}; SELECT count(*) FROM {schema}.{FILTERS[0][0]}"
+    check_one_of(query_reader(shared_cluster, sql), [(1,)])

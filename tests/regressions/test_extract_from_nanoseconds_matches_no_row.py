@@ -1,14 +1,67 @@
-"""A filter on the year of a TIMESTAMP_NS column selects that year's rows."""
+"""A filter on a part of a TIMESTAMP_NS column selects the rows that have this part."""
+
+import datetime
 
 import pytest
+from adbc_driver_manager import Error
+
+from tests.regressions.guard_support import execute
+from tests.regressions.outcome_support import WrongOutcomeError, check_one_of, create_schema
+from tests.regressions.planner_support import SERVERS, connect_server, query_reader
+
+YEAR_FILTER = "events WHERE extract(year FROM time) = 2020"
+FILTERS = [
+    (YEAR_FILTER, None),
+    ("events WHERE datepart('year', time) = 2020", None),
+    ("events WHERE date_part(?, time) = ?", ["year", 2020]),
+    ("events WHERE date_part('epoch', time) < 1609459200", None),
+    ("years WHERE year = 2020", None),
+]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="DuckDB's optimizer drops all rows")
-def test_year_matches(shared_cluster, table_name):
-    shared_cluster.execute(
-        f"""CREATE TABLE {table_name} AS
-        SELECT (TIMESTAMP '2020-01-01' + to_days(range::INTEGER))::TIMESTAMP_NS AS time
-        FROM range(500)"""
-    )
-    sql = f"SELECT count(*) FROM {table_name} WHERE extract(year FROM time) = 2020"
-    assert shared_cluster.execute(sql) == [(366,)]
+@pytest.fixture
+def schema(shared_cluster):
+    with create_schema(shared_cluster) as schema:
+        shared_cluster.execute(
+            f"""CREATE TABLE {schema}.events AS SELECT CAST(
+                DATE '2020-01-01' + range::INTEGER || ' 23:59:59.9999999' AS TIMESTAMP_NS) AS time
+            FROM range(500)""",
+            f"""CREATE VIEW {schema}.years AS
+                SELECT extract(year FROM time) AS year FROM {schema}.events""",
+        )
+        shared_cluster.seal()
+        yield schema
+
+
+@pytest.mark.parametrize("server", SERVERS)
+def test_part_matches(shared_cluster, schema, server):
+    with connect_server(shared_cluster, server) as connection:
+        for source, parameters in FILTERS:
+            sql = f"SELECT count(*) FROM {schema}.{source}"
+            assert execute(connection, sql, parameters) == [(366,)], source
+        sql = f"""SELECT extract(year FROM time), extract(year FROM max(time)),
+            extract(year FROM TIMESTAMP '9999-01-01'), date_part(['day'], ?::DATE),
+            extract(hour FROM INTERVAL 3 HOUR), count(*)
+            FROM {schema}.events GROUP BY extract(year FROM time) ORDER BY 1 LIMIT 1"""
+        rows = execute(connection, sql, [datetime.date(2020, 1, 2)])
+        assert rows == [(2020, 2020, 9999, {"day": 2}, 3, 366)]
+        sql = "FROM duckdb_functions() WHERE database_name = 'temp'"
+        assert execute(connection, sql) == []
+
+
+def test_writes_match(shared_cluster, schema):
+    shared_cluster.execute(f"CREATE TABLE {schema}.copy AS FROM {schema}.{YEAR_FILTER}")
+    assert shared_cluster.execute(f"SELECT count(*) FROM {schema}.copy") == [(366,)]
+    with shared_cluster.connect_writer(autocommit=False) as connection:
+        with pytest.raises(Error, match="expected failure"):
+            execute(connection, f"SELECT error('expected failure') FROM {schema}.{YEAR_FILTER}")
+        connection.rollback()
+        execute(connection, f"DELETE FROM {schema}.{YEAR_FILTER}")
+        connection.commit()
+    assert shared_cluster.execute(f"SELECT count(*) FROM {schema}.events") == [(134,)]
+
+
+@pytest.mark.xfail(strict=True, raises=WrongOutcomeError, reason="a Reader has no check of plans")
+def test_reader_matches(shared_cluster, schema):
+    sql = f"SELECT count(*) FROM {schema}.{YEAR_FILTER}"
+    check_one_of(query_reader(shared_cluster, sql), [(366,)])

@@ -164,7 +164,9 @@ def test_bounds_for_which_duckdb_drops_rows_run_as_written(checker):
     checker.session.change_setting("TimeZone", "Pacific/Apia")
     sql = "SELECT count(*) FROM items WHERE time > TIMESTAMPTZ '2011-12-30 10:30:00Z'"
     assert "irregular offset" in checker.check_recurring_query(sql)
-    create_items(checker, "time TIMESTAMPTZ", "VALUES ('2025-11-03 04:30:00Z')")
+    # Without the earlier row, the embedded reference skips the row group.
+    rows = "VALUES ('2025-11-02 12:00:00Z'), ('2025-11-03 04:30:00Z')"
+    create_items(checker, "time TIMESTAMPTZ", rows)
     checker.session.change_setting("TimeZone", "America/New_York")
     sql = "SELECT count(*) FROM items WHERE time::DATE {} '2025-11-02'"
     assert "exceeds 24 hours" in checker.check_recurring_query(sql.format("="))

@@ -27,6 +27,7 @@ mod time_set;
 mod unused_joins;
 
 pub use aggregation::{Decomposition, FactScan, get_partitioned_name};
+pub use bound_plan::format_constant_expression;
 pub use bounds::{OffsetRequest, Offsets};
 pub use data_type::DataType;
 pub use error::{Result, Unsupported};

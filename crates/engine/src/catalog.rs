@@ -230,3 +230,17 @@ pub fn create_table_name<S: AsRef<str>>(path: &[S]) -> Option<TableName> {
 pub fn get_items(value: &Value) -> &[Value] {
     value.as_array().map_or(&[], Vec::as_slice)
 }
+
+/// Visits each JSON object in `node`.
+pub fn visit_nodes<'a>(node: &'a Value, visit: &mut impl FnMut(&'a Value)) {
+    if let Some(fields) = node.as_object() {
+        visit(node);
+        fields.values().for_each(|child| visit_nodes(child, visit));
+    }
+    (get_items(node).iter()).for_each(|child| visit_nodes(child, visit));
+}
+
+/// The type of an expression in a plan.
+pub fn get_type(expression: &Value) -> &Value {
+    (expression.get("return_type")).unwrap_or(&expression["value"]["type"])
+}

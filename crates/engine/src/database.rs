@@ -24,6 +24,7 @@ use crate::duckdb::{Connection, Instance, STREAMING_SETTING, convert_path};
 use crate::guard::{Guard, SESSION_SETTINGS};
 use crate::index_repair::{repair_indexes, repair_unstable_indexes};
 use crate::indexes::bind_indexes;
+use crate::planner_faults::WORKAROUND_SETTINGS;
 use crate::reopen::Reopener;
 use crate::vacuum::{VACUUM_SETTING, Vacuum};
 use crate::view_comments::ViewComments;
@@ -241,7 +242,12 @@ fn open_file(mut instance: Instance, options: &OpenOptions) -> EngineResult<Inst
     // A query service divides its memory among its engines, and a seal raises the gateway's limit.
     lock_instance(
         &instance,
-        &[&SESSION_SETTINGS[..], &["memory_limit"]].concat(),
+        &[
+            &SESSION_SETTINGS[..],
+            &WORKAROUND_SETTINGS,
+            &["memory_limit"],
+        ]
+        .concat(),
     )?;
     // A fork replays the repair of the engine that it copies.
     if writer.is_some_and(|writer| !writer.is_fork) {

@@ -23,6 +23,7 @@ use crate::memory_ceiling::run_planning;
 use crate::new_views::NewViews;
 use crate::output::Output;
 use crate::partition;
+use crate::planner_faults::Workarounds;
 use crate::sql::TokenCursor;
 use crate::statement_cache::StatementCache;
 
@@ -56,6 +57,7 @@ pub struct StatementExecutor {
     has_changed_settings: bool,
     has_temporary_definitions: bool,
     may_have_pivot_types: bool,
+    workarounds: Workarounds,
 }
 
 impl StatementExecutor {
@@ -78,6 +80,7 @@ impl StatementExecutor {
             has_changed_settings: false,
             has_temporary_definitions: false,
             may_have_pivot_types: false,
+            workarounds: Workarounds::default(),
         })
     }
 
@@ -100,6 +103,7 @@ impl StatementExecutor {
     pub fn discard_result(&mut self) {
         self.has_failed |= self.has_running_query();
         self.result = None;
+        self.workarounds.reset(&self.connection);
     }
 
     /// DuckDB keeps the values of a PIVOT without an IN list in a temporary type, which the
@@ -295,6 +299,11 @@ impl StatementExecutor {
                 self.run_atomically(|| insert.run(&self.connection, batch))?,
                 None,
             ));
+        }
+        if let Some(suspected) = &approved.suspected_faults {
+            run_planning(|| {
+                (self.workarounds).apply(&self.connection, suspected, parameters.as_ref())
+            })?;
         }
         let parameter_rows = self
             .connection

@@ -15,6 +15,19 @@ use crate::relation::COLUMN_PREFIX;
 /// Parsing takes about 5 ms for each MiB.
 const MAX_JSON_BYTES: usize = 4 << 20;
 
+/// The SQL of a serialized expression without columns. Every clock function gets the value
+/// `now_microseconds`.
+pub fn format_constant_expression(json: &str, now_microseconds: i64) -> Result<String> {
+    let scalar = serde_json::from_str(json)
+        .map_err(|_| Unsupported::from_construct("an expression that is not analysed"))?;
+    let scope = scalars::Scope {
+        columns: &[],
+        now_microseconds,
+        budget: &Budget::default(),
+    };
+    scope.convert_scalar(&scalar).to_sql()
+}
+
 impl Plan {
     /// Every clock function gets the value `now_microseconds`.
     pub fn parse(json: &str, output_names: Vec<String>, now_microseconds: i64) -> Result<Self> {

@@ -179,6 +179,10 @@ impl Scanner {
 }
 
 impl Definitions {
+    pub fn has_macro(&self, name: &str) -> bool {
+        (self.references).contains_key(&Reference::Call(name.to_owned()))
+    }
+
     fn add(&mut self, key: Reference, references: BTreeSet<Reference>) {
         self.references.entry(key).or_default().extend(references);
     }

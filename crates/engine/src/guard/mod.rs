@@ -44,6 +44,7 @@ use crate::duckdb::{Connection, Signature, Statement};
 use crate::index_records::check_unique_indexes;
 use crate::new_views::ViewChange;
 use crate::partition::{self, PartitionStatement, Rewrite};
+use crate::planner_faults::{Fault, SuspectedFaults};
 use crate::sql::TokenCursor;
 
 pub struct Guard {
@@ -65,6 +66,7 @@ pub struct ApprovedStatement {
     /// Runs instead of `statement`.
     pub partition_statement: Option<PartitionStatement>,
     pub view_change: Option<ViewChange>,
+    pub suspected_faults: Option<SuspectedFaults>,
     /// Whether its plan has shown the types of the columns that it defines.
     has_planned_types: bool,
 }
@@ -108,6 +110,7 @@ impl ApprovedStatement {
             names_sequence_function: false,
             partition_statement: None,
             view_change: None,
+            suspected_faults: None,
             has_planned_types: true,
         })
     }
@@ -167,6 +170,7 @@ impl Guard {
             names_sequence_function: false,
             partition_statement: None,
             view_change: None,
+            suspected_faults: None,
             has_planned_types: true,
         };
         if control_kind.is_some() {
@@ -230,6 +234,10 @@ impl Guard {
         result?;
 
         let analysis = &mut approved.analysis;
+        let reads_tables = analysis.reads_unknown_tables || !analysis.read_tables.is_empty();
+        if analysis.kind != StatementKind::Definition && reads_tables {
+            approved.suspected_faults = self.list_suspected_faults(planned.sql, &reached);
+        }
         // A second write is that of a WITH clause or of a trigger.
         let has_one_write = analysis.written_tables.len() == 1 && !analysis.repeats_write;
         let may_add_keys = match statement_type {
@@ -256,6 +264,29 @@ impl Guard {
                 .record_definition(definitions, &cursor, &references, analysis);
         }
         Ok(approved)
+    }
+
+    fn list_suspected_faults(&self, sql: &str, reached: &References) -> Option<SuspectedFaults> {
+        let has_any = |words: &[&str]| words.iter().any(|word| reached.has_word(word));
+        // The workaround would hide a user's macro.
+        let has_macro = |name| {
+            let definitions = self.definitions.read().expect("no holder panics");
+            (definitions.as_ref()).is_some_and(|definitions| definitions.has_macro(name))
+        };
+        let calls_date_part = has_any(&["extract", "date_part", "datepart"])
+            && !has_macro("date_part")
+            && !has_macro("datepart");
+        let faults = [
+            has_any(&["semi", "anti"]).then_some(Fault::SemiJoin),
+            calls_date_part.then_some(Fault::NanosecondPart),
+            has_any(&["date"]).then_some(Fault::LongDay),
+        ];
+        let faults = Vec::from_iter(faults.into_iter().flatten());
+        // Binding it once more could advance a sequence.
+        (!faults.is_empty() && !reached.calls_any(SEQUENCE_FUNCTIONS)).then(|| SuspectedFaults {
+            faults,
+            sql: sql.to_owned(),
+        })
     }
 
     fn approve_explain(
@@ -315,6 +346,7 @@ impl Guard {
             names_sequence_function: explained.names_sequence_function,
             partition_statement: None,
             view_change: None,
+            suspected_faults: explained.suspected_faults,
             has_planned_types: true,
         })
     }

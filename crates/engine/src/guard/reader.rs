@@ -99,6 +99,7 @@ impl Guard {
             names_sequence_function: false,
             partition_statement: None,
             view_change: None,
+            suspected_faults: self.list_suspected_faults(cursor.sql, &reached),
             has_planned_types: true,
         };
         Ok(Some((

@@ -12,9 +12,9 @@ use pagelayer_engine_protocol::reader::EXACT_DECIMALS_COMMENT;
 use pagelayer_engine_protocol::types::*;
 use serde_json::Value;
 
-use super::parameters::{BoundQuery, format_constants};
-use crate::catalog::{get_items, get_plan, serialize_query};
+use crate::catalog::{get_items, get_plan, get_type, serialize_query, visit_nodes};
 use crate::duckdb::Connection;
+use crate::parameters::{BoundQuery, format_constants};
 
 /// The offset and the length of an expression in the text.
 type Location = (u64, u64);
@@ -130,14 +130,6 @@ fn list_adapted_values(node: &Value) -> Vec<&Value> {
     Vec::from_iter(children.iter().skip(1).filter(shares_size))
 }
 
-fn visit_nodes<'a>(node: &'a Value, visit: &mut impl FnMut(&'a Value)) {
-    if let Some(fields) = node.as_object() {
-        visit(node);
-        fields.values().for_each(|child| visit_nodes(child, visit));
-    }
-    (get_items(node).iter()).for_each(|child| visit_nodes(child, visit));
-}
-
 fn get_location(node: &Value) -> Option<Location> {
     let offset = (node["query_location"].as_u64()).filter(|offset| *offset != u64::MAX)?;
     Some((offset, node["query_location_length"].as_u64().unwrap_or(0)))
@@ -149,10 +141,6 @@ fn is_implicit_cast(cast: &Value, operand: &Value, operand_locations: &BTreeSet<
         (Some(location), None) => operand_locations.contains(&location),
         (location, operand_location) => location == operand_location,
     }
-}
-
-fn get_type(expression: &Value) -> &Value {
-    (expression.get("return_type")).unwrap_or(&expression["value"]["type"])
 }
 
 /// The width and the scale of a DECIMAL, or of the items of a list.

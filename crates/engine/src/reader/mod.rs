@@ -1,7 +1,6 @@
 //! Handles a query service's requests on one connection to a read-only database.
 
 mod decimal_rounding;
-mod parameters;
 mod plan;
 mod settings;
 

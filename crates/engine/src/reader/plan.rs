@@ -6,9 +6,9 @@ use arrow::array::RecordBatch;
 use pagelayer_engine_protocol::reader::SerializedPlan;
 use pagelayer_engine_protocol::types::*;
 
-use super::parameters::{BoundQuery, format_constants};
 use crate::duckdb::{Connection, Signature};
 use crate::guard::ApprovedStatement;
+use crate::parameters::{BoundQuery, format_constants};
 
 /// A longer query is mostly literals, and serializing it would take longer than reuse can save.
 const MAX_SQL_BYTES: usize = 64 << 10;
