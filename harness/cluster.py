@@ -166,7 +166,12 @@ class Cluster(ProcessGroup):
             raise CommandError(f"{arguments} did not reach {crash_point}: {result.stderr}")
 
     def run_cli_json(self, *arguments: object, timeout_seconds: float = 120) -> Any:
-        return run_cli_json(self.description["config"], *arguments, timeout_seconds=timeout_seconds)
+        return run_cli_json(
+            self.description["config"],
+            *arguments,
+            timeout_seconds=timeout_seconds,
+            environment=self._environment,
+        )
 
     def seal(self) -> int:
         """Seals now, and returns the id of the published snapshot."""

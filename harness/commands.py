@@ -9,6 +9,9 @@ from typing import Any
 
 from harness.tools import get_binary_path
 
+# Without keys, the S3 client would ask the host's instance metadata service for them.
+LOCAL_S3_DEFAULTS = {"AWS_METADATA_ENDPOINT": "http://127.0.0.1:9"}
+
 
 class CommandError(Exception):
     """A `pagelayer` command exited with a nonzero status."""
@@ -24,7 +27,7 @@ def run_cli(
 ) -> subprocess.CompletedProcess[str]:
     result = subprocess.run(
         [get_binary_path(), *map(str, arguments)],
-        env={**environment, "PAGELAYER_CONFIG": str(config_path)},
+        env={**LOCAL_S3_DEFAULTS, **environment, "PAGELAYER_CONFIG": str(config_path)},
         input=standard_input,
         capture_output=True,
         text=True,
@@ -35,6 +38,13 @@ def run_cli(
     return result
 
 
-def run_cli_json(config_path: str | Path, *arguments: object, timeout_seconds: float = 120) -> Any:
-    result = run_cli(config_path, *arguments, "--json", timeout_seconds=timeout_seconds)
+def run_cli_json(
+    config_path: str | Path,
+    *arguments: object,
+    timeout_seconds: float = 120,
+    environment: Mapping[str, str] = os.environ,
+) -> Any:
+    result = run_cli(
+        config_path, *arguments, "--json", timeout_seconds=timeout_seconds, environment=environment
+    )
     return json.loads(result.stdout)

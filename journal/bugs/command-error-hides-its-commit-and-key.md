@@ -3,10 +3,9 @@
 - Id: clients-32
 - Section: clients
 - Rank: 2
-- Status: open
+- Status: fixed
 - Found by: a model that tested file loads, and one that checked clients' histories
 - Test: `tests/regressions/test_command_error_hides_its_commit_and_key.py`
-- Known issue: If standard output is on a full disk, `load` and `sql` fail without saying that they committed. `table restore` can give up in a failover without printing its key. Pass `--idempotency-key`, and repeat with it.
 
 ## Symptom
 
@@ -18,7 +17,7 @@ From reading: `load_inputs` (crates/cli/src/commands/load.rs) returns the error 
 
 ## Fix
 
-Not attempted yet. Add the outcome and the key to the error. Map the reason `unavailable` to `NotActive`, so that the command retries.
+If `load`, `sql` or `table restore` cannot print its report, the error says what has committed, and `load` adds its key. The gateway reports the reason `unavailable` to commands as `NotActive`, so they retry with the same key.
 
 ## Cost
 

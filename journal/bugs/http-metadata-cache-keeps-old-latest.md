@@ -3,10 +3,9 @@
 - Id: answers-23
 - Section: answers
 - Rank: 2
-- Status: open
+- Status: fixed
 - Found by: a model that tested the leads of earlier testers
 - Test: `tests/regressions/test_http_metadata_cache_keeps_old_latest.py`
-- Known issue: With DuckDB's `enable_http_metadata_cache` on, `latest/snapshot_id` over HTTP keeps giving one instance the first id that it read, without an error. Leave that option off.
 
 ## Symptom
 
@@ -18,8 +17,9 @@ Confirmed for the option; the mechanism is inferred. DuckDB keeps the URL's ETag
 
 ## Fix
 
-Not attempted yet. Add a unique query string to the URL in docs/guide/reading.md. The test runs that page's script, so it follows such a change.
+The guide's script adds a random query string to the URL of `latest/snapshot_id`, so no cache of DuckDB has an entry for it. The test runs that page's script.
+The server cannot cure a copy of the old script: with the option on, DuckDB sends it no request that would show the change. CHANGELOG.md has the step.
 
 ## Cost
 
-Not measured.
+One request for each run.

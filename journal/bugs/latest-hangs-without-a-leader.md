@@ -3,10 +3,9 @@
 - Id: availability-18
 - Section: availability
 - Rank: 2
-- Status: open
+- Status: fixed
 - Found by: models that tested the mounts and checked recorded histories under faults
 - Test: `tests/regressions/test_latest_hangs_without_a_leader.py`
-- Known issue: In a metadata outage that outlasts a mount's lease, each open of `latest` waits 30 s for every caller ahead of it, instead of 15 s, and ignores SIGKILL. Restore the quorum, or raise `lease_duration`.
 
 ## Symptom
 
@@ -18,10 +17,9 @@ Of six concurrent opens, some still waited after 100 s.
 
 ## Fix
 
-Not attempted yet. Suggested: put one deadline of 15 s around all of `resolve_link`, and let waiters share one attempt.
-
+One timeout of 15 s covers the wait for the lock, the lease and the confirmation of `latest`. Every other path that needs a lease has the same timeout.
 One test stands for `latest_timeouts_add_up` and `latest_hangs_without_leader`, with the stricter bound of the two.
 
 ## Cost
 
-Not measured.
+A path of an id or a tag now waits 15 s for a lease, not 30 s.

@@ -3,10 +3,9 @@
 - Id: new
 - Section: clients
 - Rank: 3
-- Status: open
+- Status: fixed
 - Found by: a model that tested the fixes of file loads
 - Test: `tests/regressions/test_load_takes_half_a_sum_for_a_total.py`
-- Known issue: `load` refuses a last CSV row with a name such as `Total SA` if one of its numbers is about half the sum of those above it. Move that row up.
 
 ## Symptom
 
@@ -18,7 +17,7 @@ A regression: 0.3.0 loaded `Shell,1.79`, `BP,1.82`, `Total,1.80`. The error now 
 
 ## Fix
 
-Not attempted yet. Use the factor 3 only if an earlier row has a label or an empty first cell.
+`find_total` allows for subtotals only if an earlier row has a total's word or nothing in the label's column, or an empty first cell.
 
 ## Cost
 

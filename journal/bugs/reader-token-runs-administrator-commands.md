@@ -3,10 +3,9 @@
 - Id: answers-33
 - Section: answers
 - Rank: 2
-- Status: open
+- Status: fixed
 - Found by: a model that tested the PostgreSQL port and access control
 - Test: `tests/regressions/test_reader_token_runs_administrator_commands.py`
-- Known issue: Any reader token can clear the problem `query_service_down` with `node forget`, and even a limited one can see every token's name, role and patterns with `token list`. Also alert on each service's `/ready`.
 
 ## Symptom
 
@@ -18,8 +17,10 @@ After a reader's `node forget`, `status` no longer reports the stopped service. 
 
 ## Fix
 
-Not attempted yet. Accept a removal only from an administrator or the token that reported that name. Omit other tokens' records from the reply to a limited token.
+The metadata nodes accept the report that a process has stopped only from an administrator, or from the token of its newest report. `node forget` requires an administrator, since readers may share a mount's token. A limited token's view of the cluster holds only its own token.
+
+An unlimited reader still gets the list, because its mount authenticates peers with it. A program of its own could also still report under another process's name: that cannot be told from the process after a rotation of its token.
 
 ## Cost
 
-Not measured.
+None in speed. `node forget` with a reader or writer token is now refused.

@@ -3,10 +3,9 @@
 - Id: new
 - Section: clients
 - Rank: 2
-- Status: open
+- Status: fixed
 - Found by: a model that tested the fixes of file loads
 - Test: `tests/regressions/test_replace_reads_local_times_as_utc.py`
-- Known issue: With `--mode replace`, if the first file has timestamps with an offset, those without one in later files are read as UTC instead of staying text. Give every timestamp an offset.
 
 ## Symptom
 
@@ -18,7 +17,7 @@ A first file with `2027-01-08 10:30:00+02` and a second with `2027-01-08 10:30:0
 
 ## Fix
 
-Not attempted yet. Widen TIMESTAMPTZ to VARCHAR if a later text file has a time of day without an offset. A file of only dates can keep the type.
+A first type of TIMESTAMPTZ is widened to VARCHAR if a later text file has any other type than that or DATE, also inside a list or struct. A later file of only dates keeps the type, as in 0.3.0.
 
 ## Cost
 

@@ -4,7 +4,6 @@ import contextlib
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
-import pytest
 from adbc_driver_manager import Error
 
 from harness import wait_until
@@ -14,14 +13,12 @@ from tests.regressions.guard_support import (
 )
 from tests.regressions.nodes_support import SERVERS_ONLY
 from tests.regressions.outcome_support import (
-    WrongOutcomeError,
     check_one_of,
     check_outcome,
 )
 from tests.regressions.test_table_restore_outlives_its_command import list_restores
 
 
-@pytest.mark.xfail(strict=True, raises=WrongOutcomeError, reason="the output error has no outcome")
 def test_load_with_a_full_output_disk_reports_what_it_stored(shared_cluster, table_name, tmp_path):
     paths = [tmp_path / f"{index}.csv" for index in range(2)]
     for index, path in enumerate(paths):
@@ -44,9 +41,6 @@ def test_load_with_a_full_output_disk_reports_what_it_stored(shared_cluster, tab
     check_outcome(is_correct, (rows, result.stderr))
 
 
-@pytest.mark.xfail(
-    strict=True, raises=WrongOutcomeError, reason="the error of a waiting request is final"
-)
 def test_waiting_table_restore_is_retried_in_a_failover(start_cluster):
     cluster = start_cluster(**SERVERS_ONLY)
     cluster.execute("CREATE TABLE events AS SELECT 1 AS id")

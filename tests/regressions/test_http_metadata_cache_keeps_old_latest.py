@@ -2,12 +2,9 @@
 
 import re
 
-import pytest
-
 from harness import REPOSITORY_ROOT
 from tests.regressions.nodes_support import SERVERS_ONLY
 from tests.regressions.outcome_support import (
-    WrongOutcomeError,
     check_outcome,
 )
 from tests.test_http_reads import run_reader
@@ -21,9 +18,6 @@ for _ in range(3):
 """
 
 
-@pytest.mark.xfail(
-    strict=True, raises=WrongOutcomeError, reason="DuckDB caches the metadata of `latest`"
-)
 def test_each_run_reads_the_newest_snapshot_or_fails(start_cluster):
     cluster = start_cluster(**SERVERS_ONLY)
     cluster.execute("CREATE TABLE events (id INTEGER)")

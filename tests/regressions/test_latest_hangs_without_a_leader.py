@@ -5,11 +5,8 @@ import os
 import time
 from concurrent.futures import ThreadPoolExecutor, wait
 
-import pytest
-
 from harness import wait_until
 from tests.regressions.availability_support import (
-    CheckError,
     check_condition,
     create_arguments,
     pause_metadata_quorum,
@@ -23,9 +20,6 @@ def open_file(path):
         os.close(os.open(path, os.O_RDONLY))
 
 
-@pytest.mark.xfail(
-    strict=True, raises=CheckError, reason="each reader in turn tries for 30 s to acquire a lease"
-)
 def test_concurrent_opens_time_out(start_cluster):
     cluster = start_cluster(*create_arguments(mounts=1), lease_duration="3s")
     cluster.seal()

@@ -1,19 +1,13 @@
 """A reader token can neither remove a problem from `status` nor list other tokens."""
 
-import pytest
-
 from harness import wait_until
 from harness.commands import run_cli
 from tests.regressions.nodes_support import SERVERS_ONLY
 from tests.regressions.outcome_support import (
-    WrongOutcomeError,
     check_outcome,
 )
 
 
-@pytest.mark.xfail(
-    strict=True, raises=WrongOutcomeError, reason="any reader can remove a process's report"
-)
 def test_reader_cannot_forget_a_query_service(cluster):
     def list_problem_codes():
         problems = cluster.get_status()["problems"]
@@ -28,9 +22,6 @@ def test_reader_cannot_forget_a_query_service(cluster):
     check_outcome(result.returncode != 0 and "query_service_down" in codes, (result.stdout, codes))
 
 
-@pytest.mark.xfail(
-    strict=True, raises=WrongOutcomeError, reason="the cluster's view has all token records"
-)
 def test_limited_token_cannot_list_other_tokens(start_cluster):
     cluster = start_cluster(**SERVERS_ONLY)
     config_path = cluster.directory / "dashboard.toml"

@@ -16,7 +16,7 @@ pub use cache::PageCache;
 pub use cluster::Cluster;
 pub use compaction::{compact_database, is_compaction_due, merge_all_layers};
 pub use error::{ClientError, Result};
-pub use follower::DatabaseFollower;
+pub use follower::{DatabaseFollower, LATEST_TIMEOUT};
 pub use layers::{
     ChunkSource, LayerItem, LayerWriter, PageChange, PageTableStream, SnapshotReader,
     SupersededPages, VersionScan, diff_page_tables, write_difference_layer, write_layer,

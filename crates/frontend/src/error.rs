@@ -170,6 +170,7 @@ impl From<RequestError> for GatewayError {
     fn from(error: RequestError) -> Self {
         match error {
             RequestError::OutcomeUnknown(reason) => Self::NotActive(reason),
+            error if error.get_reason() == "unavailable" => Self::NotActive(error.to_string()),
             error => Self::Rejected(error.to_string()),
         }
     }

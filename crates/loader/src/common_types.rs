@@ -13,6 +13,8 @@ use super::csv_layout::find_column;
 use super::precision::Category;
 use super::{explain_error, read_file};
 
+const ZONED_TYPE: &str = "TIMESTAMP WITH TIME ZONE";
+
 /// The type that the values of one file give a column.
 #[derive(Clone)]
 struct FileType {
@@ -146,6 +148,13 @@ fn needs_wider_type(first: &ColumnType, later: &FileType) -> bool {
             [first, later_type].map(|leaf| Category::from_type(&leaf.to_string()));
         is_needed |= match (category, later_category) {
             _ if first.is_leaf(NULL_TYPE) => true,
+            // It would read a time of day without an offset as UTC.
+            _ if first.is_leaf(ZONED_TYPE) => {
+                later.inferred.is_from_text
+                    && ![ZONED_TYPE, "DATE", NULL_TYPE]
+                        .iter()
+                        .any(|name| later_type.is_leaf(name))
+            }
             (Category::Float { .. }, Category::Text) => true,
             (_, Category::Text) => category.is_number() && later.inferred.has_string_type,
             (_, Category::Float { .. } | Category::Decimal { .. }) => first.is_leaf("FLOAT"),

@@ -52,6 +52,12 @@ fn is_label(text: &str) -> bool {
         .any(|word| LABELS.iter().any(|label| word.eq_ignore_ascii_case(label)))
 }
 
+/// Also true of a subtotal's label, such as `North America Total` or `Zwischensumme`.
+fn has_label_word(text: &str) -> bool {
+    let text = text.to_lowercase();
+    LABELS.iter().any(|label| text.contains(label))
+}
+
 /// Returns the number, and its count of decimal places.
 fn parse_float(text: &str, separator: DecimalSeparator) -> Option<(f64, usize)> {
     let (number, mut output) = (parse_number(text.trim(), separator)?, String::new());
@@ -85,8 +91,17 @@ pub fn find_total(
         return Ok(None);
     }
     let (mut sums, mut empty_label_count) = (vec![Summary::default(); totals.len()], 0);
+    let mut label_count = 0;
     for batch in read_batches()? {
         let batch = batch?;
+        if let Some(index) = label_index {
+            let labels = batch.column(index).as_string::<i32>().iter();
+            label_count += labels
+                .filter(|label| {
+                    label.is_none_or(|label| label.trim().is_empty() || has_label_word(label))
+                })
+                .count();
+        }
         let labels = batch.column(0).as_string::<i32>().iter();
         empty_label_count += labels
             .filter(|label| label.is_none_or(|label| label.trim().is_empty()))
@@ -110,7 +125,11 @@ pub fn find_total(
     };
     let is_total = |((number_index, total), summary): &(&(usize, f64), &Summary)| {
         // Subtotals add the values once more.
-        let factors: &[f64] = if has_label { &[2.0, 3.0] } else { &[2.0] };
+        let factors: &[f64] = if label_count > 1 || (has_label && empty_label_count > 1) {
+            &[2.0, 3.0]
+        } else {
+            &[2.0]
+        };
         let is_row_number = !summary.has_gap
             && (totals.len() > 1 || Some(number_columns[*number_index].0) < label_index);
         // A spreadsheet sums the values before it rounds each to the last decimal place.

@@ -127,20 +127,28 @@ pub async fn run(context: &CommandContext, options: Options) -> anyhow::Result<(
     if let Some(commit_sequence) = report.commit_sequence.filter(|_| options.wait) {
         report.snapshot_id = Some(wait_for_snapshot(context, commit_sequence, &command_key).await?);
     }
-    context.print_report(&report, || {
-        let mut text = format!("loaded {} rows into {}", report.row_count, options.table);
-        text.extend(
-            report
-                .commit_sequence
-                .map(|sequence| format!(" at commit sequence {sequence}")),
-        );
-        text.extend(
-            report
-                .snapshot_id
-                .map(|id| format!(", visible in snapshot {id}")),
-        );
-        text
-    })
+    context
+        .print_report(&report, || {
+            let mut text = format!("loaded {} rows into {}", report.row_count, options.table);
+            text.extend(
+                report
+                    .commit_sequence
+                    .map(|sequence| format!(" at commit sequence {sequence}")),
+            );
+            text.extend(
+                report
+                    .snapshot_id
+                    .map(|id| format!(", visible in snapshot {id}")),
+            );
+            text
+        })
+        .with_context(|| describe_output_failure(inputs.len(), &command_key))
+}
+
+fn describe_output_failure(file_count: usize, command_key: &str) -> String {
+    format!(
+        "{file_count} file(s) are loaded, and a repetition with --idempotency-key {command_key} skips them, but the report cannot be printed"
+    )
 }
 
 fn expand_patterns(patterns: &[PathBuf]) -> anyhow::Result<Vec<PathBuf>> {
@@ -264,7 +272,9 @@ async fn load_inputs(
         report.commit_sequence = report.commit_sequence.max(reply.commit_sequence);
         let file_report = FileReport { path, reply };
         if !context.is_json {
-            progress.suspend(|| print_line(&format_file_report(&file_report)))?;
+            (progress.suspend(|| print_line(&format_file_report(&file_report)))).with_context(
+                || describe_output_failure(index * group_size + group.len(), command_key),
+            )?;
         }
         report.files.push(file_report);
     }

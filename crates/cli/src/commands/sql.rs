@@ -62,12 +62,12 @@ pub async fn run(context: &CommandContext, options: Options) -> anyhow::Result<(
     } else {
         format_text(&result)
     };
-    print_line(&output.map_err(|error| match result.commit_sequence {
+    (output.and_then(|text| print_line(&text))).map_err(|error| match result.commit_sequence {
         Some(sequence) => error.context(format!(
             "the write committed at sequence {sequence}, but its rows cannot be printed"
         )),
         None => error,
-    })?)
+    })
 }
 
 impl StatementResult {

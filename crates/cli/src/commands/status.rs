@@ -71,6 +71,17 @@ async fn wait_for_status(context: &CommandContext) -> anyhow::Result<StatusRepor
 /// Reports the shutdown of each mount, query service or gateway of the database called `name`.
 pub async fn forget_process(context: &CommandContext, name: &str) -> anyhow::Result<()> {
     let (cluster, name) = (&context.cluster, name.to_owned());
+    // The metadata nodes also accept the process's own token, which other readers may share.
+    let (view, token_hash) = (
+        cluster.refresh_view().await?,
+        cluster.context().config.token.hash(),
+    );
+    ensure!(
+        (view.tokens.iter())
+            .any(|token| token.hash == token_hash
+                && token.role == pagelayer_core::Role::Administrator),
+        "`node forget` requires an administrator token"
+    );
     let (reports, _) = collect_reports(cluster, &context.database_name).await;
     let is_named = |key: &ProcessKey| {
         key.name == name && (key.database_name.iter()).all(|name| *name == context.database_name)

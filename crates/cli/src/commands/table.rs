@@ -143,6 +143,12 @@ async fn restore_table(context: &CommandContext, options: RestoreOptions) -> any
             restored.row_count, restored.commit_sequence
         )
     })
+    .map_err(|error| {
+        error.context(format!(
+            "the restore committed at sequence {}, but its report cannot be printed",
+            restored.commit_sequence
+        ))
+    })
 }
 
 /// After a signal it cancels the restore, and waits for the outcome until a second signal.

@@ -14,7 +14,7 @@ use tokio::sync::Notify;
 use crate::{ClientError, Cluster, Result};
 
 /// Several elections fit in this time.
-const LATEST_TIMEOUT: Duration = Duration::from_secs(15);
+pub const LATEST_TIMEOUT: Duration = Duration::from_secs(15);
 /// The promise is renewed in the background for this long after the last caller.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 /// Bounds the background request rate while a publication is imminent.

@@ -13,6 +13,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 use tokio::time::{sleep, timeout};
 
+pub use self::latest::LATEST_TIMEOUT;
 use self::latest::LatestTracker;
 use crate::{Cluster, Result};
 

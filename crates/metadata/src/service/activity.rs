@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use pagelayer_core::{Timestamp, encoding};
+use pagelayer_rpc::Principal;
 use pagelayer_rpc::protocol::metadata::*;
 use tokio::time::Instant;
 
@@ -15,9 +16,25 @@ const REPORT_LIFETIME: Duration = Duration::from_secs(24 * 3600);
 const MAX_REPORT_COUNT: usize = 10_000;
 const MAX_REPORT_BYTES: usize = 16 * 1024;
 
+/// Only an administrator, or the token of the newest report, may report that a process has stopped.
+pub(super) fn check_removal(
+    caller: &Principal,
+    key: &ProcessKey,
+    reporter_name: Option<&str>,
+) -> MetadataResult<()> {
+    if reporter_name.is_none_or(|name| caller.may_inspect_token(name)) {
+        return Ok(());
+    }
+    Err(MetadataError::Invalid(format!(
+        "token {:?} did not report the process {:?}, so forgetting it requires an administrator token",
+        caller.token_name, key.name
+    )))
+}
+
 #[derive(Default)]
 pub struct ReportTable {
-    processes: BTreeMap<ProcessKey, (Activity, Instant)>,
+    /// With the name of the reporter's token.
+    processes: BTreeMap<ProcessKey, (Activity, Instant, String)>,
     /// By [`ProcessKey::database_name`].
     histories: BTreeMap<Option<String>, History>,
 }
@@ -25,6 +42,7 @@ pub struct ReportTable {
 impl ReportTable {
     fn insert_report(
         &mut self,
+        caller: &Principal,
         key: ProcessKey,
         activity: Activity,
         values: &SeriesValues,
@@ -36,14 +54,19 @@ impl ReportTable {
                 "the report has {size_bytes} bytes, expected at most {MAX_REPORT_BYTES}"
             )));
         }
+        if matches!(activity, Activity::Stopped) {
+            let reporter_name = self.processes.get(&key).map(|(.., name)| name.as_str());
+            check_removal(caller, &key, reporter_name)?;
+        }
         if !values.is_empty() {
             let history = self.histories.entry(key.database_name.clone()).or_default();
             history.record_values(now, values);
             history.remove_expired(now);
         }
-        self.processes.insert(key, (activity, Instant::now()));
+        self.processes
+            .insert(key, (activity, Instant::now(), caller.token_name.clone()));
         if self.processes.len() > MAX_REPORT_COUNT {
-            let oldest = self.processes.iter().min_by_key(|(_, (_, time))| *time);
+            let oldest = self.processes.iter().min_by_key(|(_, (_, time, _))| *time);
             let key = oldest.expect("the table is not empty").0.clone();
             self.processes.remove(&key);
         }
@@ -51,7 +74,7 @@ impl ReportTable {
     }
 
     fn collect_reports(&mut self, database_name: String, now: Timestamp) -> Reports {
-        (self.processes).retain(|_, (_, received_at)| received_at.elapsed() < REPORT_LIFETIME);
+        (self.processes).retain(|_, (_, received_at, _)| received_at.elapsed() < REPORT_LIFETIME);
         self.histories.retain(|_, history| {
             history.remove_expired(now);
             !history.0.is_empty()
@@ -61,10 +84,13 @@ impl ReportTable {
         for (time, values) in database_history.iter().flat_map(|history| &history.0) {
             history.record_values(*time, values);
         }
-        let processes = self.processes.iter().map(|(key, (activity, received_at))| {
-            let (activity, age) = (activity.clone(), received_at.elapsed());
-            (key.clone(), ProcessReport { activity, age })
-        });
+        let processes = self
+            .processes
+            .iter()
+            .map(|(key, (activity, received_at, _))| {
+                let (activity, age) = (activity.clone(), received_at.elapsed());
+                (key.clone(), ProcessReport { activity, age })
+            });
         Reports {
             processes: processes.collect(),
             history,
@@ -73,7 +99,11 @@ impl ReportTable {
 }
 
 impl Service {
-    pub(super) async fn report_gateway(&self, report: ReportGateway) -> MetadataResult<()> {
+    pub(super) async fn report_gateway(
+        &self,
+        caller: &Principal,
+        report: ReportGateway,
+    ) -> MetadataResult<()> {
         let key = ProcessKey {
             database_name: Some(report.database_name),
             name: report.name,
@@ -81,10 +111,14 @@ impl Service {
         };
         let activity = report.activity.map_or(Activity::Stopped, Activity::Gateway);
         let now = self.context.environment.wall_time();
-        (self.reports.lock()).insert_report(key, activity, &report.values, now)
+        (self.reports.lock()).insert_report(caller, key, activity, &report.values, now)
     }
 
-    pub(super) async fn report_mount(&self, report: ReportMount) -> MetadataResult<()> {
+    pub(super) async fn report_mount(
+        &self,
+        caller: &Principal,
+        report: ReportMount,
+    ) -> MetadataResult<()> {
         let key = ProcessKey {
             database_name: None,
             name: report.name,
@@ -92,11 +126,12 @@ impl Service {
         };
         let activity = report.activity.map_or(Activity::Stopped, Activity::Mount);
         let now = self.context.environment.wall_time();
-        (self.reports.lock()).insert_report(key, activity, &report.values, now)
+        (self.reports.lock()).insert_report(caller, key, activity, &report.values, now)
     }
 
     pub(super) async fn report_query_service(
         &self,
+        caller: &Principal,
         report: ReportQueryService,
     ) -> MetadataResult<()> {
         let key = ProcessKey {
@@ -106,7 +141,7 @@ impl Service {
         };
         let activity = report.activity.map_or(Activity::Stopped, Activity::Query);
         let now = self.context.environment.wall_time();
-        (self.reports.lock()).insert_report(key, activity, &SeriesValues::new(), now)
+        (self.reports.lock()).insert_report(caller, key, activity, &SeriesValues::new(), now)
     }
 
     pub(super) async fn get_reports(&self, request: GetReports) -> MetadataResult<Reports> {

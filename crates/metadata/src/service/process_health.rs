@@ -7,12 +7,15 @@ use pagelayer_rpc::Principal;
 use pagelayer_rpc::protocol::metadata::*;
 use tokio::time::Instant;
 
+use super::activity::check_removal;
+
 const MAX_PROCESS_COUNT: usize = 10_000;
 const MAX_REPORT_BYTES: usize = 1024;
 const MAX_RESTART_COUNT: usize = 100;
 
 struct Entry {
     health: ProcessHealth,
+    token_name: String,
     received_at: Instant,
     /// Newest first.
     restart_times: VecDeque<Instant>,
@@ -43,6 +46,14 @@ impl HealthTable {
                 "the report has {size_bytes} bytes, expected at most {MAX_REPORT_BYTES}"
             )));
         }
+        if report.health.is_none() {
+            let entry = self.processes.get(&report.key);
+            check_removal(
+                caller,
+                &report.key,
+                entry.map(|entry| entry.token_name.as_str()),
+            )?;
+        }
         let previous = self.processes.remove(&report.key);
         let Some(health) = report.health else {
             return Ok(());
@@ -70,6 +81,7 @@ impl HealthTable {
         restart_times.truncate(MAX_RESTART_COUNT);
         let entry = Entry {
             health,
+            token_name: caller.token_name.clone(),
             received_at,
             restart_times,
         };

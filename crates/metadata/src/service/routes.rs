@@ -24,6 +24,13 @@ pub fn add_routes(router: &mut Router, service: &Arc<Service>) {
             });
         )*};
     }
+    macro_rules! add_handlers_with_principal {
+        ($($name:ident => $method:ident),* $(,)?) => {$(
+            router.add_route_with_principal(service, async |service, caller, request: $name| {
+                service.$method(&caller, request).await
+            });
+        )*};
+    }
     add_writes!(
         DrainStorageNode,
         CreateToken,
@@ -44,7 +51,6 @@ pub fn add_routes(router: &mut Router, service: &Arc<Service>) {
         RevokeLease
     );
     add_handlers!(
-        WatchCluster => watch_cluster,
         RegisterStorageNode => register_storage_node,
         ReportStorageNode => report_storage_node,
         CheckStorageNodeDrained => check_storage_node_drained,
@@ -55,9 +61,6 @@ pub fn add_routes(router: &mut Router, service: &Arc<Service>) {
         RevokeToken => revoke_token,
         DropDatabase => drop_database,
         GetStatus => get_status,
-        ReportGateway => report_gateway,
-        ReportMount => report_mount,
-        ReportQueryService => report_query_service,
         RelayCancellation => relay_cancellation,
         WatchCancellations => watch_cancellations,
         GetReports => get_reports,
@@ -80,7 +83,20 @@ pub fn add_routes(router: &mut Router, service: &Arc<Service>) {
         ListPeers => list_peers,
         RenewUpload => renew_upload,
     );
+    add_handlers_with_principal!(
+        ReportGateway => report_gateway,
+        ReportMount => report_mount,
+        ReportQueryService => report_query_service,
+    );
     router
+        .add_route_with_principal(service, async |service, caller, request: WatchCluster| {
+            let mut view = service.watch_cluster(request).await?;
+            // Only processes with an unlimited token authenticate other tokens.
+            if let Some(view) = view.as_mut().filter(|_| caller.allowed_tables.is_some()) {
+                view.tokens.retain(|token| token.name == caller.token_name);
+            }
+            Ok(view)
+        })
         .add_route(service, async |service, request: EndUpload| {
             (service.write(Command::EndUploads(vec![request.epoch]))).await
         })

@@ -6,7 +6,9 @@ pub mod preload;
 
 use std::sync::Arc;
 
-use pagelayer_client::{DatabaseFollower, Lease, LeaseOptions, ReaderKind, Result};
+use pagelayer_client::{
+    ClientError, DatabaseFollower, LATEST_TIMEOUT, Lease, LeaseOptions, ReaderKind, Result,
+};
 use pagelayer_core::{DatabaseId, SnapshotId, SnapshotRecord, SnapshotSelector};
 use pagelayer_rpc::protocol::metadata::{GetSnapshot, MetadataError};
 use parking_lot::Mutex;
@@ -33,6 +35,15 @@ pub struct Database {
     pool: Mutex<Option<Arc<InodePool>>>,
     acquisition_lock: tokio::sync::Mutex<()>,
     latest_record: Mutex<Option<(SnapshotId, RecordSlot)>>,
+}
+
+/// A caller in the kernel ignores signals until the reply, so waits for locks count too.
+async fn run_with_timeout<T>(action: &str, call: impl Future<Output = Result<T>>) -> Result<T> {
+    (tokio::time::timeout(LATEST_TIMEOUT, call).await).map_err(|_| {
+        ClientError::Unavailable(format!(
+            "no metadata leader {action} within {LATEST_TIMEOUT:?}"
+        ))
+    })?
 }
 
 impl Database {
@@ -68,6 +79,10 @@ impl Database {
         if let Some(pool) = self.get_current_pool() {
             return Ok(pool);
         }
+        run_with_timeout("granted a lease", self.acquire_pool()).await
+    }
+
+    async fn acquire_pool(self: &Arc<Self>) -> Result<Arc<InodePool>> {
         let _acquisition_guard = self.acquisition_lock.lock().await;
         if let Some(pool) = self.get_current_pool() {
             return Ok(pool);
@@ -107,8 +122,11 @@ impl Database {
     pub async fn resolve_link(self: &Arc<Self>, link: &SnapshotSelector) -> Result<SnapshotId> {
         if *link == SnapshotSelector::Latest {
             // The lease must exist first, or the answer could be deleted before it is opened.
-            self.get_pool().await?;
-            let latest_id = self.follower.resolve_latest().await?;
+            let resolve = async {
+                self.get_pool().await?;
+                self.follower.resolve_latest().await
+            };
+            let latest_id = run_with_timeout("confirmed the latest snapshot", resolve).await?;
             return latest_id.ok_or_else(|| MetadataError::NotFound(link.to_string()).into());
         }
         let request = GetSnapshot {
