@@ -1,0 +1,31 @@
+# An acknowledged update from `'1 month'` to `'30 days'` is not stored
+
+- Id: new
+- Section: writes
+- Rank: 2
+- Status: open
+- Found by: a model that tested the gateway's commit and takeover path
+- Test: `tests/regressions/test_update_to_an_equal_interval_is_lost.py`
+- Known issue: As in DuckDB 2.0.1, an UPDATE, upsert or MERGE can keep the old INTERVAL if the new one compares equal, as `'30 days'` does to `'1 month'` and `'24 hours'` to `'1 day'`. Delete the row and insert it again.
+
+## Symptom
+
+A column held `'1 month'`. An `UPDATE`, an `INSERT OR REPLACE` and a `MERGE` each set it to `'30 days'`, and were acknowledged. The gateway and the next snapshot still had `'1 month'`,
+so `DATE '2027-02-01' + term` gave March 1 instead of March 3. No fault is needed, and 0.3.0 does the same. An `UPDATE` with `RETURNING` stored the value.
+
+A differential test found it, because the gateway and an in-memory DuckDB skipped different updates.
+
+## Cause
+
+DuckDB skips the in-place update of a value that equals the stored one, while its vector has no other update. Intervals are equal if their lengths are, with 30 days to a month and 24 hours to a day.
+
+[The rules for the WAL](../wal-replay.md) know this, and `updates_replay_exactly` in `crates/engine/src/replay.rs` checkpoints such an update. That keeps a replay equal to the engine, but the engine has already skipped the value.
+The manual admits only the sign of a zero.
+
+## Fix
+
+Not attempted yet. Run an update that sets an `INTERVAL`, also inside a struct, as a delete and an insert. That moves the row, and fails on a row that a foreign key references.
+
+## Cost
+
+Not measured.
