@@ -3,10 +3,9 @@
 - Id: new
 - Section: clients
 - Rank: 2
-- Status: open
+- Status: fixed
 - Found by: a model that tested the clients and connectors
 - Test: `tests/regressions/test_attached_read_is_outside_the_transaction.py`
-- Known issue: In a transaction of `pagelayer.connect`, reads of an attached file before its first write are not isolated, so another cursor's update can be overwritten without a conflict. Write to the file first.
 
 ## Symptom
 
@@ -18,7 +17,7 @@ Cursor A begins and reads a counter in an attached file. Cursor B increments it.
 
 ## Fix
 
-Not attempted yet. Call `_join_transaction` before any local statement or upload that reads an attached database.
+`Router._prepare_locally`, which each local statement and each upload passes, begins the local transaction if the statement reads an attached database inside the user's transaction. A rollback of that transaction also undoes a later ATTACH, so the list of attached databases is then read again.
 
 ## Cost
 

@@ -3,10 +3,9 @@
 - Id: new
 - Section: clients
 - Rank: 2
-- Status: open
+- Status: fixed
 - Found by: a model that tested the clients and connectors
 - Test: `tests/regressions/test_attached_view_reads_an_earlier_transactions_time.py`
-- Known issue: In a transaction of `pagelayer.connect`, `now()` or `current_date` inside a view of an attached file can be the time of an earlier transaction. Call `now()` in the statement itself too.
 
 ## Symptom
 
@@ -18,8 +17,8 @@ One transaction inserts into an attached table, or calls `now()` in a local stat
 
 ## Fix
 
-Not attempted yet. Drop the macros when a transaction ends, and treat any read of an attached view or macro as a read of the clock.
+The clock's macros belong to one transaction, and are dropped before the first local statement of any other. A statement counts as reading the clock if it uses an attached view or macro whose definition, directly or through others, names a clock function. Counting every attached read would have opened the gateway's transaction, and started its idle time, for plain local reads.
 
 ## Cost
 
-Not measured.
+One scan of the local catalog after each ATTACH or attached view definition; not measured.

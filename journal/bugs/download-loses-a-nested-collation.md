@@ -3,10 +3,9 @@
 - Id: clients-18
 - Section: clients
 - Rank: 2
-- Status: open
+- Status: fixed
 - Found by: a model that tested the documented limitations
 - Test: `tests/regressions/test_download_loses_a_nested_collation.py`
-- Known issue: With `pagelayer.connect`, a query that runs locally, such as one with a Python function, loses the collation of a stored STRUCT's field, so comparisons differ from DuckDB's. Write `COLLATE` in the query.
 
 ## Symptom
 
@@ -18,8 +17,8 @@ Arrow has no collations, and the package refuses only those of top-level columns
 
 ## Fix
 
-Not attempted yet. Refuse nested collations too.
+The probe tests each text value inside a STRUCT, TUPLE, LIST, ARRAY, MAP or UNION (`list_text_expressions` in dbapi/equivalence.py), and the statement is refused as for a top-level collation. Uploads already refused nested collations.
 
 ## Cost
 
-Not measured.
+One more request for a downloaded table whose only text is nested; not measured.

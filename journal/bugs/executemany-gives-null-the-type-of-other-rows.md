@@ -3,10 +3,9 @@
 - Id: new
 - Section: clients
 - Rank: 2
-- Status: open
+- Status: fixed
 - Found by: a model that tested the clients and connectors
 - Test: `tests/regressions/test_executemany_gives_null_the_type_of_other_rows.py`
-- Known issue: `executemany` of `pagelayer.connect` binds `None` with the type of the other rows, so `SET c = coalesce(?, c)` beside floats rounds long DECIMAL and BIGINT values. Cast the parameter, or call `execute` for each row.
 
 ## Symptom
 
@@ -18,8 +17,8 @@
 
 ## Fix
 
-Not attempted yet. Use the batch only where each marker is a bare item of `VALUES`, or split it into runs of rows with equal types, counting `None` as a type.
+`executemany` splits its rows into runs with equal parameter types, counting `None` as a type, and sends each run as a batch (dbapi/batching.py). Rows with NULLs at random positions would then need a request each. So a parameter does not split the rows if each of its markers is cast at once: a whole item of `VALUES`, the whole value in `SET column = ?`, or the operand of a cast to a plain type. That exception does not apply to a table with a BIT, UNION or VARIANT column, because those casts depend on their input's type. tests/clients/scripts.txt compares the variants with DuckDB.
 
 ## Cost
 
-Not measured.
+One request for the target's columns if a parameter has mixed types. 20,000 rows with random NULLs in `VALUES (?, ?, ?)` took 0.2 s. A parameter inside an expression costs one request for each change of its type, and with autocommit each run commits by itself, as each row does in DuckDB.

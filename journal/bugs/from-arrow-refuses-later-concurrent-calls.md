@@ -3,10 +3,9 @@
 - Id: new
 - Section: clients
 - Rank: 3
-- Status: open
+- Status: fixed
 - Found by: a model that tested the fixes of the Python package
 - Test: `tests/regressions/test_from_arrow_refuses_later_concurrent_calls.py`
-- Known issue: After one `from_arrow` of an Arrow dataset or stream, threads that share that connection get `ResourceInUseException` until it is closed. Give each thread a `cursor()`.
 
 ## Symptom
 
@@ -18,8 +17,8 @@ The relation has been read and dropped. Of 40 plain INSERTs from four threads, 3
 
 ## Fix
 
-Not attempted yet. Count the live relations that read a stream, including those derived from them, or mark the statements that read one.
+The router keeps a weak set of the local relations that read a stream. A statement that scans one, also through a derived relation, counts as reading a stream, like one that scans a registered stream. The connection's next call resets that.
 
 ## Cost
 
-Not measured.
+None.

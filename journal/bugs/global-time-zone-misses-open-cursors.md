@@ -3,10 +3,9 @@
 - Id: clients-19
 - Section: clients
 - Rank: 2
-- Status: open
+- Status: fixed
 - Found by: a model that tested the Python package
 - Test: `tests/regressions/test_global_time_zone_misses_open_cursors.py`
-- Known issue: With `pagelayer.connect`, cursors that were open before `SET GLOBAL TimeZone` keep storing instants in the old zone. Set the zone before you open cursors, or on each cursor.
 
 ## Symptom
 
@@ -18,7 +17,7 @@ After the zone is set to `Asia/Tokyo`, an earlier cursor stores `09:00` as an in
 
 ## Fix
 
-Not attempted yet. Follow `instance.time_zone` in each session that has not set its own.
+Before each call, a connection gives its gateway session the instance's zone, unless DuckDB reported after its last SET or RESET that it has a zone of its own.
 
 ## Cost
 

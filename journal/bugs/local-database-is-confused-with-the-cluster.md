@@ -3,10 +3,9 @@
 - Id: clients-14
 - Section: clients
 - Rank: 2
-- Status: open
+- Status: fixed
 - Found by: a model that tested the Python package
 - Test: `tests/regressions/test_local_database_is_confused_with_the_cluster.py`
-- Known issue: With `pagelayer.connect`, ATTACH of a file with the database's name succeeds, but writes to that name change the cluster. In dbt, `COPY FROM DATABASE` uses an empty placeholder. Attach with an alias, and copy table by table.
 
 ## Symptom
 
@@ -18,8 +17,10 @@ dbapi/router.py runs every COPY locally, where the cluster's name is the profile
 
 ## Fix
 
-Not attempted yet. Refuse `COPY FROM DATABASE` unless both names are attached databases. Refuse an ATTACH with the name of the database or of a stored schema.
+dbapi/attachments.py finds the name that an ATTACH would take, from its alias or its path. If that is the cluster's, the statement fails as in DuckDB before it opens the file, or does nothing with `IF NOT EXISTS`. DETACH of that name fails too, and `COPY FROM DATABASE` is refused unless both databases are attached.
+
+An attached database may have the name of a stored schema, as in DuckDB. A two-part name is then refused as ambiguous, also as in DuckDB. The schemas are read after each ATTACH and each of the connection's own schema changes, so a schema that another connection creates later leaves the name with the attached database.
 
 ## Cost
 
-Not measured.
+One request after each ATTACH; not measured.

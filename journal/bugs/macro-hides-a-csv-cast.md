@@ -3,10 +3,9 @@
 - Id: clients-16
 - Section: clients
 - Rank: 2
-- Status: open
+- Status: fixed
 - Found by: a model that tested the Python package
 - Test: `tests/regressions/test_macro_hides_a_csv_cast.py`
-- Known issue: With `pagelayer.connect`, a stored macro that casts a local CSV file's column gets the value with its guessed type, so `NO` becomes `false` and decimals lose digits. Write the cast in the statement, or give `read_csv` the types.
 
 ## Symptom
 
@@ -18,8 +17,10 @@ The table has `false`, 1.00 and 12345678901234567.68, where DuckDB stores `NO`, 
 
 ## Fix
 
-Not attempted yet. Treat a call of a stored macro on a CSV column as `may_be_cast`.
+The syntax analysis expands each stored macro in a select list to the casts of columns that it can stand for (dbapi/macros.py), through other macros, named arguments and `column.macro()`. The existing probe then compares those casts inside and after the scan, and refuses only a file for which they differ. Treating every macro as a cast would have refused all files.
+
+A limited token cannot read the macros, so its statements are not checked.
 
 ## Cost
 
-Not measured.
+Such a statement reads the file twice more, as one with a written cast does. Not measured.

@@ -3,10 +3,9 @@
 - Id: new
 - Section: clients
 - Rank: 2
-- Status: open
+- Status: fixed
 - Found by: a model that tested the clients and connectors
 - Test: `tests/regressions/test_materialize_loses_a_collation.py`
-- Known issue: With `pagelayer.connect`, `materialize()` of a relation drops a stored column's collation, so later filters and sorts on it differ from DuckDB's. Filter and sort before `materialize()`.
 
 ## Symptom
 
@@ -18,8 +17,8 @@ A stored column has `COLLATE NOCASE`, with the rows `a` and `A`. `connection.sql
 
 ## Fix
 
-Not attempted yet. Run the collation probe whenever the rows stay queryable, and refuse as elsewhere.
+`materialize()` runs the collation probe, and refuses such rows. SQL does not name a column's collation, so it cannot be restored. `sql()` keeps the rows of a PIVOT without an IN list, of a script and of RETURNING: those can still be fetched, and only a further operation on them is refused. For RETURNING the probe waits for that operation, because an error after the write would misreport it. `sql("TABLE t")` [is now lazy](relation-of-unpivot-keeps-old-rows.md).
 
 ## Cost
 
-Not measured.
+One more request if the rows have text; not measured.

@@ -3,10 +3,9 @@
 - Id: clients-17
 - Section: clients
 - Rank: 2
-- Status: open
+- Status: fixed
 - Found by: a model that tested the documented limitations, and one that tested the leads of earlier testers, and one that tested the Python package
 - Test: `tests/regressions/test_name_is_resolved_on_the_wrong_side.py`
-- Known issue: `pagelayer.connect` misses macros and tables that others create later, reads a stored table instead of a frame in `AS ENUM (SELECT ...)`, and omits attached files from catalog queries. Use distinct names, and reconnect after DDL.
 
 ## Symptom
 
@@ -18,8 +17,12 @@ In clients/python/src/pagelayer/dbapi: macros and registered names are checked o
 
 ## Fix
 
-Not attempted yet. Check again when the catalog's version changes. Route an ENUM's query as for CREATE TABLE AS. Add the local catalog rows, or refuse while a database is attached.
+- A statement over local data that calls any function reads the stored macros again. One that reads stored tables while an object is registered checks the registered names again. An open transaction keeps both results. A transaction that has not reached the gateway reads them outside itself, so that its snapshot and its idle time start no earlier than before.
+- The query of `CREATE TYPE ... AS ENUM` is routed like that of CREATE TABLE AS.
+- While a database is attached, its rows are added to `information_schema`, to `duckdb_tables()` and its relatives, to `sqlite_master`, `pg_tables`, `pg_indexes` and `pg_sequences`, and to `SHOW ALL TABLES`, `SHOW DATABASES` and `SHOW SCHEMAS` (dbapi/catalog.py). They travel as a literal, because an uploaded table would list itself. A refusal would have broken dbt and SQLAlchemy with any attachment.
+
+The other views of `pg_catalog`, and a stored view of the catalog, still omit attached databases. SQL has no catalog version to compare, which would have made the first two checks cheap.
 
 ## Cost
 
-Not measured.
+Medians of 30 statements, in three alternating runs on a loaded machine: `SELECT abs(a) FROM frame` took 29 to 36 ms instead of 6 ms, and now needs a gateway. A stored table's query beside a registered frame took 11 to 13 ms instead of 5 ms. `INSERT INTO t FROM frame` is unchanged, at 13 to 16 ms.

@@ -3,10 +3,9 @@
 - Id: new
 - Section: clients
 - Rank: 2
-- Status: open
+- Status: fixed
 - Found by: a model that tested the clients and connectors
 - Test: `tests/regressions/test_relation_of_unpivot_keeps_old_rows.py`
-- Known issue: With `pagelayer.connect`, `sql()` of `UNPIVOT`, `PIVOT`, `TABLE`, `SUMMARIZE` or `WITH ... (query)` runs at once, so the relation misses later writes. Write it as `FROM (query)`.
 
 ## Symptom
 
@@ -18,8 +17,8 @@
 
 ## Fix
 
-Not attempted yet. Make every statement of type SELECT without a nested write lazy, as a subquery.
+`Connection.sql` makes every statement of the type SELECT without a nested write lazy. `TABLE`, `SUMMARIZE`, `DESCRIBE` and `SHOW` become subqueries. `analyze_statement` finds the verb after `WITH` for these forms. A PIVOT without an IN list still runs at once.
 
 ## Cost
 
-Not measured.
+Such a relation is described when it is created, and runs at each read. Not measured.

@@ -21,4 +21,4 @@ Every object counts as a stream, except the in-memory types of NumPy, pandas, Po
 
 ## Cost
 
-The generator's call raises `ResourceInUseException`, whereas 0.3.0 ran it: it needs a `cursor()`. After `from_arrow` of a stream, each concurrent call on that connection raises that error instead of waiting.
+The generator's call raises `ResourceInUseException`, whereas 0.3.0 ran it: it needs a `cursor()`.

@@ -7,12 +7,8 @@ import pytest
 
 from tests.clients.support import connect
 
-XFAIL = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the local transaction begins at the first write"
-)
 
-
-@pytest.mark.parametrize("is_read_first", [pytest.param(True, marks=XFAIL), False])
+@pytest.mark.parametrize("is_read_first", [True, False])
 def test_each_committed_increment_counts(shared_cluster, tmp_path, is_read_first):
     with connect(shared_cluster) as connection, connection.cursor() as other:
         connection.execute(f"ATTACH '{tmp_path}/state.duckdb' AS state")

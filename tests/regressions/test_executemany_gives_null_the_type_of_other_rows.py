@@ -8,12 +8,9 @@ from tests.clients.support import connect
 
 RATE = Decimal("0.123456789012345678")
 LONG_INTEGER = 2**53 + 1
-XFAIL = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="None is bound as a NULL of the other rows' type"
-)
 
 
-@pytest.mark.parametrize("is_batched", [pytest.param(True, marks=XFAIL), False])
+@pytest.mark.parametrize("is_batched", [True, False])
 def test_null_parameter_keeps_the_stored_value(shared_cluster, table_name, is_batched):
     with connect(shared_cluster) as connection:
         connection.execute(

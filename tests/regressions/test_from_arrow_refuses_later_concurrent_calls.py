@@ -3,19 +3,14 @@
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
-import duckdb
 import pyarrow as pa
 import pyarrow.dataset
-import pytest
 
 from tests.clients.support import connect
 
 THREAD_COUNT, INSERT_COUNT = 4, 25
 
 
-@pytest.mark.xfail(
-    strict=True, raises=duckdb.ResourceInUseException, reason="has_stream_relation is never reset"
-)
 def test_concurrent_inserts_are_stored(shared_cluster, table_name):
     barrier = threading.Barrier(THREAD_COUNT)
 

@@ -10,7 +10,6 @@ from harness.dbt_project import DBT_PROGRAM, get_cluster_target, write_project
 from harness.tools import get_client_environment
 from tests.clients.support import LOCAL_CONFIG, connect
 from tests.regressions.outcome_support import (
-    WrongOutcomeError,
     check_one_of,
     check_outcome,
     run_package_script,
@@ -21,11 +20,6 @@ COPY_MACRO = """{% macro copy(source, destination) %}
 LIST_TABLE = "SELECT table_name FROM duckdb_tables() WHERE table_name = '{}'"
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=WrongOutcomeError,
-    reason="COPY FROM DATABASE uses the profile's placeholder",
-)
 @pytest.mark.parametrize("is_export", [True, False])
 def test_copy_in_dbt_copies_the_table_or_fails(start_cluster, tmp_path, is_export):
     cluster, path = start_cluster(), tmp_path / "archive.duckdb"
@@ -54,9 +48,6 @@ def test_copy_in_dbt_copies_the_table_or_fails(start_cluster, tmp_path, is_expor
     check_outcome((result.returncode == 0) == bool(tables), (result.returncode, tables))
 
 
-@pytest.mark.xfail(
-    strict=True, raises=WrongOutcomeError, reason="the attached file's name still means the cluster"
-)
 def test_write_to_an_attached_copy_does_not_change_the_cluster(
     shared_cluster, table_name, tmp_path
 ):
@@ -71,3 +62,22 @@ def test_write_to_an_attached_copy_does_not_change_the_cluster(
         connection.execute(f"ATTACH '{path}'")
         connection.execute(f"DELETE FROM freight.{table_name} WHERE range >= 10")
     check_one_of(shared_cluster.execute(f"SELECT count(*) FROM {table_name}"), [(100,)])
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "ATTACH '{}/Freight.db' (BLOCK_SIZE 16384)",
+        "ATTACH DATABASE concat('{}', '/freight.duckdb')",
+        "ATTACH '{}/other.duckdb' AS \"FREIGHT\"",
+        "ATTACH OR REPLACE 'duckdb:{}/freight.duckdb'",
+        "DETACH freight",
+    ],
+)
+def test_name_of_the_cluster_is_in_use(shared_cluster, tmp_path, sql):
+    with connect(shared_cluster) as connection:
+        connection.execute(f"ATTACH IF NOT EXISTS '{tmp_path}/freight.duckdb'")
+        with pytest.raises(duckdb.BinderException, match=r"(?i)freight"):
+            connection.execute(sql.format(tmp_path))
+        assert not list(tmp_path.iterdir())
+        connection.execute(f"ATTACH '{tmp_path}/freight.duckdb' AS copy; DETACH copy")

@@ -7,7 +7,6 @@ import pytest
 
 from tests.clients.support import LOCAL_CONFIG, connect
 from tests.regressions.outcome_support import (
-    WrongOutcomeError,
     check_one_of,
     create_schema,
 )
@@ -21,7 +20,6 @@ def load_invoices(connection, schema, path):
     return connection.execute(f"SELECT COLUMNS(*)::VARCHAR FROM {schema}.invoices").fetchall()
 
 
-@pytest.mark.xfail(strict=True, raises=WrongOutcomeError, reason="casts inside macros are not seen")
 def test_macro_gets_the_text_of_the_file(shared_cluster, tmp_path):
     path = tmp_path / "norway.csv"
     path.write_text("country,amount\nNO,1.005\nNO,12345678901234567.25\n")
@@ -33,3 +31,27 @@ def test_macro_gets_the_text_of_the_file(shared_cluster, tmp_path):
         contextlib.suppress(duckdb.NotImplementedException),
     ):
         check_one_of(load_invoices(connection, schema, path), expected)
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT as_code(x := country) FROM '{}'",
+        "SELECT country.as_code() FROM '{}'",
+        "SELECT second_code(1, country) FROM '{}'",
+        "SELECT keep(country)::VARCHAR FROM '{}'",
+        "SELECT as_code(country) FROM (FROM '{}')",
+    ],
+)
+def test_indirect_cast_gets_the_text_of_the_file(shared_cluster, tmp_path, query):
+    path = tmp_path / "norway.csv"
+    path.write_text("country\nNO\nNO\n")
+    macros = """CREATE MACRO as_code(x) AS x::VARCHAR; CREATE MACRO keep(x) AS x;
+        CREATE MACRO second_code(a, b) AS as_code(keep(b))"""
+    with duckdb.connect(config=LOCAL_CONFIG) as reference:
+        expected = reference.execute(macros).execute(query.format(path)).fetchall()
+    assert expected == [("NO",), ("NO",)]
+    with create_schema(shared_cluster) as schema, connect(shared_cluster) as connection:
+        connection.execute(f"USE {schema}; {macros}")
+        with contextlib.suppress(duckdb.NotImplementedException):
+            check_one_of(connection.execute(query.format(path)).fetchall(), expected)

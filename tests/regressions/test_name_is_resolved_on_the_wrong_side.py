@@ -9,7 +9,6 @@ import pytest
 
 from tests.clients.support import LOCAL_CONFIG, connect
 from tests.regressions.outcome_support import (
-    WrongOutcomeError,
     check_one_of,
 )
 
@@ -19,6 +18,14 @@ def call_later_macro(connection, other, _):
     connection.execute("SELECT upper(name) FROM frame").fetchall()
     other.execute("CREATE MACRO upper(text) AS 'macro'")
     connection.execute("CREATE TABLE names AS SELECT upper(name) FROM frame")
+    return connection.execute("FROM names").fetchall()
+
+
+def call_later_macro_in_transaction(connection, other, _):
+    connection.register("frame", pa.table({"name": ["a"]}))
+    connection.execute("BEGIN; CREATE TABLE names AS SELECT upper(name) FROM frame; COMMIT")
+    other.execute("CREATE MACRO upper(text) AS 'macro'")
+    connection.execute("BEGIN; INSERT INTO names SELECT upper(name) FROM frame; COMMIT")
     return connection.execute("FROM names").fetchall()
 
 
@@ -45,12 +52,15 @@ def list_attached_tables(connection, _, path):
     return connection.execute(sql).fetchall()
 
 
-@pytest.mark.xfail(
-    strict=True, raises=WrongOutcomeError, reason="the name is resolved on the wrong side"
-)
 @pytest.mark.parametrize(
     "run_job",
-    [call_later_macro, read_view_of_later_table, create_enum_from_frame, list_attached_tables],
+    [
+        call_later_macro,
+        call_later_macro_in_transaction,
+        read_view_of_later_table,
+        create_enum_from_frame,
+        list_attached_tables,
+    ],
 )
 def test_job_has_the_result_of_duckdb_or_is_refused(cluster, tmp_path, run_job):
     path = tmp_path / "depot.duckdb"

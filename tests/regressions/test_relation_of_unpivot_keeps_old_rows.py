@@ -4,9 +4,6 @@ import pytest
 
 from tests.clients.support import connect
 
-XFAIL = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="sql() materializes a query outside LAZY_VERBS"
-)
 QUERIES = [
     "UNPIVOT {table} ON weight",
     "PIVOT {table} ON weight IN (5) USING count(*)",
@@ -15,9 +12,7 @@ QUERIES = [
 ]
 
 
-@pytest.mark.parametrize(
-    "query", [*(pytest.param(query, marks=XFAIL) for query in QUERIES), "FROM (TABLE {table})"]
-)
+@pytest.mark.parametrize("query", [*QUERIES, "FROM (TABLE {table})"])
 def test_relation_sees_a_later_insert(shared_cluster, table_name, query):
     with connect(shared_cluster) as connection:
         connection.execute(f"CREATE TABLE {table_name} AS SELECT 1 AS id, 5 AS weight")

@@ -14,6 +14,7 @@ import duckdb
 from duckdb import StatementType
 
 from pagelayer.cancellation import run_with_preemption
+from pagelayer.dbapi.equivalence import list_text_expressions, refuse_lost_collation
 from pagelayer.dbapi.errors import (
     ConnectionResultLostError,
     create_unsupported_error,
@@ -21,12 +22,14 @@ from pagelayer.dbapi.errors import (
 )
 from pagelayer.dbapi.executor import Executor
 from pagelayer.dbapi.local import LocalInstance, check_setting_is_local
-from pagelayer.dbapi.relation import Relation, quote_table_name
+from pagelayer.dbapi.relation import KeptRows, Relation, quote_table_name
 from pagelayer.dbapi.request import Request, convert_parameters, create_request
 from pagelayer.dbapi.resolver import Query, Variables, find_variable
 from pagelayer.dbapi.results import Result
 from pagelayer.dbapi.router import REFUSAL_ERRORS, Router
 from pagelayer.dbapi.session import Session
+from pagelayer.dbapi.syntax import QUERY_WORDS, WRITE_WORDS
+from pagelayer.dbapi.tokens import quote_identifier
 from pagelayer.dbapi.visibility import wait_for_snapshot
 from pagelayer.discovery import ClusterConfig, Gateway, list_gateways, load_config
 from pagelayer.frames import is_in_memory
@@ -45,8 +48,8 @@ LOCAL_METHODS = {
     *("row_type", "sqltype", "string_type", "struct_type", "type", "union_type"),
     "unregister_filesystem",
 }
-# Other statements run at once in `sql`, because they cannot be a subquery or must not repeat.
-LAZY_VERBS = ("select", "from", "values", "(")
+# DESCRIBE takes any other query, such as SUMMARIZE or TABLE, only as a subquery.
+DESCRIBABLE_VERBS = ("select", "from", "values", "(", "pivot", "unpivot")
 
 
 def connect(
@@ -164,40 +167,44 @@ class Connection:
             value_rows = [convert_parameters(statement, row) for row in rows]
             request = executor.resolver.resolve_names(create_request(statement, rows[0]), variables)
             # The last row runs alone, because its result is the call's.
-            row_count = None
-            if len(rows) > 2:
-                batch = [{**request.values, **values} for values in value_rows[:-1]]
-                row_count = executor.run_batch(request, batch)
-            for row in rows if row_count is None else rows[-1:]:
-                request = create_request(statement, row)
-                self._result = executor.run_statement(statement.type, request, variables)
-                row_count = (row_count or 0) + self._result.rowcount
-            self._total_row_count = max(row_count or 0, -1)
+            batch = [{**request.values, **values} for values in value_rows[:-1]]
+            runs, cast_names = executor.plan_batches(request, batch)
+            total_row_count = 0
+            for run in [*runs, range(len(batch), len(rows))]:
+                row_count = executor.run_batch(request, batch[run.start : run.stop], cast_names)
+                for index in run if row_count is None else ():
+                    row_request = create_request(statement, value_rows[index])
+                    self._result = executor.run_statement(statement.type, row_request, variables)
+                    total_row_count += self._result.rowcount
+                total_row_count += row_count or 0
+            self._total_row_count = max(total_row_count, -1)
         return self
 
     def sql(self, query: str, *, alias: str = "", params: Any = None) -> Relation | None:
         """A query gives a relation that runs when it is read. Any other statement runs now."""
         variables = get_caller_variables()
         with self._lock, self._guard_call(checks_session=False) as executor:
-            statement, kept_rows = self._run_leading_statements(
-                query, variables, may_lose_tags=False
-            )
+            statement, kept_rows = self._run_leading_statements(query, variables, is_queried=True)
             if statement is None:
                 return None
             if statement.type != StatementType.TRANSACTION:
                 self._session.check_usable()
             request = create_request(statement, params)
             syntax = self._instance.analyze(request.sql)
-            is_query = statement.type == StatementType.SELECT and not syntax.has_nested_write
-            if is_query and syntax.verb in LAZY_VERBS:
+            is_query = statement.type in (StatementType.SELECT, StatementType.MULTI) and (
+                not (syntax.target or syntax.has_nested_write)
+            )
+            if is_query and statement.type == StatementType.SELECT:
+                if syntax.verb not in DESCRIBABLE_VERBS:
+                    request = request.replace_sql(f"FROM ({syntax.tokens.get_text(0)})")
                 relation = Relation.from_request(self, request, variables)
-            elif is_query or syntax.verb in ("pivot", "call", "explain"):
-                rows = self._router.evaluate(executor.resolver.resolve_names(request, variables))
-                relation = Relation.from_local(self, rows.materialize())
+            elif syntax.verb in ("call", "explain") or (is_query and syntax.verb in QUERY_WORDS):
+                kept_rows = self._keep_query_rows(request, variables, is_queried=True)
+                relation = Relation.from_local(self, *kept_rows)
             else:
                 result = executor.run_statement(statement.type, request, variables)
-                rows = self._import_returned_rows(result)
-                relation = Relation.from_local(self, rows if kept_rows is None else kept_rows)
+                returned_rows = self._keep_returned_rows(request, result)
+                relation = Relation.from_local(self, *(kept_rows or returned_rows))
         return relation.set_alias(alias) if alias else relation
 
     query = from_query = sql
@@ -312,13 +319,14 @@ class Connection:
     def _create_local_relation(self, name: str, /, *arguments: Any, **options: Any) -> Relation:
         for argument in [*arguments[:1], *options.values()] * (name != "values"):
             self._instance.pipes.check_has_no_pipe(argument)
-            if name == "from_arrow" and not is_in_memory(argument):
-                self._router.has_stream_relation = True
         if name in ("from_csv_auto", "read_csv"):
             # Its SQL stays DuckDB's own, because a subquery would change how it parses the file.
             outline = getattr(self._outlines, name)(*arguments, **options)
             return Relation(self, outline, {})
-        return Relation.from_local(self, getattr(self._router.local, name)(*arguments, **options))
+        relation = getattr(self._router.local, name)(*arguments, **options)
+        if name == "from_arrow" and not all(map(is_in_memory, [*arguments, *options.values()])):
+            self._router.stream_relations.add(relation)
+        return Relation.from_local(self, relation)
 
     def _execute(self, query: Any, parameters: Any, variables: Variables) -> Self:
         with (
@@ -336,14 +344,17 @@ class Connection:
                 self._result = executor.run_statement(statement.type, request, variables)
             if kept_rows is not None:
                 self._router.local.complete()
-                request = Request("FROM pagelayer_rows", objects={"pagelayer_rows": kept_rows})
+                request = Request("FROM pagelayer_rows", objects={"pagelayer_rows": kept_rows.rows})
                 self._result = self._router.run_locally(request)
         return self
 
     def _run_leading_statements(
-        self, query: Any, variables: Variables, may_lose_tags: bool = True
-    ) -> tuple[duckdb.Statement | None, duckdb.DuckDBPyRelation | None]:
-        """Returns the last statement, which has not run, and earlier rows that are the result."""
+        self, query: Any, variables: Variables, is_queried: bool = False
+    ) -> tuple[duckdb.Statement | None, KeptRows | None]:
+        """Returns the last statement, which has not run, and earlier rows that are the result.
+
+        `is_queried` means that those become a relation, instead of being only fetched.
+        """
         is_parsed = isinstance(query, duckdb.Statement)
         statements = [query] if is_parsed else self._instance.split_script(query)
         if any(statement.named_parameters for statement in statements[:-1]):
@@ -359,18 +370,45 @@ class Connection:
                 executor.run_statement(statement.type, request, variables).fetchall()
             elif statement.type == StatementType.SELECT:
                 self._session.check_usable()
-                request = executor.resolver.resolve_names(request, variables)
-                kept_rows = self._router.evaluate(request, may_lose_tags).materialize()
+                kept_rows = self._keep_query_rows(request, variables, is_queried)
             else:
                 result = executor.run_statement(statement.type, request, variables)
-                kept_rows = self._import_returned_rows(result, may_lose_tags).materialize()
+                rows, check_collations = self._keep_returned_rows(request, result, not is_queried)
+                kept_rows = KeptRows(rows.materialize(), check_collations)
+            self._router.catalog.start_statement()
         return statements[-1] if statements else None, kept_rows
 
-    def _import_returned_rows(
-        self, result: Result, may_lose_tags: bool = False
-    ) -> duckdb.DuckDBPyRelation:
+    def _keep_query_rows(
+        self, request: Request, variables: Variables, is_queried: bool
+    ) -> KeptRows:
+        request = self._executor.resolver.resolve_names(request, variables)
+        rows = self._router.evaluate(request, may_lose_tags=not is_queried).materialize()
+        if is_queried and self._router.loses_collation(request, rows):
+            return KeptRows(rows, refuse_lost_collation)
+        return KeptRows(rows)
+
+    def _keep_returned_rows(
+        self, request: Request, result: Result, may_lose_tags: bool = False
+    ) -> KeptRows:
+        """A probe after a write could fail, so it waits until the rows are queried."""
+        syntax = self._instance.analyze(request.sql)
+
+        def check_target_collations() -> None:
+            if not list_text_expressions(rows):
+                return
+            query = Request(f"FROM {quote_identifier(*syntax.target)} LIMIT 0")
+            columns = self._router.evaluate(query, may_lose_tags=True)
+            names = set(columns.columns) & set(rows.columns)
+            if names == set(rows.columns):
+                query = Request(f"SELECT {', '.join(map(quote_identifier, names))} {query.sql}")
+                columns = self._router.evaluate(query, may_lose_tags=True)
+            if self._router.loses_collation(query, columns):
+                refuse_lost_collation()
+
         try:
-            return self._router.convert_to_relation(result, may_lose_tags)
+            rows = self._router.convert_to_relation(result, may_lose_tags)
+            is_write = syntax.verb in WRITE_WORDS
+            return KeptRows(rows, check_target_collations if is_write else None)
         except duckdb.NotImplementedException as error:
             raise ConnectionResultLostError(
                 f"the statement has taken effect, but its rows are lost: {error}"
@@ -405,6 +443,8 @@ class Connection:
             self._discard_result()
         self._session.start_call()
         self._executor.finish_transaction()
+        self._executor.follow_time_zone()
+        self._router.catalog.start_statement()
         if checks_session:
             self._session.check_usable()
         self._router.release_objects()

@@ -8,17 +8,16 @@ an error only in an unused column.
 import json
 import re
 from collections.abc import Sequence
-from typing import Any
+from typing import Any, NoReturn
 
 import duckdb
-import pyarrow as pa
+from duckdb.sqltypes import DuckDBPyType
 
 from pagelayer.dbapi.errors import create_unsupported_error
 from pagelayer.dbapi.request import Request, get_alias
 from pagelayer.dbapi.syntax import Syntax
-from pagelayer.dbapi.tokens import quote_identifier
+from pagelayer.dbapi.tokens import quote_identifier, quote_literal
 from pagelayer.dbapi.tree import Reference, list_expressions
-from pagelayer.dbapi.values import TYPE_KEY
 
 CSV_PATTERN = re.compile(r"read_(single_)?csv|\.[ct]sv", re.IGNORECASE)
 SKIPPED_ROWS_PATTERN = re.compile(r"ignore_errors|rejects", re.IGNORECASE)
@@ -94,13 +93,46 @@ def check_has_no_collation(relation: duckdb.DuckDBPyRelation, source: str) -> No
         raise create_collation_error(source)
 
 
-def format_collation_probe(source: str, schema: pa.Schema) -> str | None:
-    """Returns a query for whether a text column of `source` has a collation."""
+def refuse_lost_collation() -> NoReturn:
+    raise create_collation_error("the relation's rows")
+
+
+def list_text_expressions(rows: duckdb.DuckDBPyRelation) -> list[str]:
+    """Returns an expression for each VARCHAR in the columns of `rows`, at any depth."""
+
+    def list_leaves(expression: str, column_type: DuckDBPyType) -> list[str]:
+        if column_type.id not in ("list", "array", "map", "struct", "tuple", "union"):
+            return [expression] * (str(column_type) == "VARCHAR")
+        children: list[Any] = column_type.children
+        if column_type.id in ("list", "array"):
+            templates = ["{}[1]"]
+        elif column_type.id == "map":
+            templates = ["map_keys({})[1]", "map_values({})[1]"]
+        elif column_type.id == "union":
+            # Its first child is its tag.
+            return [
+                leaf
+                for name, child in children[1:]
+                for leaf in list_leaves(
+                    f"union_extract({expression}, {quote_literal(name)})", child
+                )
+            ]
+        else:
+            templates = [f"struct_extract_at({{}}, {i + 1})" for i in range(len(children))]
+        return [
+            leaf
+            for template, (_, child) in zip(templates, children, strict=False)
+            for leaf in list_leaves(template.format(expression), child)
+        ]
+
+    return [leaf for i, item in enumerate(rows.types) for leaf in list_leaves(f"#{i + 1}", item)]
+
+
+def format_collation_probe(source: str, rows: duckdb.DuckDBPyRelation) -> str | None:
+    """Returns a query for whether any text in `source`, whose copy is `rows`, has a collation."""
     tests = [
-        COLLATION_TEST.format(COLLATION_SAMPLE.format(f"#{index + 1}"))
-        for index, field in enumerate(schema)
-        if field.type in (pa.string(), pa.large_string(), pa.string_view())
-        and TYPE_KEY not in (field.metadata or {})
+        COLLATION_TEST.format(COLLATION_SAMPLE.format(expression))
+        for expression in list_text_expressions(rows)
     ]
     return f"SELECT {' OR '.join(tests)} FROM (FROM {source} LIMIT 0)" if tests else None
 

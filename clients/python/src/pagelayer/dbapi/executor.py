@@ -2,12 +2,13 @@
 
 import contextlib
 import re
-from collections.abc import Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from typing import Any
 
 import duckdb
 from duckdb import StatementType
 
+from pagelayer.dbapi import attachments, batching
 from pagelayer.dbapi.errors import create_transaction_error, create_unsupported_error
 from pagelayer.dbapi.gateway_catalog import Column
 from pagelayer.dbapi.local import LOCAL_SETTING_PREFIXES, ORDER_SETTING, check_setting_is_local
@@ -36,6 +37,7 @@ PARQUET_CLAUSE_PATTERN = re.compile(
     )""",
     re.IGNORECASE | re.VERBOSE,
 )
+TIME_ZONE_QUERY = "SELECT value, scope <> 'GLOBAL' FROM duckdb_settings() WHERE name = 'TimeZone'"
 NESTED_TYPE_IDS = {"array", "list", "map", "struct", "tuple", "union", "variant"}
 
 
@@ -45,6 +47,9 @@ class Executor:
         self.resolver = Resolver(router)
         # The temporary objects that a rollback restores. None outside a transaction.
         self._saved_objects: dict[str, Any] | None = None
+        self._has_own_time_zone = False
+        # Whether a rollback of the local transaction may detach a database.
+        self._has_attached_database = False
 
     def run_statement(
         self, statement_type: StatementType, request: Request, variables: Variables
@@ -53,7 +58,20 @@ class Executor:
         if statement_type == StatementType.TRANSACTION:
             return self._control_transaction(syntax)
         self.session.check_usable()
-        if statement_type in LOCAL_STATEMENT_TYPES or syntax.object_type == "secret":
+        if syntax.verb == "attach":
+            if not attachments.is_attach_needed(self.router, request):
+                return self.router.create_result()
+            self._has_attached_database = self.router.may_have_local_transaction
+        if syntax.verb == "detach":
+            attachments.check_detach(self.router, request)
+        if syntax.verb == "copy" and syntax.tokens.get_word(1) == "from":
+            self.router.record_write((attachments.check_database_copy(self.router, request), ""))
+            self.router.join_transaction()
+        if (
+            statement_type in LOCAL_STATEMENT_TYPES
+            or syntax.object_type == "secret"
+            or (syntax.verb, syntax.tokens.get_word(1)) == ("copy", "from")
+        ):
             result = self.router.run_locally(request)
             self.instance.reload_catalog()
             return result
@@ -69,8 +87,6 @@ class Executor:
             )
         if statement_type == StatementType.COPY and syntax.target:
             return self._copy_table(request, syntax, variables)
-        if syntax.verb in ("create", "alter"):
-            self.resolver.unshadowed_names.clear()
         if syntax.verb == "create" and syntax.object_type in ("macro", "function"):
             self.instance.add_gateway_macro(syntax.target[-1], request.sql)
         if syntax.verb in ("create", "drop") and syntax.object_type == "view":
@@ -83,18 +99,34 @@ class Executor:
         is_counted = (statement_type, syntax.verb) != (StatementType.MULTI, "create")
         return result if is_counted or result is self.router.local else self.router.create_result()
 
-    def run_batch(self, request: Request, value_rows: Sequence[Mapping[str, Any]]) -> int | None:
-        """Runs a plain gateway write for all rows at once. None means that it had no effect."""
+    def plan_batches(
+        self, request: Request, value_rows: Sequence[Mapping[str, Any]]
+    ) -> tuple[list[range], set[str]]:
+        """Returns the rows of each batch, and the parameters whose types may differ within one."""
         syntax = self.instance.analyze(request.sql)
         if (
-            syntax.verb not in ("insert", "update", "delete")
+            len(value_rows) < 2
+            or syntax.verb not in ("insert", "update", "delete")
             or not request.values
             or self.router.is_local_statement(request)
             or self.router.reads_local_data(request)
         ):
+            return [range(index, index + 1) for index in range(len(value_rows))], set()
+        mixed_names = batching.find_mixed_parameters(value_rows)
+        if cast_names := mixed_names & batching.find_cast_parameters(syntax):
+            columns = self.router.catalog.fetch_columns(syntax.target)
+            if any(batching.TYPE_SENSITIVE_PATTERN.search(item.type_name) for item in columns):
+                cast_names = set()
+        return batching.split_rows(value_rows, mixed_names - cast_names), cast_names
+
+    def run_batch(
+        self, request: Request, value_rows: Sequence[Mapping[str, Any]], cast_names: Collection[str]
+    ) -> int | None:
+        """Runs a batch of `plan_batches` at once. None means that it had no effect."""
+        if len(value_rows) < 2:
             return None
         try:
-            return self.router.run_on_gateway(request, value_rows=value_rows).rowcount
+            return self.router.run_on_gateway(request, (), value_rows, cast_names).rowcount
         except TypeError:
             return None
         except REFUSAL_ERRORS:
@@ -112,7 +144,6 @@ class Executor:
         router, is_committed = self.router, self.session.is_committed
         if not is_committed:
             self.resolver.objects = self._saved_objects
-            self.resolver.unshadowed_names.clear()
         if router.may_have_local_transaction:
             router.local.abort()
             if is_committed:
@@ -121,8 +152,15 @@ class Executor:
             else:
                 with contextlib.suppress(duckdb.TransactionException):
                     router.local.rollback()
-            router.may_have_local_transaction = False
+            if self._has_attached_database:
+                self.instance.reload_catalog()
+            router.may_have_local_transaction = self._has_attached_database = False
         self._saved_objects = None
+
+    def follow_time_zone(self) -> None:
+        """Applies the `SET GLOBAL TimeZone` of another cursor."""
+        if not self._has_own_time_zone:
+            self.session.time_zone = self.instance.time_zone
 
     def _control_transaction(self, syntax: Syntax) -> Result:
         phase = self.session.phase
@@ -132,7 +170,7 @@ class Executor:
                 raise create_transaction_error("cannot start a transaction within a transaction")
             if syntax.tokens.get_word(len(syntax.tokens) - 1) == "only":
                 raise create_unsupported_error("the gateway has no READ ONLY transactions")
-            self.router.catalog.load_macros()
+            self.router.catalog.is_readable()
             self._saved_objects = dict(self.resolver.objects)
             self.router.written_paths.clear()
             self.session.begin()
@@ -172,8 +210,8 @@ class Executor:
             return result
         if name in ("timezone", "time"):
             router.run_locally(request)
-            time_zone = router.local.execute("SELECT current_setting('TimeZone')").fetchall()[0][0]
-            self.session.time_zone = time_zone
+            [row] = router.local.execute(TIME_ZONE_QUERY).fetchall()
+            self.session.time_zone, self._has_own_time_zone = row
             self.instance.reload_time_zone()
             return router.create_result()
         check_setting_is_local(name)

@@ -1,10 +1,11 @@
 """What routing must know of the gateway's catalog."""
 
 import contextlib
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from typing import Any, NamedTuple
 
 import duckdb
+import pyarrow as pa
 
 from pagelayer.dbapi.functions import find_dependents, list_words
 from pagelayer.dbapi.local import LocalInstance
@@ -13,14 +14,19 @@ from pagelayer.dbapi.tokens import quote_identifier, quote_literal
 from pagelayer.dbapi.values import import_table
 
 MACROS_QUERY = """
-    SELECT function_name, macro_definition FROM system.main.duckdb_functions() WHERE NOT internal
+    SELECT function_name, parameters, macro_definition FROM system.main.duckdb_functions()
+    WHERE NOT internal
 """
 VIEWS_QUERY = "SELECT lower(view_name), sql FROM system.main.duckdb_views() WHERE NOT internal"
+SCHEMAS_QUERY = """
+    SELECT lower(schema_name) FROM system.main.duckdb_schemas()
+    WHERE database_name = current_database()
+"""
 TABLE_QUERY = """
-    FROM (
+    SELECT lower(table_name) FROM (
         SELECT database_name, schema_name, table_name FROM system.main.duckdb_tables()
         UNION ALL SELECT database_name, schema_name, view_name FROM system.main.duckdb_views()
-    ) WHERE lower(table_name) = lower({table}) AND {condition}
+    ) WHERE lower(table_name) IN ({tables}) AND {condition}
 """
 GENERATED_COLUMNS_QUERY = """
     SELECT column_name, generation_expression FROM system.main.duckdb_columns()
@@ -37,21 +43,42 @@ class Column(NamedTuple):
 class GatewayCatalog:
     def __init__(self, instance: LocalInstance, session: Session) -> None:
         self._instance, self._session = instance, session
+        # By query: the open transaction that has read the rows, if any, and the rows.
+        self._cache: dict[str, tuple[str | None, list[tuple[Any, ...]]]] = {}
+
+    def start_statement(self) -> None:
+        """Other connections change the catalog, so only an open transaction keeps what it read."""
+        current_id = self._session.transaction_id
+        self._cache = {
+            sql: entry for sql, entry in self._cache.items() if entry[0] and entry[0] == current_id
+        }
+
+    def clear_cache(self) -> None:
+        self._cache = {}
 
     def load_macros(self) -> None:
-        """Reads them once. A limited token may not, and the refusal would fail a transaction."""
+        """Makes the instance know each macro that the current statement can call."""
+        if self.is_readable() and MACROS_QUERY not in self._cache:
+            self._instance.add_stored_macros(self._query_cached_rows(MACROS_QUERY))
+
+    def is_readable(self) -> bool:
+        """A limited token may not read the catalog, and the refusal would fail a transaction."""
         instance = self._instance
         if instance.can_read_catalog is None and self._session.phase is Phase.AUTOCOMMIT:
             is_allowed = False
             with contextlib.suppress(duckdb.PermissionException):
-                for name, definition in self._query_rows(MACROS_QUERY):
-                    instance.add_gateway_macro(name, definition or "")
+                instance.add_stored_macros(self._query_cached_rows(MACROS_QUERY))
                 is_allowed = True
             instance.can_read_catalog = is_allowed
+        return bool(instance.can_read_catalog)
 
-    def is_readable(self) -> bool:
-        self.load_macros()
-        return bool(self._instance.can_read_catalog)
+    def find_ambiguous_names(self) -> set[str]:
+        """Returns the names of attached databases that a stored schema has too."""
+        if (names := self._instance.ambiguous_names) is None:
+            rows = self._query_cached_rows(SCHEMAS_QUERY) if self.is_readable() else []
+            names = {name for (name,) in rows} & self._instance.database_names
+            self._instance.ambiguous_names = names
+        return names
 
     def has_table(self, path: Sequence[str]) -> bool:
         if self._session.phase is Phase.AUTOCOMMIT:
@@ -77,12 +104,14 @@ class GatewayCatalog:
             and self._has_table_where(name, "database_name = 'temp'")
         )
 
-    def has_stored_table(self, name: str) -> bool:
-        """Searches every schema."""
-        return self.is_readable() and self._has_table_where(name, "database_name <> 'temp'")
+    def find_stored_tables(self, names: Collection[str]) -> set[str]:
+        """Returns those of the lowercase `names` that a table or view in any schema has."""
+        sql = format_table_query(sorted(names), "database_name <> 'temp'")
+        return {name for (name,) in self._query_cached_rows(sql)} if self.is_readable() else set()
 
     def find_readers(self, table_names: set[str]) -> set[str]:
         """Returns the names of the views and macros that may read one of `table_names`."""
+        self.load_macros()
         definitions = [
             (name, list_words(sql) - {name}) for name, sql in self._query_rows(VIEWS_QUERY)
         ]
@@ -104,9 +133,24 @@ class GatewayCatalog:
         return columns
 
     def _has_table_where(self, name: str, condition: str) -> bool:
-        sql = TABLE_QUERY.format(table=quote_literal(name), condition=condition)
-        return bool(self._query_rows(sql))
+        return bool(self._query_rows(format_table_query([name], condition)))
 
     def _query_rows(self, sql: str) -> list[tuple[Any, ...]]:
-        columns = self._session.run_statement(sql)[0].columns
-        return list(zip(*(column.to_pylist() for column in columns), strict=True))
+        return list_rows(self._session.run_statement(sql)[0])
+
+    def _query_cached_rows(self, sql: str) -> list[tuple[Any, ...]]:
+        if (entry := self._cache.get(sql)) is None:
+            session = self._session
+            rows = list_rows(session.query_catalog(sql))
+            entry = (session.transaction_id if session.phase is Phase.OPEN else None, rows)
+            self._cache[sql] = entry
+        return entry[1]
+
+
+def format_table_query(names: Sequence[str], condition: str) -> str:
+    tables = ", ".join(f"lower({quote_literal(name)})" for name in names)
+    return TABLE_QUERY.format(tables=tables, condition=condition)
+
+
+def list_rows(table: pa.Table) -> list[tuple[Any, ...]]:
+    return list(zip(*(column.to_pylist() for column in table.columns), strict=True))

@@ -3,12 +3,21 @@
 import contextlib
 import dataclasses
 import functools
+import json
 import threading
+from collections.abc import Iterable, Sequence
 
 import duckdb
 
 from pagelayer.dbapi.errors import create_unsupported_error
-from pagelayer.dbapi.functions import FUNCTIONS_QUERY, classify_functions, list_words
+from pagelayer.dbapi.functions import (
+    CLOCK_FUNCTIONS,
+    FUNCTIONS_QUERY,
+    classify_functions,
+    find_dependents,
+    list_words,
+)
+from pagelayer.dbapi.macros import Macro
 from pagelayer.dbapi.pipes import PipeDetector
 from pagelayer.dbapi.syntax import Syntax, analyze_statement
 from pagelayer.dbapi.tokens import Tokens, quote_identifier, quote_literal
@@ -34,6 +43,11 @@ PURE_TABLE_FUNCTIONS = {
 }
 GATEWAY_TABLE_FUNCTIONS = {"histogram", "histogram_values", "query", "query_table", "summary"}
 LOCAL_CATALOG_FUNCTIONS = {"duckdb_extensions", "duckdb_secrets", "duckdb_temporary_files"}
+ATTACHED_DEFINITIONS_QUERY = """
+    SELECT view_name, sql FROM duckdb_views() WHERE NOT internal AND database_name <> 'temp'
+    UNION ALL SELECT function_name, macro_definition FROM duckdb_functions()
+    WHERE NOT internal AND database_name <> 'temp' AND macro_definition IS NOT NULL
+"""
 MAXIMUM_CACHED_SQL_LENGTH = 10_000
 CACHED_STATEMENT_COUNT = 256
 RECENT_STATEMENT_COUNT = 8
@@ -51,7 +65,7 @@ class LocalInstance:
     """Shared by a connection and its cursors, on any thread."""
 
     def __init__(self, root: duckdb.DuckDBPyConnection, gateway_database: str) -> None:
-        self.root, self._gateway_database = root, gateway_database.lower()
+        self.root, self.gateway_database = root, gateway_database.lower()
         # The executor resolves Python variables, in the caller's frame.
         root.execute("SET GLOBAL python_enable_replacements = false").fetchall()
         # The gateway's sorted rows are scanned here again, without their ORDER BY.
@@ -77,6 +91,14 @@ class LocalInstance:
         # None until the gateway's macros have been requested.
         self.can_read_catalog: bool | None = None
         self._attached_names: set[str] = set()
+        self._macro_definitions: set[tuple[str, tuple[str, ...], str]] = set()
+        self._scalar_macros: dict[str, list[Macro]] = {}
+        # The attached views and macros that may read the clock. None until they are requested.
+        self._clock_readers: set[str] | None = None
+        # The name and the words of each attached view or macro that a statement has defined.
+        self._created_definitions: list[tuple[str, set[str]]] = []
+        # Those of `database_names` that a stored schema has too. None until they are requested.
+        self.ambiguous_names: set[str] | None = None
 
     def split_script(self, sql: str) -> list[duckdb.Statement]:
         with self._lock:
@@ -90,14 +112,52 @@ class LocalInstance:
         self.database_names = self._query_column(
             "SELECT lower(database_name) FROM duckdb_databases() "
             "WHERE NOT internal AND database_name <> 'memory'"
-        ) - {self._gateway_database}
-        self._builtins = None
+        ) - {self.gateway_database}
+        self._builtins = self._clock_readers = None
+        self.ambiguous_names = None
         self.has_source.cache_clear()
 
     def add_gateway_macro(self, name: str, definition: str) -> None:
         with self._lock:
             words = self.gateway_macros.get(name.lower(), set()) | list_words(definition)
             self.gateway_macros = {**self.gateway_macros, name.lower(): words}
+
+    def add_stored_macros(self, rows: Iterable[tuple[str, Sequence[str], str | None]]) -> None:
+        """`rows` has the name, the parameters and the body of each macro on the gateway."""
+        for name, parameters, body in rows:
+            key = name.lower(), tuple(map(str.lower, parameters)), body or ""
+            if key in self._macro_definitions:
+                continue
+            self.add_gateway_macro(name, key[2])
+            with self._lock:
+                sql = "SELECT json_serialize_sql(?, skip_null := true, skip_empty := true)"
+                [(text,)] = self._parser.execute(sql, [f"SELECT {key[2]}"]).fetchall()
+                # The body of a table macro is no expression.
+                for statement in json.loads(text).get("statements", [])[:1]:
+                    macros = [*self._scalar_macros.get(key[0], [])]
+                    items = statement["node"].get("select_list", [])[:1]
+                    macros += [Macro(key[1], item) for item in items]
+                    self._scalar_macros = {**self._scalar_macros, key[0]: macros}
+                self._templates.clear()
+                self._macro_definitions.add(key)
+            self.analyze.cache_clear()
+
+    def add_attached_definition(self, name: str, sql: str) -> None:
+        """Call it before a view or macro is defined, which other cursors see only at its commit."""
+        with self._lock:
+            if (definition := (name.lower(), list_words(sql))) not in self._created_definitions:
+                self._created_definitions.append(definition)
+                self._clock_readers = None
+
+    def find_clock_readers(self) -> set[str]:
+        """Returns the names of the attached views and macros that may read the clock."""
+        with self._lock:
+            if (readers := self._clock_readers) is None:
+                rows = self._parser.execute(ATTACHED_DEFINITIONS_QUERY).fetchall()
+                definitions = [(name.lower(), list_words(sql or "")) for name, sql in rows]
+                readers = find_dependents(CLOCK_FUNCTIONS, definitions + self._created_definitions)
+                self._clock_readers = readers
+            return readers
 
     def find_gateway_names(self, names: set[str]) -> set[str]:
         """The functions and types among `names` that are not known to be equal on both sides."""
@@ -139,7 +199,7 @@ class LocalInstance:
         with self._lock:
             if syntax := self._templates.get(template):
                 return dataclasses.replace(syntax, tokens=tokens)
-            syntax = analyze_statement(self._parser, tokens)
+            syntax = analyze_statement(self._parser, tokens, self._scalar_macros)
             if len(sql) <= MAXIMUM_CACHED_SQL_LENGTH and not syntax.depends_on_constants():
                 if len(self._templates) >= CACHED_STATEMENT_COUNT:
                     del self._templates[next(iter(self._templates))]

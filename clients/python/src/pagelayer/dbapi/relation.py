@@ -7,10 +7,11 @@ writes its SQL. The placeholder's text is replaced by the query's when the relat
 import functools
 import uuid
 from collections.abc import Callable, Mapping
-from typing import TYPE_CHECKING, Any
+from typing import TYPE_CHECKING, Any, NamedTuple
 
 import duckdb
 
+from pagelayer.dbapi.equivalence import refuse_lost_collation
 from pagelayer.dbapi.errors import create_unsupported_error
 from pagelayer.dbapi.request import Request
 from pagelayer.dbapi.resolver import Query, Variables
@@ -30,6 +31,14 @@ FETCH_METHODS = {
 }
 
 
+class KeptRows(NamedTuple):
+    """The result of a statement that does not run again."""
+
+    rows: duckdb.DuckDBPyRelation
+    # Refuses a query of `rows` if they lack a collation of the statement's columns.
+    check_collations: Callable[[], None] | None = None
+
+
 class Relation(Query):
     """Like a DuckDB relation, it runs its query each time that it is read."""
 
@@ -43,6 +52,8 @@ class Relation(Query):
         """`queries` maps the text of each placeholder in the relation `outline` to its query."""
         self._connection, self._outline, self._queries = connection, outline, queries
         self._table_name = table_name
+        # A fetch runs it instead of `get_request`, whose check concerns only further operations.
+        self._fetch_request: Request | None = None
 
     @property  # type: ignore[misc]
     def __class__(self) -> type:
@@ -62,11 +73,25 @@ class Relation(Query):
         return cls._from_query(connection, resolve_query, *executor.describe_query(resolve_query()))
 
     @classmethod
-    def from_local(cls, connection: "Connection", relation: duckdb.DuckDBPyRelation) -> "Relation":
+    def from_local(
+        cls,
+        connection: "Connection",
+        relation: duckdb.DuckDBPyRelation,
+        check_collations: Callable[[], None] | None = None,
+    ) -> "Relation":
         name = f"pagelayer_scan_{id(relation):x}"
         request = Request(f"FROM {name}", objects={name: relation})
+
+        def resolve_query() -> Request:
+            if check_collations:
+                with connection._lock, connection._guard_call():
+                    check_collations()
+            return request
+
         types = list(map(str, relation.types))
-        return cls._from_query(connection, lambda: request, relation.columns, types)
+        result = cls._from_query(connection, resolve_query, relation.columns, types)
+        result._fetch_request = request
+        return result
 
     @classmethod
     def _from_query(
@@ -146,6 +171,8 @@ class Relation(Query):
         return len(self), len(self.columns)
 
     def __len__(self) -> int:
+        if self._fetch_request:
+            return int(self._fetch("__len__"))
         return int(self.count("*").fetchall()[0][0])
 
     def __contains__(self, name: str) -> bool:
@@ -188,9 +215,11 @@ class Relation(Query):
 
     def _fetch(self, method_name: str, /, *arguments: Any, **options: Any) -> Any:
         with self._connection._lock, self._connection._guard_call() as executor:
-            relation = executor.router.evaluate(
-                self.get_request(), may_lose_tags=method_name not in STORING_METHODS
-            )
+            is_materialized = method_name == "materialize"
+            request = (None if is_materialized else self._fetch_request) or self.get_request()
+            relation = executor.router.evaluate(request, method_name not in STORING_METHODS)
+            if is_materialized and executor.router.loses_collation(request, relation):
+                refuse_lost_collation()
             if method_name in ("map", "iter_rows") or options.get("lazy"):
                 # These read later, when the relation's inputs may have been released.
                 relation = relation.materialize()
@@ -203,7 +232,6 @@ class Relation(Query):
             # This is the text that DuckDB writes. Its nesting decides how a CSV file is parsed.
             request = self._expand_placeholders(f"{prefix} {self._outline._query_view_body()}")
             executor.resolver.check_target(executor.instance.analyze(request.sql))
-            executor.resolver.unshadowed_names.clear()
             executor.router.run(request).fetchall()
 
 

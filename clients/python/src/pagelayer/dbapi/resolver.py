@@ -66,8 +66,6 @@ class Resolver:
         self.objects: dict[str, Any] = {}
         # The input of a running `Relation.query`, by lowercase name.
         self.query_inputs: Mapping[str, Query] = {}
-        # Names in `objects` that no stored table has.
-        self.unshadowed_names: set[str] = set()
         self._expanding_queries: list[Query | TemporaryView] = []
 
     def resolve_names(self, request: Request, variables: Variables = lambda _: None) -> Request:
@@ -133,6 +131,10 @@ class Resolver:
         self, request: Request, variables: Variables, inputs: Mapping[str, Query]
     ) -> Request:
         syntax = self._instance.analyze(request.sql)
+        if syntax.names and any(item.is_wrapped for item in self._list_views()):
+            # The scopes of the references depend on the casts inside macros.
+            self._catalog.load_macros()
+            syntax = self._instance.analyze(request.sql)
         inputs = inputs if self._expanding_queries else inputs or self.query_inputs
         sources = []
         for reference in syntax.references:
@@ -165,6 +167,9 @@ class Resolver:
             if reference.token_range or len(path) > 1:
                 sources.append((reference, name))
         return request.replace_sql(replace_references(syntax, sources))
+
+    def _list_views(self) -> list[TemporaryView]:
+        return [item for item in self.objects.values() if isinstance(item, TemporaryView)]
 
     def _expand_query(
         self, reference: Reference, value: Query | TemporaryView, variables: Variables
@@ -207,19 +212,16 @@ class Resolver:
         if not names:
             return request
         syntax = self._instance.analyze(request.sql)
-        self._catalog.load_macros()
+        self._router.load_macros_for_local_data(request)
         read_names = {item.path[-1].lower() for item in self._router.split_references(request)[1]}
-        read_names |= syntax.names & self._instance.gateway_macros.keys()
+        read_names |= self._instance.find_gateway_names(syntax.names)
         unparsed_words = set() if syntax.has_tree else list_words(request.sql)
         if not (read_names or unparsed_words):
             return request
-        names -= self.unshadowed_names
-        hidden_names = set(filter(self._catalog.has_stored_table, names))
-        self.unshadowed_names |= names - hidden_names
-        if hidden_names:
+        if hidden_names := self._catalog.find_stored_tables(names):
             readers = self._catalog.find_readers(hidden_names | DYNAMIC_TABLE_FUNCTIONS)
             readers |= DYNAMIC_TABLE_FUNCTIONS
-            if read_names & readers or unparsed_words & (readers | hidden_names):
+            if (read_names | syntax.names) & readers or unparsed_words & (readers | hidden_names):
                 raise create_unsupported_error(
                     f"the local object {min(hidden_names)} hides a stored table that the "
                     "statement may read indirectly: give the local object another name"

@@ -11,14 +11,15 @@ import contextlib
 import dataclasses
 import json
 import warnings
-from collections.abc import Mapping, Sequence
+import weakref
+from collections.abc import Collection, Mapping, Sequence
 from typing import Any
 
 import duckdb
 import pyarrow as pa
 
 from pagelayer.dbapi import equivalence, pipes
-from pagelayer.dbapi.catalog import hide_partitions
+from pagelayer.dbapi.catalog import copy_attached_rows, rewrite_catalog_reads
 from pagelayer.dbapi.clock import Clock
 from pagelayer.dbapi.errors import (
     ConnectionResultLostError,
@@ -38,7 +39,7 @@ from pagelayer.dbapi.request import Request, get_token_range, replace_references
 from pagelayer.dbapi.results import SUCCESS_TABLE, GatewayResult, Result, create_count_table
 from pagelayer.dbapi.session import Phase, Session, Upload
 from pagelayer.dbapi.staging import STAGING_TABLE, open_staging_table
-from pagelayer.dbapi.syntax import QUERY_WORDS, WRITE_WORDS
+from pagelayer.dbapi.syntax import QUERY_WORDS, WRITE_WORDS, Syntax
 from pagelayer.dbapi.tokens import Tokens, quote_identifier, quote_literal
 from pagelayer.dbapi.tree import Reference
 from pagelayer.dbapi.uploads import (
@@ -85,13 +86,13 @@ class Router:
         self._inexact_variables: set[str] = set()
         self._view_names: set[str] = set()
         self._reads_stream = False
-        # A local relation does not show that it reads a stream.
-        self.has_stream_relation = False
+        # The local relations that read a stream, which they do not show.
+        self.stream_relations = weakref.WeakSet[duckdb.DuckDBPyRelation]()
 
     @property
     def may_run_python(self) -> bool:
         """Whether the current statement may call a Python function or read a Python stream."""
-        return self._reads_stream or self.has_stream_relation or bool(self.instance.function_names)
+        return self._reads_stream or bool(self.instance.function_names)
 
     def run(self, request: Request, is_described: bool = False) -> Result:
         syntax = self.instance.analyze(request.sql)
@@ -100,12 +101,24 @@ class Router:
             for path in filter(None, [syntax.target, *syntax.written_paths]):
                 self.record_write(path)
         with convert_stream_errors(), contextlib.ExitStack() as stack:
+            if syntax.verb in ("create", "alter", "drop"):
+                stack.callback(self._record_definition, syntax)
             if not self.is_local_statement(request):
                 return self._upload_and_run(request, Uploads(stack, is_described))
             if syntax.target:
-                self._join_transaction()
+                self.join_transaction()
             stack.enter_context(self._open_snapshot(request))
             return self.run_locally(self._download_inputs(request), bool(syntax.target))
+
+    def _record_definition(self, syntax: Syntax) -> None:
+        self.catalog.clear_cache()
+        if syntax.object_type == "schema":
+            self.instance.ambiguous_names = None
+        if self.is_attached(syntax.target) and syntax.object_type in ("view", "macro", "function"):
+            tokens = syntax.tokens
+            is_renamed = syntax.verb == "alter"
+            path = tokens.read_name(len(tokens) - 1)[0] if is_renamed else syntax.target
+            self.instance.add_attached_definition(path[-1], tokens.get_text(0))
 
     def evaluate(self, request: Request, may_lose_tags: bool = False) -> duckdb.DuckDBPyRelation:
         """Returns a query's rows as a local relation, which is valid until `release_objects`."""
@@ -172,18 +185,22 @@ class Router:
         request: Request,
         uploads: Sequence[Upload] = (),
         value_rows: Sequence[Mapping[str, Any]] | None = None,
+        cast_names: Collection[str] = (),
     ) -> GatewayResult:
         """Runs it once for each of `value_rows`, in one transaction.
 
-        Raises `TypeError` before any effect if a parameter's values have several types.
+        Raises `TypeError` before any effect if a parameter's values have several types, except
+        those that `convert_parameter_rows` unifies for the parameters `cast_names`.
         """
         syntax = self.instance.analyze(request.sql)
-        request = request.replace_sql(hide_partitions(syntax))
+        copy_rows = self._copy_attached_rows if self.instance.database_names else None
+        request = request.replace_sql(rewrite_catalog_reads(syntax, copy_rows))
         sql, batch = request.sql, None
         if names := request.list_parameter_names():
             rows = [[values[name] for name in names] for values in value_rows or [request.values]]
             with self.open_cursor() as cursor:
-                converted = convert_parameter_rows(cursor, rows)
+                indexes = {index for index, name in enumerate(names) if name in cast_names}
+                converted = convert_parameter_rows(cursor, rows, indexes)
             if converted is None:
                 raise TypeError("a parameter has values of several types")
             batch, casts = converted
@@ -214,6 +231,12 @@ class Router:
                 )
             return self.create_result(create_count_table(row_count), row_count)
         return self.create_result(create_count_table(-1) if syntax.verb == "create" else None)
+
+    def _copy_attached_rows(self, source: str) -> str | None:
+        if self.may_have_local_transaction:
+            return copy_attached_rows(self.local, self.instance.database_names, source)
+        with self.open_cursor() as cursor:
+            return copy_attached_rows(cursor, self.instance.database_names, source)
 
     def create_result(self, table: pa.Table | None = None, row_count: int = -1) -> GatewayResult:
         return GatewayResult(SUCCESS_TABLE if table is None else table, self.open_cursor, row_count)
@@ -253,13 +276,12 @@ class Router:
                 self.instance.pipes.check_has_no_pipe(".".join(reference.path))
             elif reference.is_function and reference.token_range and not reference.is_correlated:
                 call = tokens.get_text(*reference.token_range)
-                argument = self._evaluate_first_argument(request, call)
+                argument = self.evaluate_constant(request, pipes.get_first_argument(call))
                 if not is_executed_once or pipes.may_read_during_bind(call, argument):
                     self.instance.pipes.check_has_no_pipe(argument)
 
-    def _evaluate_first_argument(self, request: Request, call: str) -> Any:
-        """Returns None unless it is a constant."""
-        argument = pipes.get_first_argument(call)
+    def evaluate_constant(self, request: Request, argument: str) -> Any:
+        """Returns None unless the expression `argument` of `request` is a constant."""
         if argument.startswith(('"', "'")) and len(tokens := Tokens(argument)) == 1:
             return tokens.read_name(0)[0][0]
         query = request.replace_sql(f"SELECT {argument or 'NULL'}")
@@ -295,18 +317,39 @@ class Router:
         has_local_target = self.is_attached(syntax.target) or syntax.verb == "copy"
         if not (has_local_target or self.reads_local_data(request)):
             return False
-        self.catalog.load_macros()
+        self._check_names_are_unambiguous(syntax)
+        self.load_macros_for_local_data(request)
         if has_local_target or syntax.target or syntax.has_nested_write or syntax.verb == "set":
             return has_local_target
         return bool(syntax.names & self.instance.function_names) or not self._needs_gateway(request)
+
+    def load_macros_for_local_data(self, request: Request) -> None:
+        """A stored macro may hide a function that the local instance would otherwise call."""
+        syntax = self.instance.analyze(request.sql)
+        has_call = syntax.names or any(item.is_function for item in syntax.references)
+        has_local_target = self.is_attached(syntax.target) or syntax.verb == "copy"
+        if has_call and (has_local_target or self.reads_local_data(request)):
+            self.catalog.load_macros()
+
+    def _check_names_are_unambiguous(self, syntax: Syntax) -> None:
+        paths = [*(item.path for item in syntax.references), *syntax.written_paths]
+        for path in paths + [syntax.target] * (syntax.object_type != "schema"):
+            is_attached = len(path) == 2 and self.is_attached(path)
+            if is_attached and path[0].lower() in self.catalog.find_ambiguous_names():
+                raise duckdb.BinderException(
+                    f'Binder Error: Ambiguous reference to catalog or schema "{path[0]}" - use a '
+                    f'fully qualified path like "{self.instance.gateway_database}.{path[0]}" or '
+                    f'"{path[0]}.main"'
+                )
 
     def reads_local_data(self, request: Request) -> bool:
         names = self.instance.analyze(request.sql).names
         return bool(self.split_references(request)[0] or names & self.instance.function_names)
 
-    def _join_transaction(self) -> None:
-        """Makes local writes part of the user's transaction, if one is open."""
-        if self.session.phase is not Phase.AUTOCOMMIT and not self.may_have_local_transaction:
+    def join_transaction(self) -> None:
+        """Makes the use of attached databases part of the user's transaction, if one is open."""
+        if self.session.is_in_user_transaction and not self.may_have_local_transaction:
+            self._clock.drop_stale_macros()
             self.may_have_local_transaction = True
             self.local.begin()
 
@@ -323,7 +366,21 @@ class Router:
         )
 
     def _reads_clock(self, request: Request) -> bool:
-        return bool(self.instance.analyze(request.sql).names & CLOCK_FUNCTIONS)
+        names = self.instance.analyze(request.sql).names
+        if attached_names := self._list_attached_reads(request):
+            return bool(
+                names & CLOCK_FUNCTIONS or attached_names & self.instance.find_clock_readers()
+            )
+        return bool(names & CLOCK_FUNCTIONS)
+
+    def _list_attached_reads(self, request: Request) -> set[str]:
+        """Returns the lowercase names of the attached tables, views and macros that it uses."""
+        syntax = self.instance.analyze(request.sql)
+        names = {item.path[-1].lower() for item in syntax.references if self.is_attached(item.path)}
+        # The parser takes the qualifier of a function for a column.
+        if any(path[0] in self.instance.database_names for path in syntax.column_paths):
+            names |= syntax.names
+        return names
 
     def _open_snapshot(
         self, request: Request, is_uploaded: bool = False
@@ -349,14 +406,17 @@ class Router:
 
     def _prepare_locally(self, request: Request, is_write: bool = False) -> tuple[str, list[Any]]:
         verb = self.instance.analyze(request.sql).verb
+        if self._list_attached_reads(request):
+            self.join_transaction()
         # A column's default may read the clock.
         uses_defaults = is_write and verb in ("copy", "insert", "update", "merge")
         self._clock.prepare_statement(uses_defaults or self._reads_clock(request))
         for name, value in request.objects.items():
             self._view_names.add(name)
-            self._reads_stream |= not (
-                isinstance(value, duckdb.DuckDBPyRelation) or is_in_memory(value)
-            )
+            if isinstance(value, duckdb.DuckDBPyRelation):
+                self._reads_stream |= value in self.stream_relations
+            else:
+                self._reads_stream |= not is_in_memory(value)
             self.local.register(name, value)
         return request.bind_by_position()
 
@@ -372,17 +432,15 @@ class Router:
         self._check_variables_are_exact(request)
         objects = dict(request.objects)
 
-        def add_object(result: Result, query: Request) -> str:
-            relation = self.convert_to_relation(result, query=query)
+        def add_object(relation: duckdb.DuckDBPyRelation) -> str:
             objects[name := f"pagelayer_download_{id(relation):x}"] = relation
             return name
 
         if (source := self._get_source(request)) and self._has_gateway_source(request):
-            rows = self.run(source)
+            rows = self.convert_to_relation(self.run(source), query=source)
             if self.instance.analyze(request.sql).verb == "create":
-                assert isinstance(rows, GatewayResult)
                 self._check_gateway_collations(request, f"({source.sql})", rows)
-            request = self._replace_source(request, f"FROM {add_object(rows, source)}")
+            request = self._replace_source(request, f"FROM {add_object(rows)}")
             request = dataclasses.replace(request, objects=objects)
         syntax = self.instance.analyze(request.sql)
         names = self.instance.find_conflicting_names(syntax.names)
@@ -397,13 +455,14 @@ class Router:
             text = syntax.tokens.get_text(*get_token_range(reference))
             if syntax.verb == "create" and syntax.object_type == "view":
                 raise create_unsupported_error(f"a view in an attached database cannot read {text}")
-            rows = self._download_table(request, reference, text)
-            sources.append((reference, add_object(rows, request.replace_sql(f"FROM {text}"))))
+            sources.append((reference, add_object(self._download_table(request, reference, text))))
         return dataclasses.replace(
             request, sql=replace_references(syntax, sources), objects=objects
         )
 
-    def _download_table(self, request: Request, reference: Reference, text: str) -> GatewayResult:
+    def _download_table(
+        self, request: Request, reference: Reference, text: str
+    ) -> duckdb.DuckDBPyRelation:
         equivalence.check_is_uncorrelated(reference, text)
         query = request.replace_sql(f"FROM {text} LIMIT {MAXIMUM_DOWNLOAD_ROW_COUNT + 1}")
         result = self.run_on_gateway(query)
@@ -416,13 +475,28 @@ class Router:
         names = equivalence.list_missing_columns(syntax, reference, result.table.column_names)
         if names := names & equivalence.TABLE_VIRTUAL_COLUMNS:
             raise equivalence.create_virtual_column_error(text, min(names))
-        self._check_gateway_collations(request, text, result)
-        return result
+        rows = self.convert_to_relation(result, query=request.replace_sql(f"FROM {text}"))
+        self._check_gateway_collations(request, text, rows)
+        return rows
 
-    def _check_gateway_collations(self, request: Request, text: str, rows: GatewayResult) -> None:
-        probe = equivalence.format_collation_probe(text, rows.table.schema)
-        if probe and self.run(request.replace_sql(probe), is_described=True).fetchall()[0][0]:
+    def loses_collation(self, query: Request, rows: duckdb.DuckDBPyRelation) -> bool:
+        """Whether `rows`, which `evaluate` has returned, lack a collation that `query` has."""
+        syntax = self.instance.analyze(query.sql)
+        if syntax.verb not in QUERY_WORDS or syntax.has_nested_write:
+            return False
+        source = f"({syntax.tokens.get_text(0)})"
+        return not self.is_local_statement(query) and self._has_collation(query, source, rows)
+
+    def _check_gateway_collations(
+        self, request: Request, text: str, rows: duckdb.DuckDBPyRelation
+    ) -> None:
+        if self._has_collation(request, text, rows):
             raise equivalence.create_collation_error(text)
+
+    def _has_collation(self, request: Request, text: str, rows: duckdb.DuckDBPyRelation) -> bool:
+        if not (probe := equivalence.format_collation_probe(text, rows)):
+            return False
+        return bool(self.run(request.replace_sql(probe), is_described=True).fetchall()[0][0])
 
     def _upload_and_run(self, request: Request, uploads: Uploads) -> GatewayResult:
         source = self._get_source(request)

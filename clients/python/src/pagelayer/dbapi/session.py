@@ -104,6 +104,10 @@ class Session(Writer):
         return self.phase is not Phase.AUTOCOMMIT and not self._is_implicit
 
     @property
+    def transaction_id(self) -> str | None:
+        return None if self.phase is Phase.AUTOCOMMIT else self._commit_key
+
+    @property
     def is_commit_uncertain(self) -> bool:
         return self._commit_key in self._uncertain_writes
 
@@ -131,6 +135,10 @@ class Session(Writer):
         result, self._has_state = self._call(execute_statement, uploads)
         self._remove_uploads()
         return result
+
+    def query_catalog(self, sql: str) -> pa.Table:
+        """Leaves a pending transaction pending, so that its snapshot and idle time start later."""
+        return self._call(lambda cursor: execute_query(cursor, sql)[0], begins_transaction=False)
 
     def run_update(self, sql: str, parameters: pa.RecordBatch) -> int:
         """Runs a write without result rows in one round trip. Returns the changed row count."""
@@ -323,6 +331,7 @@ class Session(Writer):
         uploads: Sequence[Upload] = (),
         is_cursor_shared: bool = True,
         may_write: bool = True,
+        begins_transaction: bool = True,
     ) -> Value:
         def prepare_session(cursor: flight_sql.Cursor) -> None:
             if self.phase is not Phase.OPEN and self.attempt_count > 1:
@@ -353,7 +362,9 @@ class Session(Writer):
         self._running_call = cancellation = get_cancellation()
         key, may_commit = str(uuid.uuid4()), may_write and self.phase is Phase.AUTOCOMMIT
         try:
-            if self.phase is Phase.AUTOCOMMIT:
+            if self.phase is Phase.AUTOCOMMIT or (
+                self.phase is Phase.PENDING and not begins_transaction
+            ):
                 try:
                     return self._call_in_any_session(prepare_and_call, is_cursor_shared, key)
                 except SessionLostError as error:

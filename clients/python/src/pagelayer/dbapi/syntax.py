@@ -4,6 +4,7 @@ from dataclasses import dataclass
 
 import duckdb
 
+from pagelayer.dbapi.macros import Macros
 from pagelayer.dbapi.query_form import QueryForm
 from pagelayer.dbapi.tokens import Tokens
 from pagelayer.dbapi.tree import Reads, Scope, TreeReader
@@ -46,23 +47,24 @@ class Syntax(Reads):
         )
 
 
-def analyze_statement(parser: duckdb.DuckDBPyConnection, tokens: Tokens) -> Syntax:
+def analyze_statement(parser: duckdb.DuckDBPyConnection, tokens: Tokens, macros: Macros) -> Syntax:
     syntax = Syntax(tokens=tokens)
     verb_index = 0
     if tokens.get_word(0) == "with":
-        verbs = (*WRITE_WORDS, "select", "from", "values", "pivot")
+        verbs = (*WRITE_WORDS, "select", "from", "values", "pivot", "unpivot", "table")
         verb_index = tokens.find_word(1, *verbs)
         # Most verbs are also valid names of a common table expression.
         while is_cte_name(tokens, verb_index):
             verb_index = tokens.find_word(verb_index + 1, *verbs)
-    syntax.verb = tokens.get_word(verb_index)
+    # After common table expressions, a query in parentheses has no verb outside them.
+    syntax.verb = tokens.get_word(verb_index) or "(" * (verb_index > 0)
     read_target(syntax, verb_index)
     if form := convert_to_query(syntax, verb_index):
         if not (tree := form.parse_tree(parser)):
             form.convert_pivots()
             tree = form.parse_tree(parser)
         syntax.has_tree, syntax.has_star = bool(tree), form.has_implicit_star
-        TreeReader(form, syntax).visit_node(tree, Scope(is_output=True))
+        TreeReader(form, syntax, macros).visit_node(tree, Scope(is_output=True))
     return syntax
 
 
@@ -106,6 +108,9 @@ def read_target(syntax: Syntax, verb_index: int) -> None:
         if tokens.get_word(end - 1) == "data":
             end -= 2 * (tokens.get_word(end - 2) == "with") + 3 * (tokens.get_word(end - 2) == "no")
         syntax.source = (index, end) if index < end else None
+    elif verb == "create" and syntax.object_type == "type":
+        if tokens.get_word(index + 1) == "enum" and tokens.get_word(index + 3) in QUERY_WORDS:
+            syntax.source = (index + 3, tokens.skip_group(index + 2) - 1)
     elif verb == "insert" and verb_index == 0:
         index += 2 * (tokens.get_word(index) in ("by", "as"))
         index += 2 * (tokens.get_word(index) == "by")

@@ -7,6 +7,7 @@ from dataclasses import dataclass, field
 from typing import Any
 
 from pagelayer.dbapi.functions import AGE_FROM_NOW, KEYWORD_FUNCTIONS
+from pagelayer.dbapi.macros import Macros, expand_macros
 from pagelayer.dbapi.query_form import QueryForm
 
 COLUMN_CLASSES = ("COLUMN_REF", "POSITIONAL_REFERENCE", "STAR")
@@ -65,8 +66,8 @@ class Reads:
 
 
 class TreeReader:
-    def __init__(self, form: QueryForm, reads: Reads) -> None:
-        self._form, self._tokens, self._reads = form, form.tokens, reads
+    def __init__(self, form: QueryForm, reads: Reads, macros: Macros) -> None:
+        self._form, self._tokens, self._reads, self._macros = form, form.tokens, reads, macros
 
     def visit_node(self, node: Any, scope: Scope) -> None:
         if isinstance(node, list):
@@ -96,7 +97,7 @@ class TreeReader:
             source_scope = Scope(scope.cte_names, "on_conflict_info" not in node, is_output=True)
             scopes |= {"table": None, "table_ref": None, "select_statement": source_scope}
         elif node_type == "SELECT_NODE":
-            scopes["from_table"] = get_source_scope(node, scope)
+            scopes["from_table"] = get_source_scope(node, scope, self._macros)
             self._add_unnamed_items(node.get("select_list", []))
         elif node_type in ("SET_OPERATION_NODE", "RECURSIVE_CTE_NODE"):
             inner_scope = Scope(scope.cte_names, True, is_output=scope.is_output)
@@ -212,19 +213,25 @@ def is_filter_kept(condition: Any) -> bool:
     return bool(names - {"filename"}) or any(node["class"] == "SUBQUERY" for node in nodes)
 
 
-def get_source_scope(select: Any, scope: Scope) -> Scope:
+def get_source_scope(select: Any, scope: Scope, macros: Macros) -> Scope:
     """Returns the scope of the FROM clause of `select`."""
     items = select.get("select_list", [])
+    expansions = [list(expand_macros(item, macros)) if macros else [] for item in items]
     # DuckDB moves no cast out of, or through, a projection that computes anything else.
-    has_computed_item = any(item["class"] != "CAST" and not has_column(item) for item in items)
+    has_computed_item = any(
+        item["class"] != "CAST" and not has_column([item, expanded])
+        for item, expanded in zip(items, expansions, strict=True)
+    )
     if (scope.is_output and has_computed_item) or "group_expressions" in select:
         return Scope(scope.cte_names)
     casts = [
         json.dumps(node)
-        for node in list_expressions(items)
+        for node in list_expressions([items, expansions])
         if node["class"] == "CAST" and is_column(node["child"])
     ]
-    may_be_cast, has_cast = scope.may_be_cast and has_column(items), scope.has_cast_above_filter
+    casts = list(dict.fromkeys(casts))
+    may_be_cast = scope.may_be_cast and has_column([items, expansions])
+    has_cast = scope.has_cast_above_filter
     if "where_clause" in select and is_filter_kept(select["where_clause"]):
         return Scope(scope.cte_names, has_cast_above_filter=has_cast or may_be_cast or bool(casts))
     return Scope(scope.cte_names, may_be_cast, tuple(casts), has_cast_above_filter=has_cast)

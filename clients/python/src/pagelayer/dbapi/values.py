@@ -1,7 +1,7 @@
 """Moves values between the local instance and the gateway as Arrow, with their DuckDB types."""
 
 import datetime
-from collections.abc import Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from typing import Any
 
 import duckdb
@@ -250,14 +250,19 @@ def convert_parameter(local: duckdb.DuckDBPyConnection, value: Any) -> tuple[pa.
 
 
 def convert_parameter_rows(
-    local: duckdb.DuckDBPyConnection, rows: Sequence[Sequence[Any]]
+    local: duckdb.DuckDBPyConnection, rows: Sequence[Sequence[Any]], cast_indexes: Collection[int]
 ) -> tuple[pa.RecordBatch, list[str | None]] | None:
-    """Returns the rows with each column's cast, or None if a column has values of several types."""
+    """Returns the rows with each column's cast, or None if a column has values of several types.
+
+    In the columns `cast_indexes`, NULL takes any type, and INTEGER takes BIGINT.
+    """
     arrays, casts = [], []
-    for values in zip(*rows, strict=True):
-        types = {get_parameter_type(value) for value in values} - {pa.null()}
-        if types == {pa.int32(), pa.int64()}:
-            types = {pa.int64()}
+    for index, values in enumerate(zip(*rows, strict=True)):
+        types = {get_parameter_type(value) for value in values}
+        if is_cast := index in cast_indexes:
+            types -= {pa.null()}
+            if types == {pa.int32(), pa.int64()}:
+                types = {pa.int64()}
         if len(types) > 1:
             return None
         array, cast = None, None
@@ -265,7 +270,9 @@ def convert_parameter_rows(
             array = pa.array(values, types.pop() if types else pa.null())
         else:
             pairs = [convert_parameter(local, value) for value in values]
-            kinds = {(item.type, cast) for item, cast in pairs} - {(pa.null(), None)}
+            kinds = {(item.type, cast) for item, cast in pairs}
+            if is_cast:
+                kinds -= {(pa.null(), None)}
             if len(kinds) > 1:
                 return None
             arrow_type, cast = kinds.pop() if kinds else (pa.null(), None)
