@@ -3,10 +3,9 @@
 - Id: new
 - Section: writes
 - Rank: 2
-- Status: open
+- Status: fixed
 - Found by: a model that tested the fixes of dropped indexes and replaced storage nodes
 - Test: `tests/regressions/test_copied_storage_directory_returns.py`
-- Known issue: If you move storage nodes by copying their directories, the originals can take their names back while the copies restart, and unsealed writes are lost. Disable the old units, or start the new nodes with empty directories.
 
 ## Symptom
 
@@ -20,8 +19,12 @@ A variant of [replaced-node-returns-while-its-successor-restarts](replaced-node-
 
 ## Fix
 
-Not attempted yet. Give a directory a new id when it registers at another address, and keep the old id valid only until that registration is confirmed. A smaller step: when another process answers under its name, the refused directory replaces its id with a new one and exits with status 3.
+A directory now stores the whole boot id of each start (`member-<boot id>`) before it registers, and drops the earlier one after the reply. So a copy and its original differ from the first registration of either,
+and the one that lacks the view's boot id exits with status 3 at any other address. This replaces the directory id in the high bits of the boot id, which a copy shared for ever.
+A copy that meets its running original is stale, and is refused for good too.
+
+A directory that only 0.3.0 has run still has no such file, and takes its name back once if its successor is down.
 
 ## Cost
 
-Not measured.
+One empty file and two syncs of the directory for each start; not measured. A boot id has 64 random bits again.

@@ -25,6 +25,8 @@ At the registered address it is accepted, because the runbook puts an earlier di
 
 A directory that only 0.3.0 has run has no id. It is refused, and gets one, if its successor answers at its first start; otherwise it still takes the name back once.
 
+A copy of a directory shared its id, so [the whole boot id replaced it](copied-storage-directory-returns.md).
+
 ## Cost
 
 Format: one empty file, which 0.3.0 ignores. A boot id has 40 random bits instead of 64.

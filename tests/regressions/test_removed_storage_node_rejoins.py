@@ -3,25 +3,11 @@
 from harness import wait_until
 from harness.membership import reserve_address
 from harness.storage import wait_for_replication
+from tests.regressions.moved_nodes_support import (
+    list_storage_addresses,
+    restart_until_registered_or_exited,
+)
 from tests.regressions.nodes_support import SERVERS_ONLY, create_events
-
-
-def list_storage_addresses(cluster):
-    nodes = cluster.get_status()["nodes"]
-    return {node["name"]: node["address"] for node in nodes if node["role"] == "storage"}
-
-
-def restart_until_registered_or_exited(cluster, name):
-    message = "storage node has registered"
-    previous_count = cluster.read_log(name).count(message)
-    cluster.restart_process(name)
-    wait_until(
-        lambda: (
-            cluster.read_log(name).count(message) > previous_count
-            or cluster.get_process_state(name) == "exited"
-        ),
-        f"{name} registers or exits",
-    )
 
 
 def test_removed_node_returns_only_with_an_empty_directory(start_cluster):

@@ -29,23 +29,6 @@ const RESERVED_BYTES_PER_PAGE: u64 = 64;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct SegmentNumber(pub u32);
 
-/// Tells a data directory from the others that have had its node's name. It is the high bits of
-/// each of its boot ids, so the cluster view shows which directory has registered last.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct DirectoryId(u64);
-
-impl DirectoryId {
-    const RANDOM_BIT_COUNT: u32 = 40;
-
-    pub fn from_boot_id(boot_id: BootId) -> Self {
-        Self(boot_id.0 >> Self::RANDOM_BIT_COUNT)
-    }
-
-    pub fn create_boot_id(self, random: u64) -> BootId {
-        BootId(self.0 << Self::RANDOM_BIT_COUNT | random >> (u64::BITS - Self::RANDOM_BIT_COUNT))
-    }
-}
-
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum FileName {
     Pages(SegmentNumber, Salt),
@@ -56,8 +39,9 @@ pub enum FileName {
     New,
     /// The directory was created empty, and no node has registered with it yet.
     Unregistered,
-    /// Written after the first registration. Release 0.3.0 wrote none.
-    Member(DirectoryId),
+    /// The boot id that the directory has last registered, or is about to register. Release 0.3.0
+    /// wrote none.
+    Member(BootId),
     /// The log segment was open when the directory was created, and has not been copied yet.
     Inherited(SegmentId),
 }
@@ -94,7 +78,7 @@ impl FileName {
             ["fence", id, epoch] => Self::Fence(id.parse().ok()?, epoch.parse().ok()?),
             ["new"] => Self::New,
             ["unregistered"] => Self::Unregistered,
-            ["member", id] => Self::Member(DirectoryId(id.parse().ok()?)),
+            ["member", id] => Self::Member(BootId(id.parse().ok()?)),
             ["inherited", id] => Self::Inherited(id.parse().ok()?),
             _ => return None,
         };

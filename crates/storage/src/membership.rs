@@ -1,20 +1,22 @@
 //! Registers the node with the metadata service, and sends its heartbeats.
 //!
 //! Invariant: only a new data directory adds a member, or takes a name from another address. A
-//! node that was removed or replaced therefore stays out, however often it is restarted.
+//! node that was removed or replaced therefore stays out, however often it is restarted. A
+//! directory stores each boot id that it registers, so of two copies only the one that has
+//! registered last holds the boot id of the cluster view.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, bail};
 use pagelayer_client::{ClientError, Cluster};
-use pagelayer_core::NodeId;
+use pagelayer_core::{BootId, NodeId};
 use pagelayer_rpc::protocol::metadata::{
     DrainStorageNode, GetReport, MetadataError, RegisterStorageNode, ReportStorageNode,
 };
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
 
-use crate::directory::{DirectoryId, FileName};
+use crate::directory::FileName;
 use crate::options::NodeOptions;
 use crate::service::Service;
 
@@ -39,7 +41,7 @@ pub async fn register_new_node(
     options: &NodeOptions,
 ) -> anyhow::Result<NodeId> {
     let node_id = send_registration(service, cluster, options).await?;
-    (store_directory_id(service).await)
+    (replace_member_files(service).await)
         .context("cannot record the registration in the data directory")?;
     Ok(node_id)
 }
@@ -49,7 +51,7 @@ pub async fn register_known_node(
     service: &Service,
     cluster: &Cluster,
     options: &NodeOptions,
-    directory_id: Option<DirectoryId>,
+    member_boot_ids: &[BootId],
 ) -> anyhow::Result<NodeId> {
     let name = &options.name;
     let create_removal_error = || {
@@ -57,12 +59,10 @@ pub async fn register_known_node(
             "storage node {name} was removed from the cluster: to add it again, start it with an empty --data-dir"
         ))
     };
-    // A full disk must not prevent an upgrade.
-    let try_store_directory_id = async || {
-        if directory_id.is_none()
-            && let Err(error) = store_directory_id(service).await
-        {
-            tracing::warn!(%error, "cannot store the id of the data directory");
+    // A full disk must not prevent a start.
+    let warn_on_failure = |result: std::io::Result<()>| {
+        if let Err(error) = result {
+            tracing::warn!(%error, "cannot store the boot id in the data directory");
         }
     };
     let view = retry_registration(name, || cluster.refresh_view()).await?;
@@ -71,22 +71,25 @@ pub async fn register_known_node(
         (nodes.find(|(_, node)| node.name == *name)).ok_or_else(create_removal_error)?;
     // At the node's own address, an operator has put an earlier disk back.
     if node.address != options.address {
-        if let Some(id) = directory_id.filter(|id| *id != DirectoryId::from_boot_id(node.boot_id)) {
-            bail!(NotMemberError(format!(
-                "another data directory has replaced this one as storage node {name}, at {}: to use this one instead, stop that node and delete the file {}",
-                node.address,
-                FileName::Member(id)
-            )));
+        let create_replacement_error = || {
+            NotMemberError(format!(
+                "another data directory has replaced this one as storage node {name}, at {}: to use this one instead, stop that node and delete the files member-* of this one",
+                node.address
+            ))
+        };
+        if !member_boot_ids.is_empty() && !member_boot_ids.contains(&node.boot_id) {
+            bail!(create_replacement_error());
         }
         let reply = (cluster.call_node(node_id, &GetReport, HEARTBEAT_TIMEOUT)).await;
         if reply.is_ok_and(|(boot_id, _)| boot_id != service.boot_id) {
-            // With an id of its own, it stays refused while that process is down.
-            try_store_directory_id().await;
-            bail!(
-                "another process runs as storage node {name} at {}: stop this one, or that one first",
-                node.address
-            );
+            // This directory lacks that process's writes, so it stays refused while that one is down.
+            warn_on_failure(replace_member_files(service).await);
+            bail!(create_replacement_error());
         }
+    }
+    // The earlier files stay until the reply, because a crash leaves either boot id in the view.
+    if !member_boot_ids.is_empty() {
+        warn_on_failure(add_member_file(service).await);
     }
     if send_registration(service, cluster, options).await? != node_id {
         // The removal came after the view was read, so the registration has added a member.
@@ -97,27 +100,35 @@ pub async fn register_known_node(
         retry_registration(name, || cluster.call(request.clone())).await?;
         bail!(create_removal_error());
     }
-    try_store_directory_id().await;
+    warn_on_failure(replace_member_files(service).await);
     Ok(node_id)
 }
 
-async fn store_directory_id(service: &Service) -> std::io::Result<()> {
-    let (disk, id) = (
-        service.disk.clone(),
-        DirectoryId::from_boot_id(service.boot_id),
-    );
-    let write_file = move || {
-        let (marker, name) = (
-            FileName::Unregistered.to_string(),
-            FileName::Member(id).to_string(),
-        );
-        match disk.list()?.contains(&marker) {
-            true => disk.rename(&marker, &name)?,
-            false => drop(disk.open(&name)?),
-        }
+async fn add_member_file(service: &Service) -> std::io::Result<()> {
+    let (disk, file) = (service.disk.clone(), FileName::Member(service.boot_id));
+    let create_file = move || {
+        disk.open(&file.to_string())?;
         disk.sync_directory()
     };
-    service.environment.run_blocking(write_file).await
+    service.environment.run_blocking(create_file).await
+}
+
+/// Leaves only the `Member` file of this process. It renames the others, which needs no free space.
+async fn replace_member_files(service: &Service) -> std::io::Result<()> {
+    let disk = service.disk.clone();
+    let own_name = FileName::Member(service.boot_id).to_string();
+    let rename_files = move || {
+        for name in disk.list()? {
+            if let Some(FileName::Unregistered | FileName::Member(_)) = FileName::parse(&name)
+                && name != own_name
+            {
+                disk.rename(&name, &own_name)?;
+            }
+        }
+        disk.open(&own_name)?;
+        disk.sync_directory()
+    };
+    service.environment.run_blocking(rename_files).await
 }
 
 async fn send_registration(
@@ -188,9 +199,8 @@ pub async fn send_heartbeats(
                 }
                 // This process holds the address, so the other one is dead.
                 tracing::warn!("a predecessor's registration arrived late: registering again");
-                let directory_id = Some(DirectoryId::from_boot_id(service.boot_id));
                 if let Err(error) =
-                    register_known_node(&service, &cluster, options, directory_id).await
+                    register_known_node(&service, &cluster, options, &[service.boot_id]).await
                 {
                     return error;
                 }

@@ -10,7 +10,7 @@ use pagelayer_rpc::{ProcessContext, Router};
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::directory::{Directory, DirectoryId, FileName};
+use crate::directory::{Directory, FileName};
 use crate::log::LogStore;
 use crate::options::{NodeOptions, Options};
 use crate::pages::PageStore;
@@ -24,7 +24,8 @@ pub struct StorageNode {
     service: Arc<Service>,
     router: Router,
     is_unregistered: bool,
-    directory_id: Option<DirectoryId>,
+    /// The boot ids of the `Member` files.
+    member_boot_ids: Vec<BootId>,
     tasks: Vec<AbortOnDropHandle<()>>,
     membership_task: Option<AbortOnDropHandle<anyhow::Error>>,
 }
@@ -78,16 +79,14 @@ pub async fn start(
     let mut node = open(context.clone(), disk, options.clone()).await?;
     let (service, cluster) = (node.service.clone(), Cluster::connect(&context));
     let is_new_disk = service.log.start_joining();
-    let (is_unregistered, directory_id) = (node.is_unregistered, node.directory_id);
+    let (is_unregistered, boot_ids) = (node.is_unregistered, node.member_boot_ids.clone());
     let membership = async move {
         if is_new_disk && let Err(error) = inherit_open_segments(&service, &cluster).await {
             return anyhow::Error::new(error).context("cannot initialize the data directory");
         }
         let registration = match is_unregistered {
             true => membership::register_new_node(&service, &cluster, &options).await,
-            false => {
-                membership::register_known_node(&service, &cluster, &options, directory_id).await
-            }
+            false => membership::register_known_node(&service, &cluster, &options, &boot_ids).await,
         };
         let node_id = match registration {
             Ok(node_id) => node_id,
@@ -117,23 +116,18 @@ pub async fn open(
     options.validate()?;
     let started_at = Instant::now();
     let environment = context.environment.clone();
-    let random = environment.random_u64();
+    let boot_id = BootId(environment.random_u64());
     let directory = Directory::new(disk.clone(), environment.clone());
     let (log_directory, config, name) = (
         directory.clone(),
         context.config.clone(),
         options.name.clone(),
     );
-    let (files, directory_id, boot_id, log) = environment
+    let (files, log) = environment
         .run_blocking(move || {
             let files = log_directory.claim(&config.cluster_id, &name)?;
-            let directory_id = files.iter().find_map(|file| match file {
-                FileName::Member(id) => Some(*id),
-                _ => None,
-            });
-            let boot_id = directory_id.map_or(BootId(random), |id| id.create_boot_id(random));
             let log = LogStore::open(log_directory, &files, boot_id)?;
-            anyhow::Ok((files, directory_id, boot_id, log))
+            anyhow::Ok((files, log))
         })
         .await?;
     let (pages, writer_task) = PageStore::open(directory, &files, options.segment_bytes).await?;
@@ -148,7 +142,12 @@ pub async fn open(
     let mut node = StorageNode {
         router: service.create_router(options.name, context.authenticator.clone()),
         is_unregistered: files.contains(&FileName::Unregistered),
-        directory_id,
+        member_boot_ids: (files.iter())
+            .filter_map(|file| match file {
+                FileName::Member(boot_id) => Some(*boot_id),
+                _ => None,
+            })
+            .collect(),
         service: service.clone(),
         tasks: vec![writer_task],
         membership_task: None,
