@@ -3,10 +3,9 @@
 - Id: writes-26
 - Section: writes
 - Rank: 2
-- Status: open
+- Status: fixed
 - Found by: a model that tested the documented limitations, and one that tested the operator's tools
 - Test: `tests/regressions/test_backup_reuses_a_corrupt_pack.py`
-- Known issue: If a stored backup pack is corrupted, later backups reuse it and succeed, but cannot be restored. `backup create --full` cures that only if no other backup overlaps it. Test restores, and stop the timer during a full backup.
 
 ## Symptom
 
@@ -18,8 +17,9 @@ Reused pages are not read back. `read_newest_table` (crates/cli/src/backup/creat
 
 ## Fix
 
-Not attempted yet. Verify reused packs. Record in the manifest that a backup is full, and let later backups refer only to packs written since the newest complete full backup began.
+A backup reads back every page that it would reuse, with the code of a restore, and sends the pages of a pack again if one fails. That also cures the overlapped `--full` backup, without a change of format.
+Verifying only a sample, or only old packs, was rejected: a backup that exits with 0 would still not be known to restore.
 
 ## Cost
 
-Not measured.
+Each backup now reads about the size of the database from its location, where it read only the tables. The time was not measured. On S3 that is one ranged GET for each pack, and its transfer.

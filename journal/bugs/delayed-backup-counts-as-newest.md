@@ -3,10 +3,9 @@
 - Id: new
 - Section: writes
 - Rank: 2
-- Status: open
+- Status: fixed
 - Found by: a model that tested the fixes of the nodes, backups and HTTP streams
 - Test: `tests/regressions/test_delayed_backup_counts_as_newest.py`
-- Known issue: If a backup is slow to list its location and a later one overtakes it, the older snapshot counts as the newest backup, for `restore` and `prune`. Run one backup at a time for each location.
 
 ## Symptom
 
@@ -18,8 +17,11 @@ A variant of [restarted-backup-counts-as-newest](restarted-backup-counts-as-newe
 
 ## Fix
 
-Not attempted yet. Take the name's time when the snapshot is pinned, and do not pass a backup whose snapshot was sealed later.
+A name holds the time of the pin, not of the end of the listing (`crates/cli/src/backup/naming.rs`). It follows the listed names as before, except those that began after this command and have a later snapshot of this cluster: it precedes them.
+A higher id than the cluster's latest is of a previous cluster, and does not count. Ordering by snapshot alone was rejected, because ids start again in a new cluster.
+
+Two backups on different hosts are still ordered by those hosts' clocks.
 
 ## Cost
 
-Not measured.
+One more request to the metadata leader for each backup; not measured.

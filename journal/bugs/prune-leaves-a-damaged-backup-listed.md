@@ -3,10 +3,9 @@
 - Id: new
 - Section: writes
 - Rank: 2
-- Status: open
+- Status: fixed
 - Found by: a model that tested the operator's tools
 - Test: `tests/regressions/test_prune_leaves_a_damaged_backup_listed.py`
-- Known issue: On S3, if the store's clock jumps forward by over a day while a backup commits beside a prune, `backup list` can show a backup without its objects. The newest backup is intact: restore that one.
 
 ## Symptom
 
@@ -20,8 +19,10 @@ but its first manifest stays listed, and `backup restore --backup` of it fails w
 
 ## Fix
 
-Not attempted yet. Mark a manifest as complete with a second object that is written after the check, or let `list`, `restore` and `prune` ignore a manifest whose backup has written a marker of its failure.
+A prune writes `abandoned/<backup>` before it deletes a pending manifest for its age. `list`, `restore` and `prune` count a marked backup only while all of its objects exist and are on no deletion list. A later prune deletes the manifest and its mark.
+
+A mark by the failing backup was rejected: it can be killed first, and its check also fails for an intact manifest whose pending copy a prune has just removed.
 
 ## Cost
 
-Not measured.
+Format: a new directory, which 0.3.0 ignores. One more listing for each of the three commands. The empty mark of a backup that never commits stays.

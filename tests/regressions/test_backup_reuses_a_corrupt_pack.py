@@ -3,14 +3,12 @@
 import signal
 
 import psutil
-import pytest
 
 from harness import wait_until
 from harness.cluster import CRASH_POINT_VARIABLE
 from harness.tools import get_binary_path
 from tests.regressions.nodes_support import SERVERS_ONLY, create_events
 from tests.regressions.outcome_support import (
-    WrongOutcomeError,
     check_outcome,
 )
 
@@ -38,17 +36,14 @@ def check_restore(start_cluster, directory):
     check_outcome(result.returncode == 0, result.stderr)
 
 
-@pytest.mark.xfail(strict=True, raises=WrongOutcomeError, reason="a reused pack is not verified")
-def test_backup_after_a_corruption_fails_or_can_be_restored(start_cluster, tmp_path):
+def test_backup_after_a_corruption_can_be_restored(start_cluster, tmp_path):
     cluster = start_cluster(**SERVERS_ONLY)
     create_corrupt_backup(cluster, tmp_path)
-    if write_and_back_up(cluster, tmp_path, check=False).returncode == 0:
-        check_restore(start_cluster, tmp_path)
+    assert "does not match its checksum" in write_and_back_up(cluster, tmp_path, check=True).stderr
+    assert cluster.run_cli_json("backup", "create", tmp_path)["sent_page_count"] == 0
+    check_restore(start_cluster, tmp_path)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=WrongOutcomeError, reason="later backups build on the overlapping backup"
-)
 def test_backup_after_an_overlapped_full_backup_can_be_restored(start_cluster, tmp_path):
     cluster = start_cluster(**SERVERS_ONLY)
     create_corrupt_backup(cluster, tmp_path)

@@ -7,9 +7,6 @@ from tests.regressions.s3_mock_support import BUCKET_NAME, RequestHandler, run_s
 LOCATION = f"s3://{BUCKET_NAME}/freight"
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a backup is named only after it lists the location"
-)
 def test_restore_returns_the_newest_snapshot(start_cluster, tmp_path):
     with run_s3_mock() as store:
         source, target = [start_cluster(mounts=0, environment=store.environment) for _ in range(2)]

@@ -9,17 +9,7 @@ LOCATION = f"s3://{BUCKET_NAME}/freight"
 
 @pytest.mark.parametrize(
     "clock_jump_seconds",
-    [
-        0,
-        pytest.param(
-            2 * 86_400,
-            marks=pytest.mark.xfail(
-                strict=True,
-                raises=AssertionError,
-                reason="the copy creates the manifest after a prune has deleted its objects",
-            ),
-        ),
-    ],
+    [0, 2 * 86_400],
 )
 def test_oldest_listed_backup_restores(start_cluster, tmp_path, clock_jump_seconds):
     with run_s3_mock() as store:
@@ -44,3 +34,7 @@ def test_oldest_listed_backup_restores(start_cluster, tmp_path, clock_jump_secon
         result = target.run_cli("backup", "restore", LOCATION, *arguments, check=False)
         assert result.returncode == 0, result.stderr
         assert target.execute("FROM events") == [(1,)]
+
+        source.run_cli("backup", "prune", LOCATION, "--keep-last", 9)
+        source.run_cli("backup", "prune", LOCATION, "--keep-last", 1)
+        assert sum("/manifests/" in key or "/abandoned/" in key for key in store.objects) == 1

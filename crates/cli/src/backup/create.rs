@@ -2,9 +2,9 @@
 //!
 //! Each range is compared with its newest table, whether or not that table's backup completed, and
 //! with the parts that interrupted backups wrote after it. So the same comparison makes a backup
-//! incremental and resumes an interrupted one.
+//! incremental and resumes an interrupted one. A stored page is reused only after it was read back.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -23,7 +23,9 @@ use tokio::sync::Semaphore;
 
 use super::format::*;
 use super::inventory::{Inventory, References};
-use super::repository::{ObjectListing, Repository, ignore_damage};
+use super::naming::{StartTimes, choose_backup_name};
+use super::repository::{ObjectListing, Repository, ignore_damage, ignore_missing};
+use super::restore::read_run;
 use crate::transfer::{Progress, run_in_task};
 
 const RESEND_NOTICE: &str = "sending its pages again";
@@ -64,11 +66,19 @@ pub async fn create_backup(
     database_name: &str,
     reader: &SnapshotReader,
     is_full: bool,
+    start_times: StartTimes,
 ) -> anyhow::Result<BackupReport> {
     check_location(repository, database_name, reader).await?;
     let mut name = None;
     for _ in 0..MAX_ATTEMPT_COUNT {
-        let attempt = attempt_backup(repository, database_name, reader, is_full, &mut name);
+        let attempt = attempt_backup(
+            repository,
+            database_name,
+            reader,
+            is_full,
+            start_times,
+            &mut name,
+        );
         if let Some(report) = attempt.await? {
             return Ok(report);
         }
@@ -130,22 +140,24 @@ async fn attempt_backup(
     database_name: &str,
     reader: &SnapshotReader,
     is_full: bool,
+    start_times: StartTimes,
     attempt_name: &mut Option<String>,
 ) -> anyhow::Result<Option<BackupReport>> {
     let (record, environment) = (reader.record(), &reader.cluster().context().environment);
-    let newest_name = repository.list_backups().await?.pop();
+    let complete_names = repository.list_backups().await?;
+    let newest_name = complete_names.last().map(String::as_str);
     let mut parts = repository.list_objects(PART_DIRECTORY).await?;
-    parts.retain(|name, _| get_part_backup_name(name) > newest_name.as_deref());
+    parts.retain(|name, _| get_part_backup_name(name) > newest_name);
     let inventory = Inventory::read_usable(repository).await?;
     // Running and interrupted backups count too.
-    let previous_name = (inventory.tables.keys())
+    let other_names = (inventory.tables.keys())
         .filter_map(|name| get_table_backup_name(name))
         .chain(parts.keys().filter_map(|name| get_part_backup_name(name)))
-        .chain(newest_name.as_deref())
-        .max();
+        .chain(complete_names.iter().map(String::as_str))
+        .collect();
     let name = match attempt_name {
         Some(name) => generate_retry_name(name, record.id),
-        None => generate_backup_name(environment, previous_name, record.id),
+        None => choose_backup_name(reader, start_times, other_names).await?,
     };
     let backup = Arc::new(Backup {
         name: attempt_name.insert(name).clone(),
@@ -265,16 +277,17 @@ impl Backup {
             })
             .map(|entry| ((entry.key, entry.checksum.0), *entry))
             .collect();
-        let (mut entries, mut changed_pages) = (Vec::new(), Vec::new());
-        for (key, page) in pages {
-            match stored_entries.get(&(key, page.checksum.0)) {
-                Some(entry) => {
-                    entries.push(*entry);
-                    self.progress.add_bytes(page.length.into());
-                }
-                None => changed_pages.push((key, page)),
+        let mut runs: BTreeMap<_, Vec<_>> = BTreeMap::new();
+        for (key, page) in &pages {
+            if let Some(entry) = stored_entries.get(&(*key, page.checksum.0)) {
+                runs.entry(entry.pack_id.0).or_default().push(*entry);
             }
         }
+        let reads = (runs.into_values()).map(|run| run_in_task(self.clone().verify_run(run)));
+        let mut entries = future::try_join_all(reads).await?.concat();
+        let reused_keys: BTreeSet<_> = entries.iter().map(|entry| entry.key).collect();
+        let mut changed_pages = pages;
+        changed_pages.retain(|(key, _)| !reused_keys.contains(key));
         let mut name = format!("{prefix}{}", self.name);
         let uploads = changed_pages
             .chunks(PACK_PAGE_COUNT)
@@ -289,6 +302,21 @@ impl Backup {
         }
         self.references.lock().add_table(name.clone(), &table);
         Ok(name)
+    }
+
+    /// Returns `run`, whose pages are in one pack, or no entry if one of them cannot be read back.
+    async fn verify_run(self: Arc<Self>, run: Vec<TableEntry>) -> anyhow::Result<Vec<TableEntry>> {
+        let _permit = self.pack_permits.acquire().await?;
+        match ignore_missing(read_run(self.repository.clone(), run.clone()).await) {
+            Ok(Some(_)) => {
+                let plain_lengths = run.iter().map(|entry| u64::from(entry.plain_length));
+                self.progress.add_bytes(plain_lengths.sum());
+                return Ok(run);
+            }
+            Ok(None) => {}
+            Err(error) => eprintln!("warning: {error:#}; {RESEND_NOTICE}"),
+        }
+        Ok(Vec::new())
     }
 
     async fn read_newest_table(

@@ -29,6 +29,8 @@ pub const PACK_DIRECTORY: &str = "packs";
 pub const PART_DIRECTORY: &str = "parts";
 /// Holds a copy of each manifest, which is written before its backup checks for prunes.
 pub const PENDING_DIRECTORY: &str = "pending";
+/// Holds an empty object for each pending manifest that a prune has deleted for its age.
+pub const ABANDONED_DIRECTORY: &str = "abandoned";
 pub const DELETION_DIRECTORY: &str = "deletions";
 /// A prune deletes what an unfinished backup wrote this long before the newest manifest.
 pub const ABANDONMENT_TIMEOUT: Duration = Duration::from_secs(86_400);
@@ -115,37 +117,20 @@ impl PageRange {
     }
 }
 
-/// Returns a name such as `20270108T060000.000000Z-42` that sorts after `previous_name`. It holds
-/// the wall time, or a time just after that of `previous_name` if the clock is behind it.
-pub fn generate_backup_name(
-    environment: &Environment,
-    previous_name: Option<&str>,
-    snapshot_id: SnapshotId,
-) -> String {
-    let previous_time = previous_name.and_then(parse_backup_time);
-    let now = environment.wall_time();
-    let created_at = match previous_time {
-        // The increment is random so that concurrent backups get different names.
-        Some(time) if time >= now => time.saturating_add(Duration::from_micros(
-            1 + environment.random_u64() % 1_000_000,
-        )),
-        _ => now,
-    };
-    format_backup_name(created_at, snapshot_id)
-}
-
 /// Returns the name for the attempt after that of `name`. It keeps the backup's position in the
 /// order, so that it does not pass a backup of a newer snapshot.
 pub fn generate_retry_name(name: &str, snapshot_id: SnapshotId) -> String {
-    let time = parse_backup_time(name).expect("this process has generated the name");
+    let (time, _) = parse_backup_name(name).expect("this process has generated the name");
     format_backup_name(time.saturating_add(Duration::from_micros(1)), snapshot_id)
 }
 
-fn parse_backup_time(name: &str) -> Option<Timestamp> {
-    name.split_once('-')?.0.parse().ok()
+pub fn parse_backup_name(name: &str) -> Option<(Timestamp, SnapshotId)> {
+    let (time, snapshot_id) = name.split_once('-')?;
+    Some((time.parse().ok()?, snapshot_id.parse().ok()?))
 }
 
-fn format_backup_name(created_at: Timestamp, snapshot_id: SnapshotId) -> String {
+/// Returns a name such as `20270108T060000.000000Z-42`.
+pub fn format_backup_name(created_at: Timestamp, snapshot_id: SnapshotId) -> String {
     let time = created_at.to_string().replace(['-', ':'], "");
     format!("{time}-{snapshot_id}")
 }
@@ -169,7 +154,7 @@ pub fn get_part_backup_name(part_name: &str) -> Option<&str> {
 /// their own, which are neither read nor deleted.
 pub fn is_object_name(directory: &str, name: &str) -> bool {
     match directory {
-        MANIFEST_DIRECTORY | PENDING_DIRECTORY => is_backup_name(name),
+        MANIFEST_DIRECTORY | PENDING_DIRECTORY | ABANDONED_DIRECTORY => is_backup_name(name),
         TABLE_DIRECTORY => get_table_backup_name(name).is_some(),
         PART_DIRECTORY => get_part_backup_name(name).is_some(),
         _ => is_random_name(name),

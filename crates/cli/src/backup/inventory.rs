@@ -9,6 +9,28 @@ use super::repository::{ObjectListing, Repository, ignore_missing, is_damaged};
 
 const CONCURRENT_READ_COUNT: usize = 16;
 
+/// Lists the manifests, except those that a copy has created after a prune began to delete their objects.
+pub async fn list_complete_backups(repository: &Repository) -> anyhow::Result<ObjectListing> {
+    let mut manifests = repository.list_objects(MANIFEST_DIRECTORY).await?;
+    for name in repository.list_objects(ABANDONED_DIRECTORY).await?.keys() {
+        if manifests.contains_key(name) && !has_all_objects(repository, name).await? {
+            manifests.remove(name);
+        }
+    }
+    Ok(manifests)
+}
+
+async fn has_all_objects(repository: &Repository, backup_name: &str) -> anyhow::Result<bool> {
+    let manifest = match repository.read_manifest(backup_name).await {
+        Err(error) if is_damaged(&error) => return Ok(false),
+        result => result?,
+    };
+    let mut references = References::default();
+    (references.add_manifest(repository, manifest, is_damaged)).await?;
+    let inventory = Inventory::read_usable(repository).await?;
+    Ok(inventory.find_absent(&references).is_none())
+}
+
 pub struct Inventory {
     pub tables: ObjectListing,
     pub packs: ObjectListing,

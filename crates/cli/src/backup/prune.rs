@@ -9,7 +9,7 @@ use pagelayer_core::Environment;
 use serde::Serialize;
 
 use super::format::*;
-use super::inventory::{Inventory, References};
+use super::inventory::{Inventory, References, list_complete_backups};
 use super::repository::{ObjectListing, Repository, ignore_damage, is_damaged, is_missing};
 
 #[derive(Default, Serialize)]
@@ -27,7 +27,7 @@ pub async fn prune_backups(
     environment: &Environment,
     keep_count: usize,
 ) -> anyhow::Result<PruneReport> {
-    let manifests = repository.list_objects(MANIFEST_DIRECTORY).await?;
+    let manifests = list_complete_backups(repository).await?;
     let Some((newest_name, newest)) = manifests.last_key_value() else {
         return Ok(PruneReport::default());
     };
@@ -62,12 +62,16 @@ pub async fn prune_backups(
     pending.retain(|name, object| {
         manifests.contains_key(name) || object.modified_at < abandoned_before
     });
+    for name in pending.keys().filter(|name| !manifests.contains_key(*name)) {
+        repository.mark_abandoned(name).await?;
+    }
     repository
         .delete_objects(PENDING_DIRECTORY, pending.keys())
         .await?;
     repository
         .delete_objects(MANIFEST_DIRECTORY, &removed_backups)
         .await?;
+    delete_abandoned_manifests(repository, &removed_backups).await?;
     environment.crash_point("prune.after_manifests").await;
 
     // In this order, because a backup completes only if its pending manifest exists until its manifest does.
@@ -119,6 +123,24 @@ pub async fn prune_backups(
         deleted_object_count: objects.clone().count() as u64,
         freed_bytes: objects.map(|object| object.size_bytes).sum(),
     })
+}
+
+/// Deletes the marked manifests up to the last of `removed_names`, and then their marks. A mark
+/// without a manifest stays, because a copy may still create that manifest.
+async fn delete_abandoned_manifests(
+    repository: &Repository,
+    removed_names: &[String],
+) -> anyhow::Result<()> {
+    let manifests = repository.list_objects(MANIFEST_DIRECTORY).await?;
+    let mut marks = repository.list_objects(ABANDONED_DIRECTORY).await?;
+    marks.retain(|name, _| {
+        removed_names.contains(name)
+            || (manifests.contains_key(name) && Some(name) < removed_names.last())
+    });
+    for directory in [MANIFEST_DIRECTORY, ABANDONED_DIRECTORY] {
+        repository.delete_objects(directory, marks.keys()).await?;
+    }
+    Ok(())
 }
 
 /// Fails if a kept backup is incomplete: an older one may then be the last that restores.

@@ -139,7 +139,7 @@ impl Repository {
         Ok(listing)
     }
 
-    /// Returns the names of the complete backups, oldest first.
+    /// Returns the names of the manifests, oldest first.
     pub async fn list_backups(&self) -> anyhow::Result<Vec<String>> {
         Ok((self.list_objects(MANIFEST_DIRECTORY).await?.into_keys()).collect())
     }
@@ -225,6 +225,12 @@ impl Repository {
             self.store.head(&source).await.and(copy_result)
         };
         Ok(ignore_missing(commit.await.map_err(convert_error))?.is_some())
+    }
+
+    pub async fn mark_abandoned(&self, name: &str) -> anyhow::Result<()> {
+        let path = self.get_path(ABANDONED_DIRECTORY, name);
+        let result = self.store.put(&path, PutPayload::new()).await;
+        result.map(drop).map_err(convert_error)
     }
 
     pub async fn read_deletion_list(&self, name: &str) -> anyhow::Result<DeletionList> {

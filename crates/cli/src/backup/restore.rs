@@ -42,7 +42,8 @@ fn split_into_runs(mut table: RangeTable, after_key: Option<PageKey>) -> Vec<Vec
     runs.map(<[_]>::to_vec).collect()
 }
 
-async fn read_run(
+/// Reads and verifies the pages of `run`, which are all in one pack.
+pub(super) async fn read_run(
     repository: Repository,
     run: Vec<TableEntry>,
 ) -> anyhow::Result<Vec<(PageKey, Bytes, Checksum)>> {

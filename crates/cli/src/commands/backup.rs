@@ -11,6 +11,8 @@ use serde::Serialize;
 
 use super::seal::print_snapshot;
 use crate::backup::create::create_backup;
+use crate::backup::inventory::list_complete_backups;
+use crate::backup::naming::StartTimes;
 use crate::backup::prune::prune_backups;
 use crate::backup::repository::{Repository, ignore_damage};
 use crate::backup::restore::stream_backup_pages;
@@ -105,9 +107,16 @@ async fn run_create(
     selector: SnapshotSelector,
     is_full: bool,
 ) -> anyhow::Result<()> {
+    let environment = &context.cluster.context().environment;
+    let started_at = environment.wall_time();
     let create = async |reader: &SnapshotReader, _: &_| {
+        let pinned_at = environment.wall_time();
+        let times = StartTimes {
+            started_at,
+            pinned_at,
+        };
         let repository = Repository::open(url, true)?;
-        create_backup(&repository, &context.database_name, reader, is_full).await
+        create_backup(&repository, &context.database_name, reader, is_full, times).await
     };
     let report = with_pinned_snapshot(context, "backup", selector, create).await?;
     context.print_report(&report, || {
@@ -137,7 +146,7 @@ async fn run_list(context: &CommandContext, url: &str) -> anyhow::Result<()> {
             size_bytes: manifest.file_sizes.total_bytes(),
         }))
     };
-    let summaries: Vec<_> = stream::iter(repository.list_backups().await?)
+    let summaries: Vec<_> = stream::iter(list_complete_backups(&repository).await?.into_keys())
         .map(read_summary)
         .buffered(CONCURRENT_MANIFEST_COUNT)
         .try_filter_map(async |summary| Ok(summary))
@@ -185,7 +194,7 @@ async fn run_restore(
     resume: &ResumeOptions,
 ) -> anyhow::Result<()> {
     let repository = Repository::open(url, false)?;
-    let names = repository.list_backups().await?;
+    let names = Vec::from_iter(list_complete_backups(&repository).await?.into_keys());
     let newest_name = names.last().context("it holds no complete backup")?;
     let name = requested_name.unwrap_or_else(|| newest_name.clone());
     ensure!(

@@ -64,6 +64,10 @@ impl SnapshotReader {
         &self.0.record
     }
 
+    pub fn database_id(&self) -> DatabaseId {
+        self.0.database_id
+    }
+
     pub fn cluster(&self) -> &Cluster {
         &self.0.cluster
     }
