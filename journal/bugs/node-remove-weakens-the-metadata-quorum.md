@@ -3,10 +3,9 @@
 - Id: new
 - Section: writes
 - Rank: 2
-- Status: open
+- Status: fixed
 - Found by: a model that tested the storage nodes
 - Test: `tests/regressions/test_node_remove_weakens_the_metadata_quorum.py`
-- Known issue: If a metadata node and a storage node share a name, `node remove` removes the metadata node. It also leaves a single metadata node without a warning. Give all nodes distinct names, and add a metadata node before you remove one.
 
 ## Symptom
 
@@ -18,8 +17,9 @@ The command (crates/cli/src/commands/node.rs) prefers the metadata node if both 
 
 ## Fix
 
-Not attempted yet. Refuse an ambiguous name unless an option gives the role. Refuse a removal that leaves one voter, or report it as a problem.
+`node remove` refuses a name of two nodes unless `--role` selects one, and refuses to go from two metadata nodes to one without `--allow-single-metadata-node`, which the move of a one-node cluster needs.
+The command counts the members in the cluster view, which include a node whose `node add` has not finished.
 
 ## Cost
 
-Not measured.
+None. No protocol change.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use anyhow::bail;
+use anyhow::{bail, ensure};
 use pagelayer_client::ClientError;
 use pagelayer_rpc::Request;
 use pagelayer_rpc::protocol::metadata::*;
@@ -34,12 +34,24 @@ pub enum Command {
     Remove {
         /// The node's name in `status`.
         name: String,
+        /// Which node to remove, if a metadata node and a storage node have this name.
+        #[arg(long)]
+        role: Option<NodeRole>,
+        /// Remove a metadata node although only one remains, whose disk then has the only copy of the metadata.
+        #[arg(long)]
+        allow_single_metadata_node: bool,
     },
     /// Stop reporting a mount or gateway that is gone for good as down.
     Forget {
         /// The process's name in `status`.
         name: String,
     },
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
+pub enum NodeRole {
+    Metadata,
+    Storage,
 }
 
 pub async fn run(context: &CommandContext, command: Command) -> anyhow::Result<()> {
@@ -67,8 +79,12 @@ pub async fn run(context: &CommandContext, command: Command) -> anyhow::Result<(
             drain_storage_node(context, name).await?;
             (name, "drained")
         }
-        Command::Remove { name } => {
-            remove_node(context, name).await?;
+        Command::Remove {
+            name,
+            role,
+            allow_single_metadata_node,
+        } => {
+            remove_node(context, name, *role, *allow_single_metadata_node).await?;
             (name, "removed")
         }
     };
@@ -130,13 +146,34 @@ async fn drain_storage_node(context: &CommandContext, name: &str) -> anyhow::Res
     .await
 }
 
-async fn remove_node(context: &CommandContext, name: &str) -> anyhow::Result<()> {
+async fn remove_node(
+    context: &CommandContext,
+    name: &str,
+    role: Option<NodeRole>,
+    allows_single_metadata_node: bool,
+) -> anyhow::Result<()> {
     let view = context.cluster.refresh_view().await?;
-    let is_metadata_node = view.metadata_nodes.iter().any(|node| node.name == name);
-    let is_storage_node = view.storage_nodes.values().any(|node| node.name == name);
+    let is_metadata_node =
+        role != Some(NodeRole::Storage) && view.metadata_nodes.iter().any(|node| node.name == name);
+    let is_storage_node = role != Some(NodeRole::Metadata)
+        && view.storage_nodes.values().any(|node| node.name == name);
     match (is_metadata_node, is_storage_node) {
-        (false, false) => bail!("no metadata or storage node is named {name:?}"),
-        (true, _) => {
+        (false, false) => {
+            let roles = match role {
+                None => "metadata or storage",
+                Some(NodeRole::Metadata) => "metadata",
+                Some(NodeRole::Storage) => "storage",
+            };
+            bail!("no {roles} node is named {name:?}")
+        }
+        (true, true) => bail!(
+            "a metadata node and a storage node are named {name:?}: pass --role metadata or --role storage"
+        ),
+        (true, false) => {
+            ensure!(
+                view.metadata_nodes.len() != 2 || allows_single_metadata_node,
+                "without metadata node {name:?}, one disk would have the only copy of the metadata: add a metadata node first, or pass --allow-single-metadata-node"
+            );
             repeat_until_complete(
                 context,
                 RemoveMetadataNode {
