@@ -3,10 +3,9 @@
 - Id: availability-20
 - Section: availability
 - Rank: 2
-- Status: open
+- Status: fixed
 - Found by: models that checked recorded histories under faults, tested the mounts and followed other testers' leads
 - Test: `tests/regressions/test_pinned_or_retained_snapshot_is_deleted_early.py`
-- Known issue: Stopping a gateway with SIGTERM drops its HTTP readers' pins, so they can get 410, and `--retention` can end up to about 15 s early. Tag a snapshot that must last.
 
 ## Symptom
 
@@ -18,10 +17,13 @@ At shutdown the gateway drops its `PinTable` (crates/gateway/src/snapshot_files/
 
 ## Fix
 
-Not attempted yet. Suggested: let those leases expire at shutdown, and count the retention from the successor's publication.
+A stopping gateway abandons the leases of its HTTP pins, so they last for `lease_duration`, as after a crash.
 
-The long download is fixed, by the change of [download-continues-after-revocation](download-continues-after-revocation.md). `test_pin_outlasts_a_long_download` fails on 0.3.0, passes now, and has no mark.
+The metadata leader records when it first sees each latest snapshot (`PublicationTimes`), and deletes none that it has seen as the latest within the retention. For the publications of an earlier leader it adds the longest normal delay of a publication, 12 s or `publication_delay`, to the cut's time.
+Storing the time in Raft would be exact across elections too, but changes the format of the state.
+
+The long download was fixed by the change of [download-continues-after-revocation](download-continues-after-revocation.md).
 
 ## Cost
 
-Not measured.
+Snapshots are kept a few seconds longer. No format or protocol change.

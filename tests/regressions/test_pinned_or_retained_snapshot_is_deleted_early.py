@@ -7,13 +7,10 @@ import http.client
 import time
 import urllib.parse
 
-import pytest
-
 from harness import wait_until
 from harness.tools import send_get_request
 from tests.regressions.availability_support import (
     MEBIBYTE,
-    CheckError,
     check_condition,
     create_arguments,
     create_random_insert,
@@ -45,9 +42,6 @@ def replace_snapshot(cluster):
     return cluster.seal()
 
 
-@pytest.mark.xfail(
-    strict=True, raises=CheckError, reason="a stopping gateway releases the leases of its pins"
-)
 def test_pin_survives_sigterm_of_its_gateway(start_cluster):
     cluster = start_cluster(*create_arguments(), retention="1s")
     cluster.execute("CREATE TABLE events (value BIGINT)")
@@ -81,9 +75,6 @@ def test_pin_outlasts_a_long_download(start_cluster):
     check_condition(status == 206, f"{status=}")
 
 
-@pytest.mark.xfail(
-    strict=True, raises=CheckError, reason="retention counts from the successor's cut"
-)
 def test_retention_counts_from_the_successors_publication(start_cluster):
     delay_seconds, retention_seconds = 5, 6
     cluster = start_cluster(

@@ -69,6 +69,7 @@ struct LeaseState {
     min_pinned_id: Option<SnapshotId>,
     pins: BTreeMap<SnapshotId, PinEntry>,
     needs_update: bool,
+    is_abandoned: bool,
 }
 
 impl LeaseState {
@@ -182,6 +183,7 @@ impl Lease {
             min_pinned_id,
             pins: BTreeMap::new(),
             needs_update: false,
+            is_abandoned: false,
         };
         Self {
             _release_on_drop: Arc::new(ended.clone().drop_guard()),
@@ -279,6 +281,12 @@ impl Lease {
         self.client.end();
         self.client.send_release().await;
     }
+
+    /// Ends the lease in this process without releasing it, so its pins last until it expires.
+    pub fn abandon(&self) {
+        self.client.state.lock().is_abandoned = true;
+        self.client.end();
+    }
 }
 
 /// Subtracts 0.2% for the difference between two hosts' clock rates, each within NTP's 500 ppm.
@@ -306,6 +314,9 @@ impl LeaseClient {
     }
 
     async fn send_release(&self) {
+        if self.state.lock().is_abandoned {
+            return;
+        }
         let LeaseCredentials { lease_id, secret } = self.credentials;
         let request = ReleaseLease { lease_id, secret };
         let result = self.cluster.call_with_timeout(request, RELEASE_TIMEOUT);

@@ -39,6 +39,13 @@ pub struct PinTable {
     entries: Mutex<BTreeMap<(Holder, SnapshotId), Entry>>,
 }
 
+/// The readers of a gateway that stops need time to pin their snapshots on another one.
+impl Drop for PinTable {
+    fn drop(&mut self) {
+        self.leases.get_mut().values().for_each(Lease::abandon);
+    }
+}
+
 impl PinTable {
     pub fn new(cluster: Cluster, gateway_name: String) -> Self {
         Self {

@@ -105,6 +105,7 @@ impl Service {
                     .is_ok_and(|database| Some(*snapshot_id) >= database.latest_id)
             });
             (timers.publications).retain(|id, _| state.get_database(*id).is_ok());
+            (timers.publication_times).retain(|id, _| state.get_database(*id).is_ok());
             timers.forget_silent_gateways();
             (timers.gateway_contacts).retain(|id| state.get_database(*id).is_ok());
 

@@ -236,8 +236,24 @@ impl Service {
                     // One wrong clock, the leader's or the gateway's, must not erase the history.
                     let newest_age = timers.snapshots.get_elapsed((*database_id, newest.id));
                     let now = wall_time.min(newest.sealed_at.saturating_add(newest_age));
+                    let (settings, Some(latest_id)) = (self.get_settings(), database.latest_id)
+                    else {
+                        continue;
+                    };
+                    let (oldest_id, is_period_observed) =
+                        (timers.publication_times.entry(*database_id))
+                            .or_default()
+                            .find_oldest_within(latest_id, settings.retention);
+                    // An earlier leader can have published a snapshot this long after its cut.
+                    let max_delay = match is_period_observed {
+                        true => Duration::ZERO,
+                        false => {
+                            MAX_UNPUBLISHED_AGE.max(settings.publication_delay.unwrap_or_default())
+                        }
+                    };
                     let mut snapshot_ids: Vec<_> = (database.history)
-                        .list_outside_policy(self.get_settings(), now)
+                        .list_outside_policy(settings, now, max_delay)
+                        .take_while(|id| *id < oldest_id)
                         .collect();
                     if !snapshot_ids.is_empty() {
                         state.retain_deletable(*database_id, &mut snapshot_ids);

@@ -6,7 +6,7 @@
 //!   publication (I12).
 //! - Once a timer is marked as expired, every renewal is refused.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use pagelayer_core::{BootId, DatabaseId, Epoch, LeaseId, NodeId, SnapshotId};
@@ -58,6 +58,30 @@ impl<K> Default for TimerSet<K> {
     }
 }
 
+/// The times at which this leader first saw each latest snapshot of one database, oldest first.
+/// Raft records only the time of a snapshot's cut, which is before its publication.
+#[derive(Default)]
+pub struct PublicationTimes(VecDeque<(SnapshotId, Instant)>);
+
+impl PublicationTimes {
+    /// Records `latest_id`. Returns the oldest snapshot that this leader has seen as the latest
+    /// within `period`, and whether its observations cover all of `period`.
+    pub fn find_oldest_within(
+        &mut self,
+        latest_id: SnapshotId,
+        period: Duration,
+    ) -> (SnapshotId, bool) {
+        if self.0.back().is_none_or(|(id, _)| *id != latest_id) {
+            self.0.push_back((latest_id, Instant::now()));
+        }
+        while (self.0.get(1)).is_some_and(|(_, seen_at)| seen_at.elapsed() >= period) {
+            self.0.pop_front();
+        }
+        let (oldest_id, seen_at) = self.0[0];
+        (oldest_id, seen_at.elapsed() >= period)
+    }
+}
+
 /// What the running process of a storage node has reported.
 pub struct Heartbeat {
     pub boot_id: BootId,
@@ -76,6 +100,7 @@ pub struct Timers {
     /// Since the leader first saw each snapshot that is staged or the newest.
     pub snapshots: TimerSet<(DatabaseId, SnapshotId)>,
     pub publications: BTreeMap<DatabaseId, PublicationSchedule>,
+    pub publication_times: BTreeMap<DatabaseId, PublicationTimes>,
     /// Since the last heartbeat of each storage process that counts as up.
     pub storage_processes: TimerSet<(NodeId, BootId)>,
     /// Since each storage node was marked as down.
@@ -100,6 +125,7 @@ impl Timers {
             gateway_epochs: TimerSet::default(),
             snapshots: TimerSet::default(),
             publications: BTreeMap::new(),
+            publication_times: BTreeMap::new(),
             storage_processes: TimerSet::default(),
             storage_outages: TimerSet::default(),
             heartbeats: BTreeMap::new(),

@@ -6,6 +6,7 @@
 //!   This also holds if `sealed_at` goes backward.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use pagelayer_core::config::Settings;
 use pagelayer_core::{SnapshotId, SnapshotRecord, Timestamp};
@@ -119,11 +120,13 @@ impl History {
         )))
     }
 
-    /// The snapshots that the retention policy does not keep at `now`. Never the newest.
+    /// The snapshots that the retention policy does not keep at `now`. Never the newest. A snapshot
+    /// counts as the latest until `publication_delay` after its successor's cut.
     pub fn list_outside_policy<'a>(
         &'a self,
         settings: &'a Settings,
         now: Timestamp,
+        publication_delay: Duration,
     ) -> impl Iterator<Item = SnapshotId> + 'a {
         let pairs = self.snapshots.values().zip(self.snapshots.values().skip(1));
         pairs.filter_map(move |(snapshot, successor)| {
@@ -134,7 +137,8 @@ impl History {
                 |period| sealed_at.0.div_euclid(period) != superseded_at.0.div_euclid(period);
             let age = now.duration_since(sealed_at);
             // A lookup of any time inside the period succeeds, also after the database was idle.
-            let is_kept = now.duration_since(superseded_at.max(sealed_at)) < settings.retention
+            let is_kept = now.duration_since(superseded_at.max(sealed_at))
+                < settings.retention.saturating_add(publication_delay)
                 || (age < settings.hourly_retention && is_last_of(HOUR_MICROSECONDS))
                 || (age < settings.daily_retention && is_last_of(DAY_MICROSECONDS));
             (!is_kept).then_some(snapshot.record.id)

@@ -117,7 +117,7 @@ fn thinning_keeps_the_last_snapshot_of_each_hour_and_day() {
     let mut history = create_history(&times);
     for time in &times {
         let ids: Vec<_> = history
-            .list_outside_policy(&settings, Timestamp(*time))
+            .list_outside_policy(&settings, Timestamp(*time), Duration::ZERO)
             .collect();
         ids.into_iter().for_each(|id| history.delete_snapshot(id));
     }
