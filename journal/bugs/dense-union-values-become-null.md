@@ -3,10 +3,9 @@
 - Id: writes-31
 - Section: writes
 - Rank: 2
-- Status: open
+- Status: fixed
 - Found by: a model that reviewed the design
 - Test: `tests/regressions/test_dense_union_values_become_null.py`
-- Known issue: An ingest of an Arrow dense union whose type ids are not 0, 1, ... in member order succeeds, but stores NULL for its values. Number the type ids in member order.
 
 ## Symptom
 
@@ -18,8 +17,11 @@ An ingest of 10, 'twenty' and 30 with the type ids (1, 0) stores three NULLs. Em
 
 ## Fix
 
-Not attempted yet. Renumber the ids, or refuse such a union, at any depth. A sparse union with those ids gets its members exchanged, as in embedded DuckDB.
+`normalize_type` numbers each union's type ids by index, and `convert_union` rewrites the values' ids. `convert_array` now converts the children of nested types itself, so that holds at any depth.
+Sparse unions, whose members were exchanged, are correct too, and a nested dense union, which was refused, is stored.
+
+ADBC 1.13 itself cannot send a dense union with the type id 127.
 
 ## Cost
 
-Not measured.
+One more pass over the type ids of a union that needs a conversion. Not measured.

@@ -3,10 +3,9 @@
 - Id: availability-9
 - Section: availability
 - Rank: 2
-- Status: open
+- Status: fixed
 - Found by: a model that tested overload and resource limits
 - Test: `tests/regressions/test_valid_values_panic_in_conversions.py`
-- Known issue: An ingest of decimal256 with a large number behind a NULL, or a gateway query with over 2^31 bits of BIT values in one batch, causes a failover. Send decimal128, and select fewer long BIT values.
 
 ## Symptom
 
@@ -18,8 +17,9 @@ crates/duckdb/src/normalize.rs checks only the values that are not NULL, but Arr
 
 ## Fix
 
-Not attempted yet. Suggested: convert decimal256 with `try_unary`, which skips NULLs. Sum the lengths of BIT values first, and return an error.
+`convert_array` zeroes the NULL slots of a decimal256 before Arrow's cast, at any depth and inside dictionaries.
+`format_binary_values` bounds the text of a batch of BIT or BIGNUM values first, and returns an error that names the column.
 
 ## Cost
 
-Not measured.
+One more copy of a decimal256 column. Not measured.

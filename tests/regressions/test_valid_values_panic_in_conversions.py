@@ -4,11 +4,8 @@ import contextlib
 from decimal import Decimal
 
 import pyarrow as pa
-import pytest
-from adbc_driver_manager import Error
 
 from tests.regressions.availability_support import (
-    CheckError,
     check_condition,
     create_arguments,
     create_gateway_client,
@@ -16,9 +13,6 @@ from tests.regressions.availability_support import (
 )
 
 
-@pytest.mark.xfail(
-    strict=True, raises=CheckError, reason="the cast of decimal256 panics on a NULL slot"
-)
 def test_ingest_of_a_large_number_behind_a_null(start_cluster):
     values = pa.array([Decimal("12.50"), Decimal(10**45)], pa.decimal256(50, 2))
     validity = pa.array([True, False]).buffers()[1]
@@ -26,19 +20,20 @@ def test_ingest_of_a_large_number_behind_a_null(start_cluster):
     values.validate(full=True)
     cluster = start_cluster(*create_arguments())
     client = create_gateway_client(cluster)
-    client.execute("CREATE TABLE prices (price DECIMAL(10, 2))")
+    columns = {
+        "price": values,
+        "prices": pa.ListArray.from_arrays([0, 1, 2], values),
+        "item": pa.StructArray.from_arrays([values], ["price"]),
+        "code": pa.DictionaryArray.from_arrays(pa.array([0, 1], pa.int32()), values),
+    }
     session_headers = client.open_session()
-    with contextlib.suppress(Error):
-        cluster.ingest("prices", pa.table({"price": values}), mode="append")
-    client.send_sql("FROM prices")
-    check_condition(
-        client.is_session_alive(session_headers), list_log_lines(cluster, "gateway", "panicked")
-    )
+    for mode in ("create", "append"):
+        cluster.ingest("prices", pa.table(columns), mode=mode)
+    rows = cluster.execute("SELECT price, prices[1], item.price, code FROM prices")
+    assert rows == [(Decimal("12.50"),) * 4, (None,) * 4] * 2
+    assert client.is_session_alive(session_headers)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=CheckError, reason="the offsets of exported BIT values overflow"
-)
 def test_query_of_long_bit_strings(start_cluster):
     cluster = start_cluster(*create_arguments())
     client = create_gateway_client(cluster)

@@ -1,13 +1,17 @@
 //! Converts the Arrow types that DuckDB's importer refuses or misreads to equivalent ones.
 
+use std::mem::discriminant;
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, RecordBatch, UnionArray, make_array};
+use arrow::array::{
+    Array, ArrayRef, AsArray, Decimal256Array, RecordBatch, UnionArray, make_array,
+};
 use arrow::compute::{CastOptions, cast_with_options, union_extract};
 use arrow::datatypes::*;
 use arrow::error::ArrowError;
 use pagelayer_engine_protocol::frame::Rows;
 use pagelayer_engine_protocol::types::{EngineError, EngineResult, quote_identifier};
+use pagelayer_values::map_child_arrays;
 
 use crate::input_checks::{check_encodings, check_storage_types};
 
@@ -58,22 +62,58 @@ pub fn convert_rows(rows: Rows, schema: SchemaRef) -> EngineResult<Rows> {
     Ok(Rows { schema, batches })
 }
 
-fn convert_array(array: &dyn Array, target: &DataType) -> Result<ArrayRef, ArrowError> {
-    let (Some(union), DataType::Union(members, _)) = (array.as_union_opt(), target) else {
-        let options = CastOptions {
-            safe: false,
-            ..CastOptions::default()
-        };
-        return cast_with_options(array, target, &options);
+/// Converts children itself, because Arrow's cast has no conversion between unions, and panics on a
+/// large decimal behind a NULL.
+fn convert_array(array: &ArrayRef, target: &DataType) -> Result<ArrayRef, ArrowError> {
+    let options = CastOptions {
+        safe: false,
+        ..CastOptions::default()
     };
-    // Arrow has no cast between unions.
-    let children = members
-        .iter()
-        .map(|(_, member)| convert_array(&union_extract(union, member.name())?, member.data_type()))
-        .collect::<Result<_, _>>()?;
+    let decode = |decoded_type: &DataType| {
+        convert_array(&cast_with_options(array, decoded_type, &options)?, target)
+    };
+    match (array.data_type(), target) {
+        (source, _) if source == target => Ok(array.clone()),
+        (DataType::Union(source_members, _), DataType::Union(members, _)) => {
+            convert_union(array.as_union(), source_members, members)
+        }
+        (DataType::Dictionary(_, value_type), _) => decode(value_type),
+        (DataType::RunEndEncoded(_, values), _) => decode(values.data_type()),
+        (DataType::ListView(item) | DataType::LargeListView(item), _) => {
+            decode(&DataType::LargeList(item.clone()))
+        }
+        (DataType::Decimal256(..), _) => {
+            // It skips the NULL slots, which are zero in its result.
+            let values: Decimal256Array = array.as_primitive::<Decimal256Type>().unary_opt(Some);
+            let values = values.with_data_type(array.data_type().clone());
+            cast_with_options(&values, target, &options)
+        }
+        (source, _) if source.is_nested() && discriminant(source) == discriminant(target) => {
+            map_child_arrays(array, target, |child, _, target| {
+                convert_array(child, target)
+            })
+        }
+        _ => cast_with_options(array, target, &options),
+    }
+}
+
+/// Matches the members by index. The result is sparse.
+fn convert_union(
+    union: &UnionArray,
+    source_members: &UnionFields,
+    members: &UnionFields,
+) -> Result<ArrayRef, ArrowError> {
+    let mut type_ids = [-1; 256];
+    let mut children = Vec::new();
+    for ((source_id, source), (type_id, member)) in source_members.iter().zip(members.iter()) {
+        type_ids[usize::from(source_id.cast_unsigned())] = type_id;
+        let child = union_extract(union, source.name())?;
+        children.push(convert_array(&child, member.data_type())?);
+    }
+    let convert_id = |source_id: &i8| type_ids[usize::from(source_id.cast_unsigned())];
     Ok(Arc::new(UnionArray::try_new(
         members.clone(),
-        union.type_ids().clone(),
+        union.type_ids().iter().map(convert_id).collect(),
         None,
         children,
     )?))
@@ -160,10 +200,11 @@ fn normalize_type(data_type: &DataType) -> DataType {
         }
         DataType::Struct(fields) => DataType::Struct(fields.iter().map(normalize_field).collect()),
         DataType::Map(entries, is_sorted) => DataType::Map(normalize_field(entries), *is_sorted),
+        // DuckDB takes a type id for its member's index.
         DataType::Union(members, _) => DataType::Union(
-            members
-                .iter()
-                .map(|(type_id, member)| (type_id, normalize_field(member)))
+            (0..=i8::MAX)
+                .zip(members.iter())
+                .map(|(index, (_, member))| (index, normalize_field(member)))
                 .collect(),
             UnionMode::Sparse,
         ),

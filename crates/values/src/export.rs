@@ -98,8 +98,8 @@ impl Extension {
                 Arc::new(StringArray::from_iter(map_values(array, convert)))
             }
             Self::TimeTz => Arc::new(StringArray::from_iter(map_values(array, format_time_tz))),
-            Self::Bit => format_binary_values(array, format_bits),
-            Self::BigNum => format_binary_values(array, format_bignum),
+            Self::Bit => format_binary_values(array, 8.0, format_bits)?,
+            Self::BigNum => format_binary_values(array, 2.41, format_bignum)?,
         })
     }
 }
@@ -166,11 +166,23 @@ fn map_values<const WIDTH: usize, T>(
     })
 }
 
-fn format_binary_values(array: &ArrayRef, format_value: fn(&[u8]) -> String) -> ArrayRef {
-    let values = array.as_binary::<i32>().iter();
-    Arc::new(StringArray::from_iter(
-        values.map(|bytes| bytes.map(format_value)),
-    ))
+/// `max_digits_per_byte` bounds the length of the text that `format_value` returns.
+fn format_binary_values(
+    array: &ArrayRef,
+    max_digits_per_byte: f64,
+    format_value: fn(&[u8]) -> String,
+) -> Result<ArrayRef, ArrowError> {
+    let values = array.as_binary::<i32>();
+    let size_bytes: usize = values.iter().flatten().map(<[u8]>::len).sum();
+    if size_bytes as f64 * max_digits_per_byte > f64::from(i32::MAX) {
+        return Err(ArrowError::CastError(format!(
+            "the text of a batch of {} values exceeds Arrow's limit of 2 GiB; select fewer rows, or cast the column to BLOB",
+            values.len()
+        )));
+    }
+    Ok(Arc::new(StringArray::from_iter(
+        values.iter().map(|bytes| bytes.map(format_value)),
+    )))
 }
 
 /// The upper 40 bits hold the microseconds, and the lower 24 the offset.
