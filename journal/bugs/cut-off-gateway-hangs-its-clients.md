@@ -3,10 +3,9 @@
 - Id: availability-5
 - Section: availability
 - Rank: 2
-- Status: open
+- Status: fixed
 - Found by: a model that checked recorded histories under faults
 - Test: `tests/regressions/test_cut_off_gateway_hangs_its_clients.py`
-- Known issue: If the active gateway loses the metadata and storage nodes but clients still reach it, their calls hang until the cut ends, although the standby has taken over. Stop that gateway, or lower `call_timeout_seconds`.
 
 ## Symptom
 
@@ -18,8 +17,8 @@ These calls wait in `confirm_epoch`, which has no timeout. `watch_storage` (crat
 
 ## Fix
 
-Not attempted yet. Suggested: count an unconfirmed ticket as pending work in `watch_storage`.
+`watch_storage` also watches the tickets of `confirm_epoch`. If a call waits and no ticket is confirmed for `--stall-timeout`, the term ends, and its calls fail with a retryable error.
 
 ## Cost
 
-Not measured.
+While the storage nodes are down for longer than `--stall-timeout`, a query now ends the term and its sessions, as a write did before. Not measured.

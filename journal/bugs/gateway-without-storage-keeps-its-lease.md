@@ -3,10 +3,9 @@
 - Id: new
 - Section: availability
 - Rank: 2
-- Status: open
+- Status: fixed
 - Found by: a model that checked recorded histories under faults
 - Test: `tests/regressions/test_gateway_without_storage_keeps_its_lease.py`
-- Known issue: If the active gateway loses the storage nodes but not the metadata nodes, and no write is pending, its queries and loads hang, nothing fails over, and `status` shows no problem. Stop that gateway.
 
 ## Symptom
 
@@ -19,8 +18,8 @@ The same as in [cut-off-gateway-hangs-its-clients.md](cut-off-gateway-hangs-its-
 
 ## Fix
 
-Not attempted yet. Suggested: count an unconfirmed ticket as pending work in `watch_storage`.
+`watch_storage` also watches the tickets of `confirm_epoch`. If a call waits and no ticket is confirmed for `--stall-timeout`, the term ends, and its calls fail with a retryable error. The gateway releases its lease, and the standby takes over.
 
 ## Cost
 
-Not measured.
+While the storage nodes are down for longer than `--stall-timeout`, a query now ends the term and its sessions, as a write did before. Not measured.

@@ -153,6 +153,10 @@ impl LogMachine {
         self.durable_position
     }
 
+    pub fn requested_ticket(&self) -> u64 {
+        self.requested_ticket
+    }
+
     pub fn confirmed_ticket(&self) -> u64 {
         self.confirmed_ticket
     }

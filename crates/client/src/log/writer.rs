@@ -128,6 +128,12 @@ impl LogWriter {
             .await
     }
 
+    /// The newest confirmed and the newest requested ticket of [`Self::confirm_epoch`].
+    pub fn get_tickets(&self) -> (u64, u64) {
+        let machine = self.shared.machine.lock();
+        (machine.confirmed_ticket(), machine.requested_ticket())
+    }
+
     /// Ends the open segment at the durable position, unless it is empty, so that a later seal can
     /// drop it. Acknowledgments pause for one Raft commit.
     pub fn roll_segment(&self) {

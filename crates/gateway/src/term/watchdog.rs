@@ -73,21 +73,26 @@ pub(super) async fn watch_storage(
     stall_timeout: Duration,
 ) -> Result<(), String> {
     let mut progress = [
-        ("log record", None, Instant::now()),
-        ("page", None, Instant::now()),
+        ("log record became durable", None, Instant::now()),
+        ("page became durable", None, Instant::now()),
+        (
+            "quorum of storage nodes confirmed the term",
+            None,
+            Instant::now(),
+        ),
     ];
     loop {
         sleep(CHECK_INTERVAL).await;
         let load = store.get_load();
         metrics::gauge!("pagelayer_gateway_wal_bytes").set(load.wal_bytes as f64);
         metrics::gauge!("pagelayer_gateway_dirty_bytes").set(load.dirty_bytes as f64);
-        for ((kind, known, since), position) in
+        for ((event, known, since), position) in
             progress.iter_mut().zip(store.get_pending_positions())
         {
             if position.is_none() || position != *known || load.is_disk_full {
                 (*known, *since) = (position, Instant::now());
             } else if since.elapsed() > stall_timeout {
-                return Err(format!("no {kind} became durable for {stall_timeout:?}"));
+                return Err(format!("no {event} for {stall_timeout:?}"));
             }
         }
     }

@@ -157,12 +157,14 @@ impl VolumeStore {
         &self.volume.0.page_writer
     }
 
-    /// For the log and for the pages: the durable end, if something past it is waiting.
-    pub fn get_pending_positions(&self) -> [Option<u64>; 2] {
+    /// For the log, the pages and the confirmations of the epoch: the completed end, if something past
+    /// it is waiting.
+    pub fn get_pending_positions(&self) -> [Option<u64>; 3] {
         let pages = self.page_writer();
         [
             (self.log.durable_position().0, self.log.next_position().0),
             (pages.durable_sequence(), pages.next_sequence()),
+            self.log.get_tickets(),
         ]
         .map(|(durable, next)| (durable < next).then_some(durable))
     }
