@@ -3,10 +3,9 @@
 - Id: writes-29
 - Section: writes
 - Rank: 2
-- Status: open
+- Status: fixed
 - Found by: a model that tested the documented limitations
 - Test: `tests/regressions/test_ingest_after_timed_out_begin_or_commit.py`
-- Known issue: With stock ADBC, an ingest after `set_autocommit(False)` timed out is acknowledged but never committed, and one after `commit()` timed out is committed at once. Open a new connection after either error.
 
 ## Symptom
 
@@ -18,8 +17,13 @@ Inferred: ADBC sends no transaction id with an ingest. In the first case it join
 
 ## Fix
 
-Not attempted yet. Refuse an ingest with an outdated header if the begin's or commit's call was cancelled or passed its deadline.
+gRPC resets the stream of a call that times out or is cancelled, before its next call. hyper drops that frame if the reply was complete, so `DeliveryTracker` counts the resets of each connection's newest stream.
+The gateway that has the connection adds the count to each request as a header, so it also passes a standby. An ingest with an outdated `authorization` header is refused if the count has changed since the begin or the commit.
+
+A rule by the call's deadline was rejected on paper: the driver also loses 1 header update in 100 without a fault, so it would refuse periodic jobs that are idle for longer than their timeout. It would also miss cancellations.
+
+Not covered: an HTTP/2 proxy does not pass on the reset of a stream whose reply it has received, and a standby of 0.3.0 adds no count.
 
 ## Cost
 
-Not measured.
+One request header between gateways, which 0.3.0 ignores. Not measured.

@@ -13,7 +13,6 @@ from harness.endpoints import connect_flight
 from tests.regressions.nodes_support import SERVERS_ONLY
 from tests.regressions.outcome_support import (
     PausableLink,
-    WrongOutcomeError,
     check_one_of,
 )
 
@@ -21,8 +20,8 @@ TIMEOUT_OPTION = "adbc.flight.sql.rpc.timeout_seconds.update"
 
 
 @contextlib.contextmanager
-def connect_through_link(cluster, autocommit):
-    uri = cluster.endpoints.flight_uris[cluster.get_active_gateway_index()]
+def connect_through_link(cluster, autocommit, is_forwarded):
+    uri = cluster.endpoints.flight_uris[cluster.get_active_gateway_index() ^ is_forwarded]
     with PausableLink(urlsplit(uri).port) as link:
         connection = connect_flight(f"grpc://{link.address}", cluster.endpoints.token, autocommit)
         cursor = connection.cursor()
@@ -44,16 +43,12 @@ def call_until_timeout(link, connection, function):
     connection.adbc_connection.set_options(**{TIMEOUT_OPTION: "60"})
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=WrongOutcomeError,
-    reason="the ingest joins a transaction that the driver does not know",
-)
-def test_acknowledged_ingest_after_a_timed_out_begin_is_stored(start_cluster):
+@pytest.mark.parametrize("is_forwarded", [False, True])
+def test_acknowledged_ingest_after_a_timed_out_begin_is_stored(start_cluster, is_forwarded):
     cluster = start_cluster(**SERVERS_ONLY)
     cluster.execute("CREATE TABLE events (id BIGINT)")
     expected = []
-    with connect_through_link(cluster, autocommit=True) as (link, connection, cursor):
+    with connect_through_link(cluster, True, is_forwarded) as (link, connection, cursor):
         call_until_timeout(
             link, connection, lambda: connection.adbc_connection.set_autocommit(False)
         )
@@ -63,13 +58,11 @@ def test_acknowledged_ingest_after_a_timed_out_begin_is_stored(start_cluster):
     check_one_of(cluster.execute("FROM events"), expected)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=WrongOutcomeError, reason="the ingest runs outside a transaction"
-)
-def test_uncommitted_ingest_after_a_timed_out_commit_is_not_stored(start_cluster):
+@pytest.mark.parametrize("is_forwarded", [False, True])
+def test_uncommitted_ingest_after_a_timed_out_commit_is_not_stored(start_cluster, is_forwarded):
     cluster = start_cluster(**SERVERS_ONLY)
     cluster.execute("CREATE TABLE events (id BIGINT)")
-    with connect_through_link(cluster, autocommit=False) as (link, connection, cursor):
+    with connect_through_link(cluster, False, is_forwarded) as (link, connection, cursor):
         cursor.adbc_ingest("events", pa.table({"id": [1]}), mode="append")
         call_until_timeout(link, connection, connection.commit)
         wait_until(lambda: cluster.execute("FROM events"), "the first row is committed")

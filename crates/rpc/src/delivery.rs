@@ -12,6 +12,7 @@ use std::future::poll_fn;
 use std::io::{self, IoSlice};
 use std::pin::{Pin, pin};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::task::{Context, Poll, ready};
 
 use bytes::{Buf, BufMut, BytesMut};
@@ -25,6 +26,8 @@ use crate::socket::Stream;
 const PREFACE_BYTES: usize = 24;
 const FRAME_HEADER_BYTES: usize = 9;
 const PING_HEADER: [u8; FRAME_HEADER_BYTES] = [0, 0, 8, PING_TYPE, 0, 0, 0, 0, 0];
+const HEADERS_TYPE: u8 = 1;
+const RST_STREAM_TYPE: u8 = 3;
 const PING_TYPE: u8 = 6;
 const ACK_FLAG: u8 = 1;
 const PING_PAYLOAD_BYTES: usize = 8;
@@ -41,6 +44,7 @@ pub struct DeliveryTracker(Arc<Shared>);
 struct Shared {
     state: Mutex<State>,
     connection_waker: AtomicWaker,
+    reset_count: AtomicU64,
 }
 
 #[derive(Default)]
@@ -83,6 +87,12 @@ impl DeliveryTracker {
         }
         self.0.connection_waker.wake();
         (receiver.await).map_err(|_| io::ErrorKind::ConnectionAborted.into())
+    }
+
+    /// How often the peer has reset its newest stream, as it does when a call times out or is cancelled.
+    /// hyper does not report that if the server has ended the stream already.
+    pub fn get_reset_count(&self) -> u64 {
+        self.0.reset_count.load(Ordering::SeqCst)
     }
 
     /// Serves `router` as [`crate::http::serve_http_connection`] does.
@@ -175,6 +185,7 @@ impl AsyncRead for TrackedStream {
         let start = buffer.filled().len();
         ready!(Pin::new(&mut self.stream).poll_read(context, buffer))?;
         self.has_read_ack = self.scanner.find_ack(&buffer.filled()[start..]);
+        (self.shared.reset_count).store(self.scanner.reset_count, Ordering::SeqCst);
         Poll::Ready(Ok(()))
     }
 }
@@ -228,6 +239,8 @@ struct AckScanner {
     skipped_byte_count: usize,
     /// The current frame's header, and its payload if it is an ACK of a PING.
     frame: Vec<u8>,
+    newest_stream_id: u32,
+    reset_count: u64,
 }
 
 impl Default for AckScanner {
@@ -235,6 +248,8 @@ impl Default for AckScanner {
         Self {
             skipped_byte_count: PREFACE_BYTES,
             frame: Vec::new(),
+            newest_stream_id: 0,
+            reset_count: 0,
         }
     }
 }
@@ -256,6 +271,12 @@ impl AckScanner {
             }
             let (header, payload) = self.frame.split_at(FRAME_HEADER_BYTES);
             if header[..4] != PING_HEADER[..4] || header[4] & ACK_FLAG == 0 {
+                let stream_id = (&header[5..]).get_u32();
+                match header[3] {
+                    HEADERS_TYPE => self.newest_stream_id = self.newest_stream_id.max(stream_id),
+                    RST_STREAM_TYPE if stream_id == self.newest_stream_id => self.reset_count += 1,
+                    _ => {}
+                }
                 self.skipped_byte_count = (&header[..3]).get_uint(3) as usize;
                 self.frame.clear();
             } else if payload.len() == PING_PAYLOAD_BYTES {

@@ -41,6 +41,10 @@ pub const MAX_MESSAGE_BYTES: usize = 256 * 1024 * 1024;
 /// A command with bound parameters can exceed the message size that its client accepts.
 const MAX_ECHOED_COMMAND_BYTES: usize = 64 * 1024;
 
+/// The gateway that has the client's connection adds it to each request. Its value changes when the
+/// client abandons a call.
+pub const RESET_COUNT_HEADER: &str = "pagelayer-reset-count";
+
 type ResponseStream<T> = BoxStream<'static, Result<T, Status>>;
 
 /// The service. Each request needs a [`Backend`] and a [`Client`] in its extensions.
@@ -64,6 +68,7 @@ struct Call {
     client: Client,
     idempotency_key: Option<String>,
     is_adbc: bool,
+    reset_count: Option<axum::http::HeaderValue>,
 }
 
 impl Call {
@@ -97,6 +102,7 @@ impl Call {
                 client,
                 idempotency_key,
                 is_adbc: is_adbc(metadata.as_ref()),
+                reset_count: metadata.as_ref().get(RESET_COUNT_HEADER).cloned(),
             },
             message,
         ))

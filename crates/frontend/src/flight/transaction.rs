@@ -78,6 +78,7 @@ impl Call {
             let announcement = Some(Announcement {
                 state,
                 connection_id: self.client.connection_id.clone(),
+                reset_count: self.reset_count.clone(),
                 receipt: Receipt::Unknown,
             });
             *self.client.session.flight.last_announcement.lock() = announcement;
@@ -126,11 +127,14 @@ impl Call {
                     last.receipt = Receipt::Received;
                 }
                 let is_same_connection = last.connection_id == self.client.connection_id;
+                let has_reply = is_same_connection
+                    && !last.connection_id.is_shared()
+                    && last.reset_count == self.reset_count;
                 match (last.receipt, last.state, state) {
                     (Receipt::Missed, ..) => None,
                     (Receipt::Received, ClientState::Open(_), _) => Some(last.state),
                     (Receipt::Received, ..) if is_same_connection => Some(last.state),
-                    _ if is_same_connection && !last.connection_id.is_shared() => Some(last.state),
+                    _ if has_reply => Some(last.state),
                     (.., ClientState::Open(_)) => Some(state),
                     _ => None,
                 }
@@ -152,7 +156,7 @@ impl Call {
             Some(ClientState::Open(transaction_id)) => Ok(Some(transaction_id)),
             Some(_) => Ok(None),
             None => Err(Status::aborted(
-                "this connection has used transactions, and was interrupted or passes a multiplexing proxy, so its open transaction is unknown; the request had no effect: roll back and start again, or open a new connection if autocommit is on",
+                "this connection has used transactions, and was interrupted, has timed out or passes a multiplexing proxy, so its open transaction is unknown; the request had no effect: roll back and start again, or open a new connection if autocommit is on",
             )),
         }
     }

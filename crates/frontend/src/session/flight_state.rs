@@ -50,13 +50,15 @@ impl FlightSession {
 pub struct Announcement {
     pub state: ClientState,
     pub connection_id: ConnectionId,
+    /// That of the call. If a later call has another, the driver may have abandoned this one.
+    pub reset_count: Option<axum::http::HeaderValue>,
     pub receipt: Receipt,
 }
 
 /// What later requests have shown about an [`Announcement`].
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Receipt {
-    /// A driver that has its own connection has the reply. On a connection that a proxy shares, an
+    /// A driver that has its own connection, and has abandoned no call since, has the reply. Otherwise an
     /// ingest with an outdated header is the same whether the driver lost the reply or only the update.
     Unknown,
     Received,

@@ -123,7 +123,16 @@ pub async fn serve(
     );
 }
 
-async fn handle_request(State(connection): State<Arc<Connection>>, request: Request) -> Response {
+async fn handle_request(
+    State(connection): State<Arc<Connection>>,
+    mut request: Request,
+) -> Response {
+    if matches!(connection.local.protocol, Protocol::Flight)
+        && !request.headers().contains_key(FORWARDED_HEADER)
+    {
+        let reset_count = connection.delivery.get_reset_count().into();
+        (request.headers_mut()).insert(pagelayer_frontend::flight::RESET_COUNT_HEADER, reset_count);
+    }
     // A standby has sent the headers for the request that it forwards, and never repeats it.
     if matches!(connection.local.protocol, Protocol::Flight)
         && needs_early_headers(&request)
