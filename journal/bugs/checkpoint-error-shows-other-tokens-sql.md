@@ -3,10 +3,9 @@
 - Id: answers-26
 - Section: answers
 - Rank: 2
-- Status: open
+- Status: fixed
 - Found by: a model that tested the PostgreSQL port and access control
 - Test: `tests/regressions/test_checkpoint_error_shows_other_tokens_sql.py`
-- Known issue: If an open transaction blocks a statement that needs a checkpoint, such as CREATE SEQUENCE, the error quotes that transaction's latest SQL with its literals, even to a limited token. Pass secret values as parameters.
 
 ## Symptom
 
@@ -18,8 +17,9 @@ crates/gateway/src/sequencer/transaction/admission.rs quotes the blocker's state
 
 ## Fix
 
-Not attempted yet. Give the statement's id and token, and its text only under `may_inspect_token`. The manual's wording must change with it.
+The error has the blocker's statement id. It has the SQL only if the caller passes `may_inspect_token`.
+The text now comes from the blocker's own activity entry, because a group commit runs several tokens' writes in one transaction.
 
 ## Cost
 
-Not measured.
+None.

@@ -3,10 +3,9 @@
 - Id: writes-35
 - Section: writes
 - Rank: 2
-- Status: open
+- Status: fixed
 - Found by: a model that tested SQL on the gateway
 - Test: `tests/regressions/test_large_ingest_fires_statement_trigger_twice.py`
-- Known issue: An ingest above 160 MiB (32 MiB beside other large ones) fires a FOR EACH STATEMENT trigger once for each part. Ingest into a staging table, and run one `INSERT ... SELECT`.
 
 ## Symptom
 
@@ -18,8 +17,8 @@ A trigger that records each load's row count has two rows after one ingest of 19
 
 ## Fix
 
-Not attempted yet. For a table with triggers, collect the rows in a temporary table and insert once, or refuse.
+A load of 32 MiB or more into a table with triggers fills a temporary table with the target's column types, and inserts from it in one statement. The same transaction drops that table.
 
 ## Cost
 
-Not measured.
+Such a load holds its rows twice in the engine's memory or spill space. Not measured.

@@ -3,10 +3,9 @@
 - Id: new
 - Section: availability
 - Rank: 3
-- Status: open
+- Status: fixed
 - Found by: a model that tested the fixes of large commits and of the replay rules
 - Test: `tests/regressions/test_temporary_table_counts_as_commit_size.py`
-- Known issue: While temporary tables on the gateway are larger than the storage disks' usable space, writes of 16 MiB or more fail with "disks are nearly full", although they fit. Drop the temporary tables, or add space.
 
 ## Symptom
 
@@ -19,8 +18,10 @@ memory and spill space with the tag `IN_MEMORY_TABLE` to the size of the next ch
 
 ## Fix
 
-Not attempted yet. Suggested: replace the engine's total with the sum of the estimates of the commits since the last checkpoint.
+The checkpoint's part of the estimate is still the engine's total, but at most the transaction's own growth, the WAL, and the growth of the commits since the last checkpoint.
+
+With ample space, a long statement was charged with the engine's total too. The gateway now measures the memory after each write to a temporary object. While it exceeds an eighth of the usable space, each statement is measured from its start. The test does not cover that case, which needs temporary tables of gigabytes.
 
 ## Cost
 
-Not measured.
+One more engine call for each statement that writes to a temporary object. Not measured.

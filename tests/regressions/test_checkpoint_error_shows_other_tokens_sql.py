@@ -9,7 +9,6 @@ from tests.regressions.guard_support import (
     execute,
 )
 from tests.regressions.outcome_support import (
-    WrongOutcomeError,
     check_outcome,
 )
 from tests.test_query_access import create_token
@@ -17,9 +16,6 @@ from tests.test_query_access import create_token
 MARKER = "marker-7f3a"
 
 
-@pytest.mark.xfail(
-    strict=True, raises=WrongOutcomeError, reason="the error quotes the blocking statement"
-)
 def test_blocked_checkpoint_does_not_quote_the_blocker(cluster):
     cluster.execute("CREATE SCHEMA staging", "CREATE TABLE salaries AS SELECT '' AS account")
     payroll_token = create_token(cluster, "payroll", "--role=writer")
@@ -34,3 +30,18 @@ def test_blocked_checkpoint_does_not_quote_the_blocker(cluster):
         except Error as error:
             reply = error
     check_outcome(MARKER not in str(reply), reply)
+    assert "its id in `pagelayer statement list` is" in str(reply)
+
+
+@pytest.mark.parametrize("is_administrator", [False, True])
+def test_own_token_and_administrator_see_the_statement(cluster, is_administrator):
+    cluster.execute("CREATE TABLE salaries AS SELECT '' AS account")
+    token = create_token(cluster, "payroll", "--role=writer")
+    caller_token = create_token(cluster, "operator", "--role=administrator") if is_administrator else token
+    with (
+        connect_gateway(cluster, token, autocommit=False) as payroll,
+        connect_gateway(cluster, caller_token) as caller,
+    ):
+        execute(payroll, f"UPDATE salaries SET account = '{MARKER}'")
+        with pytest.raises(Error, match=MARKER):
+            execute(caller, "CREATE SEQUENCE ids")

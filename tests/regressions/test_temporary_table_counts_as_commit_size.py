@@ -1,15 +1,13 @@
 """A commit that fits on the storage disks succeeds beside another session's temporary table."""
 
-import pytest
 from adbc_driver_manager import Error
 
 from harness.storage import move_to_small_disk
-from tests.regressions.availability_support import CheckError, check_condition
+from tests.regressions.availability_support import check_condition
 from tests.regressions.nodes_support import SERVERS_ONLY
 from tests.test_exact_recovery import run
 
 
-@pytest.mark.xfail(strict=True, raises=CheckError, reason="the estimate includes temporary tables")
 def test_insert_commits_beside_a_temporary_table(start_cluster):
     cluster = start_cluster("--gateway-arg=--engine-threads=2", **SERVERS_ONLY)
     for name in cluster.get_process_names("storage"):

@@ -10,6 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use pagelayer_core::{Environment, Epoch, Timestamp};
+use pagelayer_rpc::Principal;
 use pagelayer_rpc::protocol::health::{StatementInfo, StatementState};
 use parking_lot::Mutex;
 use tokio::time::Instant;
@@ -32,11 +33,31 @@ tokio::task_local! {
 
 pub struct Statement {
     number: u64,
-    token_name: Option<String>,
+    id: String,
+    /// `None` for the gateway's own requests.
+    principal: Option<Principal>,
     transaction_id: Option<TransactionId>,
     started_at: (Instant, Timestamp),
     cancellation: Cancellation,
     progress: Mutex<Progress>,
+}
+
+impl Statement {
+    fn get_token_name(&self) -> Option<&str> {
+        Some(&self.principal.as_ref()?.token_name)
+    }
+
+    /// For an error of the current statement. Its client gets the SQL only if it may inspect the token.
+    pub fn describe_for_caller(&self) -> String {
+        let caller = get_current_statement().and_then(|caller| caller.principal.clone());
+        let (id, token_name) = (&self.id, self.get_token_name().unwrap_or_default());
+        if !caller.is_some_and(|caller| caller.may_inspect_token(token_name)) {
+            return format!("its id in `pagelayer statement list` is {id}");
+        }
+        let sql = &self.progress.lock().sql;
+        let sql = sql[..sql.floor_char_boundary(MAX_LOGGED_SQL_BYTES)].trim();
+        format!("its id is {id}, and its latest statement is: {sql}")
+    }
 }
 
 struct Progress {
@@ -100,13 +121,13 @@ struct LogEntry<'a> {
 
 impl Drop for LogEntry<'_> {
     fn drop(&mut self) {
-        let RequestGuard(activity, statement) = self.request;
+        let RequestGuard(_, statement) = self.request;
         let (duration, mut progress) = (self.started_at.elapsed(), statement.progress.lock());
         let is_ddl = std::mem::take(&mut progress.is_definition);
         if is_ddl || duration >= SLOW_STATEMENT_DURATION || self.outcome == "cancelled" {
             tracing::info!(
-                id = activity.format_statement_id(statement.number),
-                token = statement.token_name,
+                id = statement.id,
+                token = statement.get_token_name(),
                 outcome = self.outcome,
                 is_ddl,
                 ?duration,
@@ -247,7 +268,8 @@ impl Activity {
     fn create_statement(&self, context: &RequestContext, number: u64) -> Arc<Statement> {
         Arc::new(Statement {
             number,
-            token_name: (context.principal.as_ref()).map(|principal| principal.token_name.clone()),
+            id: self.format_statement_id(number),
+            principal: context.principal.clone(),
             transaction_id: context.transaction_id,
             started_at: (Instant::now(), self.environment.wall_time()),
             cancellation: Cancellation::default(),
@@ -338,9 +360,9 @@ impl Activity {
         });
         let blockers = BTreeSet::from_iter(blockers.map(|(number, _)| *number));
         StatementInfo {
-            id: self.format_statement_id(statement.number),
+            id: statement.id.clone(),
             sql: progress.sql.clone(),
-            token: statement.token_name.clone(),
+            token: statement.get_token_name().map(str::to_owned),
             started_at: statement.started_at.1.to_string(),
             age_seconds: statement.started_at.0.elapsed().as_secs_f64(),
             state_seconds: progress.changed_at.elapsed().as_secs_f64(),
@@ -381,7 +403,7 @@ impl Activity {
         statement.cancellation.cancel(error.clone());
         tracing::warn!(
             id,
-            token = statement.token_name,
+            token = statement.get_token_name(),
             "cancelling a statement on request"
         );
         Ok((statement.transaction_id, error))

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Deref;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use pagelayer_core::Environment;
@@ -54,6 +55,10 @@ pub struct Runtime {
     pub connections: ConnectionPool,
     pub spool_space: Arc<SpoolSpace>,
     pub row_group_writer: RowGroupWriter,
+    /// The engine's memory for changes and temporary tables, as last measured.
+    pub change_memory_bytes: AtomicU64,
+    /// The part of that memory that the commits since the last checkpoint have added.
+    pub committed_growth_bytes: AtomicU64,
     /// Set when the sequencer fails or stops. It ends every task.
     pub failure: Cancellation,
     /// Set, also by a failure, when nothing more may commit.
@@ -79,12 +84,18 @@ impl Runtime {
             spool_space: SpoolSpace::new(context.environment.clone(), context.spool_disk.clone()),
             context,
             row_group_writer: Default::default(),
+            change_memory_bytes: Default::default(),
+            committed_growth_bytes: Default::default(),
             failure: Default::default(),
             refusal: Default::default(),
             tasks: Default::default(),
             rejection: Default::default(),
             engine_steps: Default::default(),
         })
+    }
+
+    pub fn record_checkpoint(&self) {
+        self.committed_growth_bytes.store(0, Ordering::Relaxed);
     }
 
     pub async fn crash_point(&self, name: &'static str) {

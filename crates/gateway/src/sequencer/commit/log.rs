@@ -257,6 +257,7 @@ async fn checkpoint_commit(runtime: &Runtime, connection: &mut dyn EngineConnect
         }
         tokio::time::sleep(CHECKPOINT_RETRY_DELAY).await;
     }
+    runtime.record_checkpoint();
     metrics::counter!("pagelayer_gateway_checkpointed_commits_total").increment(1);
     match runtime.store.get_load().wal_bytes {
         0 => Ok(connection.check_file().await?),

@@ -499,6 +499,7 @@ impl Sealer<'_> {
         let outcome = self.connection.checkpoint(self.vacuum_mode).await?;
         if outcome == CheckpointOutcome::Done {
             self.vacuum_mode = VacuumMode::Skip;
+            self.context.runtime.record_checkpoint();
         }
         Ok(outcome)
     }

@@ -11,6 +11,7 @@ use std::time::Duration;
 use tokio::sync::{Mutex, OwnedMutexGuard, watch};
 use tokio::time::Instant;
 
+use crate::sequencer::activity;
 use crate::sequencer::cancellation::Cancellation;
 use crate::sequencer::catalog::TableSet;
 use crate::sequencer::commit::{CommitLog, LockOwner};
@@ -62,8 +63,8 @@ impl Owner {
 }
 
 struct OpenTransaction {
-    /// Its latest operation.
-    description: String,
+    /// The client's request or explicit transaction that has begun it.
+    statement: Option<Arc<activity::Statement>>,
     /// The tables whose lock it waits for.
     awaited_tables: TableSet,
     /// It waits for all others to end.
@@ -183,7 +184,7 @@ impl Admission {
                 state.next_number += 1;
                 let cancellation = Cancellation::default();
                 let transaction = OpenTransaction {
-                    description: String::new(),
+                    statement: activity::get_current_statement(),
                     awaited_tables: TableSet::default(),
                     awaits_exclusion: false,
                     started_at: Instant::now(),
@@ -388,10 +389,6 @@ impl AdmissionTicket {
         self.update(|open| open.has_exclusive_lock = true);
     }
 
-    pub fn record_operation(&self, description: String) {
-        self.update(|open| open.description = description);
-    }
-
     pub fn record_lock_wait(&self, tables: &TableSet) -> LockWait<'_> {
         self.update(|open| open.awaited_tables = tables.clone());
         LockWait(self)
@@ -472,9 +469,12 @@ impl AdmissionTicket {
 
 fn create_exclusion_error(blocker: &OpenTransaction) -> SequencerError {
     SequencerError::Conflict(format!(
-        "this change needs a checkpoint, so it commits only while no other transaction is open, and one has been open for {:.1?}; its latest statement is: {}",
+        "this change needs a checkpoint, so it commits only while no other transaction is open, and one has been open for {:.1?}{}",
         blocker.started_at.elapsed(),
-        blocker.description
+        (blocker.statement.as_ref()).map_or_else(String::new, |statement| format!(
+            ": {}",
+            statement.describe_for_caller()
+        ))
     ))
 }
 

@@ -2,8 +2,10 @@
 //!
 //! Updated values, index pages and the last inserted rows stay in the engine's memory until then.
 //! DuckDB reports memory only for the whole engine, so a transaction is charged with the growth
-//! during its statements. With ample space, only a long transaction is measured.
+//! during its statements. With ample space, only a long transaction is measured, and it is charged
+//! with all of that memory. The memory also holds temporary tables, which no checkpoint writes.
 
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use pagelayer_core::FileId;
@@ -18,6 +20,8 @@ use crate::volume::LARGE_WRITE_BYTES;
 
 /// Below this many usable bytes, every writing statement is measured.
 const AMPLE_SPACE_BYTES: u64 = 2 << 30;
+/// So it is while the engine's memory for changes exceeds the usable bytes divided by this.
+const AMPLE_SPACE_FACTOR: u64 = 8;
 /// An upper bound of the storage that one second of a statement adds to its commit.
 const MAX_BYTES_PER_SECOND: f64 = (8u64 << 30) as f64;
 /// The update of one row makes the checkpoint rewrite a column of its row group.
@@ -53,8 +57,11 @@ impl StatementStart {
             return Ok(None);
         }
         let mut memory_bytes = None;
-        if runtime.store.get_space().get_usable_bytes() < AMPLE_SPACE_BYTES {
-            memory_bytes = Some(measure_change_memory(connection).await?);
+        let last_bytes = runtime.change_memory_bytes.load(Ordering::Relaxed);
+        if runtime.store.get_space().get_usable_bytes()
+            < AMPLE_SPACE_BYTES.max(last_bytes * AMPLE_SPACE_FACTOR)
+        {
+            memory_bytes = Some(measure_change_memory(connection, runtime).await?);
         }
         Ok(Some(Self {
             started_at: Instant::now(),
@@ -84,7 +91,7 @@ impl CommitSize {
             }
             self.unmeasured_duration = Duration::ZERO;
         }
-        let memory_bytes = measure_change_memory(connection).await?;
+        let memory_bytes = measure_change_memory(connection, runtime).await?;
         let growth_bytes = match start.memory_bytes {
             Some(start_bytes) => (self.growth_bytes + memory_bytes).saturating_sub(start_bytes),
             None => memory_bytes,
@@ -95,6 +102,10 @@ impl CommitSize {
             self.growth_bytes = self.growth_bytes.max(growth_bytes);
         }
         Ok(())
+    }
+
+    pub fn record_commit(&self, runtime: &Runtime) {
+        (runtime.committed_growth_bytes).fetch_add(self.growth_bytes, Ordering::Relaxed);
     }
 
     /// Whether the commit is large, and would reach into the reserve. `tables` are those written.
@@ -115,7 +126,11 @@ impl CommitSize {
         // This transaction's WAL, and the checkpoint of all changes in memory and in the WAL.
         let mut required_bytes = self.growth_bytes + store.get_load().wal_bytes;
         if self.growth_bytes > 0 {
-            required_bytes += measure_change_memory(connection).await?;
+            // The WAL stands for appends, and for the commits that were not measured.
+            let max_bytes = required_bytes + runtime.committed_growth_bytes.load(Ordering::Relaxed);
+            required_bytes += measure_change_memory(connection, runtime)
+                .await?
+                .min(max_bytes);
         }
         let usable_bytes = store.get_space().get_usable_bytes();
         if required_bytes + rewritten_bytes <= usable_bytes {
@@ -132,10 +147,15 @@ impl CommitSize {
 }
 
 /// The memory and spill space of the engine that may hold changes since the last checkpoint.
-async fn measure_change_memory(connection: &mut dyn EngineConnection) -> Result<u64> {
+pub async fn measure_change_memory(
+    connection: &mut dyn EngineConnection,
+    runtime: &Runtime,
+) -> Result<u64> {
     let rows = connection.query_strings::<2>(CHANGE_MEMORY_SQL).await?;
     let sizes = rows.iter().flatten();
-    Ok(sizes.filter_map(|size| size.parse::<u64>().ok()).sum())
+    let size_bytes = sizes.filter_map(|size| size.parse::<u64>().ok()).sum();
+    (runtime.change_memory_bytes).store(size_bytes, Ordering::Relaxed);
+    Ok(size_bytes)
 }
 
 /// Whether the statement has only deleted rows. That frees space, so it is never charged.

@@ -15,7 +15,7 @@ use super::admission::{
     AbortReason, Admission, AdmissionTicket, Owner, PriorityRequest, SHORT_TRANSACTION_AGE,
     TransactionClass,
 };
-use super::commit_size::{CommitSize, StatementStart};
+use super::commit_size::{CommitSize, StatementStart, measure_change_memory};
 use super::operation::{Operation, Plan};
 use crate::engine::EngineConnection;
 use crate::sequencer::activity::track_wait;
@@ -283,7 +283,6 @@ impl Transaction {
             self.updated_tables.extend(&written);
         }
         self.footprint.extend(&plan.footprint);
-        self.ticket.record_operation(operation.describe());
         if !plan.footprint.read.is_subset(&self.readable_tables)
             || !plan.footprint.get_written().is_subset(&self.applied_tables)
         {
@@ -334,6 +333,8 @@ impl Transaction {
                     outcome.row_count.unwrap_or(0),
                 )
                 .await?;
+        } else if plan.footprint.writes_temporary_objects {
+            measure_change_memory(connection, &self.manager.runtime).await?;
         }
         Ok(outcome)
     }
@@ -454,6 +455,7 @@ impl Transaction {
         };
         let (guard, _pause) = self.wait(cancellation, lock).await??;
         catalog.start_commit(&self.footprint);
+        self.commit_size.record_commit(&self.manager.runtime);
         let result = log.commit(&guard, connection, &written, keys).await;
         catalog.finish_commit(&self.footprint);
         self.manager.applier.backlog.forget_tails(&written);

@@ -8,18 +8,21 @@ use futures::{StreamExt, stream};
 use super::admission::AdmissionTicket;
 use crate::engine::{
     AnalyzedStatement, CreateMode, EngineConnection, ObjectType, RowInsert, StatementAnalysis,
-    StatementKind, TableDescription, TableName, TableReference, quote_string,
+    StatementKind, TableDescription, TableName, TableReference, quote_identifier, quote_string,
 };
 use crate::sequencer::activity;
 use crate::sequencer::api::{IngestMode, Outcome};
 use crate::sequencer::append::Load;
 use crate::sequencer::catalog::{Catalog, CatalogVersion, Footprint, Grant, TableSet};
 use crate::sequencer::error::{Result, SequencerError};
-use crate::sequencer::rows::{ResultSender, Spool, SpoolSpace, combine_hashes, hash_parameters};
+use crate::sequencer::rows::{
+    ResultSender, Spool, SpoolSpace, combine_hashes, hash_parameters, is_one_call,
+};
 use crate::sequencer::runtime::Runtime;
 use crate::sequencer::session::ConnectionLease;
 
-const MAX_DESCRIPTION_BYTES: usize = 200;
+/// The temporary table that collects the rows of a load into a table with triggers.
+const BUFFER_TABLE_NAME: &str = "pagelayer_load_buffer";
 const UNUSED_TABLE_NAME: &str = "__pagelayer_unused_name";
 
 #[derive(Clone)]
@@ -60,6 +63,8 @@ pub struct Plan {
     pub analysis: Option<StatementAnalysis>,
     /// The table of a load.
     table: Option<TableName>,
+    /// Whether it is a load that may fire a trigger.
+    has_triggers: bool,
     /// The committed catalog from before it was made, if that is known.
     pub version: Option<CatalogVersion>,
 }
@@ -76,17 +81,6 @@ impl Plan {
 }
 
 impl Operation {
-    /// For operators and error messages.
-    pub fn describe(&self) -> String {
-        match self {
-            Self::Statement(Statement { sql, .. }) => sql
-                [..sql.floor_char_boundary(MAX_DESCRIPTION_BYTES)]
-                .trim()
-                .to_owned(),
-            Self::Load(load) => format!("ingest into {}", load.table.to_sql()),
-        }
-    }
-
     /// Whether it may write to one table more than once.
     pub fn repeats_write(&self, plan: &Plan) -> bool {
         let (Self::Statement(statement), Some(analysis)) = (self, &plan.analysis) else {
@@ -111,11 +105,12 @@ impl Operation {
         let plan = match self {
             Self::Statement(statement) => statement.plan(&mut **lease, version).await?,
             Self::Load(load) => {
-                let (table, footprint) = load.plan(lease, catalog).await?;
+                let (table, footprint, has_triggers) = load.plan(lease, catalog).await?;
                 Plan {
                     footprint,
                     analysis: None,
                     table: Some(table),
+                    has_triggers,
                     version,
                 }
             }
@@ -165,6 +160,7 @@ impl Statement {
             footprint: Footprint::from_analysis(&analysis),
             analysis: Some(analysis),
             table: None,
+            has_triggers: false,
             version,
         })
     }
@@ -252,12 +248,15 @@ async fn check_defined_views(
 }
 
 impl Load {
+    /// Also returns whether the table has triggers.
     async fn plan(
         &self,
         lease: &mut ConnectionLease,
         catalog: Option<&Catalog>,
-    ) -> Result<(TableName, Footprint)> {
-        let (table, mut footprint, equivalent_sql) = match self.find_table(lease, catalog).await? {
+    ) -> Result<(TableName, Footprint, bool)> {
+        let description = self.find_table(lease, catalog).await?;
+        let has_triggers = (description.iter()).any(|table| table.definition.has_triggers);
+        let (table, mut footprint, equivalent_sql) = match description {
             Some(description) => {
                 let definition = &description.definition;
                 let table = definition.name.clone();
@@ -275,7 +274,7 @@ impl Load {
                         Err(_) => TableSet::all(),
                     };
                 }
-                (table, footprint, definition.has_triggers.then_some(sql))
+                (table, footprint, has_triggers.then_some(sql))
             }
             None => {
                 let table = self.resolve_new_table(lease).await?;
@@ -292,7 +291,7 @@ impl Load {
             let statement = analyze_within_grant(&mut **lease, &self.grant, &sql).await?;
             footprint.extend(&Footprint::from_analysis(&statement.analysis));
         }
-        Ok((table, footprint))
+        Ok((table, footprint, has_triggers))
     }
 
     /// Returns `None` if the load creates its table.
@@ -372,10 +371,26 @@ impl Load {
         let empty_chunk =
             (self.rows.row_count() == 0).then(|| Ok(vec![RecordBatch::new_empty(schema.clone())]));
         let chunks = self.rows.read_chunks().chain(stream::iter(empty_chunk));
-        runtime
-            .row_group_writer
-            .append(connection, table, 0, chunks.boxed())
-            .await?;
+        let writer = &runtime.row_group_writer;
+        // Each call of `writer` is a statement, and would fire the statement triggers.
+        if plan.has_triggers && !is_one_call(self.rows.size_bytes()) {
+            let buffer = TableName::new("temp", "main", BUFFER_TABLE_NAME);
+            let names = (schema.fields().iter()).map(|field| quote_identifier(field.name()));
+            let names = Vec::from_iter(names).join(", ");
+            let (target, source) = (table.to_sql(), buffer.to_sql());
+            let sql =
+                format!("CREATE TEMPORARY TABLE {source} AS SELECT {names} FROM {target} LIMIT 0");
+            connection.execute_trusted(&sql, None).await?;
+            writer
+                .append(connection, &buffer, 0, chunks.boxed())
+                .await?;
+            // Unlike a trusted statement, it is refused if the table's indexes exceed the memory.
+            let sql = format!("INSERT INTO {target} ({names}) FROM {source}");
+            connection.execute(&sql, None).await?;
+            (connection.execute_trusted(&format!("DROP TABLE {source}"), None)).await?;
+        } else {
+            writer.append(connection, table, 0, chunks.boxed()).await?;
+        }
         Ok(Outcome {
             row_count: Some(self.rows.row_count()),
             ..Outcome::default()
