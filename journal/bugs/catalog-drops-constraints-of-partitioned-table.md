@@ -3,10 +3,9 @@
 - Id: answers-38
 - Section: answers
 - Rank: 3
-- Status: open
+- Status: fixed
 - Found by: a model that tested the PostgreSQL port and access control
 - Test: `tests/regressions/test_catalog_drops_constraints_of_partitioned_table.py`
-- Known issue: The PostgreSQL catalog shows a partitioned table's columns as nullable, without defaults or checks, although those still apply. Do not derive a schema from that catalog.
 
 ## Symptom
 
@@ -14,11 +13,11 @@ After `table partition`, a column with NOT NULL, a default and a check has none 
 
 ## Cause
 
-Inferred: `_pg_columns` (crates/frontend/src/postgres/catalog/relations/internal.txt) reads the columns of the view over the partitions.
+`_pg_columns` (crates/frontend/src/postgres/catalog/relations/internal.txt) read the columns of the view over the partitions.
 
 ## Fix
 
-Not attempted yet. Read the newest partition's columns and constraints.
+`_pg_visible_objects` takes the first partition from the view's definition, and lists its columns and constraints under the table's name. Every ALTER applies to all partitions.
 
 ## Cost
 

@@ -3,10 +3,9 @@
 - Id: answers-39
 - Section: answers
 - Rank: 3
-- Status: open
+- Status: fixed
 - Found by: a model that tested the PostgreSQL port and access control
 - Test: `tests/regressions/test_current_user_is_duckdb_beside_a_table.py`
-- Known issue: On the PostgreSQL port, `current_user` is 'duckdb' instead of the token's name in a query that reads a table, so a filter on it matches no row. Select it alone, and pass it as a parameter.
 
 ## Symptom
 
@@ -18,8 +17,8 @@ crates/frontend/src/postgres/catalog/rewrite.rs translates session functions onl
 
 ## Fix
 
-Not attempted yet. Replace `current_user` and `session_user` by their tokens in every query.
+crates/frontend/src/postgres/session_user.rs replaces both words in every statement that is not a catalog query. A view or a macro keeps DuckDB's value.
 
 ## Cost
 
-Not measured.
+As in PostgreSQL, a column with one of these names needs quotes or a qualifier.

@@ -3,10 +3,9 @@
 - Id: answers-36
 - Section: answers
 - Rank: 3
-- Status: open
+- Status: fixed
 - Found by: a model that tested the PostgreSQL port and access control
 - Test: `tests/regressions/test_cursor_with_hold_is_lost.py`
-- Known issue: On the PostgreSQL port, `DECLARE ... WITH HOLD` succeeds, but the cursor is gone once no transaction is open. Declare and fetch it inside one transaction.
 
 ## Symptom
 
@@ -18,8 +17,8 @@ crates/frontend/src/postgres/command.rs ignores the options before FOR, and conn
 
 ## Fix
 
-Not attempted yet. Keep such portals, or refuse the option with SQLSTATE 0A000.
+Such a portal outlasts the commit of its transaction, and ends with CLOSE, DISCARD ALL, the connection, or the rollback of the transaction that declared it.
 
 ## Cost
 
-Not measured.
+An open cursor keeps its unread rows, as it does in a transaction.

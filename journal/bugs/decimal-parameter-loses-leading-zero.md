@@ -3,10 +3,9 @@
 - Id: answers-40
 - Section: answers
 - Rank: 3
-- Status: open
+- Status: fixed
 - Found by: a model that tested the PostgreSQL port and access control
 - Test: `tests/regressions/test_decimal_parameter_loses_leading_zero.py`
-- Known issue: On the PostgreSQL port, a numeric parameter below 1 becomes text without its leading zero, such as `.5`, so a text comparison misses. Cast it to `numeric(p, s)` with an integer digit first.
 
 ## Symptom
 
@@ -18,8 +17,8 @@ crates/frontend/src/postgres/parameters.rs trims the leading zero and chooses DE
 
 ## Fix
 
-Not attempted yet. Keep one integer digit where it fits.
+The type has one integer digit, unless the value needs all 38 digits after the point.
 
 ## Cost
 
-Not measured.
+None.

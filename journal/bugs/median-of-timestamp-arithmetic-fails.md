@@ -3,10 +3,9 @@
 - Id: new
 - Section: answers
 - Rank: 3
-- Status: open
+- Status: fixed
 - Found by: a model that tested the fixes of the PostgreSQL port's pipelines, rounding check and parameter types
 - Test: `tests/regressions/test_median_of_timestamp_arithmetic_fails.py`
-- Known issue: On the PostgreSQL port, `median(sent_at + x::numeric * duration)` fails with 42883, because the port takes the timestamp for a number. Cast `x` to `double precision`.
 
 ## Symptom
 
@@ -19,7 +18,7 @@ So do a difference of timestamps and `(interval '1 hour')` in place of `to_hours
 
 ## Fix
 
-Not attempted yet. Multiply the numeric operand by `1::DOUBLE`, instead of the whole argument.
+The port no longer guesses the argument's type. It converts the argument only if DuckDB binds it as a DECIMAL.
 
 ## Cost
 

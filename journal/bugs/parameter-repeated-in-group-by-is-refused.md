@@ -3,10 +3,9 @@
 - Id: answers-35
 - Section: answers
 - Rank: 3
-- Status: open
+- Status: fixed
 - Found by: a model that tested the PostgreSQL port and access control
 - Test: `tests/regressions/test_parameter_repeated_in_group_by_is_refused.py`
-- Known issue: On the PostgreSQL port, a query with the same untyped parameter in its select list and in GROUP BY, as asyncpg sends it, fails with "could not determine the type". Write `GROUP BY 1`.
 
 ## Symptom
 
@@ -18,8 +17,8 @@ Inferred: crates/frontend/src/postgres/binding/probe.rs numbers each use of a pa
 
 ## Fix
 
-Not attempted yet. Give all uses of a parameter the candidate type together.
+In a statement with GROUP BY, the uses of one parameter that have no type after their own probes are probed again as one parameter, and then try each preferred type together.
 
 ## Cost
 
-Not measured.
+Up to 10 more descriptions for such a parameter. Not measured.

@@ -3,10 +3,9 @@
 - Id: new
 - Section: answers
 - Rank: 2
-- Status: open
+- Status: fixed
 - Found by: a model that tested the fixes of the query service's reuse and its PostgreSQL port
 - Test: `tests/regressions/test_percentile_of_numeric_cast_is_truncated.py`
-- Known issue: On the PostgreSQL port, `median`, `percentile_cont` and `mad` keep only the decimal places of `x` if `x::numeric` is in a subquery, CASE or most functions: the median of 1 and 2 is 1. Cast to `double precision`.
 
 ## Symptom
 
@@ -19,11 +18,9 @@
 
 ## Fix
 
-Partly fixed. If the argument of `percentile_cont`, `quantile_cont`, `median` or `mad` is such a cast, or arithmetic, `round` or `coalesce` of one, the port makes it a DOUBLE (`rewrite_interpolation`).
-
-Still open: a cast in a subquery, in CASE or in another function, whose type the text does not show. The check of the plan could refuse every decimal percentile,
-but it cannot tell this one from `median(price)` beside a numeric parameter, which has DuckDB's meaning and works on 0.3.0. That was not built.
+If a statement has a bare cast to `numeric` anywhere, the argument of each `percentile_cont`, `quantile_cont`, `median` and `mad` passes through a lambda that converts a DECIMAL to DOUBLE and keeps every other type (`DECIMAL_TO_DOUBLE`).
+DuckDB chooses by the bound type. The first fix guessed the type from the text, which missed subqueries and CASE, and [broke timestamps](median-of-timestamp-arithmetic-fails.md).
 
 ## Cost
 
-Such a result is a `double precision`, not a `numeric`. Speed not measured.
+In such a statement, the median of any decimal is a `double precision`. Speed not measured.

@@ -3,10 +3,9 @@
 - Id: answers-37
 - Section: answers
 - Rank: 3
-- Status: open
+- Status: fixed
 - Found by: a model that tested the query service's reuse
 - Test: `tests/regressions/test_reset_snapshot_is_refused.py`
-- Known issue: After `USE` of a schema and `SET snapshot` to a snapshot that lacks it, every statement of the session fails, also `RESET snapshot`. Open a new session.
 
 ## Symptom
 
@@ -18,8 +17,8 @@ From reading: each statement is classified on the selected snapshot, where `rest
 
 ## Fix
 
-Not attempted yet. Classify control statements without the session's search path, or refuse that `SET snapshot`.
+After that error, the service classifies the statement without the session's search path. It runs if it selects a snapshot or a schema, or begins or ends a transaction. That also frees a session whose schema was dropped.
 
 ## Cost
 
-Not measured.
+None.

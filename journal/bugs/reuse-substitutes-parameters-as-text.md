@@ -19,7 +19,7 @@ It also numbers the `?` of a WINDOW clause first, and the engine numbered by pos
 
 ## Fix
 
-`reader/parameters.rs` replaces the parameter nodes of DuckDB's own syntax tree, by DuckDB's identifiers, and lets DuckDB print the tree. It parses that text again, and gives up unless the trees are equal.
+`crates/engine/src/parameters.rs` replaces the parameter nodes of DuckDB's own syntax tree, by DuckDB's identifiers, and lets DuckDB print the tree. It parses that text again, and gives up unless the trees are equal.
 Both shapes are now refreshed incrementally. A NULL without a type still prevents the analysis.
 
 `tests/reuse/parameter_positions.py` generates parameters in every position, semi and anti joins on inequalities, and an imported view.

@@ -3,10 +3,9 @@
 - Id: answers-18
 - Section: answers
 - Rank: 2
-- Status: open
+- Status: fixed
 - Found by: a model that tested the documented limitations
 - Test: `tests/regressions/test_rollback_keeps_postgres_setting.py`
-- Known issue: On the PostgreSQL port, ROLLBACK does not undo `SET`, so a pooled connection's next user can get the previous user's time zone. Use `SET LOCAL` in transactions.
 
 ## Symptom
 
@@ -14,12 +13,12 @@ After `SET TIME ZONE 'Asia/Tokyo'` and a rollback, the next query's date is a da
 
 ## Cause
 
-Not traced.
+`end_transaction` (crates/frontend/src/postgres/session.rs) treated a rollback as a commit, and restored only what SET LOCAL had replaced.
 
 ## Fix
 
-Not attempted yet. Restore the settings at a rollback, as for SET LOCAL.
+The session copies its settings at the start of a transaction and at each savepoint. A rollback, the commit of a failed transaction, a failed script and ROLLBACK TO restore the copy. DuckDB's `SET VARIABLE` is not restored.
 
 ## Cost
 
-Not measured.
+A transaction keeps its last 256 savepoints, and ROLLBACK TO now refuses an unknown name. Speed not measured.

@@ -3,10 +3,9 @@
 - Id: new
 - Section: answers
 - Rank: 3
-- Status: open
+- Status: fixed
 - Found by: a model that tested the fixes of the PostgreSQL port's pipelines, rounding check and parameter types
 - Test: `tests/regressions/test_set_column_is_misaligned_after_star.py`
-- Known issue: On the PostgreSQL port, a quoted number between two `*` in a branch of a set operation makes its column text, so it sorts as text. Cast the value.
 
 ## Symptom
 
@@ -21,9 +20,9 @@ In the first case the probe has only NULLs in the column, and DuckDB infers no t
 
 ## Fix
 
-Partly fixed. A value that no expansion follows is keyed by its position from the end, and a branch without an expansion takes that key if another branch has it. That cures the refusal and the stars of different widths.
-A literal between two expansions still has no position, and stays text. Refusing it, as a parameter there is refused, would also refuse columns that are text anyway.
+A value that no expansion follows is keyed by its position from the end, and a branch without an expansion takes that key if another branch has it. That cures the refusal and the stars of different widths.
+A literal between two expansions has no position. If it starts with a number and another branch is typed there, it is refused with 42P18, as a parameter is.
 
 ## Cost
 
-None.
+That literal needs a cast even if its column is text.

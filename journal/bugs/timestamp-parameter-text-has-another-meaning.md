@@ -3,10 +3,9 @@
 - Id: answers-16
 - Section: answers
 - Rank: 2
-- Status: open
+- Status: fixed
 - Found by: a model that tested the PostgreSQL port and access control
 - Test: `tests/regressions/test_timestamp_parameter_text_has_another_meaning.py`
-- Known issue: On the PostgreSQL port, a timestamp parameter sent as text with `PM`, a zone abbreviation such as `BST`, or `GMT+2` silently becomes another time than in PostgreSQL. Send ISO text with a numeric offset.
 
 ## Symptom
 
@@ -18,8 +17,10 @@ crates/frontend/src/postgres/input.rs passes the suffix to DuckDB, which takes a
 
 ## Fix
 
-Not attempted yet. Accept only ISO text with a numeric offset, `Z`, `UTC` or an Area/City name, as zone.rs does for SET TIME ZONE. The intervals `10:00:00 ago` and `02:00:00 1 day`, and the date `01 02 03`, are misread too.
+crates/frontend/src/postgres/time_suffix.rs converts AM and PM, POSIX zones and 24 abbreviations to a 24-hour time with a numeric offset. The test compares each with PostgreSQL.
+Another abbreviation in a `timestamptz`, words after an interval's clock time, and a date such as `01 02 03` are refused. Text with words after a time now has its type inferred, so the conversion also applies without a cast.
+A string literal that this refuses keeps DuckDB's meaning, as other literals do.
 
 ## Cost
 
-Not measured.
+Such an undeclared parameter or literal takes one more call to infer its type. Not measured.

@@ -3,10 +3,9 @@
 - Id: answers-17
 - Section: answers
 - Rank: 2
-- Status: open
+- Status: fixed
 - Found by: a model that tested the PostgreSQL port and access control
 - Test: `tests/regressions/test_to_timestamp_after_comparison_inverts_time_zone.py`
-- Known issue: On the PostgreSQL port, `column >= to_timestamp(text, format) AT TIME ZONE zone` shifts the bound in the wrong direction, and selects the wrong rows. Put the bound in parentheses.
 
 ## Symptom
 
@@ -18,8 +17,8 @@ crates/frontend/src/postgres/datetime_functions/mod.rs writes `CAST(text AS TIME
 
 ## Fix
 
-Not attempted yet. Use the shortcut only if the next token ends the operand.
+The shortcut applies only if the call is the whole right operand of a comparison: no operator, cast or AT follows it, and it is not a named argument or the body of a lambda.
 
 ## Cost
 
-Not measured.
+None.

@@ -3,6 +3,7 @@
 import contextlib
 
 import psycopg
+import pytest
 
 from harness.postgres import run_postgres_server
 from harness.query import QueryClient
@@ -31,6 +32,13 @@ def open_connections(*view_statements):
             for sql in (*ORDERS, *view_statements):
                 reference.execute(sql)
             yield connection, reference
+
+
+@pytest.fixture(scope="module")
+def connections():
+    """Both connections, for all tests of a module."""
+    with open_connections() as connections:
+        yield connections
 
 
 def check_rows(connections, sql, parameters=()):

@@ -1,18 +1,12 @@
 """`current_user` is the token's name, also in a query that reads a table."""
 
-import pytest
-
 from harness.query import QueryClient
 from tests.regressions.outcome_support import (
-    WrongOutcomeError,
     check_one_of,
     create_schema,
 )
 
 
-@pytest.mark.xfail(
-    strict=True, raises=WrongOutcomeError, reason="it is translated only in catalog queries"
-)
 def test_filter_on_current_user_matches_the_name_of_the_token(shared_cluster):
     with (
         create_schema(shared_cluster) as schema,
@@ -24,3 +18,8 @@ def test_filter_on_current_user_matches_the_name_of_the_token(shared_cluster):
         shared_cluster.seal()
         sql = f"SELECT current_user, count(*) FROM {schema}.reports WHERE owner = current_user"
         check_one_of(connection.execute(sql).fetchone(), (name, 1))
+        sql = f"""FROM (FROM {schema}.reports SELECT session_user,
+            current_user() || '' AS current_user, current_user::TEXT = owner AS is_owner)"""
+        cursor = connection.execute(sql)
+        assert cursor.fetchall() == [(name, name, True)]
+        assert cursor.description[0].name == "session_user"

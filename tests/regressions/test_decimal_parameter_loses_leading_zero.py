@@ -2,16 +2,12 @@
 
 from decimal import Decimal
 
-import pytest
-
 from harness.query import QueryClient
 from tests.regressions.outcome_support import (
-    WrongOutcomeError,
     check_one_of,
 )
 
 
-@pytest.mark.xfail(strict=True, raises=WrongOutcomeError, reason="the type has no integer digit")
 def test_text_of_one_half_has_a_leading_zero(shared_cluster):
     with QueryClient(shared_cluster).connect_postgres() as connection:
         row = connection.execute("SELECT %s::text, 'rate ' || %s", [Decimal("0.5")] * 2).fetchone()

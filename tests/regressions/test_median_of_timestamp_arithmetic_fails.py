@@ -2,18 +2,17 @@
 
 import datetime
 
-import psycopg
 import pytest
 
-from tests.regressions.postgres_support import open_connections
 
-
-@pytest.mark.xfail(
-    strict=True,
-    raises=psycopg.errors.UndefinedFunction,
-    reason="the port multiplies the timestamp by a DOUBLE",
+@pytest.mark.parametrize(
+    ("argument", "expected"),
+    [
+        ("day + id::numeric * to_hours(1)", datetime.datetime(2026, 1, 1, 1)),
+        ("day + id::numeric * (interval '1 hour')", datetime.datetime(2026, 1, 1, 1)),
+        ("day + id::numeric * to_hours(1) - day::timestamp", datetime.timedelta(hours=1)),
+    ],
 )
-def test_median_is_a_timestamp():
-    sql = "SELECT median(day + id::numeric * to_hours(1)) FROM orders WHERE id = 1"
-    with open_connections() as (connection, _):
-        assert connection.execute(sql).fetchall() == [(datetime.datetime(2026, 1, 1, 1),)]
+def test_median_keeps_its_type(connections, argument, expected):
+    sql = f"SELECT median({argument}) FROM orders WHERE id = 1"
+    assert connections[0].execute(sql).fetchall() == [(expected,)]

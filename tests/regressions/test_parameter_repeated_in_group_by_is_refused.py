@@ -7,7 +7,6 @@ import pytest
 
 from harness.query import QueryClient
 from tests.regressions.outcome_support import (
-    WrongOutcomeError,
     check_one_of,
     create_schema,
 )
@@ -23,9 +22,6 @@ async def fetch_counts(uri, sql, parameter):
         await connection.close()
 
 
-@pytest.mark.xfail(
-    strict=True, raises=WrongOutcomeError, reason="each use of a parameter is typed separately"
-)
 @pytest.mark.parametrize(
     ("expression", "parameter"),
     [
@@ -43,3 +39,14 @@ def test_grouped_expression_with_a_parameter_is_prepared(shared_cluster, express
         sql = f"SELECT {expression}, count(*) FROM {schema}.events GROUP BY {expression}"
         uri = QueryClient(shared_cluster).get_postgres_uri()
         check_one_of(asyncio.run(fetch_counts(uri, sql, parameter)), [1])
+
+
+def test_types_are_those_of_postgres(connections):
+    keys = "id + $1, weight * $2"
+    sql = f"SELECT {keys}, count(*) FROM orders WHERE id > $1 GROUP BY {keys} ORDER BY id + $1"
+    types = []
+    for connection in connections:
+        connection.pgconn.prepare(b"", sql.encode())
+        description = connection.pgconn.describe_prepared(b"")
+        types.append([description.param_type(index) for index in range(description.nparams)])
+    assert types[0] == types[1] != []

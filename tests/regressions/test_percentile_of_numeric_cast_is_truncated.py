@@ -2,13 +2,7 @@
 
 import pytest
 
-from tests.regressions.postgres_support import check_rows, open_connections
-
-
-@pytest.fixture(scope="module")
-def connections():
-    with open_connections() as connections:
-        yield connections
+from tests.regressions.postgres_support import check_rows
 
 
 @pytest.mark.parametrize(
@@ -36,12 +30,19 @@ def test_functions_of_duckdb_interpolate(connections):
     assert connections[0].execute(sql).fetchall() == [(5400,)]
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="a subquery's cast has its operand's scale, and DuckDB interpolates in that type",
-)
 def test_percentile_of_a_subquery_matches_postgres(connections):
     sql = """SELECT percentile_cont(0.5) WITHIN GROUP (ORDER BY amount)
         FROM (SELECT id::numeric AS amount FROM orders) AS amounts"""
     check_rows(connections, sql)
+
+
+@pytest.mark.parametrize("order", ["CASE WHEN id > 0 THEN id::numeric END", "floor(id::numeric)"])
+def test_percentile_of_any_expression_matches_postgres(connections, order):
+    sql = f"SELECT percentile_cont($1) WITHIN GROUP (ORDER BY {order} * $2) FROM orders"
+    check_rows(connections, sql, [0.5, "3"])
+
+
+def test_other_type_is_kept_under_a_short_name(connections):
+    cursor = connections[0].execute("SELECT median(name), median(id::numeric) FROM orders")
+    assert cursor.fetchall() == [("007", 1.5)]
+    assert [column.name for column in cursor.description] == ["median", "numeric"]

@@ -7,15 +7,11 @@ import pytest
 
 from harness.query import QueryClient
 from tests.regressions.outcome_support import (
-    WrongOutcomeError,
     check_one_of,
     create_schema,
 )
 
 
-@pytest.mark.xfail(
-    strict=True, raises=WrongOutcomeError, reason="RESET is classified on the selected snapshot"
-)
 def test_session_returns_to_the_latest_snapshot(shared_cluster):
     old_snapshot_id = shared_cluster.seal()
     with create_schema(shared_cluster) as schema:
@@ -31,3 +27,17 @@ def test_session_returns_to_the_latest_snapshot(shared_cluster):
             except psycopg.Error as error:
                 actual = error
         check_one_of(actual, [(42,)])
+
+
+@pytest.mark.parametrize("sql", ["USE main", "RESET ALL", "SET search_path = 'main'"])
+def test_session_leaves_a_dropped_schema(shared_cluster, sql):
+    with QueryClient(shared_cluster).connect_postgres() as connection:
+        with create_schema(shared_cluster) as schema:
+            shared_cluster.seal()
+            connection.execute(f"USE {schema}")
+        shared_cluster.seal()
+        for refused_sql in ["SELECT 1", "SET TIME ZONE 'Asia/Tokyo'"]:
+            with pytest.raises(psycopg.Error, match="lacks a schema"):
+                connection.execute(refused_sql)
+        connection.execute(sql)
+        assert connection.execute("SELECT current_schema()").fetchall() == [("main",)]

@@ -3,13 +3,7 @@
 import psycopg
 import pytest
 
-from tests.regressions.postgres_support import check_rows, open_connections
-
-
-@pytest.fixture(scope="module")
-def connections():
-    with open_connections() as connections:
-        yield connections
+from tests.regressions.postgres_support import check_rows
 
 
 @pytest.mark.xfail(

@@ -1,5 +1,6 @@
 """An untyped value after a `*` in a set operation has the type that PostgreSQL gives it."""
 
+import psycopg
 import pytest
 
 from tests.regressions.postgres_support import check_rows, open_connections
@@ -22,12 +23,11 @@ def test_stars_of_different_widths_keep_numbers(connections):
     check_rows(connections, sql, ["10", "7"])
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="a literal between two expansions has no position, and makes its column text",
-)
-def test_literal_between_stars_is_a_number(connections):
+def test_number_literal_between_stars_needs_a_cast(connections):
     sql = """SELECT max(n) FROM (SELECT *, id AS n, * FROM ids
         UNION ALL SELECT *, '10', * FROM ids) AS branches"""
-    check_rows(connections, sql)
+    with pytest.raises(psycopg.errors.IndeterminateDatatype, match="between two"):
+        connections[0].execute(sql)
+    check_rows(connections, sql.replace("'10'", "'10'::integer"))
+    check_rows(connections, sql.replace("'10'", "'ten'").replace("id AS", "id::text AS"))
+    check_rows(connections, sql.replace("id AS", "'9' AS"))

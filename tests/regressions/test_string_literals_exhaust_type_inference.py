@@ -2,16 +2,10 @@
 
 import pytest
 
-from tests.regressions.postgres_support import check_rows, open_connections
+from tests.regressions.postgres_support import check_rows
 
 ITEMS = ", ".join(f"'{number}.50'" for number in range(300))
 UNUSED_TABLES = ", ".join(f"c{number} AS (SELECT 1 UNION SELECT '2')" for number in range(150))
-
-
-@pytest.fixture(scope="module")
-def connections():
-    with open_connections() as connections:
-        yield connections
 
 
 @pytest.mark.parametrize("array", [f"ARRAY[{ITEMS}]", f"ARRAY[NULL, {ITEMS}]::text[]"], ids=len)

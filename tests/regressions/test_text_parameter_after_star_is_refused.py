@@ -2,13 +2,7 @@
 
 import pytest
 
-from tests.regressions.postgres_support import check_rows, open_connections
-
-
-@pytest.fixture(scope="module")
-def connections():
-    with open_connections() as connections:
-        yield connections
+from tests.regressions.postgres_support import check_rows
 
 
 @pytest.mark.parametrize(

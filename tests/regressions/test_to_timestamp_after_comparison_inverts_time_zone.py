@@ -1,21 +1,15 @@
 """`to_timestamp(...) AT TIME ZONE` has PostgreSQL's meaning after a comparison operator."""
 
-import contextlib
-
-import psycopg
 import pytest
 
 from harness.query import QueryClient
 from tests.regressions.outcome_support import (
-    WrongOutcomeError,
     check_one_of,
     create_schema,
 )
+from tests.regressions.postgres_support import check_rows
 
 
-@pytest.mark.xfail(
-    strict=True, raises=WrongOutcomeError, reason="the call is translated to a TIMESTAMP"
-)
 def test_bound_is_shifted_as_in_postgres(shared_cluster):
     with create_schema(shared_cluster) as schema:
         shared_cluster.execute(
@@ -28,5 +22,15 @@ def test_bound_is_shifted_as_in_postgres(shared_cluster):
             AT TIME ZONE 'Asia/Tokyo' ORDER BY id"""
         with QueryClient(shared_cluster).connect_postgres() as connection:
             connection.execute("SET TIME ZONE 'UTC'")
-            with contextlib.suppress(psycopg.errors.FeatureNotSupported):
-                check_one_of(connection.execute(sql).fetchall(), [(2,)])
+            check_one_of(connection.execute(sql).fetchall(), [(2,)])
+
+
+@pytest.mark.parametrize(
+    "condition",
+    ["'2026-01-01 15:00:00+09' = {}::text", "TIMESTAMPTZ '2026-01-01 06:00:00Z' = {} AND true"],
+)
+def test_operand_has_the_type_of_postgres(connections, condition):
+    call = "to_timestamp('2026-01-01 15:00:00.000000', 'YYYY-MM-DD HH24:MI:SS.US')"
+    for connection in connections:
+        connection.execute("SET TIME ZONE 'Asia/Tokyo'")
+    check_rows(connections, f"SELECT {condition.format(call)}")

@@ -127,3 +127,8 @@ pub enum ReaderStatementKind {
     /// COMMIT or ROLLBACK.
     End,
 }
+
+/// Starts the captured statement that restores a session's search path.
+pub const SEARCH_PATH_PREFIX: &str = "SET search_path";
+/// Starts the error of that statement.
+pub const MISSING_SCHEMA_MESSAGE: &str = "this snapshot lacks a schema of the session's";

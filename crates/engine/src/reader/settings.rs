@@ -1,13 +1,13 @@
 //! Moves a session's settings and variables between connections, as values and not as the
 //! statements that computed them.
 
-use pagelayer_engine_protocol::reader::SNAPSHOT_SETTING;
+use pagelayer_engine_protocol::reader::{
+    MISSING_SCHEMA_MESSAGE, SEARCH_PATH_PREFIX, SNAPSHOT_SETTING,
+};
 use pagelayer_engine_protocol::types::*;
 
 use crate::duckdb::Connection;
 use crate::sql::{TokenCursor, unquote};
-
-const SEARCH_PATH_PREFIX: &str = "SET search_path";
 
 /// The statements that give a new connection the state of `connection`.
 pub fn capture_settings(connection: &Connection) -> EngineResult<Vec<String>> {
@@ -63,7 +63,7 @@ pub fn restore_settings(connection: &Connection, statements: &[String]) -> Engin
     statements.iter().try_for_each(|sql| match connection.run(sql) {
         Err(error) if !error.is_fatal() && sql.starts_with(SEARCH_PATH_PREFIX) => {
             Err(EngineError::invalid(format!(
-                "this snapshot lacks a schema of the session's `{sql}`, so open a new session: {error}"
+                "{MISSING_SCHEMA_MESSAGE} `{sql}`, so select another snapshot or schema: {error}"
             )))
         }
         result => result.map(drop),

@@ -2,7 +2,6 @@
 //! All other text stays as it is. docs/guide/postgres.md lists the cases.
 
 use std::cell::Cell;
-use std::collections::BTreeSet;
 use std::ops::Range;
 
 use super::error::{Error, PROGRAM_LIMIT_EXCEEDED, Result};
@@ -53,8 +52,9 @@ const KEYWORDS: &str = "all and any asymmetric between both by case distinct els
 
 /// DuckDB interpolates a DECIMAL argument of these without further decimal places.
 const INTERPOLATING_FUNCTIONS: &str = "median mad quantile_cont";
-/// What can precede a parenthesis whose result is a decimal if its content is.
-const DECIMAL_CALLERS: &str = "round abs coalesce nullif greatest least by distinct ( + - *";
+/// The body of a lambda that converts a DECIMAL `_value` to DOUBLE, and keeps every other type.
+const DECIMAL_TO_DOUBLE: &str = "struct_extract_at(row(_value, TRY_CAST(_value AS DOUBLE)), \
+    CASE WHEN starts_with(typeof(_value), 'DECIMAL') THEN 2 ELSE 1 END)";
 
 struct Rewriter<'t, 'a> {
     tokens: &'t [Token<'a>],
@@ -64,8 +64,8 @@ struct Rewriter<'t, 'a> {
     edits: Vec<(Range<usize>, String)>,
     float_scale: FloatScale,
     has_numeric_cast: Cell<bool>,
-    /// The indexes of the last tokens of the operands whose type is that of a bare cast to NUMERIC.
-    numeric_end_indexes: BTreeSet<usize>,
+    /// Whether the statement has a cast to NUMERIC without a precision, in any of its queries.
+    has_bare_cast: bool,
 }
 
 pub fn rewrite_casts(sql: String, float_scale: FloatScale) -> Result<RewrittenSql> {
@@ -76,7 +76,7 @@ pub fn rewrite_casts(sql: String, float_scale: FloatScale) -> Result<RewrittenSq
         edits: Vec::new(),
         float_scale,
         has_numeric_cast: Cell::new(false),
-        numeric_end_indexes: BTreeSet::new(),
+        has_bare_cast: (1..tokens.len()).any(|index| starts_bare_numeric(tokens, index)),
     };
     let (mut open_indexes, mut rewritten_bytes) = (Vec::<usize>::new(), 0);
     for (index, token) in tokens.iter().enumerate() {
@@ -178,48 +178,14 @@ impl Rewriter<'_, '_> {
             return Ok(self.rewrite_decimal_literal(index));
         }
         let text = self.rewrite_cast(function, &range, operand, &target)?;
-        if target.scalar == Scalar::Numeric
-            && target.modifiers.is_empty()
-            && target.dimension_count == 0
-        {
-            self.numeric_end_indexes.insert(range.end - 1);
-        }
         Ok(text.map(|text| (range, text)))
     }
 
-    /// Whether `range` is arithmetic on a bare cast to NUMERIC. Its brackets have been read.
-    fn is_numeric_expression(&self, range: Range<usize>) -> bool {
-        let (mut end, mut has_numeric_operand) = (range.end, false);
-        while end > range.start {
-            let index = end - 1;
-            if is_any(
-                self.tokens.get(index),
-                "interval select from < > = | is in between",
-            ) {
-                return false;
-            }
-            has_numeric_operand |=
-                self.numeric_end_indexes.contains(&index) && !self.tokens[end].is(":");
-            end = self.opening_indexes[index].unwrap_or(index);
-        }
-        has_numeric_operand
-    }
-
-    /// If the bracket at `close_index` ends a percentile of a bare cast to NUMERIC, makes its
-    /// argument a DOUBLE, as PostgreSQL does. Unlike a cast, a product also accepts an interval.
-    fn rewrite_interpolation(&mut self, close_index: usize) -> Option<(Range<usize>, String)> {
-        let open_index = self.opening_indexes[close_index]?;
+    /// If the bracket at `close_index` ends a percentile, whose argument may come from a bare cast to
+    /// NUMERIC, converts a decimal argument to DOUBLE, as PostgreSQL does.
+    fn rewrite_interpolation(&self, close_index: usize) -> Option<(Range<usize>, String)> {
+        let open_index = self.opening_indexes[close_index].filter(|_| self.has_bare_cast)?;
         let (caller, mut start) = (self.tokens[..open_index].last(), open_index + 1);
-        if self
-            .numeric_end_indexes
-            .last()
-            .is_none_or(|index| *index < start)
-        {
-            return None;
-        }
-        if is_any(caller, DECIMAL_CALLERS) && self.is_numeric_expression(start..close_index) {
-            self.numeric_end_indexes.insert(close_index);
-        }
         let is_percentile = self.follows(start + 2, ") within group ( order by")
             && (self.opening_indexes[open_index - 3])
                 .is_some_and(|open| self.follows(open, "percentile_cont"));
@@ -239,14 +205,14 @@ impl Rewriter<'_, '_> {
                 .min()
                 .unwrap_or(arguments.len());
         // An edit can only replace the last edits, so it includes the other arguments.
-        self.is_numeric_expression(start..end).then(|| {
+        (start < end).then(|| {
             let (argument, rest) = (
                 self.format_range(start..end),
                 self.format_range(end..close_index),
             );
             (
                 start..close_index,
-                format!("({argument}) * 1::DOUBLE{rest}"),
+                format_lambda_call(&argument, DECIMAL_TO_DOUBLE, 0) + &rest,
             )
         })
     }
@@ -420,6 +386,14 @@ impl Rewriter<'_, '_> {
     }
 }
 
+/// Whether the target type of a cast to NUMERIC without a precision starts at `index`.
+fn starts_bare_numeric(tokens: &[Token], index: usize) -> bool {
+    is_any(tokens.get(index - 1), ": as")
+        && is_any(tokens.get(index), "numeric decimal dec")
+        && !is_any(tokens.get(index + 1), "(")
+        && (tokens[index - 1].is(":") || is_any(tokens.get(index + 1), ") ["))
+}
+
 /// Whether a cast to `target` of the operand that ends `preceding` may have another meaning to DuckDB.
 fn needs_rewrite(target: &TypeName, preceding: &[Token]) -> bool {
     let has_other_format = || {
@@ -445,6 +419,10 @@ fn has_other_meaning(name: &TypeName) -> bool {
 pub fn shorten_column_name(name: &str) -> &str {
     if name.contains("replace_type(_value,") {
         "numeric"
+    } else if name.contains("TRY_CAST(_value AS DOUBLE)") {
+        name.split('(')
+            .find(|part| !part.is_empty())
+            .unwrap_or(name)
     } else {
         name
     }

@@ -16,9 +16,9 @@ pub enum Command {
     Begin,
     Commit,
     Rollback,
-    /// `SAVEPOINT` or `RELEASE`, with its command tag.
-    Savepoint(&'static str),
-    RollbackToSavepoint,
+    Savepoint(String),
+    ReleaseSavepoint(String),
+    RollbackToSavepoint(String),
     /// Without a value, it resets.
     Set {
         name: String,
@@ -33,6 +33,8 @@ pub enum Command {
     Declare {
         cursor: String,
         sql: String,
+        /// WITH HOLD.
+        is_held: bool,
     },
     Fetch {
         cursor: String,
@@ -62,9 +64,11 @@ impl Command {
             }
             ("commit" | "end", _) if has_only("work transaction") => Some(Self::Commit),
             ("rollback" | "abort", _) if has_only("work transaction") => Some(Self::Rollback),
-            ("rollback", _) if has_word("to") => Some(Self::RollbackToSavepoint),
-            ("savepoint", [_]) => Some(Self::Savepoint("SAVEPOINT")),
-            ("release", [_] | [_, _]) => Some(Self::Savepoint("RELEASE")),
+            ("rollback", [.., name]) if has_word("to") => {
+                Some(Self::RollbackToSavepoint(name.to_value()))
+            }
+            ("savepoint", [name]) => Some(Self::Savepoint(name.to_value())),
+            ("release", [name] | [_, name]) => Some(Self::ReleaseSavepoint(name.to_value())),
             ("set" | "pragma", _) => match parse_set(rest) {
                 None => return check_setting_name(rest).map(|()| Self::Sql(join_tokens(tokens))),
                 command => command,
@@ -85,6 +89,9 @@ impl Command {
                 find_symbol(options, "for").map(|index| Self::Declare {
                     cursor: name.to_value(),
                     sql: join_tokens(&options[index + 1..]),
+                    is_held: options[..index]
+                        .windows(2)
+                        .any(|pair| strip_phrase(pair, "with hold").is_some()),
                 })
             }
             ("fetch", [options @ .., name]) => Some(Self::Fetch {

@@ -63,6 +63,15 @@ struct Portal {
     formats: Formats,
     has_run: bool,
     result: Option<OpenResult>,
+    lifetime: Lifetime,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Lifetime {
+    Transaction,
+    /// A cursor WITH HOLD whose transaction is still open.
+    SessionAfterCommit,
+    Session,
 }
 
 impl Portal {
@@ -83,6 +92,7 @@ impl Portal {
             formats,
             has_run: false,
             result: None,
+            lifetime: Lifetime::Transaction,
         }
     }
 }
@@ -101,7 +111,9 @@ pub struct Connection<'a> {
 fn create_missing_portal_error(name: &str) -> Error {
     Error::new(
         INVALID_CURSOR_NAME,
-        format!("the portal or cursor {name:?} does not exist; each ends with its transaction"),
+        format!(
+            "the portal or cursor {name:?} does not exist; without WITH HOLD, each ends with its transaction"
+        ),
     )
 }
 
@@ -144,7 +156,7 @@ impl<'a> Connection<'a> {
                 };
             }
             if self.session.has_implicit_transaction()
-                && let Err(error) = self.end_transaction().await
+                && let Err(error) = self.end_transaction(true).await
             {
                 self.report_error(error).await?;
             }
@@ -189,9 +201,20 @@ impl<'a> Connection<'a> {
             )
     }
 
-    async fn end_transaction(&mut self) -> Result<()> {
-        self.portals.clear();
-        self.session.end_transaction().await
+    async fn end_transaction(&mut self, is_commit: bool) -> Result<()> {
+        let is_commit = is_commit && self.session.check_not_failed().is_ok();
+        self.close_portals(is_commit);
+        self.session.end_transaction(is_commit).await
+    }
+
+    /// Closes those that end with the transaction.
+    fn close_portals(&mut self, is_commit: bool) {
+        self.portals.retain(|_, portal| {
+            if is_commit && portal.lifetime == Lifetime::SessionAfterCommit {
+                portal.lifetime = Lifetime::Session;
+            }
+            portal.lifetime == Lifetime::Session
+        });
     }
 
     async fn read_first_message(&mut self, drain: &Drain) -> Result<Frontend> {
@@ -215,7 +238,7 @@ impl<'a> Connection<'a> {
         let status = self.session.get_status();
         self.session.record_idle();
         if status == TransactionStatus::Idle {
-            self.portals.clear();
+            self.close_portals(true);
         }
         for (name, value) in self.session.settings.take_unreported() {
             self.wire
@@ -453,7 +476,7 @@ impl<'a> Connection<'a> {
         let command = &portal.statement.command;
         if !matches!(
             command,
-            Command::Commit | Command::Rollback | Command::RollbackToSavepoint | Command::Empty
+            Command::Commit | Command::Rollback | Command::RollbackToSavepoint(_) | Command::Empty
         ) {
             self.session.check_not_failed()?;
         }
@@ -527,15 +550,20 @@ impl<'a> Connection<'a> {
             Command::Commit | Command::Rollback => {
                 let is_commit =
                     matches!(command, Command::Commit) && self.session.check_not_failed().is_ok();
-                self.end_transaction().await?;
+                self.end_transaction(is_commit).await?;
                 if is_commit { "COMMIT" } else { "ROLLBACK" }
             }
-            Command::Savepoint(tag) => {
-                self.session.record_savepoint();
-                tag
+            Command::Savepoint(name) => {
+                self.session.record_savepoint(name);
+                "SAVEPOINT"
             }
-            Command::RollbackToSavepoint => {
-                self.session.rollback_to_savepoint().and(Ok("ROLLBACK"))?
+            Command::ReleaseSavepoint(name) => {
+                self.session.release_savepoint(name);
+                "RELEASE"
+            }
+            Command::RollbackToSavepoint(name) => {
+                self.session.rollback_to_savepoint(name).await?;
+                "ROLLBACK"
             }
             Command::Set {
                 name,
@@ -552,6 +580,7 @@ impl<'a> Connection<'a> {
             Command::DiscardAll => {
                 self.session.discard_state().await?;
                 self.statements.clear();
+                self.portals.clear();
                 "DISCARD ALL"
             }
             Command::Deallocate(name) => {
@@ -563,9 +592,16 @@ impl<'a> Connection<'a> {
                     "DEALLOCATE ALL"
                 }
             }
-            Command::Declare { cursor, sql } => {
+            Command::Declare {
+                cursor,
+                sql,
+                is_held,
+            } => {
                 let mut portal = Portal::from_command(Command::Sql(sql.clone()));
                 portal.parameters = parameters.to_vec();
+                if *is_held {
+                    portal.lifetime = Lifetime::SessionAfterCommit;
+                }
                 self.open_result(&mut portal).await?;
                 self.insert_portal(cursor.clone(), portal)?;
                 "DECLARE CURSOR"

@@ -15,6 +15,7 @@ pub const DATA_EXCEPTION: &str = "22000";
 pub const NUMERIC_VALUE_OUT_OF_RANGE: &str = "22003";
 pub const INVALID_PARAMETER_VALUE: &str = "22023";
 pub const ACTIVE_TRANSACTION: &str = "25001";
+pub const INVALID_SAVEPOINT: &str = "3B001";
 pub const NO_ACTIVE_TRANSACTION: &str = "25P01";
 pub const IN_FAILED_TRANSACTION: &str = "25P02";
 pub const INVALID_STATEMENT_NAME: &str = "26000";

@@ -5,15 +5,17 @@ use bytes::Buf;
 
 use super::datetime::*;
 use super::numeric;
+use super::time_suffix::{convert_suffix, has_words_after_time};
 use super::types::Scalar;
 use super::zone::parse_zone;
 
 /// Whether DuckDB's cast of `text` to some type could differ from PostgreSQL's: it would round a
-/// fraction, and has other formats for bytes, arrays, eras, and dates and times with an offset.
+/// fraction, and has other formats for bytes, arrays, eras, and times with an offset or a word.
 pub fn is_ambiguous(text: &str) -> bool {
     let is_fraction = text.contains(['.', 'e', 'E']) && text.trim().parse::<f64>().is_ok();
     is_fraction
         || starts_with_month(text)
+        || has_words_after_time(text)
         || (text.contains('\\') && parse_bytea(text).is_some())
         || (text.ends_with(" BC") && text.starts_with(|first: char| first.is_ascii_digit()))
         || parse_array(Scalar::Text, text).is_some()
@@ -22,13 +24,11 @@ pub fn is_ambiguous(text: &str) -> bool {
 
 /// PostgreSQL reads `01/02/03` as January 2, 2003, and DuckDB as a day of the year 1.
 fn starts_with_month(text: &str) -> bool {
-    let date = text
-        .trim_start()
-        .split([' ', 'T'])
-        .next()
-        .unwrap_or_default();
-    let mut parts = date.split(['-', '/']);
-    parts.clone().count() == 3 && parts.all(|part| part.len() <= 2 && part.parse::<u8>().is_ok())
+    let parts = text.trim_start().split(['-', '/', ' ', 'T']).take(3);
+    parts
+        .filter(|part| part.len() <= 2 && part.parse::<u8>().is_ok())
+        .count()
+        == 3
 }
 
 /// Splits a date, a time or a timestamp from the UTC offset that follows it.
@@ -82,28 +82,35 @@ pub fn convert_text(scalar: Scalar, text: &str) -> Option<String> {
         Scalar::Date | Scalar::Timestamp | Scalar::TimestampTz if starts_with_month(text) => {
             return None;
         }
-        Scalar::Date | Scalar::Time | Scalar::Timestamp | Scalar::TimestampTz => {
-            convert_datetime(text, scalar == Scalar::TimestampTz)
-        }
+        Scalar::Date | Scalar::Time | Scalar::Timestamp => convert_datetime(text, false)?,
+        Scalar::TimeTz | Scalar::TimestampTz => convert_datetime(text, true)?,
         // DuckDB would round a fraction.
         Scalar::Int2 | Scalar::Int4 | Scalar::Int8 => text.trim().parse::<i64>().ok()?.to_string(),
         Scalar::Numeric => numeric::remove_exponent(text.trim())?,
-        Scalar::Interval => text.replace('+', ""),
+        Scalar::Interval => convert_interval(text)?,
         _ => text.to_owned(),
     })
 }
 
-fn convert_datetime(text: &str, keeps_offset: bool) -> String {
-    let without_era = text.replacen(" BC", "", 1);
+/// DuckDB ignores what follows the clock time of an interval.
+fn convert_interval(text: &str) -> Option<String> {
+    let mut words = text
+        .split_whitespace()
+        .skip_while(|word| !word.contains(':'));
+    words.nth(1).is_none().then(|| text.replace('+', ""))
+}
+
+fn convert_datetime(text: &str, keeps_offset: bool) -> Option<String> {
+    let without_era = convert_suffix(&text.replacen(" BC", "", 1), keeps_offset)?;
     let mut output = match split_utc_offset(&without_era) {
         Some((local, _)) if !keeps_offset => local.to_owned(),
         Some((date, offset)) if !date.contains(':') => format!("{date} 00:00:00{offset}"),
         _ => without_era.clone(),
     };
-    if without_era.len() < text.len() {
+    if text.contains(" BC") {
         output.insert_str(output.find([' ', 'T']).unwrap_or(output.len()), " (BC)");
     }
-    output
+    Some(output)
 }
 
 pub fn decode_binary(scalar: Scalar, mut bytes: &[u8]) -> Option<String> {

@@ -220,11 +220,10 @@ fn choose_numeric_type(texts: &[Option<String>]) -> Result<String> {
     }
     let digit_count = integer_digits + min_scale;
     if is_finite && digit_count <= MAX_DECIMAL_DIGITS {
+        // Without an integer digit, DuckDB prints no zero before the point.
+        let integer_digits = integer_digits.max(usize::from(min_scale < MAX_DECIMAL_DIGITS));
         let scale = scale.min(MAX_DECIMAL_DIGITS - integer_digits);
-        Ok(format!(
-            "DECIMAL({}, {scale})",
-            (integer_digits + scale).max(1)
-        ))
+        Ok(format!("DECIMAL({}, {scale})", integer_digits + scale))
     } else if is_finite && scale == 0 {
         Ok("BIGNUM".to_owned())
     } else if digit_count <= f64::DIGITS as usize {

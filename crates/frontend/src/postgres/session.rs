@@ -1,6 +1,7 @@
 //! A connection's settings and transaction, and its calls to the backend.
 
 use std::borrow::Cow;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use arrow::array::AsArray;
@@ -18,11 +19,21 @@ use super::catalog::{
 use super::datetime_functions::translate_calls;
 use super::error::*;
 use super::parameters::Parameter;
+use super::session_user::replace_session_user;
 use super::settings::{REUSE, SNAPSHOT_ID, Settings, parse_timeout};
 use super::tokens::{is_any, tokenize_sql};
 use super::types::Type;
 use super::zone::{convert_zone, normalize_zone};
 use crate::{Backend, ClientOrigin, RequestContext, Rows, SessionScope};
+
+/// A transaction forgets its older savepoints.
+const MAX_SAVEPOINT_COUNT: usize = 256;
+
+struct Savepoint {
+    name: String,
+    settings: Settings,
+    replaced_settings: BTreeMap<String, String>,
+}
 
 #[derive(Default)]
 struct Transaction {
@@ -35,7 +46,11 @@ struct Transaction {
     has_changes: bool,
     has_savepoint: bool,
     /// The values that `SET LOCAL` replaced.
-    replaced_settings: std::collections::BTreeMap<String, String>,
+    replaced_settings: BTreeMap<String, String>,
+    /// What a rollback restores.
+    initial_settings: Option<Settings>,
+    /// The newest is first.
+    savepoints: VecDeque<Savepoint>,
 }
 
 pub struct Session {
@@ -175,10 +190,8 @@ impl Session {
     }
 
     pub async fn reset_settings(&mut self) -> Result<()> {
-        for name in Settings::list_changeable_names() {
-            self.change_setting(&name, None, false).await?;
-        }
-        Ok(())
+        self.transaction.replaced_settings.clear();
+        self.restore_settings(&self.default_settings.clone()).await
     }
 
     /// Also removes the state that only the backend has, such as variables.
@@ -241,27 +254,74 @@ impl Session {
             self.context.transaction_id =
                 Some(self.backend.begin_transaction(&self.context).await?);
         }
+        (self.transaction.initial_settings).get_or_insert_with(|| self.settings.clone());
         self.transaction.is_implicit = false;
         Ok(())
     }
 
-    /// A transaction writes nothing, so its commit equals its rollback.
-    pub async fn end_transaction(&mut self) -> Result<()> {
+    /// A transaction writes nothing, so a commit differs from a rollback only in the settings.
+    pub async fn end_transaction(&mut self, is_commit: bool) -> Result<()> {
         let transaction = std::mem::take(&mut self.transaction);
         if let Some(id) = self.context.transaction_id.take() {
             self.backend.rollback_transaction(&self.context, id).await?;
         }
-        for (name, value) in transaction.replaced_settings {
-            self.change_setting(&name, Some(&value), false).await?;
+        let mut settings = (transaction.initial_settings.filter(|_| !is_commit))
+            .unwrap_or_else(|| self.settings.clone());
+        for (name, value) in transaction
+            .replaced_settings
+            .into_iter()
+            .filter(|_| is_commit)
+        {
+            settings.set_value(&name, value);
+        }
+        self.restore_settings(&settings).await
+    }
+
+    async fn restore_settings(&mut self, settings: &Settings) -> Result<()> {
+        let mut failed_names = Vec::new();
+        for name in Settings::list_changeable_names() {
+            let value = settings.get_value(&name);
+            if value != self.settings.get_value(&name)
+                && self
+                    .change_setting(&name, Some(value), false)
+                    .await
+                    .is_err()
+            {
+                failed_names.push(name);
+            }
+        }
+        // The schemas of `search_path` may exist only in the restored snapshot.
+        for name in failed_names {
+            self.change_setting(&name, Some(settings.get_value(&name)), false)
+                .await?;
         }
         Ok(())
     }
 
-    pub fn record_savepoint(&mut self) {
-        self.transaction.has_savepoint = self.context.transaction_id.is_some();
+    pub fn record_savepoint(&mut self, name: &str) {
+        let transaction = &mut self.transaction;
+        transaction.has_savepoint = self.context.transaction_id.is_some();
+        if transaction.has_savepoint {
+            transaction.savepoints.truncate(MAX_SAVEPOINT_COUNT - 1);
+            transaction.savepoints.push_front(Savepoint {
+                name: name.to_owned(),
+                settings: self.settings.clone(),
+                replaced_settings: transaction.replaced_settings.clone(),
+            });
+        }
     }
 
-    pub fn rollback_to_savepoint(&mut self) -> Result<()> {
+    fn find_savepoint(&self, name: &str) -> Option<usize> {
+        (self.transaction.savepoints.iter()).position(|savepoint| savepoint.name == name)
+    }
+
+    pub fn release_savepoint(&mut self, name: &str) {
+        if let Some(index) = self.find_savepoint(name) {
+            self.transaction.savepoints.drain(..=index);
+        }
+    }
+
+    pub async fn rollback_to_savepoint(&mut self, name: &str) -> Result<()> {
         if !self.transaction.has_savepoint {
             return Err(Error::new(
                 NO_ACTIVE_TRANSACTION,
@@ -274,6 +334,20 @@ impl Session {
                 "a savepoint cannot undo changes to temporary objects: run ROLLBACK",
             ));
         }
+        let index = self.find_savepoint(name).ok_or_else(|| {
+            let message = format!(
+                "the savepoint {name:?} is not among the transaction's last {MAX_SAVEPOINT_COUNT}"
+            );
+            Error::new(INVALID_SAVEPOINT, message)
+        })?;
+        self.transaction.savepoints.drain(..index);
+        let savepoint = &self.transaction.savepoints[0];
+        let (settings, replaced_settings) = (
+            savepoint.settings.clone(),
+            savepoint.replaced_settings.clone(),
+        );
+        self.restore_settings(&settings).await?;
+        self.transaction.replaced_settings = replaced_settings;
         self.transaction.has_failed = false;
         Ok(())
     }
@@ -286,8 +360,11 @@ impl Session {
         let (tokens, mut context) = (tokenize_sql(sql), self.context.clone());
         let mut sql =
             contain_panic(|| translate_calls(&tokens))?.map_or(Cow::Borrowed(sql), Cow::Owned);
+        let replace_user = |sql: Cow<'s, str>| {
+            replace_session_user(&sql, &self.principal.token_name).map_or(sql, Cow::Owned)
+        };
         if !may_be_catalog_query(&tokens) {
-            return Ok((sql, context, None));
+            return Ok((replace_user(sql), context, None));
         }
         let settings = self.settings.list_values();
         let state = SessionState {
@@ -302,6 +379,8 @@ impl Session {
         if let Some(query) = &mut catalog_query {
             sql = std::mem::take(&mut query.sql).into();
             context.input_tables = std::mem::take(&mut query.input_tables);
+        } else {
+            sql = replace_user(sql);
         }
         Ok((sql, context, catalog_query))
     }

@@ -1,5 +1,9 @@
 //! Splits SQL into tokens. DuckDB's tokenizer is in the engine process, a round trip away.
 
+/// The keywords after which an expression is no longer in a select list.
+pub const CLAUSE_KEYWORDS: &str =
+    "from where group having qualify order limit union intersect except";
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum TokenKind {
     /// A keyword, an unquoted identifier or the digits of a number.

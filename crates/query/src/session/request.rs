@@ -6,7 +6,9 @@ use std::sync::Arc;
 use arrow::array::RecordBatch;
 use pagelayer_core::SnapshotSelector;
 use pagelayer_engine_protocol::frame::Rows;
-use pagelayer_engine_protocol::reader::ReaderStatementKind as Kind;
+use pagelayer_engine_protocol::reader::{
+    MISSING_SCHEMA_MESSAGE, ReaderStatementKind as Kind, SEARCH_PATH_PREFIX,
+};
 use pagelayer_frontend::Grant;
 use pagelayer_frontend::{
     Description, ExecutionKind, RequestContext, RequestError, Result, ReuseCommand, Session,
@@ -209,31 +211,48 @@ impl<'a> Request<'a> {
         }
     }
 
-    /// Classifies `query` on the latest snapshot, because the session's own is unavailable. Returns
-    /// `None` unless `query` reads no snapshot, so that it can lead the session out of that state.
+    /// Classifies `query` without the session's search path, because the session's snapshot is
+    /// unavailable or lacks a schema of that path. Without `snapshot`, it uses the latest one.
+    /// Returns `None` unless `query` reads neither, so that it can lead the session out of that state.
     async fn classify_control_statement(
         &self,
         query: &Query,
+        snapshot: Option<&Arc<Snapshot>>,
     ) -> Option<(Classification, Execution)> {
         let Database {
             snapshots,
             executor,
             ..
         } = self.database;
-        let latest = snapshots
-            .resolve_snapshot(&SnapshotSelector::Latest)
-            .await
-            .ok()?;
+        let may_set_path = snapshot.is_some() && sets_search_path(&query.key.sql);
+        let snapshot = match snapshot {
+            Some(snapshot) => snapshot.clone(),
+            None => (snapshots.resolve_snapshot(&SnapshotSelector::Latest).await).ok()?,
+        };
+        let settings =
+            (query.key.settings.iter()).filter(|sql| !sql.starts_with(SEARCH_PATH_PREFIX));
+        let query = Query::new(
+            query.key.sql.clone(),
+            settings.cloned().collect(),
+            None,
+            self.grant.clone(),
+        )
+        .ok()?;
         let result = executor
-            .start_execution(&latest, query, &self.requester)
+            .start_execution(&snapshot, &query, &self.requester)
             .await;
-        result.ok().filter(|(classification, _)| {
-            matches!(
-                classification,
+        result
+            .ok()
+            .filter(|(classification, _)| match classification {
                 Classification::Script(_)
-                    | Classification::Statement(Kind::Begin | Kind::End | Kind::SelectSnapshot(_))
-            )
-        })
+                | Classification::Statement(Kind::Begin | Kind::End | Kind::SelectSnapshot(_)) => {
+                    true
+                }
+                Classification::Statement(Kind::Setting {
+                    reads_tables: false,
+                }) => may_set_path,
+                Classification::Statement(_) => false,
+            })
     }
 
     pub async fn describe(&mut self, sql: &str) -> Result<Description> {
@@ -254,18 +273,21 @@ impl<'a> Request<'a> {
             self.finish_execution(execution, &result);
             return result;
         }
-        match self.get_snapshot().await {
-            Ok(snapshot) => {
-                (self.database.planner)
-                    .describe(&snapshot, &query, &self.requester)
-                    .await
-            }
-            Err(error) => {
-                let (classification, mut execution) =
-                    self.classify_control_statement(&query).await.ok_or(error)?;
-                execution.describe(&query, &classification).await
-            }
-        }
+        let (error, snapshot) = match self.get_snapshot().await {
+            Ok(snapshot) => match (self.database.planner)
+                .describe(&snapshot, &query, &self.requester)
+                .await
+            {
+                Err(error) if lacks_schema(&error) => (error, Some(snapshot)),
+                result => return result,
+            },
+            Err(error) => (error, None),
+        };
+        let (classification, mut execution) = (self
+            .classify_control_statement(&query, snapshot.as_ref())
+            .await)
+            .ok_or(error)?;
+        execution.describe(&query, &classification).await
     }
 
     /// Returns the output of the last statement.
@@ -298,7 +320,7 @@ impl<'a> Request<'a> {
         pending: &mut VecDeque<String>,
     ) -> Result<Output> {
         if let Err(error) = self.check_transaction().await {
-            return match self.classify_control_statement(query).await {
+            return match self.classify_control_statement(query, None).await {
                 Some((
                     end @ (Classification::Script(_) | Classification::Statement(Kind::End)),
                     mut execution,
@@ -316,27 +338,39 @@ impl<'a> Request<'a> {
             (Some(execution), Err(error)) => (Err(error), execution),
             (None, Ok(snapshot)) => match (self.database.dispatcher)
                 .try_answer(&snapshot, query, self.activity)
-                .await?
+                .await
             {
-                Attempt::Answered(output) => {
+                Err(error) if lacks_schema(&error) => {
+                    let (classification, execution) = (self
+                        .classify_control_statement(query, Some(&snapshot))
+                        .await)
+                        .ok_or(error)?;
+                    (Ok(classification), execution)
+                }
+                Err(error) => return Err(error),
+                Ok(Attempt::Answered(output)) => {
                     self.hold_snapshot();
                     return Ok(output);
                 }
-                Attempt::Classified(
+                Ok(Attempt::Classified(
                     Classification::Statement(Kind::ExpandedQuery),
                     mut execution,
-                ) => {
+                )) => {
                     self.hold_snapshot();
                     let rows = execution.run_statement(query, |_| false).await?;
                     let reason = "DuckDB expands the query into several statements";
                     return Ok((execution.into_output(rows))
                         .with_report(ExecutionKind::Full, Some(reason.into())));
                 }
-                Attempt::Classified(classification, execution) => (Ok(classification), execution),
+                Ok(Attempt::Classified(classification, execution)) => {
+                    (Ok(classification), execution)
+                }
             },
             (None, Err(error)) if self.selector.is_none() && self.session.has_selector() => {
-                let (classification, execution) =
-                    self.classify_control_statement(query).await.ok_or(error)?;
+                let (classification, execution) = self
+                    .classify_control_statement(query, None)
+                    .await
+                    .ok_or(error)?;
                 (Ok(classification), execution)
             }
             (None, Err(error)) => return Err(error),
@@ -459,6 +493,18 @@ impl<'a> Request<'a> {
             _ => output,
         })
     }
+}
+
+fn lacks_schema(error: &RequestError) -> bool {
+    matches!(error, RequestError::Invalid(message) if message.contains(MISSING_SCHEMA_MESSAGE))
+}
+
+/// `sql` is one statement.
+fn sets_search_path(sql: &str) -> bool {
+    let sql = sql.to_ascii_lowercase();
+    let mut words = (sql.split(|symbol: char| symbol.is_whitespace() || "=\"';".contains(symbol)))
+        .filter(|word| !["", "set", "reset", "session"].contains(word));
+    matches!(words.next(), Some("use" | "schema" | "search_path"))
 }
 
 fn create_selector_error(snapshot: &Snapshot) -> RequestError {

@@ -64,7 +64,7 @@ impl Inference<'_> {
             && self.call_count < MAX_CALL_COUNT
         {
             let slot_count = group.len();
-            let is_bound = self.probe_slots(&group).await?;
+            let is_bound = self.probe_slots(&group, false).await?;
             group.retain(|index| !self.types.contains_key(index));
             if slot_count == 1 {
                 // Text would always bind there, so it is right only if the other branches have no type.
@@ -85,10 +85,30 @@ impl Inference<'_> {
         // A slot can fail only because a later one has no type yet, so there is a second pass.
         for index in unresolved.repeat(unresolved.len().min(2)) {
             if !self.types.contains_key(&index) && self.call_count < MAX_CALL_COUNT {
-                self.choose_preferred_type(index).await?;
+                let copies = self.list_copies(index, &unresolved);
+                if copies.len() > 1 {
+                    self.probe_slots(&copies, true).await?;
+                    self.choose_preferred_type(&copies).await?;
+                }
+                self.choose_preferred_type(&[index]).await?;
             }
         }
         Ok(self.types)
+    }
+
+    /// The untyped slots among `candidates` that have the value of the slot at `index`, sorted.
+    /// An expression matches its copy in GROUP BY only if their slots are equal.
+    fn list_copies(&self, index: usize, candidates: &[usize]) -> Vec<usize> {
+        let Template { tokens, slots, .. } = self.template;
+        let get_text = |index: usize| tokens[slots[index].token_index].text;
+        if !tokens.iter().any(|token| token.is("group")) {
+            return Vec::new();
+        }
+        let mut copies = candidates.to_vec();
+        copies
+            .retain(|other| get_text(*other) == get_text(index) && !self.types.contains_key(other));
+        copies.sort_unstable();
+        copies
     }
 
     /// `None` if the statement does not bind, or after [`MAX_CALL_COUNT`] calls.
@@ -122,7 +142,11 @@ impl Inference<'_> {
     }
 
     /// `format_slot` receives a position in `indexes`, which are sorted.
-    fn format_probe(&self, indexes: &[usize], format_slot: fn(usize) -> String) -> Result<String> {
+    fn format_probe(
+        &self,
+        indexes: &[usize],
+        format_slot: impl Fn(usize) -> String,
+    ) -> Result<String> {
         let (slots, mut sql) = (&self.template.slots, String::new());
         for token in tokenize_sql(&self.probe.sql) {
             sql += token.prefix;
@@ -143,34 +167,43 @@ impl Inference<'_> {
         Ok(sql)
     }
 
-    /// `indexes` are sorted. Returns whether the probe binds.
-    async fn probe_slots(&mut self, indexes: &[usize]) -> Result<bool> {
+    /// `indexes` are sorted, and are one parameter if `is_shared`. Returns whether the probe binds.
+    async fn probe_slots(&mut self, indexes: &[usize], is_shared: bool) -> Result<bool> {
         let slots = &self.template.slots;
-        let sql = self.format_probe(indexes, |position| format!("${}", position + 1))?;
+        let get_number = |position: usize| if is_shared { 1 } else { position + 1 };
+        let sql = self.format_probe(indexes, |position| format!("${}", get_number(position)))?;
         let Some(description) = self.describe_sql(sql).await? else {
             return Ok(false);
         };
         for field in description.parameter_schema.fields() {
             if *field.data_type() != DataType::Null
                 && let Ok(number @ 1..) = field.name().parse::<usize>()
-                && let Some(&index) = indexes.get(number - 1)
+                && let Some(typed_indexes) = is_shared
+                    .then_some(indexes)
+                    .or(indexes.get(number - 1..number))
             {
                 let inferred = match Type::from_field(field) {
                     // DuckDB casts both its own syntax and JSON from a string to a nested type.
                     Type::Scalar(Scalar::Json) if field.data_type().is_nested() => Type::TEXT,
                     inferred => inferred,
                 };
-                let inferred = self
-                    .probe
-                    .convert_type(index, slots[index].context, inferred);
-                self.types.insert(index, inferred);
+                for &index in typed_indexes {
+                    let converted = self
+                        .probe
+                        .convert_type(index, slots[index].context, inferred);
+                    self.types.insert(index, converted);
+                }
             }
         }
         Ok(true)
     }
 
-    async fn choose_preferred_type(&mut self, index: usize) -> Result<()> {
-        let slots = &self.template.slots;
+    /// Gives the slots at `indexes`, which are sorted and have one value, one type, unless they have one.
+    async fn choose_preferred_type(&mut self, indexes: &[usize]) -> Result<()> {
+        let (slots, index) = (&self.template.slots, indexes[0]);
+        if self.types.contains_key(&index) {
+            return Ok(());
+        }
         let (slot, parameter_index) = (&slots[index], slots[index].parameter_index);
         // As in `$1 IS NULL OR id = $1`.
         let other_type = (self.types.iter())
@@ -194,14 +227,15 @@ impl Inference<'_> {
             .chain(PREFERRED_TYPES)
             .filter(|candidate| slot.value.convert_to(*candidate).is_some())
         {
-            let sql = self
-                .template
-                .format_sql(|other, slot| match other == index {
+            let sql = self.template.format_sql(|other, slot| {
+                match indexes.binary_search(&other).is_ok() {
                     true => format_sample(Some(candidate)),
                     false => self.format_other_slot(other, slot),
-                })?;
+                }
+            })?;
             if self.describe_sql(sql).await?.is_some() {
-                self.types.insert(index, candidate);
+                self.types
+                    .extend(indexes.iter().map(|index| (*index, candidate)));
                 break;
             }
         }

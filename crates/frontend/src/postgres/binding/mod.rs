@@ -195,7 +195,7 @@ impl Binder<'_> {
                     (None, Some(index)) => {
                         return Err(self.explain_missing_type(template, index).await?);
                     }
-                    (None, None) => {}
+                    (None, None) => check_has_position(template, index)?,
                 }
             }
         }
@@ -339,6 +339,21 @@ fn mark_schema(template: &Template, has_numeric_cast: bool, schema: Option<&mut 
             .metadata
             .insert(VARIABLE_SCALE_KEY.to_owned(), String::new());
     }
+}
+
+/// Refuses the literal at `slot_index` if it could silently make a column of a set operation text.
+fn check_has_position(template: &Template, slot_index: usize) -> Result<()> {
+    let slot = &template.slots[slot_index];
+    if slot.context
+        != (Context::SetColumn {
+            has_position: false,
+        })
+    {
+        return Ok(());
+    }
+    let text = template.tokens[slot.token_index].text;
+    let message = format!("could not determine the type of {text:.100} between two *: cast it");
+    Err(Error::new(INDETERMINATE_DATATYPE, message))
 }
 
 fn create_nulls(types: &[Option<Type>]) -> Vec<Parameter> {

@@ -182,7 +182,7 @@ fn create_slot(
             let has_position = !matches!(column, Column::Unknown);
             let is_typable_literal = || match operation.is_values_list {
                 true => value.is_ambiguous(),
-                false => has_position && starts_with_number(&tokens[token_index]),
+                false => starts_with_number(&tokens[token_index]),
             };
             if parameter_index.is_none() && !is_typable_literal() {
                 return None;

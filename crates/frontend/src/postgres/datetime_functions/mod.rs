@@ -7,23 +7,12 @@ mod formats;
 
 use self::formats::{MAX_SQL_BYTES, translate_input_format, translate_to_char};
 use super::error::{Error, FEATURE_NOT_SUPPORTED, PROGRAM_LIMIT_EXCEEDED, Result};
-use super::tokens::{Token, TokenKind, find_symbol, split_list, strip_phrase};
+use super::tokens::{
+    CLAUSE_KEYWORDS, Token, TokenKind, find_symbol, is_any, split_list, strip_phrase,
+};
 
 const FUNCTIONS: [&str; 4] = ["date_bin", "to_char", "to_date", "to_timestamp"];
 const MAX_CALL_DEPTH: usize = 8;
-/// The keywords after which an expression is no longer in a select list.
-const CLAUSE_KEYWORDS: [&str; 10] = [
-    "from",
-    "where",
-    "group",
-    "having",
-    "qualify",
-    "order",
-    "limit",
-    "union",
-    "intersect",
-    "except",
-];
 const FIXED_UNITS: [&str; 7] = [
     "millisecond",
     "second",
@@ -47,7 +36,7 @@ fn is_call(name: &Token, next: &Token) -> bool {
 fn translate_tokens(mut tokens: &[Token], call_depth: usize) -> Result<String> {
     let (mut output, mut previous) = (String::new(), "");
     let (mut bracket_depth, mut is_in_select_list) = (0, false);
-    let ends_select_list = |token: &Token| CLAUSE_KEYWORDS.iter().any(|keyword| token.is(keyword));
+    let ends_select_list = |token: &Token| is_any(Some(token), CLAUSE_KEYWORDS);
     while let Some((first, mut rest)) = tokens.split_first() {
         output += first.prefix;
         match strip_phrase(tokens, "pg_catalog .").unwrap_or(tokens) {
@@ -55,10 +44,18 @@ fn translate_tokens(mut tokens: &[Token], call_depth: usize) -> Result<String> {
             [name, next, body @ ..] if previous != "." && is_call(name, next) => {
                 let end = find_symbol(body, ")")
                     .ok_or_else(|| create_call_error(name, "a closing parenthesis"))?;
-                let is_bound = matches!(previous, "<" | "=" | ">");
+                rest = &body[end + 1..];
+                let follows_comparison = matches!(previous, "<" | "=" | ">")
+                    && !["=>", ":=", "->"]
+                        .iter()
+                        .any(|operator| output.trim_end().ends_with(operator));
+                let is_bound = follows_comparison
+                    && rest.first().is_none_or(|next| match next.kind {
+                        TokenKind::Symbol => matches!(next.text, ")" | ","),
+                        _ => !next.is("at"),
+                    });
                 let arguments = split_list(&body[..end]);
                 output += &translate_call(name, &arguments, is_bound, call_depth)?;
-                rest = &body[end + 1..];
                 let starts_item = [",", "select", "distinct"]
                     .iter()
                     .any(|text| previous.eq_ignore_ascii_case(text));
@@ -116,7 +113,7 @@ fn get_literal(tokens: &[Token]) -> Option<String> {
     }
 }
 
-/// `is_bound` says that the call follows a comparison operator.
+/// `is_bound` says that the call is the whole right operand of a comparison.
 fn translate_call(
     name: &Token,
     arguments: &[&[Token]],
