@@ -1,0 +1,38 @@
+# A MERGE into a partitioned table inserts duplicates if its source can choose among rows
+
+- Id: new
+- Section: writes
+- Rank: 1
+- Status: open
+- Found by: a model that tested tables with many partitions
+- Test: `tests/regressions/test_partitioned_merge_evaluates_its_source_twice.py`
+- Known issue: On a partitioned table, if a source or subquery has `any_value` or a LIMIT without a unique order, MERGE can insert duplicates, and UPDATE and DELETE can miss rows. Store the source rows in a temporary table first.
+
+## Symptom
+
+A table had every key of a `MERGE`'s source, so a plain table only gets updates. The partitioned table gained a second row for each source row instead. No fault is needed, and 0.3.0 does the same.
+
+With a million rows and four threads, these statements were acknowledged. Each gave the right counts on a plain table in 6 of 6 runs.
+
+| Statement | Wrong runs | Effect |
+| --- | --- | --- |
+| `MERGE ... USING (SELECT ... ORDER BY day LIMIT 1000)` | 3 of 6 | 1,000 duplicates, and no update |
+| `UPDATE t ... WHERE id IN (SELECT id FROM t WHERE ... ORDER BY day LIMIT 1000)` | 3 of 6 | No row is updated |
+| `DELETE FROM t WHERE id IN (SELECT ... FROM other ORDER BY day LIMIT 1000)` | 3 of 6 | No row is deleted |
+
+A `MERGE` also made duplicates with `DISTINCT ... LIMIT`, `GROUP BY ... LIMIT` and `any_value`. The test's `LIMIT` over a join fails on every run, with 100 rows and even with one thread.
+
+## Cause
+
+`modify_staged_rows` in `crates/engine/src/partition/execution.rs` evaluates the source once for each partition, to find the rows that it copies to a staging table. It evaluates the source again when it runs the statement on that table.
+A row that only the last evaluation chooses is not in the staging table, so it does not match. `modify_rows` and `delete_rows` also evaluate a subquery once for each partition.
+
+The guard refuses only volatile functions and samples. It takes any other query for repeatable, but ties depend on the threads, and a join's order on the columns that are read.
+
+## Fix
+
+Not attempted yet. Suggested: store a `MERGE`'s source in a table once, and read that in both steps. For `UPDATE` and `DELETE`, do the same with each subquery, or refuse one that has a `LIMIT`, `DISTINCT ON`, a window or an aggregate that depends on order.
+
+## Cost
+
+Not measured.
