@@ -3,10 +3,9 @@
 - Id: clients-38
 - Section: clients
 - Rank: 3
-- Status: open
+- Status: fixed
 - Found by: a model that tested the Python package
 - Test: `tests/regressions/test_busy_transaction_is_rolled_back_as_idle.py`
-- Known issue: With `pagelayer.connect`, a transaction is rolled back as idle if one of its statements reads a local source for longer than `--transaction-idle-timeout`. Load the source into a staging table first.
 
 ## Symptom
 
@@ -18,8 +17,8 @@ BEGIN, DELETE, an INSERT from a slow Arrow stream and COMMIT fail at every attem
 
 ## Fix
 
-Not attempted yet. Keep the transaction alive while a statement's local part runs.
+While a call of the connection runs for longer than 0.5 s in an open transaction without talking to the gateway, a thread sends a constant query every 0.5 s (dbapi/heartbeat.py). Time between calls still counts as idle. That includes the fetch of a local result after `execute` has returned.
 
 ## Cost
 
-Not measured.
+One thread for each connection with an open transaction. A local source that never ends now keeps its transaction's locks, as an endless statement on the gateway does.

@@ -3,10 +3,9 @@
 - Id: clients-37
 - Section: clients
 - Rank: 3
-- Status: open
+- Status: fixed
 - Found by: a model that tested the Python package
 - Test: `tests/regressions/test_dbt_ignores_sigint_beside_polars.py`
-- Known issue: If Polars is installed, Ctrl-C does not stop `dbt run` with the plugin: the running models are built and committed first. Cancel them with `pagelayer statement cancel`, or run dbt without Polars.
 
 ## Symptom
 
@@ -18,8 +17,8 @@ The running models are committed 11 to 29 s after the signal. dbt on a local fil
 
 ## Fix
 
-Not attempted yet. After importing ADBC, restore the earlier handler if Polars was not yet imported.
+After importing ADBC, writer.py calls `signal.siginterrupt`, which removes `SA_RESTART` and so restores Python's default. The handler of Polars stays, so its own queries remain interruptible.
 
 ## Cost
 
-Not measured.
+None.

@@ -3,10 +3,9 @@
 - Id: clients-23
 - Section: clients
 - Rank: 2
-- Status: open
+- Status: fixed
 - Found by: a model that tested the Python package
 - Test: `tests/regressions/test_forked_worker_hangs.py`
-- Known issue: In a forked process, a new `pagelayer.connect` or `Writer` hangs without a timeout if the parent has ever connected. Use multiprocessing's `spawn` start method, or connect only after the fork.
 
 ## Symptom
 
@@ -18,8 +17,8 @@ Inferred: ADBC's Flight SQL driver is a Go library, whose runtime threads do not
 
 ## Fix
 
-Not attempted yet. Record the process id at the first connection, and raise an error that names `spawn` in a forked child.
+forks.py records the process that loads the driver. In a fork of it, `connect` and each call of a `Writer` or of an inherited connection that needs a gateway raise `RuntimeError`, which names the `spawn` start method. `Writer.close()` leaves the parent's session alone there. A fork before the first connection works. A driver that the program has loaded itself, without the package, is not noticed.
 
 ## Cost
 
-Not measured.
+None.

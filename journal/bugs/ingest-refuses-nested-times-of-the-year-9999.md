@@ -3,10 +3,9 @@
 - Id: new
 - Section: clients
 - Rank: 3
-- Status: open
+- Status: fixed
 - Found by: a model that tested the fixes of the Python package
 - Test: `tests/regressions/test_ingest_refuses_nested_times_of_the_year_9999.py`
-- Known issue: `Writer.ingest` raises `OverflowError` for a DataFrame with a list or dict that holds a zoned time beyond the year 9999 in UTC. Pass `pyarrow.table(frame)`.
 
 ## Symptom
 
@@ -18,8 +17,8 @@ A cell such as `{"until": datetime(9999, 12, 31, 23, 59, 59, tzinfo=ZoneInfo("Am
 
 ## Fix
 
-Not attempted yet. Convert and compare row by row, and on `OverflowError` accept a value whose datetimes all satisfy `is_exact_instant`.
+`convert_to_table` compares row by row. If Python cannot represent a converted value, it compares the value's items one by one, and accepts a zoned time in a zoned Arrow type. That replaces the special case for a column of datetimes.
 
 ## Cost
 
-Not measured.
+A column of dtype `object` with only zoned times is now compared too. Not measured.

@@ -18,7 +18,12 @@ The retry is a duplicate, and the fetch of its rows fails.
 
 ## Fix
 
-Not attempted yet. Give that client the reply that 0.2.0 gave.
+No fix is possible on the gateway without a wrong answer to other clients. The package of 0.2.0 sends only `idempotency-key`, exactly as a stock ADBC client with a key does, so the gateway cannot tell them apart. Two replies were considered, from that package's source:
+
+- No rows and no error, as in 0.2.0. A stock client would take the write for one that returned no rows.
+- `FailedPrecondition`, which that package raises as a `SessionLostError` with an unknown outcome. To every other client, that code means that the request had no effect.
+
+Both break the documented `result_lost`. The package of 0.3.0 and later raises `ResultLostError`.
 
 ## Cost
 

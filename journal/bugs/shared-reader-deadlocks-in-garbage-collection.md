@@ -3,10 +3,9 @@
 - Id: clients-24
 - Section: clients
 - Rank: 2
-- Status: open
+- Status: fixed
 - Found by: a model that tested the mount
 - Test: `tests/regressions/test_shared_reader_deadlocks_in_garbage_collection.py`
-- Known issue: A `SharedReader` can deadlock for good if a SQLAlchemy connection or session on it is dropped without being closed. Close each one, for example with `with`.
 
 ## Symptom
 
@@ -18,8 +17,8 @@ Requests that each drop a connection stop for good once a collection starts insi
 
 ## Fix
 
-Not attempted yet. Let `release_connection` append to a lock-free queue, and clean up only if a non-blocking acquire succeeds. An `RLock` alone would change `_instances` during its iteration.
+A release appends to a queue, and cleans up only if the lock is free. Each holder of the lock processes that queue afterwards.
 
 ## Cost
 
-Not measured.
+An unused instance may be closed by another thread, just after `close()` has returned.

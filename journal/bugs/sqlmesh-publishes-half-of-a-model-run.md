@@ -3,10 +3,9 @@
 - Id: new
 - Section: clients
 - Rank: 2
-- Status: open
+- Status: fixed
 - Found by: a model that tested the clients and connectors
 - Test: `tests/regressions/test_sqlmesh_publishes_half_of_a_model_run.py`
-- Known issue: SQLMesh commits the DELETE and the INSERT of an incremental model separately, so snapshots lack the interval's rows while its query runs. Use `kind FULL` for models that dashboards read.
 
 ## Symptom
 
@@ -18,8 +17,10 @@ With the guide's configuration, `sqlmesh plan --restate-model` of an `INCREMENTA
 
 ## Fix
 
-Not attempted yet. Return a subclass with `SUPPORTS_TRANSACTIONS = True` from `_engine_adapter`, and check SQLMesh's state tables and DDL under it.
+The package's SQLMesh adapter (sqlmesh.py) begins a transaction at the DELETE of a replacement by time range, key or partition, and commits it after the INSERT. SQLMesh's helper tables are dropped after that transaction, so a failed one hides no error and leaves no table. A replacement that a failover ends is repeated, as its separate statements were.
+
+`SUPPORTS_TRANSACTIONS = True` was rejected after reading SQLMesh: it also encloses hooks that need a checkpoint, comments whose errors SQLMesh ignores, and Python models, during which the transaction would be idle.
 
 ## Cost
 
-Not measured.
+The model's table is locked for other updates while a time-range model's query runs. Not measured.

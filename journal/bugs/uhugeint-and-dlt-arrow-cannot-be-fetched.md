@@ -3,10 +3,9 @@
 - Id: clients-40
 - Section: clients
 - Rank: 3
-- Status: open
+- Status: fixed
 - Found by: a model that tested the Python package, and one that tested the leads of earlier testers
 - Test: `tests/regressions/test_uhugeint_and_dlt_arrow_cannot_be_fetched.py`
-- Known issue: `pagelayer.connect` cannot fetch a UHUGEINT column, such as `md5_number(x)`; cast it to VARCHAR. dlt's `dataset().TABLE.arrow()` raises AttributeError; use `df()` or `fetchall()`.
 
 ## Symptom
 
@@ -18,7 +17,7 @@ The gateway sends decimal256(39, 0), and `import_table` (clients/python/src/page
 
 ## Fix
 
-Not attempted yet. Cast such arrays to text before the import. Provide `_submit`.
+`import_table` casts 256-bit decimals to text at any depth, from which DuckDB restores the UHUGEINT. The connection has the part of `_submit` that dlt calls.
 
 ## Cost
 

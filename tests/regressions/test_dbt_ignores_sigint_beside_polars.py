@@ -5,13 +5,10 @@ import importlib.util
 import signal
 import sys
 
-import pytest
-
 from harness import wait_until
 from harness.dbt_project import DBT_PROGRAM, get_cluster_target, write_project
 from harness.tools import get_client_environment
 from tests.regressions.outcome_support import (
-    WrongOutcomeError,
     check_one_of,
 )
 
@@ -21,9 +18,6 @@ SELECT count(*) AS total FROM range(1000000000000000) t(i) WHERE hash(i) % 7 = 0
 PROGRAM = f"import signal; signal.signal(signal.SIGINT, signal.default_int_handler); {DBT_PROGRAM}"
 
 
-@pytest.mark.xfail(
-    strict=True, raises=WrongOutcomeError, reason="the handler of Polars restarts the wait"
-)
 def test_sigint_cancels_the_running_model(start_cluster, tmp_path):
     assert importlib.util.find_spec("polars")
     cluster = start_cluster("--gateway-arg=--engine-threads=2")

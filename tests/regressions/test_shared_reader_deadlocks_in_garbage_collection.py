@@ -1,9 +1,6 @@
 """A `SharedReader` keeps working if the garbage collector closes its connections."""
 
-import pytest
-
 from tests.regressions.outcome_support import (
-    WrongOutcomeError,
     check_one_of,
     run_package_script,
 )
@@ -42,9 +39,6 @@ os._exit(0 if thread.is_alive() or completed_count == REQUEST_COUNT else 1)
 """
 
 
-@pytest.mark.xfail(
-    strict=True, raises=WrongOutcomeError, reason="the collector takes a lock that its thread holds"
-)
 def test_requests_that_drop_their_connections_complete(shared_cluster, table_name):
     shared_cluster.execute(f"CREATE TABLE {table_name} AS FROM range(1000)")
     shared_cluster.seal()

@@ -8,6 +8,7 @@ import sys
 import pytest
 
 from harness.tools import get_client_environment, wait_until
+from tests.clients.support import fail_over
 
 PROGRAM = "from sqlmesh.cli.main import cli; cli()"
 CONFIG = """
@@ -20,36 +21,73 @@ config = Config(gateways={{"cluster": GatewayConfig(connection=connection)}},
 """
 # The query sleeps for as long as its source says, so the test can seal while it runs.
 MODEL = """
-MODEL (name marts.days, kind {kind}, start '2020-01-01', end '2020-01-01');
+MODEL (name marts.days, kind {kind}, start '2020-01-01', end '{end}');
 SELECT day::DATE AS day, sleep_ms(delay_milliseconds)::INTEGER AS delay FROM main.source
 """
-XFAIL = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="SQLMesh's DuckDB adapter uses no transactions"
-)
+KINDS = ["INCREMENTAL_BY_TIME_RANGE (time_column day)", "FULL"]
+MODEL_TABLES_QUERY = """SELECT schema_name || '.' || table_name FROM duckdb_tables()
+    WHERE schema_name = 'sqlmesh__marts'"""
 
 
-@pytest.mark.parametrize(
-    "kind", [pytest.param("INCREMENTAL_BY_TIME_RANGE (time_column day)", marks=XFAIL), "FULL"]
-)
-def test_snapshot_keeps_the_rows_during_a_restatement(cluster, tmp_path, kind):
+def build_model(cluster, tmp_path, kind, end="2020-01-01"):
+    """Returns the command that restates the model, and its options for `subprocess`."""
     (tmp_path / "models").mkdir()
-    (tmp_path / "models/days.sql").write_text(MODEL.format(kind=kind))
+    (tmp_path / "models/days.sql").write_text(MODEL.format(kind=kind, end=end))
     (tmp_path / "config.py").write_text(CONFIG.format(config_path=str(cluster.get_writer_config())))
     command = [sys.executable, "-c", PROGRAM, "plan", "--auto-apply", "--no-prompts"]
     variables = {**get_client_environment("sqlmesh"), "SQLMESH_HOME": str(tmp_path / "home")}
     options = {"cwd": tmp_path, "env": {**os.environ, **variables}}
     cluster.execute("CREATE TABLE source AS SELECT '2020-01-01' AS day, 0 AS delay_milliseconds")
-    subprocess.run(command, check=True, **options)
-    cluster.execute("UPDATE source SET delay_milliseconds = 200_000")
+    subprocess.run([*command, "--execution-time", "2020-01-02 01:00"], check=True, **options)
+    return [*command, "--restate-model", "marts.days"], options
 
+
+def wait_for_model(cluster):
     def is_model_running():
         statements = str(cluster.run_cli_json("statement", "list"))
         return bool(re.search(r"(INSERT INTO|REPLACE TABLE) \S*marts__days", statements))
 
-    with subprocess.Popen([*command, "--restate-model", "marts.days"], **options) as process:
+    wait_until(is_model_running, "the model's query runs", 120)
+
+
+@pytest.mark.parametrize("kind", KINDS)
+def test_snapshot_keeps_the_rows_during_a_restatement(cluster, tmp_path, kind):
+    command, options = build_model(cluster, tmp_path, kind)
+    cluster.execute("UPDATE source SET delay_milliseconds = 200_000")
+    with subprocess.Popen(command, **options) as process:
         try:
-            wait_until(is_model_running, "the model's query runs", 120)
+            wait_for_model(cluster)
             cluster.run_cli("seal")
             assert cluster.query("SELECT count(*) FROM marts.days") == [(1,)]
         finally:
             process.kill()
+
+
+def test_restatement_is_repeated_after_a_failover(cluster, tmp_path):
+    command, options = build_model(cluster, tmp_path, KINDS[0])
+    cluster.execute("UPDATE source SET delay_milliseconds = 200_000")
+    with subprocess.Popen(command, **options) as process:
+        try:
+            wait_for_model(cluster)
+            cluster.execute("UPDATE source SET delay_milliseconds = 0")
+            fail_over(cluster)
+            assert process.wait(120) == 0
+        finally:
+            process.kill()
+    assert cluster.execute("SELECT count(*) FROM marts.days") == [(1,)]
+
+
+@pytest.mark.parametrize(
+    "kind",
+    ["INCREMENTAL_BY_UNIQUE_KEY (unique_key day)", "INCREMENTAL_BY_PARTITION, partitioned_by day"],
+)
+def test_failed_insert_keeps_the_rows_of_a_keyed_model(cluster, tmp_path, kind):
+    command, options = build_model(cluster, tmp_path, kind, end="2020-01-02")
+    [(table,)] = cluster.execute(MODEL_TABLES_QUERY)
+    # The model's query succeeds, and the INSERT of its NULL fails.
+    cluster.execute(f"UPDATE {table} SET delay = 7")
+    cluster.execute(f"ALTER TABLE {table} ALTER delay SET NOT NULL")
+    result = subprocess.run([*command[:3], "run"], capture_output=True, text=True, **options)
+    assert "NOT NULL" in result.stdout + result.stderr
+    assert cluster.execute("SELECT delay FROM marts.days") == [(7,)]
+    assert cluster.execute(MODEL_TABLES_QUERY) == [(table,)]

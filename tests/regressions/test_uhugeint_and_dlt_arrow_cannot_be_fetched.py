@@ -6,7 +6,6 @@ import pytest
 from harness.tools import get_client_environment
 from tests.clients.support import LOCAL_CONFIG, connect
 from tests.regressions.outcome_support import (
-    WrongOutcomeError,
     check_one_of,
     run_package_script,
 )
@@ -18,17 +17,19 @@ destination = dlt.destinations.duckdb(connection)
 pipeline = dlt.pipeline("customers", destination=destination, dataset_name="crm")
 pipeline.run([{"id": 1, "name": "Ada"}, {"id": 2, "name": "Lin"}], table_name="customers")
 try:
-    print(pipeline.dataset().customers.arrow().num_rows)
+    customers = pipeline.dataset().customers
+    print(customers.arrow().num_rows, [table.num_rows for table in customers.iter_arrow(1)])
 except AttributeError as error:
     print(error)
 """
 
 
-@pytest.mark.xfail(
-    strict=True, raises=WrongOutcomeError, reason="DuckDB's Arrow scan refuses decimal256"
+@pytest.mark.parametrize(
+    "value", ["key", "[key, NULL]", "{a: key}", "MAP {key: [key]}", "array_value(key)"]
 )
-def test_uhugeint_is_fetched(shared_cluster, table_name):
-    sql = "SELECT md5_number('RTM') AS key"
+def test_uhugeint_is_fetched(shared_cluster, table_name, value):
+    keys = f"(md5_number('RTM')), (0::UHUGEINT), ('{2**128 - 1}'::UHUGEINT)"
+    sql = f"SELECT {value} AS value FROM (VALUES {keys}) t(key) UNION ALL SELECT NULL"
     with duckdb.connect(config=LOCAL_CONFIG) as reference:
         expected = reference.execute(sql).fetchall()
     with connect(shared_cluster) as connection:
@@ -40,11 +41,10 @@ def test_uhugeint_is_fetched(shared_cluster, table_name):
     check_one_of(actual, expected)
 
 
-@pytest.mark.xfail(strict=True, raises=WrongOutcomeError, reason="the connection lacks `_submit`")
 def test_dlt_dataset_returns_an_arrow_table(cluster, tmp_path):
     environment = {**get_client_environment("dlt"), "DLT_DATA_DIR": str(tmp_path)}
     result = run_package_script(
         PIPELINE, cluster.get_writer_config(), environment=environment, directory=tmp_path
     )
     assert result.returncode == 0, result.stderr
-    check_one_of(result.stdout.strip(), "2")
+    check_one_of(result.stdout.strip(), "2 [1, 1]")

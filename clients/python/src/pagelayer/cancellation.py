@@ -15,6 +15,8 @@ import threading
 from collections.abc import Callable, Iterator
 from typing import Concatenate, Generic, ParamSpec, Protocol, TypeVar
 
+from pagelayer.forks import check_not_forked
+
 # A signal does not end a wait if another thread receives it, or if its handler has SA_RESTART.
 POLL_INTERVAL_SECONDS = 0.05
 
@@ -192,6 +194,7 @@ def run_exclusively(
             finally:
                 owner._lock.release()
 
+        check_not_forked()
         return run_without_signals(call_with_lock)
 
     return call_method

@@ -34,16 +34,34 @@ def convert_to_table(data: Any) -> pa.Table:
         dtype = getattr(source.dtype, "categories", source).dtype
         if dtype != "object" or pandas.api.types.infer_dtype(source) in EXACT_OBJECT_KINDS:
             continue
-        # Python cannot compare such times beyond the year 9999 in UTC.
-        if all(map(is_exact_instant, source.dropna())):
-            continue
-        for value, converted in zip(source, column.to_pylist(), strict=True):
-            if not is_same_value(value, converted):
+        for value, scalar in zip(source, column, strict=True):
+            if not is_same_scalar(value, scalar):
                 raise ValueError(
                     f"column {name!r} has the Arrow type {column.type}, which would store "
-                    f"{value!r} as {converted!r}: convert the column to one type, or to text"
+                    f"{value!r} as {format_scalar(scalar)}: "
+                    "convert the column to one type, or to text"
                 )
     return table
+
+
+def format_scalar(scalar: pa.Scalar) -> str:
+    try:
+        return repr(scalar.as_py())
+    except OverflowError:
+        return "another value"
+
+
+def is_same_scalar(value: Any, scalar: pa.Scalar) -> bool:
+    try:
+        return is_same_value(value, scalar.as_py())
+    except OverflowError:
+        # Python has no time outside the years 1 to 9999 in UTC.
+        if pa.types.is_struct(scalar.type) and isinstance(value, dict):
+            return all(is_same_scalar(item, scalar[key]) for key, item in value.items())
+        if pa.types.is_nested(scalar.type):
+            items = scalar.values() if pa.types.is_struct(scalar.type) else scalar.values
+            return all(map(is_same_scalar, value, items))
+        return is_exact_instant(value) and scalar.type.tz is not None
 
 
 def is_exact_instant(value: Any) -> bool:

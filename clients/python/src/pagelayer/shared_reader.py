@@ -8,6 +8,7 @@ Invariants:
 import contextlib
 import os
 import threading
+from collections import deque
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -75,6 +76,9 @@ class SharedReader:
         # The most recently requested one is last.
         self._instances: list[_Instance] = []
         self._is_closed = False
+        # The garbage collector may close a connection on a thread that holds `_lock`. So a release
+        # never waits for that, and each holder processes this queue afterwards.
+        self._releases: deque[tuple[_Instance, duckdb.DuckDBPyConnection]] = deque()
 
     def __enter__(self) -> Self:
         return self
@@ -84,14 +88,16 @@ class SharedReader:
 
     def connect(self, snapshot: Snapshot = "latest") -> SnapshotConnection:
         while True:
-            with explain_missing_snapshot(self._directory, snapshot):
-                instance = self._reserve_instance(resolve_snapshot(self._directory, snapshot))
+            instance = None
             try:
+                with explain_missing_snapshot(self._directory, snapshot):
+                    instance = self._reserve_instance(resolve_snapshot(self._directory, snapshot))
                 if connection := self._connect_to_instance(instance):
                     return connection
             finally:
-                with self._lock:
-                    instance.connecting_count -= 1
+                if instance:
+                    with self._lock:
+                        instance.connecting_count -= 1
                 self._close_unused_instances()
 
     def close(self) -> None:
@@ -131,21 +137,32 @@ class SharedReader:
             instance.connections.add(connection)
 
         def release_connection() -> None:
-            with self._lock:
-                instance.connections.discard(connection)
-            self._close_unused_instances()
+            self._releases.append((instance, connection))
+            self._close_unused_instances(may_wait=False)
 
         return SnapshotConnection(instance.snapshot_id, connection, release_connection)
 
-    def _close_unused_instances(self) -> None:
-        with contextlib.ExitStack() as unused_readers, self._lock:
-            usable = [one for one in self._instances if one.reader and not one.is_stale]
-            retained = []
-            if usable and not self._is_closed:
-                retained = [usable[-1], max(usable, key=lambda one: one.snapshot_id)]
-            for instance in list(self._instances):
-                if not (instance in retained or instance.connecting_count or instance.connections):
-                    self._instances.remove(instance)
-                    if instance.reader:
-                        # Closed after the lock is released.
-                        unused_readers.push(instance.reader)
+    def _close_unused_instances(self, may_wait: bool = True) -> None:
+        # The readers are closed after the lock is released.
+        with contextlib.ExitStack() as unused_readers:
+            while self._lock.acquire(blocking=may_wait):
+                try:
+                    self._remove_unused_instances(unused_readers)
+                finally:
+                    self._lock.release()
+                if not self._releases:
+                    break
+
+    def _remove_unused_instances(self, unused_readers: contextlib.ExitStack) -> None:
+        while self._releases:
+            instance, connection = self._releases.popleft()
+            instance.connections.discard(connection)
+        usable = [one for one in self._instances if one.reader and not one.is_stale]
+        retained = []
+        if usable and not self._is_closed:
+            retained = [usable[-1], max(usable, key=lambda one: one.snapshot_id)]
+        for instance in list(self._instances):
+            if not (instance in retained or instance.connecting_count or instance.connections):
+                self._instances.remove(instance)
+                if instance.reader:
+                    unused_readers.push(instance.reader)

@@ -5,6 +5,7 @@ import functools
 import hashlib
 import json
 import os
+import signal
 import sys
 import threading
 import time
@@ -29,6 +30,7 @@ from pagelayer.cancellation import (
 )
 from pagelayer.discovery import DATABASE_HEADER
 from pagelayer.failures import OutcomeUnknownError, ResultLostError, SessionLostError, parse_failure
+from pagelayer.forks import is_forked, record_driver_load
 from pagelayer.keepalive import Keepalive
 from pagelayer.names import parse_table_name
 from pagelayer.retry import RETRYABLE_REASONS, Action, Failure, Outcome, Reason, RetryState
@@ -60,6 +62,10 @@ DISCOVERY_INTERVAL_SECONDS = 2
 
 Value = TypeVar("Value")
 
+# ADBC imports Polars, whose handler has SA_RESTART. Ctrl-C would then end no wait of the program.
+if "polars" in sys.modules and hasattr(signal, "siginterrupt"):
+    signal.siginterrupt(signal.SIGINT, True)
+
 
 def read_clock() -> float:
     """Keys also expire while this host is suspended, which `time.monotonic` does not count."""
@@ -75,7 +81,7 @@ def set_header(cursor: flight_sql.Cursor, option: str, value: object) -> None:
 def create_key(idempotency_key: object) -> str:
     if idempotency_key == "":
         raise ValueError("idempotency_key is empty: pass None for a random key")
-    return str(uuid.uuid4() if idempotency_key is None else idempotency_key)
+    return f"random-{uuid.uuid4()}" if idempotency_key is None else str(idempotency_key)
 
 
 def encode_key(key: str) -> str:
@@ -355,7 +361,9 @@ class Writer:
                 self._is_cancelled_by_close = True
                 cancellation.request()
 
-        run_without_signals(lambda: run_with_preemption(self._lock, cancel_call, function))
+        # The session belongs to the parent process.
+        if not is_forked():
+            run_without_signals(lambda: run_with_preemption(self._lock, cancel_call, function))
 
     def _record_outcome(self, key: str | None) -> None:
         state = self._retry_state
@@ -399,6 +407,7 @@ class Writer:
 
     def _open_connection(self) -> flight_sql.Connection:
         if self._connection is None:
+            record_driver_load()
             self._keepalive = Keepalive(self._uris[0])
             with watch_call(self._keepalive):
                 self._connection = flight_sql.connect(

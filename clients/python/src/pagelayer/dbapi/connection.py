@@ -25,13 +25,14 @@ from pagelayer.dbapi.local import LocalInstance, check_setting_is_local
 from pagelayer.dbapi.relation import KeptRows, Relation, quote_table_name
 from pagelayer.dbapi.request import Request, convert_parameters, create_request
 from pagelayer.dbapi.resolver import Query, Variables, find_variable
-from pagelayer.dbapi.results import Result
+from pagelayer.dbapi.results import ArrowResult, Result
 from pagelayer.dbapi.router import REFUSAL_ERRORS, Router
 from pagelayer.dbapi.session import Session
 from pagelayer.dbapi.syntax import QUERY_WORDS, WRITE_WORDS
 from pagelayer.dbapi.tokens import quote_identifier
 from pagelayer.dbapi.visibility import wait_for_snapshot
 from pagelayer.discovery import ClusterConfig, Gateway, list_gateways, load_config
+from pagelayer.forks import check_not_forked
 from pagelayer.frames import is_in_memory
 
 FETCH_METHODS = {
@@ -59,6 +60,7 @@ def connect(
 
     `config` holds settings of the local DuckDB instance, such as `threads` and `memory_limit`.
     """
+    check_not_forked()
     for name in config or {}:
         check_setting_is_local(name)
     cluster = load_config(config_file)
@@ -316,6 +318,16 @@ class Connection:
         reason = "is not available on a pagelayer connection" if is_known else "does not exist"
         raise AttributeError(f"the attribute {name} {reason}")
 
+    def _submit(
+        self, query: str, parameters: Any, _format: str, batch_row_count: int = 1_000_000
+    ) -> ArrowResult:
+        """dlt reads Arrow data through this private method of DuckDB's connection."""
+        with self._lock:
+            self._execute(query, parameters, get_caller_variables())
+            return ArrowResult(
+                self._outlines if self._result is None else self._result, batch_row_count
+            )
+
     def _create_local_relation(self, name: str, /, *arguments: Any, **options: Any) -> Relation:
         for argument in [*arguments[:1], *options.values()] * (name != "values"):
             self._instance.pipes.check_has_no_pipe(argument)
@@ -449,7 +461,8 @@ class Connection:
             self._session.check_usable()
         self._router.release_objects()
         try:
-            yield self._executor
+            with self._session.heartbeat.cover_statement():
+                yield self._executor
         # A generator whose exit a signal has skipped is closed later, during any other call.
         except (duckdb.ResourceInUseException, GeneratorExit):
             raise

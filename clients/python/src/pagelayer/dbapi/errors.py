@@ -59,6 +59,10 @@ class ConnectionSessionLostError(SessionLostError, duckdb.ConnectionException):
     """The connection has lost its settings and temporary objects, and stays unusable."""
 
 
+class FailoverError(duckdb.TransactionException):
+    """The transaction was lost with its gateway. It has not committed, and never will."""
+
+
 def convert_error(
     error: flight_sql.Error | OutcomeUnknownError | ResultLostError | SessionLostError,
 ) -> duckdb.Error:

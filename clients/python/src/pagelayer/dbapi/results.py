@@ -70,5 +70,21 @@ class GatewayResult:
 Result = GatewayResult | duckdb.DuckDBPyConnection
 
 
+class ArrowResult:
+    """The part of the result of DuckDB's private `_submit` that dlt uses."""
+
+    def __init__(self, result: Result, batch_row_count: int) -> None:
+        self._result, self._batch_row_count = result, batch_row_count
+
+    def arrow_table(self) -> pa.Table:
+        return self._result.to_arrow_table()
+
+    def arrow_reader(self) -> pa.RecordBatchReader:
+        return self._result.to_arrow_reader(self._batch_row_count)
+
+    def close(self) -> None:
+        """The connection's next statement discards the rows."""
+
+
 def create_count_table(row_count: int) -> pa.Table:
     return pa.table({"Count": pa.array([row_count] if row_count >= 0 else [], pa.int64())})

@@ -12,8 +12,8 @@ import dataclasses
 import json
 import warnings
 import weakref
-from collections.abc import Collection, Mapping, Sequence
-from typing import Any
+from collections.abc import Callable, Collection, Mapping, Sequence
+from typing import Any, TypeVar
 
 import duckdb
 import pyarrow as pa
@@ -23,6 +23,7 @@ from pagelayer.dbapi.catalog import copy_attached_rows, rewrite_catalog_reads
 from pagelayer.dbapi.clock import Clock
 from pagelayer.dbapi.errors import (
     ConnectionResultLostError,
+    FailoverError,
     convert_stream_errors,
     create_transaction_error,
     create_unsupported_error,
@@ -57,6 +58,7 @@ from pagelayer.dbapi.values import (
     import_table,
 )
 from pagelayer.frames import is_in_memory
+from pagelayer.retry import MAXIMUM_FAILOVER_COUNT
 
 # A table that a local statement reads is copied whole into this process's memory.
 MAXIMUM_DOWNLOAD_ROW_COUNT = 10_000_000
@@ -69,6 +71,8 @@ STATELESS_VERBS = {
 }
 # The statement itself is wrong, and had no effect.
 REFUSAL_ERRORS = (duckdb.ProgrammingError, duckdb.DataError, duckdb.IntegrityError)
+
+Value = TypeVar("Value")
 
 
 class Router:
@@ -104,11 +108,51 @@ class Router:
             if syntax.verb in ("create", "alter", "drop"):
                 stack.callback(self._record_definition, syntax)
             if not self.is_local_statement(request):
-                return self._upload_and_run(request, Uploads(stack, is_described))
+                return self._repeat_after_failover(
+                    request,
+                    lambda files: self._upload_and_run(request, Uploads(files, is_described)),
+                )
             if syntax.target:
                 self.join_transaction()
+            # The snapshot ends first, because a failover could fail its commit after a local write.
+            sql, values = self._prepare_in_snapshot(request, bool(syntax.target))
+            return self.local.execute(sql, values)
+
+    def _prepare_in_snapshot(
+        self, request: Request, is_write: bool = False
+    ) -> tuple[str, list[Any]]:
+        def prepare_statement(stack: contextlib.ExitStack) -> tuple[str, list[Any]]:
             stack.enter_context(self._open_snapshot(request))
-            return self.run_locally(self._download_inputs(request), bool(syntax.target))
+            return self._prepare_locally(self._download_inputs(request), is_write)
+
+        return self._repeat_after_failover(request, prepare_statement)
+
+    def _repeat_after_failover(
+        self, request: Request, run: Callable[[contextlib.ExitStack], Value]
+    ) -> Value:
+        """With autocommit, `run` may open a transaction on its stack, which a failover ends."""
+        retry_count = MAXIMUM_FAILOVER_COUNT - 1 if self.session.phase is Phase.AUTOCOMMIT else 0
+        while True:
+            try:
+                with contextlib.ExitStack() as stack:
+                    return run(stack)
+            except FailoverError:
+                if not (retry_count and self._can_read_again(request)):
+                    raise
+                retry_count -= 1
+
+    def _can_read_again(self, request: Request) -> bool:
+        """A stream or a pipe would lack the rows that the failed attempt has read."""
+        try:
+            self.check_reads_no_pipe(request)
+        except duckdb.NotImplementedException:
+            return False
+        return not any(map(self._is_stream, request.objects.values()))
+
+    def _is_stream(self, value: Any) -> bool:
+        if isinstance(value, duckdb.DuckDBPyRelation):
+            return value in self.stream_relations
+        return not is_in_memory(value)
 
     def _record_definition(self, syntax: Syntax) -> None:
         self.catalog.clear_cache()
@@ -124,8 +168,9 @@ class Router:
         """Returns a query's rows as a local relation, which is valid until `release_objects`."""
         if not self.is_local_statement(request):
             return self.convert_to_relation(self.run(request), may_lose_tags, request)
-        with self._open_snapshot(request):
-            return self._bind_locally(self._download_inputs(request))
+        sql, values = self._prepare_in_snapshot(request)
+        self.check_reads_no_pipe(request)
+        return self.local.sql(sql, params=values)
 
     def convert_to_relation(
         self, result: Result, may_lose_tags: bool = False, query: Request | None = None
@@ -386,10 +431,11 @@ class Router:
         self, request: Request, is_uploaded: bool = False
     ) -> contextlib.AbstractContextManager[None]:
         """Gives the gateway's steps for the local `request` one snapshot and one time."""
-        if self._has_gateway_source(request):
-            return contextlib.nullcontext()
         download_count = len(self.split_references(request)[1])
         step_count = download_count + self._reads_clock(request) + is_uploaded
+        if (source := self._get_source(request)) and self._has_gateway_source(request):
+            # The source is one step. ON CONFLICT and RETURNING may read further tables.
+            step_count = 1 + download_count - len(self.split_references(source)[1])
         return self.session.open_transaction() if step_count > 1 else contextlib.nullcontext()
 
     def _get_source(self, request: Request) -> Request | None:
@@ -413,10 +459,7 @@ class Router:
         self._clock.prepare_statement(uses_defaults or self._reads_clock(request))
         for name, value in request.objects.items():
             self._view_names.add(name)
-            if isinstance(value, duckdb.DuckDBPyRelation):
-                self._reads_stream |= value in self.stream_relations
-            else:
-                self._reads_stream |= not is_in_memory(value)
+            self._reads_stream |= self._is_stream(value)
             self.local.register(name, value)
         return request.bind_by_position()
 

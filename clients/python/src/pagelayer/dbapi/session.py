@@ -25,10 +25,12 @@ from adbc_driver_manager._reader import AdbcRecordBatchReader
 from pagelayer.cancellation import CallCancelledError, get_cancellation, run_exclusively
 from pagelayer.dbapi.errors import (
     ConnectionOutcomeUnknownError,
+    FailoverError,
     InterruptOutcomeUnknownError,
     convert_error,
     create_transaction_error,
 )
+from pagelayer.dbapi.heartbeat import Heartbeat
 from pagelayer.dbapi.tokens import quote_literal
 from pagelayer.discovery import ClusterConfig, Gateway, refresh_gateways
 from pagelayer.failures import OutcomeUnknownError, ResultLostError, SessionLostError, parse_failure
@@ -38,6 +40,7 @@ from pagelayer.writer import (
     DATABASE_OPTION,
     IDEMPOTENCY_KEY_OPTION,
     Writer,
+    create_key,
     fetch_has_state,
     read_clock,
 )
@@ -45,6 +48,7 @@ from pagelayer.writer import (
 # A write that changes nothing, and that a limited token may send too.
 # It gets a commit sequence, and commits its idempotency key.
 EMPTY_WRITE = "DROP INDEX IF EXISTS pagelayer_missing_index"
+HEARTBEAT_QUERY = "SELECT 'the client is working on a statement of this transaction'"
 
 Value = TypeVar("Value")
 IngestMode = Literal["append", "create", "replace"]
@@ -98,6 +102,9 @@ class Session(Writer):
         self._applied_time_zone = "UTC"
         self._initialized_connection: flight_sql.Connection | None = None
         self._upload_names: set[str] = set()
+        self.heartbeat = Heartbeat(
+            self._lock, lambda: self.phase is Phase.OPEN, self._send_heartbeat
+        )
 
     @property
     def is_in_user_transaction(self) -> bool:
@@ -257,6 +264,14 @@ class Session(Writer):
             self.rollback()
             raise
 
+    def _send_heartbeat(self) -> None:
+        """If it fails, so does the transaction's next statement or its commit."""
+        if self._connection is not None:
+            with contextlib.suppress(flight_sql.Error):
+                self._call_with_cursor(
+                    self._connection, lambda cursor: execute_query(cursor, HEARTBEAT_QUERY), False
+                )
+
     def _send_commit(self) -> None:
         assert self._connection is not None
         key, connection = self._commit_key, self._connection.adbc_connection
@@ -360,7 +375,7 @@ class Session(Writer):
             self._reset_driver_transaction()
         self.check_usable()
         self._running_call = cancellation = get_cancellation()
-        key, may_commit = str(uuid.uuid4()), may_write and self.phase is Phase.AUTOCOMMIT
+        key, may_commit = create_key(None), may_write and self.phase is Phase.AUTOCOMMIT
         try:
             if self.phase is Phase.AUTOCOMMIT or (
                 self.phase is Phase.PENDING and not begins_transaction
@@ -374,6 +389,7 @@ class Session(Writer):
             if self.phase is Phase.PENDING:
                 self._call_in_any_session(prepare_and_begin, True, key)
                 self.phase, uploads = Phase.OPEN, ()
+                self.heartbeat.start()
             assert self._connection is not None
             return self._call_with_cursor(self._connection, prepare_and_call, False)
         except (
@@ -510,6 +526,7 @@ def is_transaction_lost(error: Exception) -> bool:
 
 
 def create_failover_error(cause: Exception) -> duckdb.Error:
-    return create_transaction_error(
-        f"the transaction was rolled back, because its gateway failed: run it again ({cause})"
+    return FailoverError(
+        "TransactionContext Error: the transaction was rolled back, because its gateway failed: "
+        f"run it again ({cause})"
     )

@@ -163,10 +163,16 @@ def check_import_is_exact(table: pa.Table) -> None:
 
 
 def decode_array_elements(array: pa.Array) -> pa.Array:
-    """Decodes each dictionary in a fixed-size list, of which DuckDB would import the indexes."""
+    """Replaces, at any depth, what DuckDB cannot import.
+
+    It would import the indexes of a dictionary in a fixed-size list, and it refuses the 256-bit
+    decimals of a UHUGEINT.
+    """
     array_type = array.type
     if not has_encoded_elements(array_type):
         return array
+    if pa.types.is_decimal256(array_type):
+        return array.cast(pa.string())
     if pa.types.is_struct(array_type) or pa.types.is_union(array_type):
         children = [decode_array_elements(array.field(i)) for i in range(array_type.num_fields)]
         fields = [
@@ -198,6 +204,8 @@ def decode_array_elements(array: pa.Array) -> pa.Array:
 
 def has_encoded_elements(arrow_type: pa.DataType) -> bool:
     if pa.types.is_fixed_size_list(arrow_type) and pa.types.is_dictionary(arrow_type.value_type):
+        return True
+    if pa.types.is_decimal256(arrow_type):
         return True
     fields = map(arrow_type.field, range(arrow_type.num_fields))
     return any(has_encoded_elements(field.type) for field in fields)
