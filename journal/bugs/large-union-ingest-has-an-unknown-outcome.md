@@ -3,10 +3,9 @@
 - Id: new
 - Section: clients
 - Rank: 3
-- Status: open
+- Status: fixed
 - Found by: a model that tested the clients and connectors
 - Test: `tests/regressions/test_large_union_ingest_has_an_unknown_outcome.py`
-- Known issue: `Writer.ingest` raises `OutcomeUnknownError` and stores nothing if a batch of over 4 MiB, or a sliced one, has an Arrow union or list view column. Pass smaller batches that are not slices.
 
 ## Symptom
 
@@ -18,8 +17,8 @@ A table of 600,000 rows with a sparse union or a list view raises `OutcomeUnknow
 
 ## Fix
 
-Not attempted yet. Copy a slice that has such a type before sending it, for example with `pa.concat_batches`.
+`create_messages` copies each column that has a union or a list view, at any depth, so that it has no offset.
 
 ## Cost
 
-Not measured.
+One copy of such a column in the client. Not measured.

@@ -37,9 +37,30 @@ def split_batches(batches: Iterable[pa.RecordBatch]) -> Iterator[pa.RecordBatch]
             yield from split_batches(halves)
 
 
+def has_union_or_list_view(data_type: pa.DataType) -> bool:
+    if isinstance(data_type, pa.BaseExtensionType):
+        return has_union_or_list_view(data_type.storage_type)
+    if isinstance(data_type, pa.DictionaryType):
+        return has_union_or_list_view(data_type.value_type)
+    return isinstance(data_type, pa.UnionType | pa.ListViewType | pa.LargeListViewType) or any(
+        has_union_or_list_view(data_type.field(index).type) for index in range(data_type.num_fields)
+    )
+
+
+def copy_unsliceable_columns(batch: pa.RecordBatch) -> pa.RecordBatch:
+    """ADBC's IPC writer panics on a slice of a union or a list view."""
+    if not any(map(has_union_or_list_view, batch.schema.types)):
+        return batch
+    columns = [
+        pa.concat_arrays([column]) if has_union_or_list_view(column.type) else column
+        for column in batch.columns
+    ]
+    return pa.RecordBatch.from_arrays(columns, schema=batch.schema)
+
+
 def create_messages(stream: pa.RecordBatchReader) -> Iterator[pa.RecordBatch]:
     """Yields at least one batch, because ADBC sends the command only with the first."""
-    batches = split_batches(stream)
+    batches = map(copy_unsliceable_columns, split_batches(stream))
     first_batch = next(batches, None)
     yield pa.RecordBatch.from_pylist([], stream.schema) if first_batch is None else first_batch
     yield from batches
