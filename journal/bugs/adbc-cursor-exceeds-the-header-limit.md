@@ -3,10 +3,9 @@
 - Id: new
 - Section: clients
 - Rank: 3
-- Status: open
+- Status: fixed
 - Found by: a model that reviewed the design
 - Test: `tests/regressions/test_adbc_cursor_exceeds_the_header_limit.py`
-- Known issue: Stock ADBC resends every earlier `idempotency-key` of a cursor, so after about 200 keyed writes on one cursor the next fails with an obscure transport error. Use a new cursor for each keyed write.
 
 ## Symptom
 
@@ -18,8 +17,8 @@ ADBC appends to a call header each time that its option is set. The headers then
 
 ## Fix
 
-Not attempted yet. A higher limit only delays the failure. Raise it, and refuse below it with an error that says to open a new cursor.
+The transport accepts 96 KiB of headers. Above 72 KiB, which is about 900 keys of 32 characters, a request is refused without an effect, and the error says to open a new cursor. No server can stop the driver from repeating the keys. A limit of 512 KiB failed at about 110 KB, because h2 also limits the number of CONTINUATION frames.
 
 ## Cost
 
-Not measured.
+A request can make a server buffer 96 KiB of headers instead of 16 KiB.

@@ -195,6 +195,7 @@ impl Connection {
         mut request: Request,
     ) -> Result<Response, RequestError> {
         let (protocol, headers) = (self.protocol, request.headers());
+        check_header_size(headers)?;
         let client = Client::identify(
             protocol,
             headers,
@@ -235,4 +236,17 @@ pub fn hide_cancellation(body: Body) -> Body {
     Body::new(body.map_err(|error| {
         std::io::Error::other(format!("the client did not finish its request: {error}"))
     }))
+}
+
+/// Refuses a request before its headers reach the transport's limit, whose error names no cause.
+fn check_header_size(headers: &HeaderMap) -> Result<(), RequestError> {
+    const MAX_BYTES: usize = pagelayer_rpc::http::MAX_HEADER_BYTES as usize / 4 * 3;
+    // HTTP/2 counts 32 bytes more for each field.
+    let sizes = (headers.iter()).map(|(name, value)| name.as_str().len() + value.len() + 32);
+    match sizes.sum::<usize>() {
+        0..=MAX_BYTES => Ok(()),
+        size_bytes => Err(RequestError::Invalid(format!(
+            "the request's headers have {size_bytes} bytes, and the limit is {MAX_BYTES}; ADBC repeats every earlier value of a header such as idempotency-key, so open a new cursor, or a new connection if the option is set there"
+        ))),
+    }
 }

@@ -37,6 +37,9 @@ const STREAM_WINDOW_BYTES: u32 = 4 * 1024 * 1024;
 const CONNECTION_WINDOW_BYTES: u32 = 16 * 1024 * 1024;
 const MAX_FRAME_BYTES: u32 = 1024 * 1024;
 const MAX_STREAM_COUNT: u32 = 1024;
+/// The limit of an HTTP/2 request's headers. ADBC repeats every earlier value of a cursor's header.
+/// With `MAX_FRAME_BYTES`, h2 accepts six frames of headers, and gRPC fills each with 16 KiB.
+pub const MAX_HEADER_BYTES: u32 = 96 * 1024;
 /// An idle HTTP/1.1 connection is closed after this long, and an idle HTTP/2 one is pinged.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 /// An HTTP/2 connection that answers pings is closed after this long without a request.
@@ -75,6 +78,7 @@ pub async fn serve_http_connection_until(
         .initial_stream_window_size(STREAM_WINDOW_BYTES)
         .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
         .max_frame_size(MAX_FRAME_BYTES)
+        .max_header_list_size(MAX_HEADER_BYTES)
         .max_concurrent_streams(MAX_STREAM_COUNT)
         .keep_alive_interval(IDLE_TIMEOUT)
         .keep_alive_timeout(IDLE_TIMEOUT * 10);
