@@ -18,7 +18,17 @@ The proxy has seen no byte of a reply, so it repeats the request, as it would fo
 
 ## Fix
 
-Not attempted yet. Send the headers before the write runs and the outcome in the body, or refuse writes without a key by a setting.
+No fix was found that keeps the HTTP interface. A repeated request has the same bytes as a new one, so only the proxy can be stopped, by a part of the reply that precedes the write.
+Each prefix was tried with a mock server behind HAProxy 2.6.12, which closed its connection after the prefix. `retry-on empty-response` and `all-retryable-errors` gave the same results:
+
+| Sent before the write | Result |
+| --- | --- |
+| Nothing, or the bytes `HTTP/1.1 ` | The request is repeated |
+| `102 Processing` | Python's `http.client` takes it for the final reply |
+| `100 Continue`, not requested | The proxy connected again but sent no request, and answered 500 |
+
+The last one was not adopted. It seems to rely on an accident in HAProxy, hyper has no API to send it, and every HTTP client would get it: Node's `fetch` is believed to fail on it, which was not tried.
+Final headers before the write would turn every failed write into status 200, so that clients that check only the status would take it for a success. Refusing writes without a key would break every `curl` example.
 
 ## Cost
 
