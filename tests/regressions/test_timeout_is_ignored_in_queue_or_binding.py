@@ -46,7 +46,6 @@ def block_write_queue(cluster):
         yield client
 
 
-@pytest.mark.xfail(strict=True, raises=CheckError, reason="a queued write ignores its cancellation")
 def test_timeout_ends_a_queued_write(cluster):
     with block_write_queue(cluster) as client:
         reply = client.send_sql(
@@ -55,7 +54,6 @@ def test_timeout_ends_a_queued_write(cluster):
     check_condition(reply.reason != "no_reply", reply)
 
 
-@pytest.mark.xfail(strict=True, raises=CheckError, reason="a queued write ignores its cancellation")
 def test_cancel_ends_a_queued_write(cluster):
     with block_write_queue(cluster) as client:
         request = client.start_request("UPDATE shipments SET weight = 333")
@@ -90,9 +88,6 @@ def test_timeout_ends_a_slow_binding(cluster):
     check_condition(has_ended and is_listed, f"{has_ended=}, {is_listed=}")
 
 
-@pytest.mark.xfail(
-    strict=True, raises=CheckError, reason="the loop over the parameters ignores interrupts"
-)
 def test_timeout_ends_a_statement_with_many_parameters(cluster):
     client = create_gateway_client(cluster)
     client.execute("CREATE TABLE orders AS SELECT range AS id FROM range(100)")

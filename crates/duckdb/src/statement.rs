@@ -78,16 +78,22 @@ impl Statement {
     }
 
     pub fn get_parameter_names(&self) -> EngineResult<Vec<String>> {
-        // SAFETY: the statement owns the names.
-        unsafe {
-            (0..get!(duckdb_v2_sql_statement_get_parameter_count(self.0.handle))?)
-                .map(|index| {
-                    Ok(copy_string(get!(
-                        duckdb_v2_sql_statement_get_parameter_name(self.0.handle, index)
-                    )?))
-                })
-                .collect()
+        // SAFETY: the statement is alive.
+        let count = unsafe { get!(duckdb_v2_sql_statement_get_parameter_count(self.0.handle)) }?;
+        // DuckDB sorts all names in each call.
+        let get_name = |index| -> EngineResult<String> {
+            // SAFETY: the statement owns the names.
+            unsafe {
+                Ok(copy_string(get!(
+                    duckdb_v2_sql_statement_get_parameter_name(self.0.handle, index)
+                )?))
+            }
+        };
+        // Positional parameters are in the order of their numbers, and cannot be mixed with named ones.
+        if count > 2 && get_name(0)? == "1" && get_name(count - 1)? == count.to_string() {
+            return Ok((1..=count).map(|number| number.to_string()).collect());
         }
+        (0..count).map(get_name).collect()
     }
 }
 

@@ -119,6 +119,7 @@ impl Sessions {
             connection: None,
             slot: None,
             session: session.downgrade(),
+            is_abandoned: false,
         };
         if session.has_state() {
             if session.0.status.lock().is_in_transaction {
@@ -181,6 +182,7 @@ impl Sessions {
             .take()
             .expect("a lease has a connection until its end");
         match &mut lease.slot {
+            _ if lease.is_abandoned => {}
             Some(slot) => **slot = Some(connection),
             None => self.runtime.connections.release(connection),
         }
@@ -212,6 +214,8 @@ pub struct ConnectionLease {
     /// Held while the connection is the session's own.
     slot: Option<OwnedMutexGuard<Option<Connection>>>,
     session: WeakSession,
+    /// A call on the connection was dropped, so its release closes it.
+    pub is_abandoned: bool,
 }
 
 impl ConnectionLease {

@@ -39,7 +39,11 @@ struct QueuedWrite {
 
 /// Why a shared transaction was rolled back.
 enum GroupFailure {
-    Write { index: usize },
+    Write {
+        index: usize,
+    },
+    /// One of its writes was cancelled before it began.
+    Cancelled,
     Transaction,
 }
 
@@ -93,7 +97,8 @@ impl GroupCommit {
             plan.footprint.get_written(),
             !plan.footprint.exclusive.is_empty(),
         );
-        let (reply, receiver) = oneshot::channel();
+        let (reply, mut receiver) = oneshot::channel();
+        let cancellation = request.cancellation.clone();
         {
             let mut queues = self.queues.lock();
             let queue = queues.entry(queue_key.clone()).or_insert_with(|| {
@@ -118,7 +123,16 @@ impl GroupCommit {
                 reply,
             });
         }
-        let reply = receiver.await;
+        let reply = match cancellation.run(&mut receiver).await {
+            Ok(reply) => reply,
+            Err(_) => {
+                if let Some(queue) = self.queues.lock().get_mut(&queue_key) {
+                    *queue = remove_cancelled(std::mem::take(queue)).collect();
+                }
+                // A write that has left the queue may be committing.
+                receiver.await
+            }
+        };
         activity::record_queue(&TableSet::default());
         reply.map_err(|_| SequencerError::OutcomeUnknown("the sequencer stopped".to_owned()))?
     }
@@ -141,6 +155,10 @@ impl GroupCommit {
             // The groups that remain, last first.
             let mut groups: Vec<Vec<QueuedWrite>> = vec![writes];
             while let Some(group) = groups.pop() {
+                let group = Vec::from_iter(remove_cancelled(group));
+                if group.is_empty() {
+                    continue;
+                }
                 for write in &group {
                     let end_wait = async { activity::record_waiting(false) };
                     activity::run_as(write.statement.clone(), end_wait).await;
@@ -191,6 +209,7 @@ impl GroupCommit {
                     groups = vec![writes, failed_write, later_writes];
                     groups.retain(|group| !group.is_empty());
                 }
+                Err(GroupFailure::Cancelled) => groups.push(writes),
                 Err(GroupFailure::Transaction) => {
                     groups = writes.into_iter().map(|write| vec![write]).collect()
                 }
@@ -211,10 +230,22 @@ impl GroupCommit {
             expected.extend(&write.plan.footprint);
         }
         let owner = Owner::new(&self.log);
-        let transaction = self
-            .transactions
-            .begin(&mut **lease, &owner, &expected, &uncancelled);
-        let mut transaction = transaction.await?;
+        let any_cancellation = Cancellation::default();
+        let link = async {
+            let waits = (writes.iter()).map(|write| Box::pin(write.request.cancellation.wait()));
+            any_cancellation.cancel(futures::future::select_all(waits).await.0);
+            std::future::pending().await
+        };
+        let begin = (self.transactions).begin(&mut **lease, &owner, &expected, &any_cancellation);
+        let result = tokio::select! {
+            biased;
+            result = begin => result,
+            result = link => result,
+        };
+        let mut transaction = result.map_err(|_| match any_cancellation.check() {
+            Ok(()) => GroupFailure::Transaction,
+            Err(_) => GroupFailure::Cancelled,
+        })?;
         transaction.set_retryable();
         let mut outcomes = Vec::new();
         let mut keys = Vec::new();
@@ -248,6 +279,21 @@ impl GroupCommit {
         }
         Ok(outcomes)
     }
+}
+
+/// Fails the cancelled `writes`, and yields the others.
+fn remove_cancelled(
+    writes: impl IntoIterator<Item = QueuedWrite>,
+) -> impl Iterator<Item = QueuedWrite> {
+    writes
+        .into_iter()
+        .filter_map(|write| match write.request.cancellation.check() {
+            Ok(()) => Some(write),
+            Err(error) => {
+                drop(write.reply.send(Err(error)));
+                None
+            }
+        })
 }
 
 /// Whether the request is one write to one table that delays no write but those it would anyway.

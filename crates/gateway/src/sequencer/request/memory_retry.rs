@@ -14,6 +14,8 @@ use crate::sequencer::transaction::{Operation, Plan};
 /// Bounds the failed attempts and their delays together.
 const MAX_COST: Duration = Duration::from_secs(4);
 const MIN_DELAY: Duration = Duration::from_millis(100);
+/// How long a cancelled statement's binding may go on before it loses its connection.
+const CANCELLED_BINDING_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub struct MemoryRetry {
@@ -30,6 +32,26 @@ impl MemoryRetry {
     }
 }
 
+/// DuckDB's binder evaluates some expressions, and no interrupt ends that.
+pub async fn plan_until_cancelled(
+    operation: &Operation,
+    lease: &mut ConnectionLease,
+    catalog: &Catalog,
+    cancellation: &Cancellation,
+) -> Result<Plan> {
+    let error = tokio::select! {
+        biased;
+        result = operation.plan(lease, catalog) => return result,
+        error = async {
+            let error = cancellation.wait().await;
+            sleep(CANCELLED_BINDING_TIMEOUT).await;
+            error
+        } => error,
+    };
+    lease.is_abandoned = true;
+    Err(error)
+}
+
 pub async fn plan_with_retries(
     operation: &Operation,
     lease: &mut ConnectionLease,
@@ -39,7 +61,7 @@ pub async fn plan_with_retries(
     let mut retry = MemoryRetry::default();
     loop {
         let began_at = Instant::now();
-        let result = operation.plan(lease, catalog).await;
+        let result = plan_until_cancelled(operation, lease, catalog, cancellation).await;
         if !matches!(result, Err(SequencerError::ResourceExhausted(_)))
             || !retry.wait_for_retry(began_at, cancellation).await
         {
