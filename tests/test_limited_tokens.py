@@ -131,7 +131,7 @@ REFUSED_STATEMENTS = [
     "ALTER TABLE job_events RENAME TO events",
     "ALTER TABLE other.parts RENAME TO renamed",
     "ALTER VIEW secret_view RENAME TO job_view",
-    "ALTER SEQUENCE other.ids OWNED BY own.events",
+    "COMMENT ON SEQUENCE other.ids IS 'changed'",
     "ALTER TABLE secret SET (partition_max_rows = 5)",
     "ALTER TABLE other.parts RESET (partition_max_rows)",
     "CREATE TABLE job_parts (id INT); ALTER TABLE job_parts SET (partition_max_rows = 5);"

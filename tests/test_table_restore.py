@@ -108,12 +108,6 @@ def test_restored_table_is_partitioned_as_in_the_snapshot(shared_cluster, schema
             "has a trigger",
         ),
         (
-            "CREATE TABLE t (id INT); CREATE SEQUENCE s; ALTER SEQUENCE s OWNED BY {0}.t",
-            "FROM t",
-            [],
-            "owns a sequence",
-        ),
-        (
             "CREATE TABLE t (id INT PRIMARY KEY)",
             "CREATE TABLE u (id INT REFERENCES t (id))",
             [],
@@ -133,7 +127,7 @@ def test_restored_table_is_partitioned_as_in_the_snapshot(shared_cluster, schema
             "foreign key to itself",
         ),
     ],
-    ids=["missing", "exists", "collation", "trigger", "owner", "parent", "orphan", "self"],
+    ids=["missing", "exists", "collation", "trigger", "parent", "orphan", "self"],
 )
 def test_refused_restore_changes_nothing(shared_cluster, schema, before, after, arguments, message):
     cluster = shared_cluster

@@ -3,10 +3,9 @@
 - Id: new
 - Section: answers
 - Rank: 3
-- Status: open
+- Status: fixed
 - Found by: the model that fixed the stored objects that stop queries
 - Test: `tests/regressions/test_column_name_counts_as_view_or_table.py`
-- Known issue: A limited token's write, PIVOT or query with untyped parameters can be refused if one of its column names is also the name of a forbidden table, or of a view on a sequence, in `main`. Rename that object, or move it to another schema.
 
 ## Symptom
 
@@ -18,8 +17,10 @@ Before binding, and without a plan, the guard takes every word for a possible ta
 
 ## Fix
 
-Not attempted yet. Telling expressions from table names by their tokens was considered and rejected: a wrong guess about the grammar would leak a table, where today's error only refuses. Suggested: narrow the names with the syntax tree of a write's source query, and of a SELECT with untyped parameters.
+The parser decides (`crates/engine/src/guard/table_names.rs`). The guard replaces each word that equals the name of a table or view with `(x CROSS JOIN y)`, which the grammar accepts only as a table. A syntax error proves that the word is none.
+The places where DuckDB 2.0.1's grammar takes a table but no join were read from its source: after `FROM`, `INTO`, `JOIN`, `TABLE`, `TRUNCATE` and `UPDATE` a word always counts. So does every word of a statement with `AT (...)`, `DESCRIBE`, `SHOW`, `SUMMARIZE`, `query()` or `query_table()`.
+The words inside a macro or a trigger are not narrowed.
 
 ## Cost
 
-Not measured.
+One more parse for each such word, up to 64 for a name, in a statement without a plan or one that may reach a view on a sequence. Not measured.

@@ -3,10 +3,9 @@
 - Id: new
 - Section: availability
 - Rank: 2
-- Status: open
+- Status: fixed
 - Found by: a model that tried DuckDB's public bug reports on the cluster
 - Test: `tests/regressions/test_index_after_struct_update_causes_failover.py`
-- Known issue: If one script or transaction updates a STRUCT column and then creates an index on its field, a later DELETE of an updated row causes a failover. Commit the UPDATE before CREATE INDEX.
 
 ## Symptom
 
@@ -18,7 +17,7 @@ DuckDB's index build ignores a pending update of a STRUCT field, so the index ho
 
 ## Fix
 
-Not attempted yet. Suggested: take DuckDB's fix, or refuse CREATE INDEX in a transaction that has updated the table.
+`CREATE INDEX` is refused if a key reads a STRUCT column and its transaction has updated the table in place. DuckDB itself refuses that for a plain column. LIST, ARRAY and UNION columns were not affected in embedded DuckDB.
 
 ## Cost
 

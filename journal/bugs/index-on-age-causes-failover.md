@@ -3,10 +3,9 @@
 - Id: new
 - Section: availability
 - Rank: 2
-- Status: open
+- Status: fixed
 - Found by: a model that tried DuckDB's public bug reports on the cluster
 - Test: `tests/regressions/test_index_on_age_causes_failover.py`
-- Known issue: An index whose key calls `age` with one argument, such as `epoch(age(t))`, is accepted. Its table then refuses inserts, and a DELETE causes a failover. Drop the index.
 
 ## Symptom
 
@@ -19,7 +18,8 @@ Inferred from the message: `age` with one argument needs a client context, and D
 
 ## Fix
 
-Not attempted yet. Suggested: refuse index keys that call `age` with one argument.
+Such an index is refused. The functions that take a client context at execution were listed from DuckDB's source and tried: `levenshtein`, `editdist3` and `damerau_levenshtein` fail in the same way, and are refused too.
+An engine drops an existing one when it opens the database, and reports `index_dropped`.
 
 ## Cost
 

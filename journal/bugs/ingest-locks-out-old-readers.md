@@ -3,10 +3,9 @@
 - Id: availability-21
 - Section: availability
 - Rank: 2
-- Status: open
+- Status: fixed
 - Found by: a model that tested the mounts
 - Test: `tests/regressions/test_ingest_locks_out_old_readers.py`
-- Known issue: With `--storage-version v1.5.0`, an ingest or load that creates a column of nanosecond timestamps with a time zone makes the file unreadable for DuckDB 1.5. Convert them to microseconds, or create the table first.
 
 ## Symptom
 
@@ -18,7 +17,8 @@ The new column is TIMESTAMPTZ_NS, which 1.5 does not know. Neither the gateway n
 
 ## Fix
 
-Not attempted yet. Suggested: below storage version 2.0, refuse the type in DDL and in created tables, or store TIMESTAMPTZ where that is exact.
+Before storage version 2.0, a definition or a created table with TIMESTAMPTZ_NS is refused (`crates/engine/src/stored_types.rs`). It is the only new type id that DuckDB 2.0.1 does not check itself.
+A database that already has such a column accepts more. Storing TIMESTAMPTZ instead was rejected, because it would silently drop digits. A type that only a parameter's value gives to `CREATE TABLE AS` is checked after the statement.
 
 ## Cost
 

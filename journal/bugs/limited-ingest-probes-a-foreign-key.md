@@ -3,10 +3,9 @@
 - Id: answers-28
 - Section: answers
 - Rank: 2
-- Status: open
+- Status: fixed
 - Found by: a model that tested the PostgreSQL port and access control
 - Test: `tests/regressions/test_limited_ingest_probes_a_foreign_key.py`
-- Known issue: A limited token can ingest into a table whose foreign key references a table outside its patterns, and learns from the result which keys exist there. Do not grant such a table alone.
 
 ## Symptom
 
@@ -18,8 +17,8 @@ crates/gateway/src/sequencer/transaction/operation.rs analyzes the equivalent IN
 
 ## Fix
 
-Not attempted yet. Also analyze it for a limited token if the table has a foreign key.
+A limited token's ingest into a table with any key is analyzed as the equivalent INSERT.
 
 ## Cost
 
-Not measured.
+One more analysis for each such ingest, which the engine caches. Not measured.

@@ -3,10 +3,9 @@
 - Id: answers-27
 - Section: answers
 - Rank: 2
-- Status: open
+- Status: fixed
 - Found by: a model that tested the PostgreSQL port and access control
 - Test: `tests/regressions/test_limited_token_drops_a_trigger.py`
-- Known issue: A limited token that drops or replaces a table also removes its triggers, even one that writes to an audit table outside the token's patterns. Do not rely on a trigger to audit such a token.
 
 ## Symptom
 
@@ -18,7 +17,7 @@ crates/engine/src/guard/definition.rs lists dependents only for CASCADE, but Duc
 
 ## Fix
 
-Not attempted yet. Add the table's triggers to `defined_objects` whenever `is_removal`.
+A statement that drops or replaces a table lists the table's triggers among its defined objects, so a limited token is refused. An ingest in mode `replace` is checked as a `DROP TABLE`.
 
 ## Cost
 

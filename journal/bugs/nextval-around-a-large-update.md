@@ -6,7 +6,7 @@
 - Status: open
 - Found by: a model that tried DuckDB's reported bugs on the cluster
 - Test: `tests/regressions/test_nextval_around_a_large_update.py`
-- Known issue: A transaction that calls `nextval` before and after an UPDATE whose undo data exceeds the engine's memory can store wrong values, crash the engine, or repeat ids after a failover. Run such an UPDATE in its own transaction.
+- Known issue: An UPDATE that calls `nextval`, follows another change in its transaction and has more undo data than the engine's memory is refused, but can first crash the engine or corrupt its memory. Run such an UPDATE in its own transaction.
 
 ## Symptom
 
@@ -14,12 +14,17 @@ The result varies by run: the engine crashes, or the script is acknowledged and 
 
 ## Cause
 
-From the description of DuckDB's issue 29763, not traced here: DuckDB 2.0.1 keeps a pointer to the sequence's undo entry after its block is evicted. Later calls write through it into other buffers, and the WAL gets the first counter.
+`DuckTransaction::PushSequenceUsage` of DuckDB 2.0.1 keeps a reference to the sequence's undo entry without pinning its block (DuckDB's issue 29763). After an eviction, later calls write through it into other buffers, and the WAL gets the first counter.
+The first 4 KiB of undo data are a tiny buffer, which is never evicted.
 
 ## Fix
 
-Not attempted yet. Patch DuckDB. Logging the counters after such a commit (crates/gateway/src/sequencer/commit/sequences.rs) would fix only the repeated ids.
+Partly fixed (`crates/engine/src/executor/sequence_undo.rs`). A sequence that a transaction uses before it changes stored rows is safe. For any other, the engine compares DuckDB's spilled undo data before and after each statement or ingest that uses it,
+and fails the transaction once half of the undo data that was in memory at the first use has been spilled. The reported script is refused before its second call.
+
+Still open: one statement that both calls the sequence and spills, after an earlier change. It is refused afterwards, so it stores nothing, but DuckDB has by then written through the stale pointer, which can crash the engine or damage another cached block.
+The threshold is also an estimate, because DuckDB reports one total for all transactions. Creating the entry at the transaction's start would be exact, but needs a `nextval`, which skips a value in every ordinary script, or a `setval`, which races with other sessions. The cure is DuckDB's.
 
 ## Cost
 
-Not measured.
+Two queries of `duckdb_memory()` for each such statement. Not measured.

@@ -3,10 +3,9 @@
 - Id: availability-42
 - Section: availability
 - Rank: 3
-- Status: open
+- Status: fixed
 - Found by: models that tested SQL on the gateway and tested the operator's tools
 - Test: `tests/regressions/test_partitioned_table_keeps_qualified_names.py`
-- Known issue: A partitioned table never starts a new partition if its CHECK names the table, and is unreadable in a clone that has its schema's name. Leave the qualifier out, and give the clone another name.
 
 ## Symptom
 
@@ -18,7 +17,8 @@ With `CHECK (events.weight > 0)`, each seal only logged "cannot roll partitions"
 
 ## Fix
 
-Not attempted yet. Suggested: remove the qualifier in the copy, and name the partitions without a schema in the view; or refuse both cases.
+The copy's CHECK has no qualifier, and the view names its partitions without a schema, because DuckDB searches a view's own schema first.
+An existing view is written again at its table's next new partition or `ALTER TABLE`.
 
 ## Cost
 

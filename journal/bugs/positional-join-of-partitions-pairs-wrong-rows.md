@@ -6,7 +6,7 @@
 - Status: open
 - Found by: a model that tested the documented limitations
 - Test: `tests/regressions/test_positional_join_of_partitions_pairs_wrong_rows.py`
-- Known issue: POSITIONAL JOIN reads a partitioned table's partitions in no defined order, so it pairs the wrong rows. Join on a key instead.
+- Known issue: On a mount, POSITIONAL JOIN reads a partitioned table on its left in no defined order, so it pairs the wrong rows. Put that table on the right, or join on a key. Gateways and query services refuse it.
 
 ## Symptom
 
@@ -14,12 +14,14 @@
 
 ## Cause
 
-Inferred: the view's UNION ALL has no order below that join.
+DuckDB streams the branches of a UNION ALL into the left input of that join in any order. Embedded DuckDB shows it on a plain view.
 
 ## Fix
 
-Not attempted yet. Refuse the join on gateways and services. That does not cover a mount, where it was seen once too.
+Gateways and query services refuse the join if its left input streams a union of partitions (`crates/engine/src/guard/positional_join.rs`). The right input, and a left one below `ORDER BY` or `LIMIT`, were in order in 6 of 6 embedded runs each, and are accepted.
+
+A mount's reader runs its own DuckDB on the stored view, so the bug is open there. A sort in the view would slow down every query, and was not tried.
 
 ## Cost
 
-Not measured.
+A query service does not cache a query that has the word `POSITIONAL` and reaches a partitioned table. Not measured.

@@ -3,10 +3,9 @@
 - Id: new
 - Section: availability
 - Rank: 2
-- Status: open
+- Status: fixed
 - Found by: a model that tried DuckDB's public bug reports on the cluster
 - Test: `tests/regressions/test_renamed_child_table_causes_failover.py`
-- Known issue: If a table with a foreign key is renamed and dropped, and a table with other columns takes its old name, a DELETE from the referenced table causes a failover. Drop such a table without renaming it first.
 
 ## Symptom
 
@@ -18,8 +17,9 @@ Inferred: the parent's constraint keeps the child's old name through the rename 
 
 ## Fix
 
-Not attempted yet. Suggested: refuse the rename of a table that has a foreign key, until DuckDB updates the parent.
+A write that makes DuckDB look up a referencing table is refused if the table of that name lacks the matching foreign key (`crates/engine/src/guard/foreign_keys.rs`). That also protects a database that already has the stale name.
+Refusing the rename was rejected, because dbt renames each table that it builds, also one with a foreign key. As in DuckDB, the parent's deletes fail until the child has its old name again.
 
 ## Cost
 
-Not measured.
+The analysis of such a write binds one more statement for each referencing table. Not measured.

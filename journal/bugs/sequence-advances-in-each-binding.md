@@ -3,10 +3,9 @@
 - Id: writes-37
 - Section: writes
 - Rank: 2
-- Status: open
+- Status: fixed
 - Found by: a model that tested the documented limitations
 - Test: `tests/regressions/test_sequence_advances_in_each_binding.py`
-- Known issue: `nextval` in a table function's argument, as in `range(nextval('s'))`, advances the sequence several times, so the statement gets other rows than in DuckDB. Fetch the value first, and pass it as a parameter.
 
 ## Symptom
 
@@ -18,8 +17,10 @@ Inferred: the gateway binds the statement several times (crates/engine/src/guard
 
 ## Fix
 
-Not attempted yet. Refuse the form.
+The statement is refused if the binder would evaluate `nextval` and it reaches `range`, `generate_series`, `repeat` or `repeat_row`. To find that out without advancing the sequence, the guard shadows `nextval` with a temporary macro that raises an error, and binds the statement once.
+That covers macros and views, and leaves `SELECT nextval('s') FROM range(9)` and `range((SELECT nextval('s')))` alone. `FROM unnest([nextval('s')])` is still accepted, because it only skips values.
+The macro does not shadow a call that is written as `system.main.nextval`, and a `PIVOT` without an `IN` list is not bound.
 
 ## Cost
 
-Not measured.
+Three more calls in the analysis of a statement that names both functions. Not measured.

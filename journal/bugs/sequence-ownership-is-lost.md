@@ -3,10 +3,9 @@
 - Id: writes-33
 - Section: writes
 - Rank: 2
-- Status: open
+- Status: fixed
 - Found by: a model that tested the documented limitations, and one that tried DuckDB's reported bugs on the cluster
 - Test: `tests/regressions/test_sequence_ownership_is_lost.py`
-- Known issue: `ALTER SEQUENCE ... OWNED BY` is lost at a failover or an engine reopen, so DROP TABLE keeps the sequence. If the owner is the sequence itself, the next seal crashes the engine. Drop sequences explicitly instead.
 
 ## Symptom
 
@@ -18,8 +17,9 @@ DuckDB does not store the ownership. Inferred for the crash: the dependency cycl
 
 ## Fix
 
-Not attempted yet. Refuse OWNED BY, or store it and apply it after each open. Refuse an owner that resolves to a sequence (`owner_name` in crates/engine/src/guard/definition.rs).
+`OWNED BY` is refused for a stored sequence. Storing it would need a new table in the file, which every rename, drop, restore and reopen would have to follow. No file can hold an ownership, so no database is locked out.
+`table restore` no longer checks for an owned sequence.
 
 ## Cost
 
-Not measured.
+A script that has the statement fails until it is removed.

@@ -3,10 +3,9 @@
 - Id: new
 - Section: availability
 - Rank: 2
-- Status: open
+- Status: fixed
 - Found by: a model that tested the fixes of large commits and of the replay rules
 - Test: `tests/regressions/test_slow_view_blocks_alter_checkpoint.py`
-- Known issue: `ALTER TABLE` binds the table's views while other statements wait. One slow function call in a table function's argument, such as `range(f())`, blocks the gateway until it returns. Drop such a view first.
 
 ## Symptom
 
@@ -22,8 +21,11 @@ A regression of [snapshot-lists-a-views-dropped-column](snapshot-lists-a-views-d
 
 ## Fix
 
-Not attempted yet. Suggested: before a checkpoint, skip each view that reaches a table function, and discard the dependent views that remain at the deadline.
+The engine no longer binds, on its own, a view that reaches a function which makes a large value of small constants (`GENERATING_FUNCTIONS`, such as `repeat` and `range`). That also covers the binding after a recovery.
+Skipping only table functions, as first suggested, would miss the other constants that DuckDB's binder evaluates, such as a `LIMIT`. The views of altered tables share one deadline, and the remaining ones are not queued.
+
+A binding on a detached thread was considered and rejected: its open transaction would block later checkpoints. A view that builds a large constant in another way, as with nested `replace` calls, can still be slow.
 
 ## Cost
 
-Not measured.
+A skipped view keeps its listed columns until a query binds it and a write follows. Speed: not measured.

@@ -3,10 +3,9 @@
 - Id: new
 - Section: availability
 - Rank: 3
-- Status: open
+- Status: fixed
 - Found by: a model that tested the fixes of temporary indexes, script retries and the lineage marker
 - Test: `tests/regressions/test_stored_index_blocks_temporary_writes.py`
-- Known issue: If stored tables' indexes take three quarters of `--engine-memory-limit` while a transaction with an update stays open, even one row is refused by a temporary table with a key. End that transaction, or omit the key.
 
 ## Symptom
 
@@ -19,8 +18,8 @@ It succeeded without the open update, and after its rollback. The test passes on
 
 ## Fix
 
-Not attempted yet. Suggested: apply the lower threshold only if the indexed temporary tables have more than a small number of rows, and the threshold of stored tables otherwise.
+The lower threshold applies only if the connection's indexed temporary tables have more than 10,000 rows in all, uncommitted ones included. Smaller ones have the threshold of stored tables.
 
 ## Cost
 
-Not measured.
+Above three quarters of the limit, each such write counts those rows. Not measured.

@@ -3,10 +3,9 @@
 - Id: availability-10
 - Section: availability
 - Rank: 2
-- Status: open
+- Status: fixed
 - Found by: a model that reproduced the admitted limits
 - Test: `tests/regressions/test_view_comment_causes_failover.py`
-- Known issue: In a file of storage version 1.2, dropping a table's column that has a comment in a view, and then querying the view, causes a failover at the next seal. Drop the view before the column.
 
 ## Symptom
 
@@ -18,8 +17,9 @@ view_comments.rs knows only the comments that existed at the engine's first stat
 
 ## Fix
 
-Not attempted yet. Suggested: record a comment when it is made.
+After a comment on a column or a rename, the engine lists the commented columns of views, and records them at the commit. The next checkpoint then replaces a view that has lost one.
+As before, it does not see a column that changes behind a view's column list.
 
 ## Cost
 
-Not measured.
+One catalog query after each such statement, and a second one before storage version 1.5. Not measured.

@@ -3,10 +3,9 @@
 - Id: writes-36
 - Section: writes
 - Rank: 2
-- Status: open
+- Status: fixed
 - Found by: a model that tested SQL on the gateway
 - Test: `tests/regressions/test_writes_that_duckdb_refuses_succeed.py`
-- Known issue: A script's `BEGIN READ ONLY` does not prevent writes, `CREATE OR REPLACE RECURSIVE VIEW` replaces a partitioned table, and an ingest into a temporary view's name writes to the stored table of that name. Avoid these forms.
 
 ## Symptom
 
@@ -18,7 +17,8 @@ From reading: `find_target_table` (crates/engine/src/partition/statement.rs) exp
 
 ## Fix
 
-Not attempted yet. Use `find_object_type`; report a view; refuse or honor READ ONLY.
+The partition rules find the object's type after all modifiers. A name that resolves to a temporary view is an error wherever a table is looked up.
+A script's `READ ONLY` is honored: a statement in that transaction is refused if it writes to the database or uses a sequence. Temporary objects stay writable, as in DuckDB.
 
 ## Cost
 

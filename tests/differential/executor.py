@@ -23,7 +23,9 @@ INGEST_MODES = ("append", "create", "create_append", "replace")
 DUCKDB_BUGS = (duckdb.InternalException, duckdb.FatalException)
 # Refusals of what DuckDB accepts on a plain table. They must have no effect.
 PARTITION_REFUSALS = re.compile(r"partitioned|partition of|cannot partition")
-MACRO_REFUSAL = "an index or a generated column cannot call scale()"
+OTHER_REFUSALS = re.compile(
+    r"an index or a generated column cannot call scale\(\)|does not store OWNED BY|was renamed from"
+)
 PATH_COUNTERS = ("long_queries", "staged_loads")
 
 
@@ -34,8 +36,6 @@ class Executor(Sessions):
         super().__init__(cluster, timeout_seconds)
         self.key_prefix, self.keyed_writes = uuid.uuid4().hex, {}
         self.snapshot_checker = SnapshotChecker(self)
-        # DuckDB forgets OWNED BY when it reopens its file.
-        self.may_have_owned_sequence = False
 
     def run_step(self, step):
         self.counts[step.kind] += 1
@@ -48,7 +48,6 @@ class Executor(Sessions):
         elif step.kind != "stage_loads":
             self.snapshot_checker.observed_rows = {}
             self.counts["statements"] += 1
-            self.may_have_owned_sequence |= "OWNED BY" in step.sql
             if step.kind == "begin":
                 self.begin_transaction()
             elif step.kind in ("commit", "rollback"):
@@ -76,7 +75,6 @@ class Executor(Sessions):
                     engine.send_signal(signal.SIGKILL)
             wait_until(lambda: not any(map(psutil.Process.is_running, engines)), "exit", 60, 0.005)
         self.counts["failovers"] += 1
-        self.may_have_owned_sequence = False
         self.reconnect()
 
     def send_with_crash(self, step, batch):
@@ -181,8 +179,7 @@ class Executor(Sessions):
     def run_statement(self, step):
         batch = create_batch(step) if step.kind == "ingest" else None
         key = None if self.is_in_transaction else step.key
-        # With an owned sequence, the result depends on whether the crash precedes the commit.
-        can_crash = not (self.is_in_transaction or self.holder or self.may_have_owned_sequence)
+        can_crash = not (self.is_in_transaction or self.holder)
         if step.crash_point and can_crash:
             rows, error = self.send_with_crash(step, batch)
         elif step.is_long and not (self.is_in_transaction or self.holder):
@@ -228,7 +225,7 @@ class Executor(Sessions):
 
     def is_refusal(self, step, error):
         is_blocked = self.holder and get_grpc_code(error) == "Aborted"
-        is_documented = PARTITION_REFUSALS.search(str(error)) or MACRO_REFUSAL in str(error)
+        is_documented = PARTITION_REFUSALS.search(str(error)) or OTHER_REFUSALS.search(str(error))
         return is_blocked or step.kind == "partition" or is_documented
 
     def check_repeated_key(self, step, error):

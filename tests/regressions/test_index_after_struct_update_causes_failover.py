@@ -1,31 +1,20 @@
 """An index that is created after an uncommitted STRUCT update does not end the term later."""
 
-import pytest
+from tests.regressions.failover_support import send_without_failover
 
-from tests.regressions.availability_support import (
-    CheckError,
-    check_condition,
-    create_arguments,
-    create_gateway_client,
-    list_log_lines,
-)
+SETUP = """CREATE TABLE orders (id INTEGER, address STRUCT(zone INTEGER));
+INSERT INTO orders VALUES (1, {zone: 1}), (2, {zone: 1})"""
+CREATE_INDEX = "CREATE INDEX by_zone ON orders ((address.zone))"
 
 
-@pytest.mark.xfail(
-    strict=True, raises=CheckError, reason="the index holds the keys from before the update"
-)
 def test_session_survives_the_delete(start_cluster):
-    cluster = start_cluster(*create_arguments())
-    client = create_gateway_client(cluster)
-    client.execute("CREATE TABLE orders (id INTEGER, address STRUCT(zone INTEGER))")
-    client.execute("INSERT INTO orders VALUES (1, {zone: 1})")
-    session_headers = client.open_session()
-    # A refusal of any of these is correct.
-    client.send_sql(
-        "UPDATE orders SET address = {zone: 2}; CREATE INDEX i ON orders ((address.zone))"
-    )
-    client.send_sql("DELETE FROM orders WHERE id = 1")
-    check_condition(
-        client.is_session_alive(session_headers),
-        list_log_lines(cluster, "gateway", "the term has ended"),
-    )
+    statements = [
+        f"UPDATE orders SET address = {{zone: 2}}; {CREATE_INDEX}",
+        "DELETE FROM orders WHERE id = 1",
+        "UPDATE orders SET address = {zone: 3}; CREATE INDEX by_id ON orders (id)",
+        CREATE_INDEX,
+        "DELETE FROM orders",
+    ]
+    refusal, *replies = send_without_failover(start_cluster, SETUP, statements)
+    assert "commit the update first" in refusal.error
+    assert [reply.error for reply in replies] == [None] * 4

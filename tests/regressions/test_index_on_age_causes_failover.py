@@ -1,29 +1,42 @@
-"""An index whose key calls `age` with one argument does not end the term at a DELETE."""
+"""An index whose key DuckDB cannot compute in a commit does not end the term at a DELETE."""
 
 import pytest
 
 from tests.regressions.availability_support import (
-    CheckError,
-    check_condition,
     create_arguments,
     create_gateway_client,
-    list_log_lines,
+    import_database,
 )
+from tests.regressions.failover_support import send_without_failover
+
+SETUP = """CREATE TABLE orders (id INTEGER, placed_at TIMESTAMP, note VARCHAR);
+INSERT INTO orders VALUES (1, '2020-01-01', 'a')"""
 
 
-@pytest.mark.xfail(
-    strict=True, raises=CheckError, reason="the key cannot be computed at the commit"
+@pytest.mark.parametrize(
+    "key",
+    [
+        "epoch(age(placed_at))",
+        "levenshtein(note, 'b')",
+        "editdist3(note, 'b')",
+        "damerau_levenshtein(note, 'b')",
+    ],
 )
-def test_session_survives_the_delete(start_cluster):
+def test_session_survives_the_delete(start_cluster, key):
+    statements = [
+        f"CREATE INDEX refused ON orders ({key})",
+        "CREATE INDEX accepted ON orders (epoch(age(placed_at, TIMESTAMP '2019-01-01')))",
+        "DELETE FROM orders WHERE id = 1",
+    ]
+    refusal, *replies = send_without_failover(start_cluster, SETUP, statements)
+    assert "cannot compute it in a commit" in refusal.error
+    assert [reply.error for reply in replies] == [None, None]
+
+
+def test_imported_index_is_dropped(start_cluster):
     cluster = start_cluster(*create_arguments())
+    sql = f"{SETUP}; CREATE INDEX by_age ON orders (epoch(age(placed_at)))"
+    import_database(cluster, sql, "STORAGE_VERSION 'v2.0.0'")
     client = create_gateway_client(cluster)
-    client.execute("CREATE TABLE orders (id INTEGER, placed_at TIMESTAMP)")
-    client.execute("INSERT INTO orders VALUES (1, '2020-01-01')")
-    session_headers = client.open_session()
-    # A refusal of any of these is correct.
-    client.send_sql("CREATE INDEX by_age ON orders (epoch(age(placed_at)))")
-    client.send_sql("DELETE FROM orders WHERE id = 1")
-    check_condition(
-        client.is_session_alive(session_headers),
-        list_log_lines(cluster, "gateway", "the term has ended"),
-    )
+    client.execute("DELETE FROM orders WHERE id = 1")
+    assert client.execute("FROM duckdb_indexes()").rows == []

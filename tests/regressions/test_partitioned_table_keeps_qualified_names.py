@@ -1,19 +1,16 @@
 """A partitioned table rolls with a qualified CHECK, and is readable in a clone of any name."""
 
 import duckdb
-import pytest
 
 from harness import wait_until
 from tests.regressions.availability_support import (
     EMBEDDED_CONFIG,
-    CheckError,
     check_condition,
     create_arguments,
     create_gateway_client,
 )
 
 
-@pytest.mark.xfail(strict=True, raises=CheckError, reason="the copied CHECK names another table")
 def test_table_with_a_qualified_check_rolls(start_cluster):
     cluster = start_cluster(*create_arguments())
     client = create_gateway_client(cluster)
@@ -28,11 +25,24 @@ def test_table_with_a_qualified_check_rolls(start_cluster):
         "SELECT count(*) FROM duckdb_tables() WHERE table_name LIKE 'events%'"
     ).rows
     check_condition(is_refused or partition_count == 4, f"{partition_count=}")
+    assert "CHECK" in client.send_sql("INSERT INTO events VALUES (0)").error
 
 
-@pytest.mark.xfail(
-    strict=True, raises=CheckError, reason="the view's schema name is ambiguous in the clone"
-)
+def test_view_reads_its_own_partitions_under_another_search_path(start_cluster):
+    cluster = start_cluster(*create_arguments(mounts=1))
+    for schema in ["main", "staging"]:
+        cluster.execute(
+            f"CREATE SCHEMA IF NOT EXISTS {schema}",
+            f"CREATE TABLE {schema}.events AS SELECT '{schema}' AS name",
+            f"ALTER TABLE {schema}.events SET (partition_max_rows = 9)",
+        )
+    path = cluster.endpoints.get_database_path(cluster.seal())
+    with duckdb.connect(path, read_only=True, config=EMBEDDED_CONFIG) as connection:
+        for current, other in [("main", "staging"), ("staging", "main")]:
+            rows = connection.execute(f"USE {current}; FROM {other}.events").fetchall()
+            assert rows == [(other,)]
+
+
 def test_table_is_readable_in_a_clone_with_its_schemas_name(start_cluster):
     cluster = start_cluster(*create_arguments(mounts=1))
     cluster.execute("CREATE SCHEMA staging", "CREATE TABLE staging.events AS SELECT 1 AS id")

@@ -1,32 +1,46 @@
-"""A DELETE from a parent table does not end the term after its child was renamed and dropped."""
+"""A write to a parent table does not end the term after another table took its child's old name."""
 
 import pytest
 
-from tests.regressions.availability_support import (
-    CheckError,
-    check_condition,
-    create_arguments,
-    create_gateway_client,
-    list_log_lines,
-)
+from tests.regressions.failover_support import send_without_failover
+
+SETUP = """CREATE TABLE customers (id INTEGER PRIMARY KEY, note VARCHAR);
+CREATE TABLE orders (customer_id INTEGER REFERENCES customers (id));
+INSERT INTO customers VALUES (1, 'a'), (2, 'b')"""
+DELETE = "DELETE FROM customers WHERE id = 1"
 
 
-@pytest.mark.xfail(
-    strict=True, raises=CheckError, reason="the parent's foreign key keeps the child's old name"
+@pytest.mark.parametrize(
+    "sql",
+    [
+        DELETE,
+        "UPDATE customers SET id = 3 WHERE id = 1",
+        "MERGE INTO customers USING (SELECT 1 AS id) USING (id) WHEN MATCHED THEN DELETE",
+    ],
 )
-def test_session_survives_the_delete(start_cluster):
-    cluster = start_cluster(*create_arguments())
-    client = create_gateway_client(cluster)
-    client.execute("CREATE TABLE customers (id INTEGER PRIMARY KEY)")
-    client.execute("CREATE TABLE orders (customer_id INTEGER REFERENCES customers (id))")
-    client.execute("INSERT INTO customers VALUES (1)")
-    session_headers = client.open_session()
-    # A refusal of any of these is correct.
-    client.send_sql("ALTER TABLE orders RENAME TO old_orders")
-    client.send_sql("DROP TABLE old_orders")
-    client.send_sql("CREATE TABLE orders (note TEXT)")
-    client.send_sql("DELETE FROM customers WHERE id = 1")
-    check_condition(
-        client.is_session_alive(session_headers),
-        list_log_lines(cluster, "gateway", "the term has ended"),
-    )
+def test_session_survives_the_write(start_cluster, sql):
+    statements = [
+        "ALTER TABLE orders RENAME TO old_orders",
+        "DROP TABLE old_orders",
+        "CREATE TABLE orders (note TEXT)",
+        "INSERT INTO customers VALUES (4, 'd')",
+        "UPDATE customers SET note = 'c'",
+        sql,
+    ]
+    *replies, refusal = send_without_failover(start_cluster, SETUP, statements)
+    assert [reply.error for reply in replies] == [None] * 5
+    assert "was renamed from orders" in refusal.error
+
+
+def test_child_that_has_its_old_name_again_is_checked(start_cluster):
+    statements = [
+        "INSERT INTO orders VALUES (2)",
+        "ALTER TABLE orders RENAME TO old_orders",
+        "ALTER TABLE old_orders RENAME TO orders",
+        "ALTER TABLE orders ADD COLUMN note VARCHAR",
+        DELETE,
+        "DELETE FROM customers",
+    ]
+    *replies, refusal = send_without_failover(start_cluster, SETUP, statements)
+    assert [reply.error for reply in replies] == [None] * 5
+    assert "Violates foreign key" in refusal.error

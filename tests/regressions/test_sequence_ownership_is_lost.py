@@ -10,16 +10,12 @@ from tests.regressions.guard_support import (
 )
 from tests.regressions.nodes_support import SERVERS_ONLY
 from tests.regressions.outcome_support import (
-    WrongOutcomeError,
     check_one_of,
     try_sql,
 )
 from tests.regressions.python_package_support import create_writer
 
 
-@pytest.mark.xfail(
-    strict=True, raises=WrongOutcomeError, reason="DuckDB does not store the ownership"
-)
 @pytest.mark.parametrize("trigger", ["reopen", "failover"])
 def test_dropping_the_owner_drops_the_sequence(start_cluster, trigger):
     arguments = ["--gateway-arg=--engine-reopen-rows=1"] if trigger == "reopen" else []
@@ -47,9 +43,6 @@ def test_dropping_the_owner_drops_the_sequence(start_cluster, trigger):
     check_one_of(cluster.execute(sql), [])
 
 
-@pytest.mark.xfail(
-    strict=True, raises=WrongOutcomeError, reason="the dependency cycle crashes the checkpoint"
-)
 def test_sequence_that_owns_itself_ends_no_other_session(start_cluster):
     cluster = start_cluster(**SERVERS_ONLY)
     cluster.execute("CREATE SEQUENCE orders", "CREATE TABLE events (id INTEGER)")

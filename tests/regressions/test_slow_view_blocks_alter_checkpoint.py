@@ -2,18 +2,15 @@
 
 import contextlib
 
-import pytest
-
 from harness import wait_until
 from harness.tools import get_binary_path
-from tests.regressions.availability_support import CheckError, check_condition
+from tests.regressions.availability_support import check_condition
 from tests.regressions.replay_support import create_arguments
 
 # With the second `text_length`, this function call is very slow, and ignores interrupts.
 SLOW_EXPRESSION = "jaro_similarity(repeat('a', text_length()), repeat('b', text_length()))::INT"
 
 
-@pytest.mark.xfail(strict=True, raises=CheckError, reason="the checkpoint waits for the binding")
 def test_drop_column_ends_beside_a_slow_view(start_cluster):
     cluster = start_cluster(*create_arguments())
     cluster.execute(

@@ -1,6 +1,5 @@
 """A small temporary table with a key stays writable while stored tables with keys are."""
 
-import pytest
 from adbc_driver_manager import Error
 
 from tests.regressions.test_growing_index_halts_the_database import format_insert, start_with_tables
@@ -10,9 +9,6 @@ BATCH_SIZE = 20_000
 ROW_COUNT = 420_000
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="stored indexes count toward the temporary limit"
-)
 def test_one_row_is_inserted_beside_an_open_transaction(start_cluster):
     cluster = start_with_tables(start_cluster, "64MB", "id TEXT PRIMARY KEY")
     cluster.execute("INSERT INTO events SELECT 1")

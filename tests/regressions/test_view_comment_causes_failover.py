@@ -3,7 +3,6 @@
 import pytest
 
 from tests.regressions.availability_support import (
-    CheckError,
     check_condition,
     create_arguments,
     create_gateway_client,
@@ -12,10 +11,8 @@ from tests.regressions.availability_support import (
 )
 
 
-@pytest.mark.xfail(
-    strict=True, raises=CheckError, reason="the checkpoint fails on the view's column comment"
-)
-def test_session_survives_the_seal(start_cluster):
+@pytest.mark.parametrize("name", ["report", "renamed"])
+def test_session_survives_the_seal(start_cluster, name):
     cluster = start_cluster(*create_arguments())
     sql = "CREATE TABLE orders (id INTEGER, note TEXT); CREATE VIEW report AS FROM orders"
     import_database(cluster, sql, "STORAGE_VERSION 'v1.2.0'")
@@ -23,8 +20,9 @@ def test_session_survives_the_seal(start_cluster):
     session_headers = client.open_session()
     # A refusal of any of these is correct.
     client.send_sql("COMMENT ON COLUMN report.note IS 'free text'")
+    client.send_sql("ALTER VIEW report RENAME TO renamed" if name == "renamed" else "SELECT 1")
     client.send_sql("ALTER TABLE orders DROP COLUMN note")
-    client.send_sql("FROM report")
+    client.send_sql(f"FROM {name}")
     client.send_sql("INSERT INTO orders (id) VALUES (1)")
     cluster.seal()
     check_condition(

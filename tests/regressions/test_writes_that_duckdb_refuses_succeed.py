@@ -11,7 +11,6 @@ from tests.regressions.guard_support import (
 )
 from tests.regressions.nodes_support import SERVERS_ONLY
 from tests.regressions.outcome_support import (
-    WrongOutcomeError,
     check_one_of,
     try_sql,
 )
@@ -28,29 +27,33 @@ def check_unchanged(cluster):
     check_one_of(cluster.execute("FROM events ORDER BY id"), [(0,), (1,), (2,)])
 
 
-@pytest.mark.xfail(
-    strict=True, raises=WrongOutcomeError, reason="RECURSIVE hides the statement's target"
-)
 def test_recursive_view_does_not_replace_a_partitioned_table(events_cluster):
     events_cluster.run_cli("table", "partition", "events")
     try_sql(events_cluster, "CREATE OR REPLACE RECURSIVE VIEW events(id) AS SELECT 1")
     check_unchanged(events_cluster)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=WrongOutcomeError, reason="an ingest ignores a temporary view"
-)
-def test_ingest_does_not_reach_a_table_that_a_temporary_view_shadows(events_cluster):
+@pytest.mark.parametrize("mode", ["append", "create_append"])
+def test_ingest_does_not_reach_a_table_that_a_temporary_view_shadows(events_cluster, mode):
     with events_cluster.connect_writer() as connection, connection.cursor() as cursor:
         execute(connection, "CREATE TEMPORARY VIEW events AS SELECT 1 AS id")
         with contextlib.suppress(Error):
-            cursor.adbc_ingest("events", pa.table({"id": [9]}), mode="append")
+            cursor.adbc_ingest("events", pa.table({"id": [9]}), mode=mode)
     check_unchanged(events_cluster)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=WrongOutcomeError, reason="the options of BEGIN are discarded"
-)
 def test_read_only_transaction_deletes_nothing(events_cluster):
-    try_sql(events_cluster, "BEGIN READ ONLY; DELETE FROM events; COMMIT")
-    check_unchanged(events_cluster)
+    for begin in ["BEGIN READ ONLY", "START TRANSACTION READ /* comment */ ONLY"]:
+        for sql in ["DELETE FROM events", "INSERT INTO events VALUES (9)", "DROP TABLE events"]:
+            reply = try_sql(events_cluster, f"{begin}; {sql}; COMMIT")
+            check_unchanged(events_cluster)
+            assert "READ ONLY" in reply["error"]
+
+
+def test_read_only_transaction_reads_and_ends_with_its_commit(events_cluster):
+    events_cluster.execute(
+        """BEGIN READ ONLY; CREATE TEMPORARY TABLE ids AS FROM events; FROM ids; COMMIT;
+        DELETE FROM events WHERE id = 0;
+        BEGIN READ WRITE; DELETE FROM events WHERE id = 1; COMMIT"""
+    )
+    assert events_cluster.execute("FROM events") == [(2,)]

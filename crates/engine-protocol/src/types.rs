@@ -276,6 +276,8 @@ pub struct ScriptStatement {
     pub creates_session_state: bool,
     /// False only if its keywords show that it returns no rows.
     pub may_return_rows: bool,
+    /// It begins a READ ONLY transaction.
+    pub begins_read_only: bool,
     pub row_insert: Option<RowInsert>,
 }
 
@@ -322,8 +324,11 @@ pub struct StatementAnalysis {
     pub writes_unknown_tables: bool,
     /// The objects other than tables that it creates, alters or drops. A schema's `name` is empty.
     pub defined_objects: Vec<(ObjectType, TableName)>,
-    /// The base tables that it reads, also through views, macros, triggers and foreign keys.
+    /// The base tables that it reads, also through views, macros, triggers and foreign keys, and the
+    /// views that hold rows themselves.
     pub read_tables: Vec<TableName>,
+    /// For a stored view that it creates, the tables that its names without a schema can come to mean.
+    pub fallback_tables: Vec<TableName>,
     /// It may read tables or the catalog beyond `read_tables`.
     pub reads_unknown_tables: bool,
     /// It may write to the database file or the WAL. False if it changes only temporary objects.
@@ -510,6 +515,7 @@ impl StatementAnalysis {
             writes_unknown_tables: false,
             defined_objects: Vec::new(),
             read_tables: Vec::new(),
+            fallback_tables: Vec::new(),
             reads_unknown_tables: false,
             writes_database: false,
             needs_checkpoint: false,

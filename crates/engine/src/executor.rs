@@ -1,6 +1,7 @@
 //! Approves and runs the statements of one DuckDB connection, for writers and for readers.
 
 mod commit;
+mod sequence_undo;
 
 use std::cell::{OnceCell, RefCell};
 use std::collections::VecDeque;
@@ -20,7 +21,7 @@ use crate::duckdb::{Connection, Parameters, QueryResult, StatementType, TypedNam
 use crate::guard::{ApprovedStatement, Guard, mark_transaction_as_writing};
 use crate::interrupt::CallState;
 use crate::memory_ceiling::run_planning;
-use crate::new_views::NewViews;
+use crate::new_views::{NewViews, ViewChange};
 use crate::output::Output;
 use crate::partition;
 use crate::planner_faults::Workarounds;
@@ -146,15 +147,20 @@ impl StatementExecutor {
             .may_change_catalog()
             .then(|| self.cache.start_change(self.is_in_transaction));
         let analysis = &approved.analysis;
-        // A definition, such as DROP TABLE, can release an index.
         if analysis.kind == StatementKind::Definition {
-            self.record_temporary_definition(&analysis.written_tables);
+            self.admit_definition(sql, analysis)?;
         } else if analysis.writes_database || !analysis.written_tables.is_empty() {
             self.admit_write(&analysis.written_tables, analysis.writes_unknown_tables)?;
         }
-        let result = self.execute(approved, parameters)?;
+        let result =
+            self.run_with_sequences(analysis, |executor| executor.execute(approved, parameters))?;
+        if let Some(ViewChange::Comment(_, Some(_)) | ViewChange::Rename(..)) =
+            &approved.view_change
+        {
+            self.record_view_comments()?;
+        }
         if self.is_in_transaction {
-            self.writes.get_mut().record_altered_tables(analysis);
+            self.writes.get_mut().record_statement(analysis);
             let view_change = approved.view_change.as_ref();
             (self.new_views).record_statement(&self.connection, view_change, &approved.analysis)?;
         }

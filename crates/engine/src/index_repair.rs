@@ -13,7 +13,7 @@ use crate::catalog::entries::{QueryFormatter, list_entries};
 use crate::catalog::{get_items, get_path, get_plan};
 use crate::duckdb::{Connection, Instance};
 use crate::index_records::{list_records, start_record_creation};
-use crate::indexes::keys::{find_unstable_conversion, list_column_names};
+use crate::indexes::keys::{find_connection_function, find_unstable_conversion, list_column_names};
 use crate::indexes::{bind_indexes, connect_to_table, retain_connection};
 use crate::statement_cache::CatalogChange;
 
@@ -129,16 +129,20 @@ fn drop_unstable_indexes(instance: &Instance) -> EngineResult<Vec<(Index, Connec
         };
         let (connection, _) = connect_to_table(instance, &index.schema, &index.table)?;
         let added_column = find_added_column(&entries, entry, connection.get_catalog());
+        let keys = get_plan(&connection, &index.query)?
+            .map_or(Value::Null, |mut plan| plan["expressions"].take());
+        let function = find_connection_function(&keys);
         let cause = if let Some(column) = added_column {
             format!("its expression now names the column {column}, which was added later")
-        } else if let Some(conversion) = get_plan(&connection, &index.query)?
-            .and_then(|plan| find_unstable_conversion(&plan["expressions"]))
-        {
+        } else if let Some(function) = function {
+            format!("it calls {function}(), which DuckDB cannot compute in a commit")
+        } else if let Some(conversion) = find_unstable_conversion(&keys) {
             format!("it uses {conversion}, so its keys can depend on a session's time zone")
         } else {
             continue;
         };
-        let is_rebuilt = added_column.is_none() && entry["constraint_type"] == "UNIQUE";
+        let is_rebuilt =
+            added_column.is_none() && function.is_none() && entry["constraint_type"] == "UNIQUE";
         index.replace_with_record(&connection, &EngineError::invalid(&cause), is_rebuilt)?;
         let name = index.format_name(&index.name);
         crate::print_error(&format!("dropped index {name}, because {cause}"));

@@ -32,6 +32,7 @@ mod session;
 mod sql;
 mod staging;
 mod statement_cache;
+mod stored_types;
 mod tables;
 mod vacuum;
 mod view_comments;

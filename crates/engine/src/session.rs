@@ -235,7 +235,10 @@ impl Session {
             }
             Request::Append(table) => {
                 (self.executor).admit_write(std::slice::from_ref(&table), false)?;
-                Reply::RowCount(self.append_rows(&table, require_rows(rows)?)?)
+                self.executor.check_append(&table)?;
+                let row_count = self.append_rows(&table, require_rows(rows)?)?;
+                self.executor.check_append(&table)?;
+                Reply::RowCount(row_count)
             }
             Request::RewriteLastRows(table, row_count) => {
                 Reply::RowCount(self.executor.run_atomically(|| {
@@ -378,6 +381,8 @@ impl Session {
                     control_kind: get_control_kind(statement_type, &cursor),
                     creates_session_state: cursor.creates_session_state(),
                     may_return_rows: cursor.may_return_rows(),
+                    begins_read_only: statement_type == DUCKDB_V2_STATEMENT_TYPE_TRANSACTION
+                        && cursor.find_clause(0, &["read", "only"]).is_some(),
                     row_insert: is_plain_insert.then(|| cursor.find_row_insert()).flatten(),
                     sql,
                 })

@@ -12,11 +12,13 @@ use crate::append_types::get_max_row_bytes;
 use crate::cast::Caster;
 use crate::catalog::{
     CATALOG_FILTER, create_table_name, query_catalog, read_definition, resolve_new_table,
+    resolve_view,
 };
 use crate::duckdb::map_extensions::{find_field, has_map, restore_map_extensions};
 use crate::duckdb::{Connection, Input};
 use crate::partition::{self, find_partitioned_table};
 use crate::replay::{inserts_need_checkpoint, may_call_functions};
+use crate::stored_types::check_stored_fields;
 
 /// The table's name, and the path of the base table that has its definition.
 pub fn find_table(
@@ -28,6 +30,15 @@ pub fn find_table(
     }
     let Some(path) = connection.find_table(table)? else {
         let Some(table) = find_partitioned_table(connection, table)? else {
+            // Otherwise a caller would take the name for that of the stored table which the view shadows.
+            if table.catalog.is_none()
+                && resolve_view(connection, table)?.is_some_and(|view| view.is_temporary())
+            {
+                return Err(EngineError::invalid(format!(
+                    "{} is a temporary view, not a table",
+                    table.to_sql()
+                )));
+            }
             return Ok(None);
         };
         return Ok(connection
@@ -181,6 +192,10 @@ pub fn create_table(
     mode: CreateMode,
 ) -> EngineResult<()> {
     let name = resolve_new_table(connection, table)?;
+    let is_kept = mode == CreateMode::CreateIfMissing && find_table(connection, table)?.is_some();
+    if !name.is_temporary() && !is_kept {
+        check_stored_fields(connection, &schema)?;
+    }
     let columns: Vec<_> = get_column_names(&schema)?
         .iter()
         .enumerate()

@@ -1,8 +1,8 @@
 //! Before storage version 1.5, a checkpoint crashes if a query has bound a view after the view lost a
 //! column with a comment. The catalog hides that comment, and only a new view is without it.
 //!
-//! An engine knows the comments that existed at its first statement, so each later comment causes at
-//! most one such crash (journal/dbt-threads.md).
+//! An engine records the comments that exist at its first statement, and each that a commit adds
+//! (journal/dbt-threads.md).
 
 use std::collections::BTreeSet;
 
@@ -16,10 +16,13 @@ use crate::duckdb::{Connection, Instance};
 pub const COMMENTS_SQL: &str = "SELECT schema_name, table_name, column_name, comment FROM system.main.duckdb_columns()
     WHERE comment IS NOT NULL AND table_oid IN (SELECT view_oid FROM system.main.duckdb_views() WHERE NOT internal)";
 
+/// Schema, view and column.
+pub type CommentedColumns = BTreeSet<[String; 3]>;
+
 #[derive(Default)]
 pub struct ViewComments {
-    /// Schema, view and column. `None` until they are recorded.
-    columns: Mutex<Option<BTreeSet<[String; 3]>>>,
+    /// `None` until they are recorded.
+    columns: Mutex<Option<CommentedColumns>>,
 }
 
 impl ViewComments {
@@ -29,12 +32,14 @@ impl ViewComments {
         if slot.is_none() {
             let connection = instance.connect()?;
             connection.deny_file_references()?;
-            *slot = Some(match stores_comments_by_position(&connection)? {
-                true => collect_columns(&connection.query_strings(COMMENTS_SQL, &[])?),
-                false => BTreeSet::new(),
-            });
+            *slot = Some(list_commented_columns(&connection)?);
         }
         Ok(())
+    }
+
+    /// Call it after the commit of their comments.
+    pub fn record_columns(&self, columns: CommentedColumns) {
+        self.columns.lock().get_or_insert_default().extend(columns);
     }
 
     /// Replaces each view that has lost a recorded column. Call it before each checkpoint.
@@ -70,7 +75,15 @@ pub fn stores_comments_by_position(connection: &Connection) -> EngineResult<bool
     connection.has_rows(sql, &[connection.get_catalog()])
 }
 
-fn collect_columns(comments: &[[String; 4]]) -> BTreeSet<[String; 3]> {
+/// Empty if the storage version needs no repair.
+pub fn list_commented_columns(connection: &Connection) -> EngineResult<CommentedColumns> {
+    Ok(match stores_comments_by_position(connection)? {
+        true => collect_columns(&connection.query_strings(COMMENTS_SQL, &[])?),
+        false => BTreeSet::new(),
+    })
+}
+
+fn collect_columns(comments: &[[String; 4]]) -> CommentedColumns {
     let columns = comments.iter().cloned();
     columns.map(|[column @ .., _]| column).collect()
 }

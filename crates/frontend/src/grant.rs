@@ -123,6 +123,14 @@ impl Grant {
                 "run a statement whose tables are unknown, such as DESCRIBE, SHOW, a PRAGMA, a catalog function or query_table() of a computed name",
             ));
         }
+        for table in &analysis.fallback_tables {
+            limit.check_object("table", table).map_err(|_| {
+                limit.create_denial(&format!(
+                    "create a view that names {} without its schema: the name could later mean table {table}",
+                    table.name
+                ))
+            })?;
+        }
         self.check_sequence_arguments(&analysis.sequence_arguments)?;
         for (object_type, name) in &analysis.defined_objects {
             match object_type {

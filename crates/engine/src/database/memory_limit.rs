@@ -6,7 +6,7 @@
 //! - Statements keep a quarter of the configured limit beside the indexes.
 //! - No write to an indexed table starts while indexes take the whole configured limit. The next
 //!   checkpoint releases their pages.
-//! - No checkpoint releases the index of a temporary table, so its writes stop at three quarters.
+//! - No checkpoint releases the index of a temporary table, so writes to a large one stop at three quarters.
 //! - A commit gets more memory than any statement, and a checkpoint or replay more than any commit.
 
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
@@ -168,7 +168,7 @@ impl MemoryLimit {
             kind: EngineErrorKind::ResourceExhausted,
             cause: Some(ErrorCause::IndexMemory),
             message: format!(
-                "keys and indexes take {} bytes of memory, and writes to indexed temporary tables stop at {max_bytes} bytes, three quarters of --engine-memory-limit: drop such tables or create them without keys, retry after the next seal, or raise the limit",
+                "keys and indexes take {} bytes of memory, and writes to indexed temporary tables stop at {max_bytes} bytes, three quarters of --engine-memory-limit: drop such tables (DROP INDEX releases nothing) or create them without keys, retry after the next seal, or raise the limit",
                 self.index_bytes.load(Relaxed)
             ),
         })

@@ -8,10 +8,18 @@ use std::collections::BTreeSet;
 
 use pagelayer_engine_protocol::types::*;
 
+use super::sequence_undo::SequenceUndo;
+use crate::catalog::query_number;
 use crate::database::memory_limit::{MemoryLimit, ReserveKind};
 use crate::duckdb::Connection;
 use crate::executor::StatementExecutor;
+use crate::guard::check_index_after_update;
 use crate::memory_ceiling::{Activity, run_activity, run_write};
+use crate::sql::TokenCursor;
+use crate::view_comments::{CommentedColumns, list_commented_columns};
+
+/// Up to this many rows in all, a connection's indexed temporary tables have the limit of stored tables.
+const MAX_SMALL_INDEX_ROWS: u64 = 10_000;
 
 /// What the open transaction has written.
 #[derive(Default)]
@@ -21,11 +29,18 @@ pub struct TransactionWrites {
     pub row_count: u64,
     /// The commit's checkpoint stores the columns of their views.
     altered_tables: Vec<TableName>,
+    /// The tables that it may have updated in place.
+    updated_tables: BTreeSet<TableName>,
+    commented_columns: CommentedColumns,
+    pub(super) sequence_undo: SequenceUndo,
 }
 
 impl TransactionWrites {
     /// Call it after each statement that has succeeded in the transaction.
-    pub fn record_altered_tables(&mut self, analysis: &StatementAnalysis) {
+    pub fn record_statement(&mut self, analysis: &StatementAnalysis) {
+        if analysis.updates_in_place {
+            (self.updated_tables).extend(analysis.written_tables.iter().cloned());
+        }
         let defines_only_tables =
             analysis.kind == StatementKind::Definition && analysis.defined_objects.is_empty();
         if defines_only_tables && analysis.needs_checkpoint && analysis.writes_database {
@@ -47,6 +62,20 @@ fn has_index<'a>(
     Ok((tables.into_iter()).any(|table| indexed_tables.contains(table)))
 }
 
+/// DuckDB reports only the total size of all indexes, so this counts rows, also uncommitted ones.
+fn has_large_temporary_indexes(connection: &Connection) -> EngineResult<bool> {
+    let sql = "SELECT schema_name, table_name FROM system.main.duckdb_tables() WHERE temporary AND index_count > 0";
+    let mut row_count = 0;
+    for [schema, name] in connection.query_strings(sql, &[])? {
+        let table = TableName::new("temp", &schema, &name).to_sql();
+        row_count += query_number(
+            connection,
+            &format!("SELECT system.main.count(*) FROM {table}"),
+        )?;
+    }
+    Ok(row_count > MAX_SMALL_INDEX_ROWS)
+}
+
 impl StatementExecutor {
     fn get_memory_limit(&self) -> Option<&'static MemoryLimit> {
         (self.database.writer.as_ref()).map(|writer| &writer.memory_limit)
@@ -63,10 +92,37 @@ impl StatementExecutor {
         })
     }
 
-    /// Call it before a definition of `tables`, which can build an index. The commit checks its size.
-    pub fn record_temporary_definition(&self, tables: &[TableName]) {
-        let temporary_tables = tables.iter().filter(|table| table.is_temporary());
-        (self.writes.borrow_mut().tables).extend(temporary_tables.cloned());
+    /// Call it before a definition. The commit checks the size of a temporary index that it builds.
+    pub fn admit_definition(&self, sql: &str, analysis: &StatementAnalysis) -> EngineResult<()> {
+        let (tables, mut writes) = (&analysis.written_tables, self.writes.borrow_mut());
+        let defines_index = (analysis.defined_objects.iter())
+            .any(|(object_type, _)| *object_type == ObjectType::Index);
+        if defines_index
+            && tables
+                .iter()
+                .any(|table| writes.updated_tables.contains(table))
+        {
+            check_index_after_update(&self.connection, sql)?;
+        }
+        if tables.iter().any(TableName::is_temporary)
+            && !TokenCursor::new(&self.connection, sql)?.is_any_at(0, &["drop", "comment"])
+        {
+            (writes.tables).extend(tables.iter().filter(|table| table.is_temporary()).cloned());
+        }
+        Ok(())
+    }
+
+    /// Call it after a statement that may have commented on a view's column, or renamed a view.
+    pub fn record_view_comments(&self) -> EngineResult<()> {
+        let Some(writer) = &self.database.writer else {
+            return Ok(());
+        };
+        let columns = list_commented_columns(&self.connection)?;
+        match self.is_in_transaction {
+            true => self.writes.borrow_mut().commented_columns.extend(columns),
+            false => writer.view_comments.record_columns(columns),
+        }
+        Ok(())
     }
 
     fn admit_temporary_write<'a>(
@@ -75,7 +131,10 @@ impl StatementExecutor {
     ) -> EngineResult<()> {
         let tables = Vec::from_iter(tables.into_iter().filter(|table| table.is_temporary()));
         match self.get_memory_limit().filter(|_| !tables.is_empty()) {
-            Some(limit) => limit.admit_temporary_write(|| has_index(&self.connection, tables)),
+            Some(limit) => limit.admit_temporary_write(|| {
+                Ok(has_index(&self.connection, tables)?
+                    && has_large_temporary_indexes(&self.connection)?)
+            }),
             None => Ok(()),
         }
     }
@@ -128,6 +187,16 @@ impl StatementExecutor {
             Err(error) => self.resolve_commit(error),
         }?;
         (self.database.guard).record_altered_tables(writes.altered_tables);
+        if let Some(writer) = self
+            .database
+            .writer
+            .as_ref()
+            .filter(|_| !writes.commented_columns.is_empty())
+        {
+            writer
+                .view_comments
+                .record_columns(writes.commented_columns);
+        }
         Ok(())
     }
 

@@ -19,6 +19,9 @@ pub const PURE_TABLE_FUNCTIONS: &[&str] = &[
     "unnest",
 ];
 
+/// Table functions whose arguments decide their row count. In another, `nextval` only skips values.
+pub const COUNTED_TABLE_FUNCTIONS: &[&str] = &["generate_series", "range", "repeat", "repeat_row"];
+
 /// Table functions that read only the database.
 pub const CATALOG_TABLE_FUNCTIONS: &[&str] = &[
     "duckdb_columns",
@@ -84,6 +87,18 @@ pub const READ_ONLY_PRAGMAS: &[&str] = &[
 
 /// Table functions that the binder replaces by the table or the query that their argument spells.
 pub const TEXT_TABLE_FUNCTIONS: &[&str] = &["query", "query_table"];
+
+/// The functions that make a large value of small constants. DuckDB cannot interrupt every call on one.
+pub const GENERATING_FUNCTIONS: &[&str] = &[
+    "array_resize",
+    "bitstring",
+    "generate_series",
+    "list_resize",
+    "lpad",
+    "range",
+    "repeat",
+    "rpad",
+];
 
 pub const SEQUENCE_FUNCTIONS: &[&str] = &["currval", "nextval", "setval"];
 

@@ -12,6 +12,7 @@ use super::plan::{Inspector, get_items, get_text};
 use crate::catalog::{create_table_name, get_path};
 use crate::index_listing::{has_index, query_indexes};
 use crate::index_records::check_view_name;
+use crate::stored_types::check_stored_types;
 
 /// A database's objects but indexes and macros: oid, type, catalog, schema, name, and the table that it is part of.
 const OBJECTS_SQL: &str = "
@@ -78,6 +79,9 @@ impl Inspector<'_> {
         self.analysis.writes_database |= !names.iter().any(TableName::is_temporary);
         let is_removal = operator == "DROP" || info["on_conflict"] == "REPLACE_ON_CONFLICT";
         let is_existing = is_removal || operator == "ALTER";
+        if operator != "DROP" && !names.iter().any(TableName::is_temporary) {
+            check_stored_types(self.connection, info)?;
+        }
         for name in names {
             let base_table = get_path(&info["base_table"])
                 .pop()
@@ -101,19 +105,21 @@ impl Inspector<'_> {
                 self.add_written_table(&[&name.catalog, &name.schema, related_name])?;
             }
             if let Some(owner) = info["owner_name"].as_str() {
-                let path = [&name.catalog, get_text(info, "owner_schema"), owner];
-                let table = TableName::new(path[0], path[1], owner);
-                if crate::partition::find_table(self.connection, &table)?.is_some() {
+                if !name.is_temporary() {
                     return Err(EngineError::invalid(format!(
-                        "table {owner} is partitioned, so it cannot own a sequence"
+                        "sequence {name} cannot have an owner, because DuckDB does not store OWNED BY: omit this statement, and drop the sequence after {owner}"
                     )));
                 }
+                let path = [&name.catalog, get_text(info, "owner_schema"), owner];
                 self.add_written_table(&path)?;
             }
             if info["cascade"] == true && operator == "DROP"
                 || is_existing && object_type == Some(ObjectType::Index)
             {
                 self.add_dependents(object_type, &name)?;
+            }
+            if is_removal && object_type.is_none() {
+                self.add_triggers(&name)?;
             }
             self.analysis
                 .defined_objects
@@ -258,6 +264,18 @@ impl Inspector<'_> {
                 .extend(object_type.map(|object_type| (object_type, name.clone())));
             if !table.name.is_empty() {
                 self.analysis.written_tables.push(table.clone());
+            }
+        }
+        Ok(())
+    }
+
+    /// DuckDB drops the triggers of `table` with it, also without CASCADE.
+    fn add_triggers(&mut self, table: &TableName) -> EngineResult<()> {
+        let sql = "SELECT database_name, schema_name, table_name, trigger_name FROM system.main.duckdb_triggers()";
+        for [catalog, schema, name, trigger] in self.connection.query_strings(sql, &[])? {
+            if TableName::new(&catalog, &schema, &name) == *table {
+                let trigger = TableName::new(&catalog, &schema, &trigger);
+                (self.analysis.defined_objects).push((ObjectType::Trigger, trigger));
             }
         }
         Ok(())

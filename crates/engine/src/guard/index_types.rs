@@ -6,18 +6,30 @@ use serde_json::Value;
 use super::references::normalize_name;
 use crate::catalog::entries::list_entries;
 use crate::catalog::{
-    CATALOG_FILTER, INDEXED_TABLES_SQL, create_table_name, get_items, get_path, query_catalog,
+    CATALOG_FILTER, INDEXED_TABLES_SQL, create_table_name, get_items, get_path, get_plan,
+    query_catalog,
 };
 use crate::duckdb::Connection;
 use crate::index_listing::{has_index, list_index_types};
 use crate::indexes::is_table_restore;
-use crate::indexes::keys::{find_unstable_conversion, list_column_names};
+use crate::indexes::keys::{
+    find_connection_function, find_unstable_conversion, list_column_names, list_nodes,
+};
 use crate::sql::TokenCursor;
 
 /// `node` is the plan of a CREATE INDEX. An index of a restored table is accepted: its connection has
 /// the default time zone, stays open, and runs nothing else.
 pub fn check_index_keys(connection: &Connection, node: &Value) -> EngineResult<()> {
-    let Some(conversion) = find_unstable_conversion(&node["unbound_expressions"]) else {
+    let keys = &node["unbound_expressions"];
+    let message = if let Some(function) = find_connection_function(keys) {
+        format!(
+            "an index cannot use this call of {function}(): DuckDB cannot compute it in a commit"
+        )
+    } else if let Some(conversion) = find_unstable_conversion(keys) {
+        format!(
+            "an index cannot use {conversion}: DuckDB computes its keys with the connection that created the index, and in that connection's time zone"
+        )
+    } else {
         return Ok(());
     };
     if node["info"]["on_conflict"] == "IGNORE_ON_CONFLICT"
@@ -30,8 +42,26 @@ pub fn check_index_keys(connection: &Connection, node: &Value) -> EngineResult<(
         return Ok(());
     }
     Err(EngineError::invalid(format!(
-        "an index cannot use {conversion}: DuckDB computes its keys with the connection that created the index, and in that connection's time zone; store the value in a column, and index that"
+        "{message}; store the value in a column, and index that"
     )))
+}
+
+/// `sql` defines an index on a table that its transaction has updated. DuckDB refuses that for a plain
+/// column, but indexes the old fields of a STRUCT, and then fails fatally at a delete.
+pub fn check_index_after_update(connection: &Connection, sql: &str) -> EngineResult<()> {
+    let plan = get_plan(connection, sql)?.unwrap_or_default();
+    let reads_struct = list_nodes(&plan["unbound_expressions"]).iter().any(|node| {
+        node["type"] == "BOUND_COLUMN_REF"
+            && ["STRUCT", "TUPLE"]
+                .iter()
+                .any(|id| node["return_type"]["id"] == *id)
+    });
+    match reads_struct {
+        true => Err(EngineError::invalid(
+            "an index cannot use a STRUCT column of a table that its transaction has updated, because DuckDB would index the old values: commit the update first",
+        )),
+        false => Ok(()),
+    }
 }
 
 /// Refuses an ADD COLUMN whose name an index of the table uses for something else.

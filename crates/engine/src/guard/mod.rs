@@ -14,19 +14,24 @@
 mod builtins;
 mod definition;
 mod expansion;
+mod foreign_keys;
 mod index_types;
 mod literals;
 mod macros;
 mod plan;
+mod positional_join;
 mod reader;
 mod references;
 mod seed;
 mod sequences;
 mod syntax;
+mod table_names;
 mod type_depth;
 mod unplanned;
+mod view_sources;
 mod views;
 
+use std::collections::BTreeSet;
 use std::sync::RwLock;
 
 use pagelayer_engine_protocol::types::*;
@@ -34,9 +39,10 @@ use pagelayer_engine_protocol::types::*;
 pub use self::builtins::SESSION_SETTINGS;
 use self::builtins::*;
 use self::expansion::Definitions;
+pub use self::index_types::check_index_after_update;
 use self::plan::Inspector;
 pub use self::reader::VolatileTables;
-use self::references::{Reference, References, Scanner};
+use self::references::{Reference, References, Scanner, normalize_name};
 use self::seed::{SEED_FUNCTION, check_seed_calls, create_seed_error};
 pub use self::syntax::{check_spelling, get_control_kind};
 use crate::duckdb::StatementType::*;
@@ -94,7 +100,12 @@ impl ApprovedStatement {
             );
         (self.analysis.written_tables.iter())
             .filter(|_| may_add_columns)
-            .try_for_each(|table| type_depth::check_column_depth(connection, table))
+            .try_for_each(|table| {
+                if self.analysis.kind == StatementKind::CreateTableAs {
+                    crate::stored_types::check_created_table(connection, table)?;
+                }
+                type_depth::check_column_depth(connection, table)
+            })
     }
 
     /// Approves `sql`, which must differ only in literal rows. `None` if it needs its own analysis.
@@ -269,13 +280,9 @@ impl Guard {
     fn list_suspected_faults(&self, sql: &str, reached: &References) -> Option<SuspectedFaults> {
         let has_any = |words: &[&str]| words.iter().any(|word| reached.has_word(word));
         // The workaround would hide a user's macro.
-        let has_macro = |name| {
-            let definitions = self.definitions.read().expect("no holder panics");
-            (definitions.as_ref()).is_some_and(|definitions| definitions.has_macro(name))
-        };
         let calls_date_part = has_any(&["extract", "date_part", "datepart"])
-            && !has_macro("date_part")
-            && !has_macro("datepart");
+            && !self.has_macro("date_part")
+            && !self.has_macro("datepart");
         let faults = [
             has_any(&["semi", "anti"]).then_some(Fault::SemiJoin),
             calls_date_part.then_some(Fault::NanosecondPart),
@@ -364,6 +371,9 @@ impl Guard {
         if reached.has(&Reference::ComputedQuery) || reached.has(&Reference::ComputedTable) {
             self.check_definitions(connection, references, &reached)?;
         }
+        if self.may_bind_nextval(cursor, &reached) {
+            sequences::check_bound_calls(connection, cursor.sql)?;
+        }
         approved.signature = match is_rewritten {
             true => connection.bind(&connection.parse_one(cursor.sql)?)?,
             false => connection.bind(&approved.statement)?,
@@ -380,6 +390,13 @@ impl Guard {
             inspector.analysis.reads_unknown_tables = true;
         } else {
             self.inspect(cursor, references, &mut inspector)?;
+        }
+        if let Some(query) = &inspector.view_query {
+            inspector.analysis.fallback_tables = self.list_fallback_tables(connection, query)?;
+        }
+        if inspector.has_constant_rows || !inspector.has_plan {
+            let views = self.list_constant_views(connection, cursor, references)?;
+            inspector.analysis.read_tables.extend(views);
         }
         let reached = self.expand(
             connection,
@@ -415,6 +432,22 @@ impl Guard {
         Ok(())
     }
 
+    /// Whether the rows of the statement in `cursor` can depend on a `nextval` that the binder evaluates.
+    fn may_bind_nextval(&self, cursor: &TokenCursor, reached: &References) -> bool {
+        let stores_query = cursor.is_at(0, &["create"])
+            && cursor.is_any_at(cursor.find_object_type(), &["view", "macro", "function"]);
+        reached.calls_any(&["nextval"])
+            && reached.calls_any(COUNTED_TABLE_FUNCTIONS)
+            && !stores_query
+            && !self.has_macro("nextval")
+    }
+
+    /// True also if a macro had that `name` earlier.
+    fn has_macro(&self, name: &str) -> bool {
+        let definitions = self.definitions.read().expect("no holder panics");
+        (definitions.as_ref()).is_some_and(|definitions| definitions.has_macro(name))
+    }
+
     fn inspect(
         &self,
         cursor: &TokenCursor,
@@ -425,6 +458,12 @@ impl Guard {
             return Ok(());
         }
         inspector.has_plan = false;
+        let sql = "SELECT table_name FROM system.main.duckdb_tables()
+            UNION SELECT view_name FROM system.main.duckdb_views()";
+        let rows = inspector.connection.query_strings(sql, &[])?;
+        let names = BTreeSet::from_iter(rows.iter().map(|[name]| normalize_name(name)));
+        let references = &references
+            .remove_other_words(inspector.connection, cursor, |name| names.contains(name))?;
         let reached = self.expand(inspector.connection, references)?;
         self.check_definitions(inspector.connection, references, &reached)?;
         let connection = inspector.connection;
@@ -471,11 +510,13 @@ impl Guard {
     /// The direct references of a client's statement.
     fn scan(&self, connection: &Connection, cursor: &TokenCursor) -> EngineResult<References> {
         let references = self.scanner.scan(connection, cursor)?;
-        match self
-            .expand_shared(connection, &references)?
-            .has_view_and_sequence()
-        {
-            true => references.narrow_to_tables(connection, cursor.sql),
+        let reached = self.expand_shared(connection, &references)?;
+        match reached.has_view_and_sequence() {
+            true => (references.narrow_to_tables(connection, cursor.sql)?).remove_other_words(
+                connection,
+                cursor,
+                |name| reached.has_view_named(name),
+            ),
             false => Ok(references),
         }
     }

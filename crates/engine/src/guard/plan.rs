@@ -6,7 +6,9 @@ use pagelayer_engine_protocol::types::*;
 use serde_json::Value;
 
 use super::builtins::*;
+use super::foreign_keys::check_referencing_tables;
 use super::index_types::check_index_keys;
+use super::positional_join::check_positional_joins;
 use super::references::{Reference, References, normalize_name};
 use super::sequences::list_expression_references;
 use super::type_depth::check_type_depth;
@@ -62,6 +64,10 @@ pub struct Inspector<'a> {
     pub constant_setting: Option<String>,
     pub view_change: Option<ViewChange>,
     pub has_plan: bool,
+    /// The syntax tree of the stored view that it creates.
+    pub view_query: Option<Value>,
+    /// The plan has rows that come from no table.
+    pub has_constant_rows: bool,
     is_in_index: bool,
     /// The target of an INSERT or MERGE with RETURNING, if a scan of it could see the inserted rows.
     late_scanned_table: Option<TableName>,
@@ -80,6 +86,8 @@ impl<'a> Inspector<'a> {
             constant_setting: None,
             view_change: None,
             has_plan: true,
+            view_query: None,
+            has_constant_rows: false,
             is_in_index: false,
             late_scanned_table: None,
             returning_tables: Vec::new(),
@@ -95,6 +103,7 @@ impl<'a> Inspector<'a> {
             && !crate::replay::replays_exactly(self.connection, &plan)?;
         self.view_change = ViewChange::from_plan(&plan);
         self.visit(&plan)?;
+        check_positional_joins(&plan)?;
         if (self.late_scanned_table.as_ref())
             .is_some_and(|table| self.analysis.read_tables.contains(table))
         {
@@ -152,6 +161,11 @@ impl<'a> Inspector<'a> {
     }
 
     fn visit_operator(&mut self, operator: &str, node: &Value) -> EngineResult<()> {
+        self.has_constant_rows |= get_items(&node["children"]).is_empty()
+            && operator != "CTE_REF"
+            && get_function_name(node) != "seq_scan"
+            && !["ALTER", "DROP"].contains(&operator)
+            && !operator.starts_with("CREATE_");
         match operator {
             "GET" => match get_function_name(node) {
                 "seq_scan" => self.add_read_table(&get_path(&node["function_data"])),
@@ -170,6 +184,9 @@ impl<'a> Inspector<'a> {
             | "DROP" => {
                 if operator == "CREATE_TABLE" && !get_items(&node["children"]).is_empty() {
                     self.analysis.kind = StatementKind::CreateTableAs;
+                }
+                if operator == "CREATE_VIEW" && node["info"]["temporary"] != true {
+                    self.view_query = Some(node["info"]["query"].clone());
                 }
                 self.is_in_index = operator == "CREATE_INDEX";
                 if self.is_in_index {
@@ -205,6 +222,7 @@ impl<'a> Inspector<'a> {
             crate::replay::list_updated_columns(node).next().is_some();
         let mut path = get_path(&node["table_info"]);
         self.add_written_table(&path)?;
+        check_referencing_tables(self.connection, node)?;
         // The rewriting for a partitioned table reads the whole query first.
         if matches!(operator, "INSERT" | "MERGE_INTO")
             && node["return_chunk"] == true

@@ -83,6 +83,9 @@ impl Guard {
             )
         });
         if !only_reads
+            || (reached.has_word("positional")
+                && reached.has_word("join")
+                && reached.has_partition())
             || reached.calls_any(SEQUENCE_FUNCTIONS)
             || reached.calls_any(&[SEED_FUNCTION])
         {

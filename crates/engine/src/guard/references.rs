@@ -18,7 +18,7 @@ use crate::duckdb::{Connection, TokenType};
 use crate::sql::{TokenCursor, get_plain_string, is_number, is_string};
 
 /// Each ambiguous name costs one more parse of the statement.
-const MAX_PROBE_COUNT: usize = 64;
+pub const MAX_PROBE_COUNT: usize = 64;
 /// The text of a `query()` that is nested more deeply in other such texts counts as computed.
 const MAX_TEXT_DEPTH: usize = 16;
 
@@ -87,8 +87,20 @@ impl References {
     /// Whether they have a view and a sequence, so that a word that only equals the view's name could
     /// get the statement refused.
     pub fn has_view_and_sequence(&self) -> bool {
-        self.calls_any(SEQUENCE_FUNCTIONS)
-            && (self.0.iter()).any(|item| matches!(item, Reference::View(..)))
+        self.calls_any(SEQUENCE_FUNCTIONS) && self.has_view()
+    }
+
+    pub fn has_view(&self) -> bool {
+        (self.0.iter()).any(|item| matches!(item, Reference::View(..)))
+    }
+
+    pub fn has_partition(&self) -> bool {
+        (self.0.iter())
+            .any(|item| matches!(item, Reference::Name(name) if name.contains(PARTITION_INFIX)))
+    }
+
+    pub fn has_view_named(&self, name: &str) -> bool {
+        (self.0.iter()).any(|item| matches!(item, Reference::View(_, other) if other == name))
     }
 
     /// Keeps as names only those that DuckDB's parser reads as tables in `query`, whose direct

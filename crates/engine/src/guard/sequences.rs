@@ -55,3 +55,24 @@ pub fn resolve_sequences(
     }
     Ok(Some(sequences).filter(|sequences| !sequences.is_empty()))
 }
+
+/// Refuses `sql` if the binder evaluates `nextval`, as in an argument of `range()`. The guard binds a
+/// statement several times, so it would get other rows than in DuckDB. Needs an open transaction.
+pub fn check_bound_calls(connection: &Connection, sql: &str) -> EngineResult<()> {
+    const MARKER: &str = "the binder has called nextval";
+    // It shadows the function, also in views and macros.
+    connection.run(&format!(
+        "CREATE TEMPORARY MACRO nextval(name) AS system.main.error('{MARKER}')::BIGINT"
+    ))?;
+    let query = "SELECT system.main.json_extract_string(system.main.json_serialize_plan(?::VARCHAR), '$.error_message')";
+    let message = connection.query_value(query, &[sql]);
+    let removal = connection.run("DROP MACRO temp.main.nextval");
+    if !message?.is_some_and(|message| message.ends_with(MARKER)) {
+        return removal.map(drop);
+    }
+    // A read-only database refuses every use of the sequence, so its error takes precedence.
+    super::mark_transaction_as_writing(connection)?;
+    Err(EngineError::invalid(
+        "a table function's argument cannot call nextval(), because it would advance the sequence several times: fetch the value first, and pass it as a parameter",
+    ))
+}

@@ -9,9 +9,11 @@ use pagelayer_engine_protocol::types::*;
 use super::builtins::*;
 use super::expansion::SearchPath;
 use super::plan::{Inspector, create_late_scan_error};
+use super::positional_join::create_unplanned_join_error;
 use super::references::{Reference, References, Scanner, normalize_name};
 use super::syntax::QUERY_VERBS;
 use crate::sql::TokenCursor;
+use crate::stored_types::{NEW_TYPE_NAME, check_new_type_is_storable};
 
 /// The statement with a placeholder for each `name` that precedes a dot, where it names no scanned table.
 fn replace_qualifiers(cursor: &TokenCursor, name: &str) -> String {
@@ -96,6 +98,19 @@ impl Inspector<'_> {
             references.0.insert(Reference::Schema(name.clone()));
             Ok(expand(&references)?.has(&Reference::Name(name)))
         })?;
+        if reached.has_word("positional")
+            && reached.has_word("join")
+            && let Some((stem, _)) =
+                (named_tables.iter()).find_map(|table| table.name.split_once(PARTITION_INFIX))
+        {
+            return Err(create_unplanned_join_error(stem));
+        }
+        if reached.has_word(NEW_TYPE_NAME)
+            && self.analysis.kind == StatementKind::Definition
+            && self.analysis.writes_database
+        {
+            check_new_type_is_storable(self.connection)?;
+        }
         self.analysis.read_tables.append(&mut named_tables);
         if self.analysis.kind == StatementKind::Modify {
             self.analysis.updates_in_place = true;

@@ -4,12 +4,12 @@
 //! the catalog would list a dropped column and its comment again after a failover, or in a snapshot.
 
 use std::sync::mpsc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use pagelayer_engine_protocol::types::*;
 
 use super::Guard;
-use super::builtins::SEQUENCE_FUNCTIONS;
+use super::builtins::{GENERATING_FUNCTIONS, SEQUENCE_FUNCTIONS};
 use super::references::{Reference, References, normalize_name};
 use crate::data_limit::raise_data_limit;
 use crate::duckdb::{Connection, Instance};
@@ -27,7 +27,9 @@ impl Guard {
     }
 
     /// Call it before the catalog is read or checkpointed. A failover does not wait for it. Once
-    /// `should_stop` is true, it leaves the remaining views to the next call.
+    /// `should_stop` is true, it leaves the remaining views of a recovery to the next call. The views of
+    /// altered tables share one `BIND_TIMEOUT`, and the remaining ones keep their columns.
+    #[expect(clippy::disallowed_methods, reason = "the engine is not simulated")]
     pub fn bind_views_once(
         &self,
         instance: &Instance,
@@ -54,7 +56,10 @@ impl Guard {
             match self.list_dependent_views(&connection, &altered_tables) {
                 Ok(dependent_views) => {
                     views.retain(|path| !dependent_views.contains(path));
-                    views.extend(dependent_views);
+                    let deadline = Instant::now() + BIND_TIMEOUT;
+                    (dependent_views.into_iter())
+                        .take_while(|_| Instant::now() < deadline)
+                        .try_for_each(|path| self.bind_view(&connection, path))?;
                 }
                 Err(error) if error.is_fatal() => return Err(error),
                 Err(error) => crate::print_error(&format!(
@@ -63,17 +68,18 @@ impl Guard {
             }
         }
         while let Some(path) = views.pop_if(|_| !should_stop()) {
-            let sql = format!(
-                "FROM {}",
-                path.map(|part| quote_identifier(&part)).join(".")
-            );
-            // A view that cannot be bound in time keeps its columns.
-            match self.bind_query(&connection, &sql) {
-                Err(error) if error.is_fatal() => return Err(error),
-                _ => {}
-            }
+            self.bind_view(&connection, path)?;
         }
         Ok(())
+    }
+
+    /// A view that cannot be bound in time keeps its columns.
+    fn bind_view(&self, connection: &Connection, path: [String; 3]) -> EngineResult<()> {
+        let name = path.map(|part| quote_identifier(&part)).join(".");
+        match self.bind_query(connection, &format!("FROM {name}")) {
+            Err(error) if error.is_fatal() => Err(error),
+            _ => Ok(()),
+        }
     }
 
     /// The views that may read one of `tables`, directly or through other views and macros. Omits each
@@ -108,12 +114,12 @@ impl Guard {
         Ok(dependent_views)
     }
 
-    /// Skips a query whose binding could read a file or advance a sequence.
+    /// Skips a query whose binding could read a file, advance a sequence, or ignore the interrupt.
     fn bind_query(&self, connection: &Connection, sql: &str) -> EngineResult<()> {
         let cursor = TokenCursor::new(connection, sql)?;
         let reached = self.expand(connection, &self.scanner.scan(connection, &cursor)?)?;
         reached.check_is_allowed()?;
-        if reached.calls_any(SEQUENCE_FUNCTIONS) {
+        if reached.calls_any(SEQUENCE_FUNCTIONS) || reached.calls_any(GENERATING_FUNCTIONS) {
             return Ok(());
         }
         let (statement, handle) = (

@@ -5,7 +5,7 @@ use serde_json::Value;
 use crate::catalog::{get_items, get_path};
 
 /// `node` and all values in it.
-fn list_nodes(node: &Value) -> Vec<&Value> {
+pub fn list_nodes(node: &Value) -> Vec<&Value> {
     let mut nodes = vec![node];
     let mut index = 0;
     while let Some(&node) = nodes.get(index) {
@@ -58,4 +58,17 @@ pub fn list_column_names<'a>(index: &'a Value, catalog: &str) -> Vec<&'a str> {
     };
     let nodes = list_nodes(&index["parsed_expressions"]).into_iter();
     nodes.filter_map(get_name).collect()
+}
+
+/// A function in the bound `expressions` that needs a connection. A commit computes keys without one, and
+/// its error is fatal if it removes them.
+pub fn find_connection_function(expressions: &Value) -> Option<&str> {
+    list_nodes(expressions).into_iter().find_map(|node| {
+        let name = get_items(&node["qname"]["path"]).last()?.as_str()?;
+        let needs_connection = match name {
+            "age" => get_items(&node["children"]).len() == 1,
+            _ => ["damerau_levenshtein", "editdist3", "levenshtein"].contains(&name),
+        };
+        needs_connection.then_some(name)
+    })
 }

@@ -10,7 +10,7 @@ use crate::catalog::{
     CATALOG_FILTER, copy_comments, query_catalog, read_column_definitions, read_definition,
 };
 use crate::duckdb::Connection;
-use crate::sql::TokenCursor;
+use crate::sql::{TokenCursor, unquote};
 
 /// Makes a plain table the first partition. `path` is its catalog, schema and name.
 pub fn convert_table(
@@ -44,11 +44,6 @@ pub fn convert_table(
     if let Some((_, reason)) = unsupported_reasons.iter().find(|(applies, _)| *applies) {
         return refuse(reason);
     }
-    let type_names = list_type_names(connection, path)?;
-    let columns = read_copy_columns(connection, path)?;
-    if owns_sequence(connection, path, &definition)? {
-        return refuse("owns a sequence");
-    }
     let mut table = PartitionedTable {
         catalog,
         schema,
@@ -71,47 +66,7 @@ pub fn convert_table(
         table.get_view_sql(),
         quote_identifier(&table.get_partition_name(1))
     ))?;
-    // An empty partition keeps the dependencies on types that `owns_sequence` has removed.
-    if list_type_names(connection, &table.get_newest_path())? != type_names {
-        connection.run(&format!(
-            "CREATE TABLE {} {columns}",
-            table.get_partition_sql(2)
-        ))?;
-        add_next_partition(connection, &mut table)?;
-    }
     Ok(table)
-}
-
-/// DuckDB lists the ownership of a sequence and its use in a default as one dependency, so the
-/// defaults are dropped meanwhile. As after any ALTER of a column, DROP TYPE then ignores the table.
-fn owns_sequence(
-    connection: &Connection,
-    path: &[String],
-    definition: &TableDefinition,
-) -> EngineResult<bool> {
-    let sql = format!(
-        "SELECT 1 FROM system.main.duckdb_tables() JOIN system.main.duckdb_dependencies() ON refobjid = table_oid
-         {CATALOG_FILTER} AND objid IN (SELECT sequence_oid FROM system.main.duckdb_sequences())"
-    );
-    let has_dependency = || Ok(!query_catalog(connection, &sql, path)?.is_empty());
-    if !has_dependency()? {
-        return Ok(false);
-    }
-    let (mut drop_sql, mut restore_sql) = (String::new(), String::new());
-    for column in &definition.columns {
-        let expression = column.default_expression.as_ref();
-        if let Some(expression) = expression.filter(|expression| expression.contains('(')) {
-            let (table, column) = (definition.name.to_sql(), quote_identifier(&column.name));
-            drop_sql += &format!("ALTER TABLE {table} ALTER {column} DROP DEFAULT;");
-            restore_sql += &format!("ALTER TABLE {table} ALTER {column} SET DEFAULT {expression};");
-        }
-    }
-    if drop_sql.is_empty() {
-        return Ok(true);
-    }
-    connection.run(&drop_sql)?;
-    let is_owner = has_dependency();
-    connection.run(&restore_sql).and(is_owner)
 }
 
 /// Copies the rows of the other partitions into the oldest, which becomes the plain table.
@@ -173,7 +128,34 @@ pub fn create_empty_copy(
 
 fn read_copy_columns(connection: &Connection, path: &[String]) -> EngineResult<String> {
     let columns = read_column_definitions(connection, path)?;
+    let columns = remove_qualifiers(connection, &columns, &path[2])?;
     qualify_json_type(connection, &restore_type_names(connection, path, columns)?)
+}
+
+/// Removes the name of `table` before each column in a CHECK, so that it binds in a copy.
+fn remove_qualifiers(connection: &Connection, columns: &str, table: &str) -> EngineResult<String> {
+    let cursor = TokenCursor::new(connection, columns)?;
+    let is_name = |index: usize, name: &str| {
+        (cursor.get(index)).is_some_and(|token| unquote(token).eq_ignore_ascii_case(name))
+    };
+    let name_indexes =
+        (cursor.iterate_level(1)).filter(|&index| cursor.is_any_at(index - 1, &["(", ","]));
+    let column_names = Vec::from_iter(name_indexes.map(|index| unquote(&cursor[index])));
+    let check_indexes = (cursor.iterate_level(1))
+        .filter(|&index| cursor.is_at(index, &["check", "("]))
+        .flat_map(|index| index + 2..cursor.skip_group(index + 1));
+    let qualifier_indexes = Vec::from_iter(check_indexes.filter(|&index| {
+        is_name(index, table)
+            && !cursor.is_any_at(index - 1, &[".", "as"])
+            && cursor.is_at(index + 1, &["."])
+            && column_names.iter().any(|name| is_name(index + 2, name))
+            && !cursor.is_at(index + 3, &["("])
+    }));
+    let mut columns = columns.to_owned();
+    for index in qualifier_indexes.into_iter().rev() {
+        columns.replace_range(cursor[index].range.start..cursor[index + 2].range.start, "");
+    }
+    Ok(columns)
 }
 
 /// The quoted names of the user's types on which the table at `path` depends.
@@ -244,13 +226,13 @@ fn restore_type_names(
 
 /// Writes the view and the registry row.
 pub fn store_layout(connection: &Connection, table: &PartitionedTable) -> EngineResult<()> {
-    // Without the catalog, which a clone or an export renames.
+    // A view searches its own schema first. A clone or an export renames the catalog, and a schema's
+    // name is ambiguous in a catalog of that name.
     let create_branch = |number| {
-        let partition = TableReference {
-            catalog: None,
-            ..table.get_reference(table.get_partition_name(number))
-        };
-        format!("SELECT * FROM {}", partition.to_sql())
+        format!(
+            "SELECT * FROM {}",
+            quote_identifier(&table.get_partition_name(number))
+        )
     };
     let branches: Vec<_> = table.numbers.iter().map(create_branch).collect();
     connection.run(&format!(

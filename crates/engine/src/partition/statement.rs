@@ -126,7 +126,9 @@ fn find_target_table(
     if cursor[target.verb_index].is("create")
         && !cursor.is_any_at(cursor.find_object_type(), &["index", "trigger"])
     {
-        return match cursor.is_at(1, &["or", "replace"]) && cursor.is_any_at(3, &["table", "view"])
+        return match cursor.is_at(1, &["or", "replace"])
+            && cursor.is_any_at(cursor.find_object_type(), &["table", "view"])
+            && !cursor.creates_session_state()
         {
             true => find_table(connection, &resolve_new_table(connection, reference)?),
             false => Ok(None),
@@ -226,7 +228,7 @@ fn create_rewrite(
         {
             return refuse("it is a table to writers, not a view");
         }
-        "create" if cursor.is_at(3, &["table"]) => Action::Replace,
+        "create" if cursor.is_at(cursor.find_object_type(), &["table"]) => Action::Replace,
         "create" => return refuse("it cannot have an index or a trigger"),
         "alter"
             if cursor.is_at(name_end, &["add"])

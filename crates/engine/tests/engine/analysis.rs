@@ -384,7 +384,7 @@ async fn a_missing_table_has_a_name_in_each_schema_of_the_search_path() {
 async fn a_sequence_that_the_binder_advances_is_reported_and_harmless() {
     let mut fixture = Fixture::start(SETUP).await;
     fixture
-        .run("CREATE VIEW draft AS FROM range(next_id())")
+        .run("CREATE VIEW draft AS FROM unnest([next_id()])")
         .await
         .unwrap();
     fixture
@@ -392,12 +392,13 @@ async fn a_sequence_that_the_binder_advances_is_reported_and_harmless() {
         .await
         .unwrap();
     for sql in [
-        "FROM range(nextval('s'))",
+        "FROM unnest([nextval('s')])",
+        "FROM range(setval('s', 5))",
         "FROM growing",
         "FROM rows_of('grow' || 'ing')",
         "FROM query('FROM growing')",
         "EXPLAIN FROM growing",
-        "DESCRIBE FROM range(next_id())",
+        "DESCRIBE FROM unnest([next_id()])",
         "CREATE OR REPLACE TEMPORARY VIEW local_view AS FROM growing",
     ] {
         let analysis = fixture.connection.analyze(sql).await.unwrap().analysis;

@@ -443,32 +443,6 @@ async fn a_trigger_may_not_use_a_partitioned_table() {
 }
 
 #[tokio::test]
-async fn a_partitioned_table_may_not_own_a_sequence() {
-    let mut fixture = start_with_three_partitions().await;
-    let error = fixture
-        .run("ALTER SEQUENCE s.serial OWNED BY t")
-        .await
-        .unwrap_err();
-    assert!(
-        error.message.starts_with("table t is partitioned"),
-        "{error}"
-    );
-    fixture
-        .run("ALTER SEQUENCE s.serial OWNED BY source")
-        .await
-        .unwrap();
-    let error = fixture
-        .run("ALTER TABLE source SET (partition_max_rows = 5)")
-        .await
-        .unwrap_err();
-    assert!(error.message.ends_with("owns a sequence"), "{error}");
-    let script = "CREATE SEQUENCE ids; CREATE TABLE owner (id BIGINT DEFAULT nextval('ids'));
-        ALTER SEQUENCE ids OWNED BY owner; ALTER TABLE owner SET (partition_max_rows = 5)";
-    let error = fixture.run_script(script, None).await.unwrap_err();
-    assert!(error.message.ends_with("owns a sequence"), "{error}");
-}
-
-#[tokio::test]
 async fn a_partitioned_table_keeps_its_types_and_survives_cascade() {
     let mut fixture = Fixture::start(
         "CREATE SCHEMA s; CREATE TYPE s.code AS INTEGER; CREATE TYPE mood AS ENUM('a', 'b, c'); CREATE SEQUENCE ids;

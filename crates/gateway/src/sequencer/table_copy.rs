@@ -199,15 +199,8 @@ pub async fn find_unsupported_reason(
     table: &TableName,
 ) -> EngineResult<Option<&'static str>> {
     let description = connection.describe_table(&table.to_reference()).await?;
-    if description.is_some_and(|table| table.definition.has_triggers) {
-        return Ok(Some("has a trigger"));
-    }
-    let sql = "SELECT database_name, schema_name, table_name FROM system.main.duckdb_tables()
-        JOIN system.main.duckdb_dependencies() ON refobjid = table_oid
-        WHERE deptype = 'a' AND objid IN (SELECT sequence_oid FROM system.main.duckdb_sequences())";
-    let is_owner = (connection.query_strings(sql).await?.iter())
-        .any(|[catalog, schema, name]| TableName::new(catalog, schema, name) == *table);
-    Ok(is_owner.then_some("owns a sequence"))
+    let has_triggers = description.is_some_and(|table| table.definition.has_triggers);
+    Ok(has_triggers.then_some("has a trigger"))
 }
 
 fn get_nonempty(text: String) -> Option<String> {

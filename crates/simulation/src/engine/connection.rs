@@ -218,6 +218,7 @@ impl EngineConnection for ModelConnection {
                 }),
             creates_session_state: false,
             may_return_rows: false,
+            begins_read_only: false,
         };
         Ok(sql.split(';').map(create_statement).collect())
     }

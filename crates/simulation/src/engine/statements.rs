@@ -78,6 +78,7 @@ impl<'a> Statement<'a> {
             writes_unknown_tables: false,
             defined_objects: Vec::new(),
             read_tables: read_tables.into_iter().map(create_name).collect(),
+            fallback_tables: Vec::new(),
             reads_unknown_tables: false,
             writes_database: kind != StatementKind::Query,
             uses_temporary_objects: false,

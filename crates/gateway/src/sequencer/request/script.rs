@@ -30,9 +30,14 @@ pub fn create_blocks(
             statements.len()
         )));
     }
+    let mut is_read_only = false;
     let operations = statements.into_iter().map(|statement| {
+        if statement.control_kind.is_some() {
+            is_read_only = statement.begins_read_only;
+        }
         let operation = Operation::Statement(Statement {
-            row_insert: statement.row_insert,
+            row_insert: statement.row_insert.filter(|_| !is_read_only),
+            is_read_only,
             parameters: parameters.clone(),
             ..Statement::new(statement.sql, grant.clone())
         });

@@ -41,6 +41,8 @@ pub struct Statement {
     pub grant: Grant,
     /// Set if its syntax allows the append path.
     pub row_insert: Option<RowInsert>,
+    /// Its transaction is READ ONLY.
+    pub is_read_only: bool,
 }
 
 impl Statement {
@@ -51,6 +53,7 @@ impl Statement {
             result_sender: None,
             grant,
             row_insert: None,
+            is_read_only: false,
         }
     }
 }
@@ -156,6 +159,11 @@ impl Statement {
         let analysis = analyze_within_grant(connection, &self.grant, &self.sql)
             .await?
             .analysis;
+        if self.is_read_only && analysis.writes_database {
+            return Err(SequencerError::Invalid(
+                "a transaction that begins as READ ONLY cannot write to the database or use a sequence".to_owned(),
+            ));
+        }
         Ok(Plan {
             footprint: Footprint::from_analysis(&analysis),
             analysis: Some(analysis),
@@ -274,7 +282,10 @@ impl Load {
                         Err(_) => TableSet::all(),
                     };
                 }
-                (table, footprint, has_triggers.then_some(sql))
+                // The check of a foreign key reads another table.
+                let needs_analysis =
+                    has_triggers || (definition.has_keys && self.grant.is_limited());
+                (table, footprint, needs_analysis.then_some(sql))
             }
             None => {
                 let table = self.resolve_new_table(lease).await?;

@@ -1,0 +1,64 @@
+//! Refuses a write that DuckDB would check against an unrelated table.
+//!
+//! A foreign key is stored in both tables, by name. RENAME of the referencing table leaves its old name
+//! in the referenced one. If another table takes that name, the check is an internal error.
+
+use pagelayer_engine_protocol::types::*;
+use serde_json::Value;
+
+use crate::catalog::{create_table_name, get_items, get_path, get_plan};
+use crate::duckdb::Connection;
+
+const SELF_REFERENCE: &str = "FK_TYPE_SELF_REFERENCE_TABLE";
+
+/// `node` is the operator of an INSERT, UPDATE, DELETE or MERGE.
+pub fn check_referencing_tables(connection: &Connection, node: &Value) -> EngineResult<()> {
+    let Some(table) = create_table_name(&get_path(&node["table_info"])) else {
+        return Ok(());
+    };
+    let actions = (get_items(&node["actions"]).iter()).flat_map(|entry| get_items(&entry["value"]));
+    let deletes_rows = node["type"] == "LOGICAL_DELETE"
+        || actions.chain([node]).any(|action| {
+            action["update_is_del_and_insert"] == true || action["action_type"] == "MERGE_DELETE"
+        });
+    for constraint in get_items(&node["table_info"]["constraints"]) {
+        let is_self_reference = constraint["fk_type"] == SELF_REFERENCE;
+        let is_checked = match is_self_reference {
+            true => deletes_rows || node["type"] != "LOGICAL_UPDATE",
+            false => deletes_rows && constraint["fk_type"] == "FK_TYPE_PRIMARY_KEY_TABLE",
+        };
+        let name = constraint["table"].as_str().unwrap_or_default();
+        let other = TableName::new(&table.catalog, &table.schema, name);
+        if !is_checked || other == table {
+            continue;
+        }
+        // DuckDB reports a missing table.
+        let Some(plan) = get_plan(connection, &format!("DELETE FROM {}", other.to_sql()))? else {
+            continue;
+        };
+        let parent = if is_self_reference { name } else { &table.name };
+        let is_counterpart = |key: &Value| {
+            key["fk_keys"] == constraint["fk_keys"]
+                && key["pk_keys"] == constraint["pk_keys"]
+                && key["table"]
+                    .as_str()
+                    .is_some_and(|name| name.eq_ignore_ascii_case(parent))
+        };
+        if find_constraints(&plan, &other).is_some_and(|keys| !keys.iter().any(is_counterpart)) {
+            return Err(EngineError::invalid(format!(
+                "table {table} is referenced by a table that was renamed from {name}, and DuckDB would check this write against the table that now has that name: rename the referencing table back, or copy {table} to a new table"
+            )));
+        }
+    }
+    Ok(())
+}
+
+/// With a trigger, the operator that writes to `table` is not the root.
+fn find_constraints<'a>(node: &'a Value, table: &TableName) -> Option<&'a [Value]> {
+    match create_table_name(&get_path(&node["table_info"])).as_ref() == Some(table) {
+        true => Some(get_items(&node["table_info"]["constraints"])),
+        false => {
+            (get_items(&node["children"]).iter()).find_map(|child| find_constraints(child, table))
+        }
+    }
+}
