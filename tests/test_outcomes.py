@@ -366,7 +366,8 @@ def test_stored_write_that_is_refused_after_a_table_restore_has_an_unknown_outco
     snapshot_id = cluster.seal()
     scripts = {
         "unbound": "BEGIN; CREATE TABLE staging AS SELECT 1 AS id; "
-        "INSERT INTO events FROM staging; DROP TABLE staging; COMMIT",
+        "INSERT INTO events FROM staging; INSERT INTO other FROM staging; "
+        "DROP TABLE staging; COMMIT",
         "two tables": "BEGIN; INSERT INTO events VALUES (2); INSERT INTO other VALUES (2); COMMIT",
     }
     with create_writer(cluster) as writer:

@@ -3,10 +3,9 @@
 - Id: writes-25
 - Section: writes
 - Rank: 2
-- Status: open
+- Status: fixed
 - Found by: a model that tested the documented limitations
 - Test: `tests/regressions/test_table_restore_matches_keys_by_name.py`
-- Known issue: After `table restore`, a retried keyed write can be refused although it is stored, even as `not_applied`, if its table was renamed, has the restored name in another schema, or its script drops a table. Check the table before you rewrite.
 
 ## Symptom
 
@@ -18,8 +17,13 @@ From reading: the gateway compares the retried request's table names, without th
 
 ## Fix
 
-Not attempted yet. Record each key's qualified written tables at its commit, and answer `unknown` if the schema changed between the write and the restore.
+The outcome is `not_applied` only for an ingest after the last commit that redefined several names, as a rename does, and in the restore's term. Otherwise it is `unknown`.
+
+A restore stores its table's schema, and a keyed script that changes the catalog stores a Bloom filter of the names that it wrote (`commit/restore_records.rs`). A duplicate is refused only if they match.
+The schema counts only if the request qualifies the name, because the first attempt's session may have had another search path. A script whose table another request has dropped is still refused, with the outcome `unknown`.
+
+`test_stored_write_that_is_refused_after_a_table_restore_has_an_unknown_outcome` expected the refusal of a script that did not write the restored table. That script now writes it too.
 
 ## Cost
 
-Not measured.
+One more row of the key table for each table restore and each keyed script that changes the catalog. 0.3.0 reads these rows as unknown keys.

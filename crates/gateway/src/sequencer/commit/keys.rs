@@ -16,8 +16,11 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
+use super::restore_records::{RestoredTable, compute_detail_hash, compute_name_filter, hash_name};
 use super::session_keys::{SessionKeys, compute_session_hash};
+use crate::engine::TableName;
 use crate::sequencer::api::{KeyPin, Outcome};
+use crate::sequencer::catalog::TableSet;
 use crate::sequencer::error::{Result, SequencerError};
 use crate::sequencer::options::Options;
 use crate::sequencer::rows::combine_hashes;
@@ -237,32 +240,50 @@ impl Keys {
         }
     }
 
-    /// The name hashes of the tables that were restored to a snapshot without the write `duplicate`.
-    pub fn list_restored_tables(&self, duplicate: &Outcome) -> Vec<u64> {
+    /// The tables that were restored to a snapshot without the write `duplicate`. It omits those that
+    /// the detail record of the write's `key` excludes.
+    pub fn list_restored_tables(
+        &self,
+        key: Option<&str>,
+        duplicate: &Outcome,
+    ) -> Vec<RestoredTable> {
         let Some(sequence) = duplicate.commit_sequence else {
             return Vec::new();
         };
+        let state = self.state.lock();
+        let find_detail = |hash, sequence| {
+            let detail = state.committed.get(&compute_detail_hash(hash))?;
+            (detail.commit_sequence == sequence).then_some(detail.record.fingerprint)
+        };
+        let name_filter =
+            key.and_then(|key| find_detail(Checksum::compute(key.as_bytes()), sequence));
         let hashes =
             create_restore_hash(Checksum([0; 16]))..=create_restore_hash(Checksum([u8::MAX; 16]));
-        (self.state.lock().committed.range(hashes))
+        (state.committed.range(hashes))
             .filter(|(_, restore)| {
                 restore.record.row_count < sequence.0 && sequence < restore.commit_sequence
             })
-            .map(|(_, restore)| restore.record.fingerprint)
+            .map(|(hash, restore)| RestoredTable {
+                name_hash: restore.record.fingerprint,
+                schema_hash: find_detail(*hash, restore.commit_sequence),
+            })
+            .filter(|table| name_filter.is_none_or(|filter| table.may_be_in(filter)))
             .collect()
     }
 
     /// Fails if a table restore may have discarded the write that `duplicate` repeats.
-    /// `table_names` are those that it writes, or `None` if they are unknown.
     /// I21: the outcome is unknown, because all or part of that write may still be stored.
     pub fn check_not_discarded(
         &self,
+        key: Option<&str>,
         duplicate: &Outcome,
-        table_names: Option<Vec<String>>,
+        may_write: impl Fn(&RestoredTable) -> bool,
     ) -> Result<()> {
-        let restored = self.list_restored_tables(duplicate);
-        let is_restored = |name: &String| restored.contains(&hash_table_name(name));
-        if restored.is_empty() || table_names.is_some_and(|names| !names.iter().any(is_restored)) {
+        if !self
+            .list_restored_tables(key, duplicate)
+            .iter()
+            .any(may_write)
+        {
             return Ok(());
         }
         Err(SequencerError::KeyReused(format!(
@@ -412,32 +433,47 @@ fn create_restore_hash(mut hash: Checksum) -> Checksum {
     hash
 }
 
-/// It omits the schema, which a duplicate's session may resolve differently.
-fn hash_table_name(name: &str) -> u64 {
-    u128::from_le_bytes(Checksum::compute(name.to_ascii_lowercase().as_bytes()).0) as u64
-}
-
 /// The right to commit under one key. Record the key before dropping it.
 pub struct KeyClaim {
     keys: Arc<Keys>,
     hash: Checksum,
     fingerprint: u64,
-    /// The name hash of the table that the write restores, and the snapshot's commit sequence.
-    restore: Option<(u64, CommitSequence)>,
+    /// The table that the write restores, and the snapshot's commit sequence.
+    restore: Option<(TableName, CommitSequence)>,
 }
 
 impl KeyClaim {
-    pub fn mark_as_restore(&mut self, table_name: &str, snapshot_sequence: CommitSequence) {
-        self.restore = Some((hash_table_name(table_name), snapshot_sequence));
+    pub fn mark_as_restore(&mut self, table: &TableName, snapshot_sequence: CommitSequence) {
+        self.restore = Some((table.clone(), snapshot_sequence));
     }
 
-    pub fn create_restore_record(&self) -> Option<KeyRecord> {
-        let (name_hash, snapshot_sequence) = self.restore?;
-        Some(KeyRecord {
+    /// The restore record and its detail record, or none.
+    pub fn create_restore_records(&self) -> Vec<KeyRecord> {
+        let Some((table, snapshot_sequence)) = &self.restore else {
+            return Vec::new();
+        };
+        let record = KeyRecord {
             hash: create_restore_hash(self.hash),
-            fingerprint: name_hash,
+            fingerprint: hash_name(&table.name),
             ..self.create_record(snapshot_sequence.0)
-        })
+        };
+        vec![
+            record,
+            self.create_detail_record(record.hash, hash_name(&table.schema)),
+        ]
+    }
+
+    /// The detail record of a script that has written `tables`.
+    pub fn create_table_record(&self, tables: &TableSet) -> Option<KeyRecord> {
+        Some(self.create_detail_record(self.hash, compute_name_filter(tables)?))
+    }
+
+    fn create_detail_record(&self, hash: Checksum, value: u64) -> KeyRecord {
+        KeyRecord {
+            hash: compute_detail_hash(hash),
+            fingerprint: value,
+            ..self.create_record(0)
+        }
     }
 
     /// The record that keeps the claimed `key` as a session key.

@@ -4,6 +4,7 @@ mod keys;
 mod log;
 mod order;
 mod protected;
+mod restore_records;
 mod sequences;
 mod session_keys;
 mod snapshot_keys;
@@ -15,6 +16,7 @@ pub use self::keys::{
 pub use self::log::CommitLog;
 pub use self::order::CommitGuard;
 pub use self::protected::{ProtectedTables, count_user_objects, read_integers};
+pub use self::restore_records::RestoredTable;
 pub use self::sequences::Sequences;
 pub use self::snapshot_keys::SnapshotKeys;
 pub use self::table_locks::{LockMode, LockOwner, TableLock};

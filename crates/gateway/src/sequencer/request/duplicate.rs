@@ -1,7 +1,8 @@
 //! What a script would have done, had it not been skipped as a duplicate.
 
-use crate::engine::{ScriptStatement, StatementKind};
+use crate::engine::{ScriptStatement, StatementKind, TableName};
 use crate::sequencer::catalog::{Grant, TableSet};
+use crate::sequencer::commit::RestoredTable;
 use crate::sequencer::error::{Result, SequencerError};
 use crate::sequencer::session::ConnectionLease;
 use crate::sequencer::transaction::{Operation, Statement};
@@ -9,6 +10,8 @@ use crate::sequencer::transaction::{Operation, Statement};
 /// An upper bound, because a statement may no longer bind.
 #[derive(Default)]
 pub struct SkippedEffects {
+    /// The statements in lower case, without the quotes of identifiers.
+    text: String,
     written_tables: TableSet,
     /// Both names of each rename that no longer binds.
     renamed_tables: Vec<String>,
@@ -17,15 +20,17 @@ pub struct SkippedEffects {
 }
 
 impl SkippedEffects {
-    /// The names of the written tables, or `None` if they are unknown.
-    pub fn list_table_names(&self) -> Option<Vec<String>> {
-        Some(
-            [
-                self.written_tables.list_names()?,
-                self.renamed_tables.clone(),
-            ]
-            .concat(),
-        )
+    pub fn may_write(&self, restored: &RestoredTable) -> bool {
+        let is_match = |table: &TableName| {
+            // The first attempt's session may have resolved an unqualified name to another schema.
+            let qualified_name = format!("{}.{}", table.schema, table.name);
+            let is_qualified = self.text.matches(&table.name).count()
+                == self.text.matches(&qualified_name).count();
+            restored.may_be(is_qualified.then_some(&table.schema), &table.name)
+        };
+        self.written_tables.is_all
+            || self.written_tables.names.iter().any(is_match)
+            || (self.renamed_tables.iter()).any(|name| restored.may_be(None, name))
     }
 }
 
@@ -54,6 +59,7 @@ pub async fn find_skipped_effects(
         if statement.control_kind.is_some() {
             continue;
         }
+        effects.text += &(statement.sql.to_ascii_lowercase().replace('"', "") + ";");
         let operation = Operation::Statement(Statement::new(statement.sql.clone(), grant.clone()));
         match operation.plan_with_cache(lease, None).await {
             Ok(plan) => {

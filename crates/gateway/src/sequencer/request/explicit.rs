@@ -380,7 +380,13 @@ impl ExplicitTransactions {
         {
             KeyCheck::New(claim) => claim,
             KeyCheck::Duplicate(outcome) => {
-                self.log.keys.check_not_discarded(&outcome, table_names)?;
+                self.log
+                    .keys
+                    .check_not_discarded(key, &outcome, |restored| {
+                        (table_names.as_ref()).is_none_or(|names| {
+                            names.iter().any(|name| restored.may_be(None, name))
+                        })
+                    })?;
                 return Ok(outcome);
             }
         };

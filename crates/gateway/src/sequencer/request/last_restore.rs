@@ -11,7 +11,8 @@ use crate::sequencer::catalog::CatalogVersion;
 
 pub struct LastRestore {
     pub table: TableName,
-    /// The sequence of the restored snapshot, and that of the restore. It discarded those between.
+    /// The sequence of the restored snapshot or of a later rename, which may have kept earlier rows
+    /// under another name, and that of the restore. It discarded those between.
     pub sequences: (CommitSequence, CommitSequence),
     /// The version that the restore's own commit created.
     pub catalog_version: CatalogVersion,

@@ -156,7 +156,12 @@ impl Requests {
                 table.to_sql()
             )));
         }
-        (self.log.keys).check_not_discarded(&outcome, Some(vec![table.name.clone()]))?;
+        // The first attempt's session may have had another search path, and a single qualifier may name the catalog.
+        let schema = (table.schema.as_deref())
+            .filter(|schema| !schema.eq_ignore_ascii_case(&self.log.protected.catalog));
+        (self.log.keys).check_not_discarded(None, &outcome, |restored| {
+            restored.may_be(schema, &table.name)
+        })?;
         Ok(outcome)
     }
 
@@ -251,7 +256,8 @@ impl Requests {
         let may_lose_seed = session.get_scope() == SessionScope::Persistent
             && !session.has_state()
             && statements.iter().any(|statement| statement.may_return_rows);
-        if !may_lose_seed && keys.list_restored_tables(&outcome).is_empty() {
+        let key = context.idempotency_key.as_deref();
+        if !may_lose_seed && keys.list_restored_tables(key, &outcome).is_empty() {
             return Ok(outcome);
         }
         let grant = self.get_grant(context);
@@ -259,7 +265,7 @@ impl Requests {
             find_skipped_effects(lease, &grant, &statements).await
         };
         let effects = self.explicit.use_connection(None, session, analyze).await?;
-        keys.check_not_discarded(&outcome, effects.list_table_names())?;
+        keys.check_not_discarded(key, &outcome, |restored| effects.may_write(restored))?;
         if may_lose_seed && effects.sets_seed {
             session.close();
         }

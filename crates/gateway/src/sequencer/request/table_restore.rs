@@ -57,7 +57,7 @@ pub async fn restore_table(
     if let (Some(claim), None) = (&mut claim, &request.new_name) {
         let lookup = find_last_kept_sequence(runtime, &**runner, log, &name, request.snapshot_id);
         let sequence = cancellation.run(runtime.refusal.run(lookup)).await???;
-        claim.mark_as_restore(&table.name, sequence);
+        claim.mark_as_restore(&table, sequence);
         snapshot_sequence = Some(sequence);
     }
 
@@ -85,7 +85,9 @@ pub async fn restore_table(
     let previous_version = writer.catalog.get_version();
     let result = writer.commit_in_engine(&Session::default(), write).await;
     if let (Ok(outcome), Some(version)) = (&result, previous_version) {
-        let sequences = snapshot_sequence.zip(outcome.commit_sequence);
+        let first_sequence =
+            snapshot_sequence.map(|sequence| sequence.max(log.get_last_rename_position()));
+        let sequences = first_sequence.zip(outcome.commit_sequence);
         *writer.last_restore.lock() = sequences.map(|sequences| LastRestore {
             table,
             sequences,

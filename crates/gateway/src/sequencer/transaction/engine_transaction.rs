@@ -458,6 +458,10 @@ impl Transaction {
         self.commit_size.record_commit(&self.manager.runtime);
         let result = log.commit(&guard, connection, &written, keys).await;
         catalog.finish_commit(&self.footprint);
+        // A rename redefines both names.
+        if self.footprint.redefined.is_all || self.footprint.redefined.names.len() > 1 {
+            log.record_rename();
+        }
         self.manager.applier.backlog.forget_tails(&written);
         result.map_err(|error| match error {
             // DuckDB commits the temporary objects first, and keeps them if the database's commit fails.

@@ -49,12 +49,14 @@ impl WriteRequest {
         let (record, changes_session) =
             (self.create_key_record(&outcome), footprint.changes_session);
         let mut keys = Vec::from_iter(record.filter(|_| !is_temporary));
-        keys.extend(
-            self.claim
-                .iter()
-                .flatten()
-                .filter_map(KeyClaim::create_restore_record),
-        );
+        if let Ok(Some(claim)) = &self.claim {
+            keys.extend(claim.create_restore_records());
+            if footprint.changes_catalog
+                && matches!(self.operations[..], [Operation::Statement(_), ..])
+            {
+                keys.extend(claim.create_table_record(&footprint.get_written()));
+            }
+        }
         outcome.commit_sequence = transaction
             .commit(&mut **lease, keys, &self.cancellation)
             .await
