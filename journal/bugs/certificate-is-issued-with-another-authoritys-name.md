@@ -3,10 +3,9 @@
 - Id: new
 - Section: availability
 - Rank: 3
-- Status: open
+- Status: fixed
 - Found by: a model that tested the operator's tools
 - Test: `tests/regressions/test_certificate_is_issued_with_another_authoritys_name.py`
-- Known issue: While `ca.pem` holds two authorities, `pagelayer certificate` writes a certificate that no client accepts unless the authority of `ca.key` comes first. Put that one first.
 
 ## Symptom
 
@@ -19,8 +18,8 @@ The documented change of authority puts both authorities in every `ca.pem`. If t
 
 ## Fix
 
-Not attempted yet. Choose the certificate whose public key is that of `ca.key`, and fail if there is none.
+The issuer is the certificate of `ca.pem` that has the public key of `ca.key`. The command fails if there is none.
 
 ## Cost
 
-Not measured.
+None.

@@ -32,17 +32,7 @@ def verify_certificate(prefix, authority_path):
 
 @pytest.mark.parametrize(
     "authority_names",
-    [
-        ["new", "old"],
-        pytest.param(
-            ["old", "new"],
-            marks=pytest.mark.xfail(
-                strict=True,
-                raises=ssl.SSLCertVerificationError,
-                reason="the issuer is the first certificate of ca.pem, whichever key signs",
-            ),
-        ),
-    ],
+    [["new", "old"], ["old", "new"]],
 )
 def test_certificate_is_valid_during_a_change_of_authority(tmp_path, authority_names):
     for name in authority_names:
@@ -51,5 +41,8 @@ def test_certificate_is_valid_during_a_change_of_authority(tmp_path, authority_n
     certificates = [(tmp_path / name / "ca.pem").read_text() for name in authority_names]
     authority_path.write_text("".join(certificates))
     arguments = ["--authority-dir", authority_path.parent, "--hosts", HOST, "--output", prefix]
-    if run_command("certificate", *arguments, check=authority_names[0] == "new").returncode == 0:
-        verify_certificate(prefix, authority_path)
+    run_command("certificate", *arguments)
+    verify_certificate(prefix, authority_path)
+
+    authority_path.write_text((tmp_path / "old/ca.pem").read_text())
+    assert b"belongs to" in run_command("certificate", *arguments, check=False).stderr

@@ -21,6 +21,17 @@ pub struct Tls {
     server: Option<Arc<ServerConfig>>,
 }
 
+/// Returns the first certificate of a PEM file that has `public_key`, a `SubjectPublicKeyInfo` in DER.
+pub fn find_certificate(
+    path: &Path,
+    public_key: &[u8],
+) -> io::Result<Option<CertificateDer<'static>>> {
+    Ok(read_certificates(path)?.into_iter().find(|certificate| {
+        rustls::server::ParsedCertificate::try_from(certificate)
+            .is_ok_and(|parsed| *parsed.subject_public_key_info() == *public_key)
+    }))
+}
+
 impl Tls {
     pub fn load(files: Option<&TlsFiles>) -> io::Result<Self> {
         let Some(files) = files else {

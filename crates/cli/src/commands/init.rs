@@ -5,10 +5,10 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, ensure};
 use pagelayer_core::config::TlsFiles;
 use pagelayer_core::disk::create_private_directory;
-use pagelayer_rpc::tls::get_host;
+use pagelayer_rpc::tls::{find_certificate, get_host};
 use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
-    KeyUsagePurpose,
+    KeyUsagePurpose, PublicKeyData,
 };
 
 use crate::GlobalOptions;
@@ -230,14 +230,22 @@ fn write_host_certificate(
     parameters: &CertificateParams,
     output_prefix: &Path,
 ) -> anyhow::Result<()> {
-    let read_file = |file_name| {
-        let path = authority_directory.join(file_name);
-        std::fs::read_to_string(&path).with_context(|| format!("cannot read {}", path.display()))
-    };
-    let issuer = Issuer::from_ca_cert_pem(
-        &read_file(AUTHORITY_CERTIFICATE_FILE_NAME)?,
-        KeyPair::from_pem(&read_file(AUTHORITY_KEY_FILE_NAME)?)?,
-    )?;
+    let [key_path, certificate_path] = [AUTHORITY_KEY_FILE_NAME, AUTHORITY_CERTIFICATE_FILE_NAME]
+        .map(|name| authority_directory.join(name));
+    let key_text = std::fs::read_to_string(&key_path)
+        .with_context(|| format!("cannot read {}", key_path.display()))?;
+    let authority_key = KeyPair::from_pem(&key_text)?;
+    // The file holds two authorities during a change of authority.
+    let certificate =
+        find_certificate(&certificate_path, &authority_key.subject_public_key_info())?
+            .with_context(|| {
+                format!(
+                    "no certificate in {} belongs to {}",
+                    certificate_path.display(),
+                    key_path.display()
+                )
+            })?;
+    let issuer = Issuer::from_ca_cert_der(&certificate, authority_key)?;
     let key_path = output_prefix.with_added_extension("key");
     ensure!(!key_path.exists(), "{} already exists", key_path.display());
     let key = KeyPair::generate()?;
