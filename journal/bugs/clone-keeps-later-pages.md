@@ -3,10 +3,9 @@
 - Id: availability-37
 - Section: availability
 - Rank: 3
-- Status: open
+- Status: fixed
 - Found by: models that tested the storage nodes and tested the mounts
 - Test: `tests/regressions/test_clone_keeps_later_pages.py`
-- Known issue: A clone of an older snapshot can keep the pages of its parent's later, deleted snapshots on the storage nodes for as long as it exists. Clone the latest snapshot, or delete the clone.
 
 ## Symptom
 
@@ -18,10 +17,10 @@ The clone inherits a merged layer with a `ceiling`. Storage nodes keep every pag
 
 ## Fix
 
-Not attempted yet. Suggested: count the entries above a ceiling as garbage.
+`measure_garbage` counts the pages above a layer's ceiling as garbage, so the clone's chain is merged without them.
 
-Not ported: `clone_holds_later_pages`, which shows the same cause with `DROP TABLE` in over two minutes.
+Not ported: `clone_holds_later_pages`, which shows the same cause with `DROP TABLE` in over two minutes, and passes too.
 
 ## Cost
 
-Not measured.
+Such a clone rewrites its index once, also while its parent still needs the pages; not measured.

@@ -4,11 +4,8 @@ import contextlib
 import time
 from pathlib import Path
 
-import pytest
-
 from tests.regressions.availability_support import (
     MEBIBYTE,
-    CheckError,
     check_condition,
     create_arguments,
     create_random_insert,
@@ -25,9 +22,6 @@ def get_storage_bytes(cluster):
     return byte_count
 
 
-@pytest.mark.xfail(
-    strict=True, raises=CheckError, reason="entries above a layer's ceiling do not count as garbage"
-)
 def test_space_returns_after_later_snapshots_expire(start_cluster):
     cluster = start_cluster(*create_arguments(), retention="1s")
     cluster.execute("CREATE TABLE events (value BIGINT)", "INSERT INTO events VALUES (1)")

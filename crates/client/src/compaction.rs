@@ -9,6 +9,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use futures::TryStreamExt;
 use pagelayer_core::{DatabaseId, FileId, LayerRef, SnapshotId, SnapshotSelector};
 use pagelayer_index::{
     IndexEntry, get_merged_range, retain_visible_versions, select_layers_to_merge,
@@ -227,6 +228,21 @@ async fn measure_garbage(cluster: &Cluster, roots: &DatabaseRoots) -> Result<(u6
         total_bytes += sum_bytes(versions);
         retain_visible_versions(versions, &roots.retained_snapshot_ids, true);
         visible_bytes += sum_bytes(versions);
+    }
+    // Storage nodes keep every page that a layer names, also above its ceiling.
+    for layer in &roots.manifest.layers {
+        let Some(ceiling) = layer.ceiling else {
+            continue;
+        };
+        let mut entries = cluster.stream_layer(LayerRef {
+            ceiling: None,
+            ..*layer
+        });
+        while let Some(entry) = entries.try_next().await? {
+            if entry.snapshot_id > ceiling {
+                total_bytes += sum_bytes(&[entry]);
+            }
+        }
     }
     Ok((visible_bytes, total_bytes - visible_bytes))
 }
