@@ -3,10 +3,9 @@
 - Id: new
 - Section: availability
 - Rank: 3
-- Status: open
+- Status: fixed
 - Found by: a model that tested the core
 - Test: `tests/regressions/test_two_storage_nodes_down_stop_writes.py`
-- Known issue: Two storage nodes of different failure domains that are down stop large writes and seals, however many nodes remain, and the gateways keep failing over. Start one of them, or wait for `rereplication_delay`.
 
 ## Symptom
 
@@ -25,9 +24,8 @@ The log does not have this limit: it chooses among the nodes that are up. `watch
 
 ## Fix
 
-Not attempted yet. Suggested: when two assigned nodes are down, upload to other nodes that are up, in distinct failure domains.
-Readers and repair already ask every node that is up, and such a copy is freed as surplus once the assigned nodes have it.
+While the view shows two of a page's replicas as down, `upload_page` also sends it to other nodes that are up, until two failure domains have it (`choose_substitutes`). Readers and repair already asked every node, and such a copy is freed as surplus once the assigned nodes have it.
 
 ## Cost
 
-Not measured.
+One timer for each page upload; not measured. No format or protocol change.

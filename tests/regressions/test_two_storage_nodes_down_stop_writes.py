@@ -2,8 +2,6 @@
 
 from concurrent.futures import ThreadPoolExecutor
 
-import pytest
-
 from harness import wait_until
 
 DOWN_NODE_NAMES = ["storage-1", "storage-3"]
@@ -11,11 +9,6 @@ DOWN_NODE_NAMES = ["storage-1", "storage-3"]
 ROW_COUNT = 2_000_000
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="a page is uploaded only to the three nodes of its placement group",
-)
 def test_write_commits_with_three_of_five_storage_nodes(start_cluster):
     cluster = start_cluster(storage_nodes=5, mounts=0, rereplication_delay="1h")
     gateway_name = cluster.get_active_gateway()
@@ -36,3 +29,11 @@ def test_write_commits_with_three_of_five_storage_nodes(start_cluster):
         wait_until(lambda: write.done() or has_stalled(), "the write ends or stalls", 120)
         assert not has_stalled(), "the term ended although three storage nodes are up"
         write.result()
+
+    cluster.kill_process(gateway_name)  # The standby has none of the pages.
+    assert cluster.execute("SELECT count(DISTINCT id) FROM events") == [(ROW_COUNT,)]
+    for name in DOWN_NODE_NAMES:
+        cluster.restart_process(name)
+    wait_until(
+        lambda: cluster.run_cli("verify", check=False).returncode == 0, "copies are repaired"
+    )

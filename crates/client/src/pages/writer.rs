@@ -3,6 +3,8 @@
 //! Invariants:
 //! - A `PageId` is assigned once, to one content (I1). An epoch has one `PageWriter`.
 //! - A page is durable once two distinct nodes have fsynced it (I5). Until then it is retried.
+//!   While two of its replicas are down, other nodes substitute for them. Readers and repair ask every
+//!   node, and a substitute frees its copy only when all three replicas have the page.
 //! - Memory is bounded: pages that are not durable hold back `write`, and a third copy that fails
 //!   or does not fit its own budget is left to the storage nodes' repair.
 
@@ -14,6 +16,7 @@ use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use pagelayer_core::{Checksum, EncodedPage, Epoch, MAX_PAGE_BYTES, NodeId, PageId, PageRef};
+use pagelayer_rpc::protocol::metadata::{ClusterView, StorageNodeState};
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 use tokio::time::{sleep, timeout};
@@ -29,6 +32,8 @@ const MIN_PAGE_WEIGHT: u32 = 8 * 1024;
 /// Larger pages are compressed off the async worker threads.
 const MAX_INLINE_ENCODE_BYTES: usize = 32 * 1024;
 const RETRY_DELAY: Duration = Duration::from_millis(200);
+/// How soon an upload to unresponsive nodes notices that they are down.
+const VIEW_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Clones share all state. Uploads stop when the last clone is dropped.
 #[derive(Clone)]
@@ -219,6 +224,35 @@ impl PageWriter {
     }
 }
 
+/// Returns the nodes that complete the `replicas` that are up to two nodes in distinct failure domains.
+fn choose_substitutes(view: &ClusterView, replicas: &[NodeId], page_id: PageId) -> Vec<NodeId> {
+    let nodes = replicas
+        .iter()
+        .filter_map(|node_id| view.storage_nodes.get(node_id));
+    let mut domains = Vec::from_iter(
+        nodes
+            .filter(|node| node.is_up)
+            .map(|node| &node.failure_domain),
+    );
+    if replicas.is_empty() || domains.len() >= 2 {
+        return Vec::new();
+    }
+    let mut candidates = Vec::from_iter(
+        (view.storage_nodes.iter())
+            .filter(|(_, node)| node.is_up && node.state == StorageNodeState::Active),
+    );
+    let first_index = page_id.sequence as usize % candidates.len().max(1);
+    candidates.rotate_left(first_index);
+    let mut substitutes = Vec::new();
+    for (node_id, node) in candidates {
+        if domains.len() < 2 && !domains.contains(&&node.failure_domain) {
+            domains.push(&node.failure_domain);
+            substitutes.push(*node_id);
+        }
+    }
+    substitutes
+}
+
 impl PageReplicator {
     async fn upload_page(&self, page: PageRef, plain: Bytes, permit: Option<OwnedSemaphorePermit>) {
         let encoded = if plain.len() <= MAX_INLINE_ENCODE_BYTES {
@@ -232,20 +266,38 @@ impl PageReplicator {
         let mut attempts = FuturesUnordered::new();
         let mut started_nodes = BTreeSet::new();
         let mut failures = BTreeMap::new();
-        let mut copy_count = 0;
-        while copy_count < 2 {
-            let replicas = self.cluster.view().get_replicas(page.id);
-            for node_id in replicas.into_iter().flatten() {
+        let mut holder_ids = Vec::new();
+        let mut has_substitutes = false;
+        loop {
+            let view = self.cluster.view();
+            let replicas = Vec::from_iter(view.get_replicas(page.id).into_iter().flatten());
+            let domains = (holder_ids.iter()).map(|node_id| {
+                view.storage_nodes
+                    .get(node_id)
+                    .map(|node| &node.failure_domain)
+            });
+            // A substitute can be in the failure domain of a replica that has returned.
+            if holder_ids.len() >= 2
+                && (!has_substitutes || BTreeSet::from_iter(domains).len() >= 2)
+            {
+                break;
+            }
+            let substitutes = choose_substitutes(&view, &replicas, page.id);
+            has_substitutes |= !substitutes.is_empty();
+            for node_id in replicas.into_iter().chain(substitutes) {
                 if started_nodes.insert(node_id) {
                     let is_retry = failures.contains_key(&node_id);
                     attempts.push(self.put_copy(node_id, &stored_page, is_retry));
                 }
             }
-            match attempts.next().await {
+            let Ok(outcome) = timeout(VIEW_CHECK_INTERVAL, attempts.next()).await else {
+                continue;
+            };
+            match outcome {
                 None => sleep(Duration::from_millis(10)).await,
                 Some((node_id, Ok(()))) => {
                     failures.remove(&node_id);
-                    copy_count += 1;
+                    holder_ids.push(node_id);
                 }
                 Some((node_id, Err(error))) => {
                     started_nodes.remove(&node_id);
