@@ -3,10 +3,9 @@
 - Id: availability-36
 - Section: availability
 - Rank: 3
-- Status: open
+- Status: fixed
 - Found by: models that tested the storage nodes and tested the mounts
 - Test: `tests/regressions/test_damaged_or_full_disk_prevents_a_start.py`
-- Known issue: A storage node does not start if its last page file or a log file has a read error; replace the node. A mount does not start if its cache disk is full; free some space.
 
 ## Symptom
 
@@ -18,8 +17,10 @@ With EIO on one page file, a storage node exited at its start, without naming th
 
 ## Fix
 
-Not attempted yet. Suggested: skip an unreadable range, and mark a log replica as damaged. Keep the spill directory, or create it at the first spill.
+After a read error, the scan at a start reads block by block, and skips the blocks that the device or the file system reports as damaged. The node logs the file, and fetches the pages again. A log replica with such a block counts as damaged until its segment is trimmed, because the block may hold its last frame, and repair writes only after the end of the file.
+
+A mount that cannot create its spill directory for lack of space starts, and creates it at the first spill.
 
 ## Cost
 
-Not measured.
+None on an intact disk.

@@ -3,10 +3,9 @@
 - Id: availability-3
 - Section: availability
 - Rank: 2
-- Status: open
+- Status: fixed
 - Found by: a model that tested the storage nodes
 - Test: `tests/regressions/test_full_nodes_block_rebalancing.py`
-- Known issue: If two storage disks fill and the metadata leader then changes, added nodes get no pages, `node add` and `node remove` never end, and writes stay refused. Add nodes before disks fill, or free space on the full ones.
 
 ## Symptom
 
@@ -18,8 +17,9 @@ A full node lacks the newest pages and cannot fetch them, so a new leader sees i
 
 ## Fix
 
-Not attempted yet. Suggested: allow a move whose source is up. The source keeps its pages as surplus until all three assigned nodes confirm them.
+The leader tells a full node that lacks pages (`NodeHealth::Full`) from one that is repairing. It gets no group, and a group with two of them moves one replica if the third has caught up. The source keeps its pages as surplus until the three assigned nodes confirm them.
+Allowing every move whose source is up was not chosen, because only full nodes cannot catch up by waiting.
 
 ## Cost
 
-Not measured.
+None measured. No protocol change: the heartbeat already had the free space.

@@ -3,10 +3,9 @@
 - Id: availability-15
 - Section: availability
 - Rank: 2
-- Status: open
+- Status: fixed
 - Found by: a model that tested the storage nodes
 - Test: `tests/regressions/test_hung_disk_is_reported_as_healthy.py`
-- Known issue: A storage node whose disk hangs stays "up", and `status` shows no problem while new pages have only two copies. Run `pagelayer verify` regularly, and stop such a node.
 
 ## Symptom
 
@@ -18,10 +17,11 @@ Heartbeats do not touch the disk, and repeat the counts of the reconciler's last
 
 ## Fix
 
-Not attempted yet. Suggested: publish the count before repairing, void a count that is older than a few seconds, and stop heartbeats while a disk write is overdue.
+A node whose group commit of pages has run for 15 s stops its heartbeats (`crates/storage/src/membership.rs`). `status` then lists it as down, and its groups move after `rereplication_delay`. It returns by itself when the write ends.
+A disk that hangs on an idle node is noticed at the next page that the node stores.
 
 The test blocks the node's writes with strace, where the script used `fsfreeze`, so that it cannot leave a frozen file system. It waits 25 s instead of 60.
 
 ## Cost
 
-Not measured.
+A disk that needs over 15 s for one group commit counts as down meanwhile. Its uploads already timed out after 10 s.

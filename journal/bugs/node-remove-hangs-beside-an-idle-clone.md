@@ -3,10 +3,9 @@
 - Id: availability-16
 - Section: availability
 - Rank: 2
-- Status: open
+- Status: fixed
 - Found by: a model that tested the storage nodes
 - Test: `tests/regressions/test_node_remove_hangs_beside_an_idle_clone.py`
-- Known issue: `node remove` of a dead storage node never ends if a clone's gateway was stopped before a rolling restart of the storage nodes. Keep clones' gateways running during such a restart, or delete unused clones first.
 
 ## Symptom
 
@@ -18,8 +17,11 @@ A gateway that stops leaves its log segment open. After the restarts no replica 
 
 ## Fix
 
-Not attempted yet. Suggested: close the segment at a clean stop, and close an unowned open segment as soon as one of its replicas has restarted.
+A restarted replica closes an open segment that no gateway owns (`close_after_restart`), if the replicas' answers prove its end. It does so at once if it is the only restarted one, and otherwise after 30 s, so that the gateways of a restarted cluster come first.
+Closing at a gateway's clean stop was not chosen: it delays each handover, and misses a gateway that was killed.
+
+A replica that is lost within 30 s of a restart of all three still needs a replacement under its name, as the runbook says.
 
 ## Cost
 
-Not measured.
+The node holds the gateway lease while it closes the segment; not measured.

@@ -37,7 +37,9 @@ def test_blocked_checkpoint_does_not_quote_the_blocker(cluster):
 def test_own_token_and_administrator_see_the_statement(cluster, is_administrator):
     cluster.execute("CREATE TABLE salaries AS SELECT '' AS account")
     token = create_token(cluster, "payroll", "--role=writer")
-    caller_token = create_token(cluster, "operator", "--role=administrator") if is_administrator else token
+    caller_token = (
+        create_token(cluster, "operator", "--role=administrator") if is_administrator else token
+    )
     with (
         connect_gateway(cluster, token, autocommit=False) as payroll,
         connect_gateway(cluster, caller_token) as caller,

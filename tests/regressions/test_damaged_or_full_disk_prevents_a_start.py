@@ -1,4 +1,4 @@
-"""A storage node starts with an unreadable page file, and a mount starts with a full cache disk."""
+"""A storage node starts with an unreadable file, and a mount starts with a full cache disk."""
 
 import os
 from pathlib import Path
@@ -11,27 +11,26 @@ from harness.storage import (
     wait_for_replication,
 )
 from tests.regressions.availability_support import (
-    CheckError,
     check_condition,
     create_arguments,
     create_random_insert,
     mount_tmpfs,
     set_argument,
 )
+from tests.regressions.guard_support import fail_over
 from tests.regressions.nodes_support import is_ready
 
 
-@pytest.mark.xfail(
-    strict=True, raises=CheckError, reason="the scan at the start passes a read error on"
-)
-def test_storage_node_starts_with_an_unreadable_page_file(start_cluster):
+@pytest.mark.parametrize("pattern", ["pages-*", "log-*"])
+def test_storage_node_starts_with_an_unreadable_file(start_cluster, pattern):
     cluster = start_cluster(*create_arguments())
     cluster.execute("CREATE TABLE events (value BIGINT)", create_random_insert(4))
     cluster.seal()
     wait_for_replication(cluster)
+    cluster.execute("CREATE TABLE unsealed AS SELECT 1 AS id")
     cluster.terminate_process("storage-0")
     process = cluster.get_process("storage-0")
-    path = max(Path(process["data_dir"]).glob("pages-*"))
+    path = max(Path(process["data_dir"]).glob(pattern))
     injection = ["-P", path, "-e", "trace=pread64", "-e", "inject=pread64:error=EIO"]
     process["command"][:0] = ["strace", "-f", "-qq", "-o", os.devnull, *injection]
     cluster.restart_process("storage-0")
@@ -44,6 +43,8 @@ def test_storage_node_starts_with_an_unreadable_page_file(start_cluster):
     check_condition(
         cluster.get_process_state("storage-0") == "running", cluster.read_log("storage-0")[-200:]
     )
+    fail_over(cluster)
+    assert cluster.execute("FROM unsealed") == [(1,)]
     wait_for_replication(cluster)
 
 
@@ -56,9 +57,6 @@ def restart_mount(cluster):
     )
 
 
-@pytest.mark.xfail(
-    strict=True, raises=CheckError, reason="a mount exits if it cannot create its spill directory"
-)
 def test_mount_starts_with_a_full_disk(start_cluster):
     cluster = start_cluster(*create_arguments(mounts=1))
     cluster.execute("CREATE TABLE events AS SELECT 1 AS id")

@@ -1,7 +1,5 @@
 """Added storage nodes take pages from two full ones, also under a new metadata leader."""
 
-import pytest
-
 from harness import wait_until
 from harness.membership import start_storage_node
 from harness.storage import (
@@ -10,7 +8,6 @@ from harness.storage import (
     wait_for_replication,
 )
 from tests.regressions.availability_support import (
-    CheckError,
     check_condition,
     create_arguments,
     create_gateway_client,
@@ -26,9 +23,6 @@ def get_storage_states(cluster):
     return {node["name"]: node["state"] for node in nodes if node["role"] == "storage"}
 
 
-@pytest.mark.xfail(
-    strict=True, raises=CheckError, reason="no replica moves while two are catching up"
-)
 def test_writes_resume_after_nodes_are_added(start_cluster):
     cluster = start_cluster(*create_arguments())
     disks = [move_to_small_disk(cluster, name) for name in ["storage-0", "storage-1"]]

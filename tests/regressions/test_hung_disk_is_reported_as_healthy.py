@@ -5,14 +5,11 @@ import os
 import time
 from pathlib import Path
 
-import pytest
-
 from harness import wait_until
 from harness.storage import (
     wait_for_replication,
 )
 from tests.regressions.availability_support import (
-    CheckError,
     check_condition,
     create_arguments,
     create_random_insert,
@@ -28,9 +25,6 @@ def is_traced(process_id):
         return all("TracerPid:\t0\n" not in path.read_text() for path in paths)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=CheckError, reason="heartbeats repeat the counts of the last finished pass"
-)
 def test_hung_disk_is_reported_or_replaced(start_cluster):
     cluster = start_cluster(*create_arguments(), storage_nodes=4, rereplication_delay="3s")
     cluster.execute("CREATE TABLE events (value BIGINT)")

@@ -1,23 +1,17 @@
 """`node remove` of a dead node ends, also if a clone's gateway stopped before a rolling restart."""
 
-import pytest
-
 from harness.membership import start_node, start_storage_node
 from harness.storage import (
     restart_storage_node,
     wait_for_replication,
 )
 from tests.regressions.availability_support import (
-    CheckError,
     check_condition,
     create_arguments,
     is_command_successful,
 )
 
 
-@pytest.mark.xfail(
-    strict=True, raises=CheckError, reason="the clone's open log segment needs the dead node"
-)
 def test_dead_node_is_removed(start_cluster):
     cluster = start_cluster(*create_arguments(), rereplication_delay="3s")
     cluster.execute("CREATE TABLE events (id INTEGER)")

@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use rustix::fs::FallocateFlags;
-use rustix::io::ReadWriteFlags;
+use rustix::io::{Errno, ReadWriteFlags};
 
 pub trait Disk: Send + Sync + 'static {
     /// Opens `name` for reading and writing, and creates it if it is missing.
@@ -68,6 +68,14 @@ impl LocalDisk {
             directory,
         })
     }
+}
+
+/// A device reports a bad sector as `EIO`, and a file system its own damage as one of the others.
+pub fn is_damage(error: &io::Error) -> bool {
+    matches!(
+        Errno::from_io_error(error),
+        Some(Errno::IO | Errno::BADMSG | Errno::UCLEAN)
+    )
 }
 
 /// Durably creates `path` and its missing ancestors with mode 0700.

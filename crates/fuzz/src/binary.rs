@@ -66,7 +66,7 @@ pub const STORAGE_FILE: Target = Target {
         file.write_all_at(&bytes, 0).unwrap();
         let _ =
             envelope::scan_records(&*file, salt, 1, |_, body| _ = page_record::parse_page(body));
-        let frames = log_frame::scan_frames(&*file, salt).unwrap_or_default();
+        let (frames, _) = log_frame::scan_frames(&*file, salt).unwrap_or_default();
         (frames.into_iter()).any(|frame| log_frame::read_frame(&*file, salt, frame).is_ok())
     },
 };

@@ -9,6 +9,7 @@ use std::fs;
 use std::io;
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt, chown};
 use std::path::{Path, PathBuf};
+use std::sync::OnceLock;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, ensure};
@@ -26,7 +27,9 @@ const EMPTY_DIRECTORY_TIMEOUT: Duration = Duration::from_secs(60);
 const UNKNOWN_PROCESS_TIMEOUT: Duration = Duration::from_secs(86_400);
 
 pub struct SpillDirectories {
-    root: PathBuf,
+    root_path: PathBuf,
+    /// The canonical `root_path`, once it exists. A full disk delays that until the first spill.
+    root: OnceLock<PathBuf>,
     group_id: Option<u32>,
     /// Keeps other members of the group from guessing a directory's name.
     secret: u64,
@@ -40,6 +43,32 @@ pub struct SpillDirectories {
 impl SpillDirectories {
     /// `root` is used by this mount alone.
     pub fn open(root: &Path, group_id: Option<u32>, secret: u64) -> anyhow::Result<Self> {
+        let directories = Self {
+            root_path: std::path::absolute(root)?,
+            root: OnceLock::new(),
+            group_id,
+            secret,
+            lock: Mutex::default(),
+            modifications: Mutex::default(),
+        };
+        if let Err(error) = directories.get_or_create_root() {
+            let kind = error.downcast_ref().map(io::Error::kind);
+            if !matches!(
+                kind,
+                Some(io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
+            ) {
+                return Err(error);
+            }
+            tracing::warn!("{error:#}: queries cannot spill until the disk has free space");
+        }
+        Ok(directories)
+    }
+
+    fn get_or_create_root(&self) -> anyhow::Result<&Path> {
+        if let Some(root) = self.root.get() {
+            return Ok(root);
+        }
+        let (root, group_id) = (self.root_path.as_path(), self.group_id);
         let prepare_root = || {
             if let (Some(parent), Some(_)) = (root.parent(), group_id) {
                 // Members of the group must pass through any directory that is created here.
@@ -63,13 +92,8 @@ impl SpillDirectories {
             }
             Ok(root.canonicalize()?)
         };
-        Ok(Self {
-            root: prepare_root().with_context(|| format!("spill directory {}", root.display()))?,
-            group_id,
-            secret,
-            lock: Mutex::default(),
-            modifications: Mutex::default(),
-        })
+        let root = prepare_root().with_context(|| format!("spill directory {}", root.display()))?;
+        Ok(self.root.get_or_init(|| root))
     }
 
     /// Returns the directory of one caller for `link_path`, and creates it if it is missing.
@@ -82,7 +106,9 @@ impl SpillDirectories {
         let (pid, start_ticks) = process.map_or((0, 0), |id| (id.pid, id.start_ticks));
         let key = format!("{} {pid} {start_ticks} {user_id} {link_path}", self.secret);
         let hash = Checksum::compute(key.as_bytes());
-        let path = self.root.join(format!("{pid}-{start_ticks}-{hash}"));
+        let root = (self.get_or_create_root())
+            .map_err(|error| error.downcast().unwrap_or_else(io::Error::other))?;
+        let path = root.join(format!("{pid}-{start_ticks}-{hash}"));
         let _guard = self.lock.lock();
         match fs::DirBuilder::new().mode(0o700).create(&path) {
             Err(error) if error.kind() != io::ErrorKind::AlreadyExists => return Err(error),
@@ -110,9 +136,12 @@ impl SpillDirectories {
 
     /// Removes the directories of exited processes, and empty ones that are no longer used.
     pub fn remove_unused(&self, boot_time: Duration) -> io::Result<()> {
+        let Some(root) = self.root.get() else {
+            return Ok(());
+        };
         let mut modifications = self.modifications.lock();
         modifications.retain(|path, _| path.exists());
-        for entry in fs::read_dir(&self.root)? {
+        for entry in fs::read_dir(root)? {
             let entry = entry?;
             let Some(process) = entry.file_name().to_str().and_then(parse_process_id) else {
                 continue;
@@ -143,7 +172,7 @@ impl SpillDirectories {
 
     /// Removes every directory, at unmount.
     pub fn remove_all(&self) -> io::Result<()> {
-        fs::remove_dir_all(&self.root)
+        self.root.get().map_or(Ok(()), fs::remove_dir_all)
     }
 }
 

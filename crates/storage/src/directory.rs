@@ -12,6 +12,7 @@ use std::time::Duration;
 use anyhow::{bail, ensure};
 use pagelayer_core::disk::Disk;
 use pagelayer_core::{BootId, CommitSequence, Environment, Epoch, SegmentId};
+use pagelayer_rpc::protocol::metadata::{RESERVE_STEP_BYTES, RESERVED_BYTES_PER_PAGE};
 use pagelayer_rpc::protocol::storage::StorageError;
 use parking_lot::Mutex;
 use tokio::time::Instant;
@@ -21,9 +22,6 @@ use crate::envelope::Salt;
 const DIRECTORY_FORMAT_VERSION: &str = "1";
 const IDENTITY_PREFIX: &str = "identity+";
 const LOG_IDLE_TIME: Duration = Duration::from_secs(1);
-const RESERVE_STEP_BYTES: u64 = 16 * 1024 * 1024;
-/// More than a page's entry in a layer.
-const RESERVED_BYTES_PER_PAGE: u64 = 64;
 
 /// A page segment of this node. Never reused while the node runs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -86,11 +84,6 @@ impl FileName {
     }
 }
 
-/// With less free space, a node that holds `page_count` pages has no room for a batch of new ones.
-pub fn get_min_available_bytes(page_count: u64) -> u64 {
-    page_count * RESERVED_BYTES_PER_PAGE + 3 * RESERVE_STEP_BYTES
-}
-
 /// On a filling disk, pages are refused first and then log appends. The rest is reserved for what
 /// frees space or recovers a log.
 #[derive(Clone, Copy, Debug)]
@@ -105,6 +98,8 @@ pub struct Directory {
     pub environment: Environment,
     compaction_bytes: Arc<AtomicU64>,
     last_log_write: Arc<Mutex<Option<Instant>>>,
+    /// The start of the group commit of pages that is in progress.
+    pub page_write_started_at: Arc<Mutex<Option<Instant>>>,
 }
 
 impl Directory {
@@ -114,6 +109,7 @@ impl Directory {
             environment,
             compaction_bytes: Arc::default(),
             last_log_write: Arc::default(),
+            page_write_started_at: Arc::default(),
         }
     }
 

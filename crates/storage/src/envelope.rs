@@ -6,7 +6,7 @@
 use std::io;
 
 use pagelayer_core::Environment;
-use pagelayer_core::disk::DiskFile;
+use pagelayer_core::disk::{DiskFile, is_damage};
 use pagelayer_core::encoding::StoredFormat;
 use twox_hash::XxHash3_64;
 
@@ -71,18 +71,19 @@ fn get_record_length(bytes: &[u8], salt: Salt) -> Option<usize> {
 }
 
 /// Calls `visit` with the offset and body of each valid record that starts at a multiple of
-/// `alignment_bytes`.
+/// `alignment_bytes`. Returns whether it has skipped a block that the device cannot read.
 pub fn scan_records(
     file: &dyn DiskFile,
     salt: Salt,
     alignment_bytes: u64,
     mut visit: impl FnMut(u64, &[u8]),
-) -> io::Result<()> {
+) -> io::Result<bool> {
     let mut window = Window {
         file,
         file_size: file.size()?,
         offset: 0,
         bytes: Vec::new(),
+        has_unreadable_blocks: false,
     };
     let mut offset = 0;
     while let Some(header) = window.read(offset, HEADER_BYTES)? {
@@ -96,7 +97,7 @@ pub fn scan_records(
         }
         offset = (offset + step_bytes).next_multiple_of(alignment_bytes);
     }
-    Ok(())
+    Ok(window.has_unreadable_blocks)
 }
 
 /// A read buffer for ascending offsets.
@@ -105,9 +106,29 @@ struct Window<'a> {
     file_size: u64,
     offset: u64,
     bytes: Vec<u8>,
+    has_unreadable_blocks: bool,
 }
 
 impl Window<'_> {
+    /// Fills the buffer block by block. An unreadable block becomes zeros, which match no record.
+    fn read_blocks(&mut self) -> io::Result<()> {
+        let first_length = (BLOCK_BYTES - self.offset % BLOCK_BYTES) as usize;
+        let first_length = first_length.min(self.bytes.len());
+        let (first, rest) = self.bytes.split_at_mut(first_length);
+        let mut offset = self.offset;
+        for block in std::iter::once(first).chain(rest.chunks_mut(BLOCK_BYTES as usize)) {
+            match self.file.read_exact_at(block, offset) {
+                Err(error) if is_damage(&error) => {
+                    self.has_unreadable_blocks = true;
+                    block.fill(0);
+                }
+                result => result?,
+            }
+            offset += block.len() as u64;
+        }
+        Ok(())
+    }
+
     /// Returns `None` if the range extends beyond the file.
     fn read(&mut self, offset: u64, length: usize) -> io::Result<Option<&[u8]>> {
         let end = offset + length as u64;
@@ -117,8 +138,10 @@ impl Window<'_> {
         if end > self.offset + self.bytes.len() as u64 {
             let window_end = end.max(offset + SCAN_WINDOW_BYTES).min(self.file_size);
             self.bytes.resize((window_end - offset) as usize, 0);
-            self.file.read_exact_at(&mut self.bytes, offset)?;
             self.offset = offset;
+            if self.file.read_exact_at(&mut self.bytes, offset).is_err() {
+                self.read_blocks()?;
+            }
         }
         Ok(Some(
             &self.bytes[(offset - self.offset) as usize..][..length],

@@ -15,7 +15,6 @@ mod rate_limiter;
 mod reconciliation;
 mod service;
 
-pub use directory::get_min_available_bytes;
 pub use membership::NotMemberError;
 pub use node::{StorageNode, open, run, start};
 pub use options::{NodeOptions, Options};

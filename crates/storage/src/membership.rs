@@ -24,6 +24,8 @@ const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(500);
 const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(2);
 /// After this long without a heartbeat, the metadata leader marks the node as down.
 const DISCONNECTION_TIME: Duration = Duration::from_millis(1500);
+/// A node whose disk has not finished a write for this long sends no heartbeat, so it counts as down.
+const DISK_TIMEOUT: Duration = Duration::from_secs(15);
 
 /// The node was removed or replaced, so a restart is refused too.
 #[derive(Debug, thiserror::Error)]
@@ -170,12 +172,23 @@ pub async fn send_heartbeats(
     let mut ticks = interval(HEARTBEAT_INTERVAL);
     ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let mut acknowledged_at = Instant::now();
+    let mut was_disk_hung = false;
     loop {
         ticks.tick().await;
         if acknowledged_at.elapsed() > DISCONNECTION_TIME {
             let mut status = service.status.lock();
             status.disconnected_at = Some(Instant::now());
             status.missing_page_count = None;
+        }
+        let is_disk_hung = service.pages.get_write_duration() > DISK_TIMEOUT;
+        if is_disk_hung && !was_disk_hung {
+            tracing::error!(
+                "a disk write has not finished within {DISK_TIMEOUT:?}: this node counts as down until it does"
+            );
+        }
+        was_disk_hung = is_disk_hung;
+        if is_disk_hung {
+            continue;
         }
         let request = ReportStorageNode {
             node_id,

@@ -9,7 +9,7 @@ use crate::observation::{MetadataOutage, Observation};
 pub const FREE_SPACE_REMEDY: &str = "Free space on the disk, or add a storage node. `pagelayer lease list` shows the space that pins and tags hold.";
 
 pub fn is_disk_full(report: &StorageReport) -> bool {
-    report.available_bytes < pagelayer_storage::get_min_available_bytes(report.page_count)
+    report.is_disk_full()
 }
 
 pub fn check_metadata_outage(outage: &MetadataOutage) -> Problem {

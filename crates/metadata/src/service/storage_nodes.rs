@@ -41,6 +41,10 @@ impl Timers {
             let complete_version = heartbeat.and_then(|heartbeat| heartbeat.complete_version);
             if complete_version >= Some(state.cluster.placement_version) {
                 NodeHealth::CaughtUp
+            } else if heartbeat.is_some_and(|heartbeat| {
+                heartbeat.report.is_disk_full() && heartbeat.report.missing_page_count > Some(0)
+            }) {
+                NodeHealth::Full
             } else {
                 NodeHealth::Repairing
             }
@@ -89,6 +93,7 @@ impl Timers {
                 .any(|group| group.contains(node_id));
             let reason = match self.get_node_health(state, *node_id, rereplication_delay) {
                 NodeHealth::Down | NodeHealth::Lost if has_groups => "is down".to_owned(),
+                NodeHealth::Full => "lacks pages, and its disk is full".to_owned(),
                 NodeHealth::Repairing => {
                     let heartbeat = self.get_heartbeat(*node_id, node);
                     match heartbeat.and_then(|heartbeat| heartbeat.report.missing_page_count) {

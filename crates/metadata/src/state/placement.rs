@@ -2,7 +2,8 @@
 //!
 //! Invariants:
 //! - One step replaces at most one replica of a group, and only while the replicas that stay hold
-//!   all of their pages. So a page is never left only on nodes that readers do not ask.
+//!   all of their pages. So a page is never left only on nodes that readers do not ask. If two
+//!   replicas can never catch up, because both are lost or both are full, the third suffices.
 //! - No step puts two replicas of a group into one failure domain.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -14,6 +15,8 @@ pub enum NodeHealth {
     /// Up, and has reported no missing page under the current placement.
     CaughtUp,
     Repairing,
+    /// Up, lacks pages, and has no space for them.
+    Full,
     /// Expected to return, so it keeps its groups.
     Down,
     /// Down for longer than `rereplication_delay`, or down and draining.
@@ -136,10 +139,15 @@ impl<'a> Planner<'a> {
                 [NodeHealth::CaughtUp, NodeHealth::CaughtUp] => true,
                 [NodeHealth::CaughtUp, NodeHealth::Lost]
                 | [NodeHealth::Lost, NodeHealth::CaughtUp] => source.health == NodeHealth::Lost,
+                // The source keeps its pages until the three assigned nodes have confirmed them.
+                [NodeHealth::CaughtUp, NodeHealth::Full]
+                | [NodeHealth::Full, NodeHealth::CaughtUp] => source.health == NodeHealth::Full,
                 _ => false,
             };
             let must_leave = source.is_draining
                 || source.health == NodeHealth::Lost
+                // A write needs two replicas with space.
+                || others.iter().any(|other| [source.health, other.health] == [NodeHealth::Full; 2])
                 || (others.iter()).any(|other| other.failure_domain == source.failure_domain);
             let may_leave = min_difference != usize::MAX && source.health != NodeHealth::Down;
             if is_safe

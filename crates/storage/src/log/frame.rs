@@ -77,10 +77,10 @@ pub fn read_frame(file: &dyn DiskFile, salt: Salt, entry: FrameEntry) -> io::Res
         .ok_or_else(|| io::Error::other("the frame is shorter than its records"))
 }
 
-/// Lists the valid frames in file order.
-pub fn scan_frames(file: &dyn DiskFile, salt: Salt) -> io::Result<Vec<FrameEntry>> {
+/// Lists the valid frames in file order, and returns whether the file has unreadable blocks.
+pub fn scan_frames(file: &dyn DiskFile, salt: Salt) -> io::Result<(Vec<FrameEntry>, bool)> {
     let mut entries = Vec::new();
-    envelope::scan_records(file, salt, BLOCK_BYTES, |offset, body| {
+    let has_unreadable_blocks = envelope::scan_records(file, salt, BLOCK_BYTES, |offset, body| {
         entries.extend(
             parse_prefix(body).map(|(first_position, record_count)| FrameEntry {
                 first_position,
@@ -90,7 +90,7 @@ pub fn scan_frames(file: &dyn DiskFile, salt: Salt) -> io::Result<Vec<FrameEntry
             }),
         );
     })?;
-    Ok(entries)
+    Ok((entries, has_unreadable_blocks))
 }
 
 fn parse_prefix(mut body: &[u8]) -> Option<(CommitSequence, u32)> {

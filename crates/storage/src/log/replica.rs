@@ -70,9 +70,12 @@ impl Replica {
         // After a process crash, the scan also finds a frame that is not durable yet.
         file.sync()?;
         let mut state = self.state.lock();
-        scan_frames(&*file, salt)?
-            .into_iter()
-            .for_each(|frame| state.add_frame(frame));
+        let (frames, has_unreadable_blocks) = scan_frames(&*file, salt)?;
+        frames.into_iter().for_each(|frame| state.add_frame(frame));
+        if has_unreadable_blocks {
+            state.has_unreadable_blocks = true;
+            state.end_offset = file.size()?.next_multiple_of(crate::envelope::BLOCK_BYTES);
+        }
         if state.is_damaged() {
             tracing::warn!(file = %name, position = %state.durable_end(), "log replica is damaged");
         }

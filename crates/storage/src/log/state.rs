@@ -21,6 +21,8 @@ pub struct SegmentState {
     pub is_trimmed: bool,
     /// A write or `fsync` has failed for another reason than a full disk.
     pub has_failed: bool,
+    /// The scan at the start has skipped blocks, which may hold the last frames.
+    pub has_unreadable_blocks: bool,
     /// Where the next frame goes. Frames are never overwritten.
     pub end_offset: u64,
     /// By end position and offset. Frames from repair may overlap others.
@@ -38,6 +40,7 @@ impl SegmentState {
             fencing_epoch: None,
             is_trimmed: false,
             has_failed: false,
+            has_unreadable_blocks: false,
             end_offset: 0,
             frames: BTreeMap::new(),
             unreadable_offsets: BTreeSet::new(),
@@ -62,7 +65,7 @@ impl SegmentState {
 
     /// Whether records that it may have acknowledged are unreadable. A failed write loses none.
     pub fn is_damaged(&self) -> bool {
-        self.written_end() > self.durable_end
+        self.has_unreadable_blocks || self.written_end() > self.durable_end
     }
 
     /// Queues the records that are new. Returns `false` if `position` is beyond the accepted end.

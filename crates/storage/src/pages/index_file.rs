@@ -93,12 +93,19 @@ fn encode_record(salt: Salt, body: &[u8]) -> Vec<u8> {
 /// Lists the valid records of a segment file.
 pub fn scan_segment(file: &dyn DiskFile, salt: Salt) -> io::Result<Vec<RecordEntry>> {
     let mut entries = Vec::new();
-    envelope::scan_records(file, salt, RECORD_ALIGNMENT_BYTES, |offset, body| {
-        entries.extend(parse_page(body).map(|page| RecordEntry {
-            id: page.id,
-            offset: offset as u32,
-            length: (HEADER_BYTES + body.len()) as u32,
-        }));
-    })?;
+    let has_unreadable_blocks =
+        envelope::scan_records(file, salt, RECORD_ALIGNMENT_BYTES, |offset, body| {
+            entries.extend(parse_page(body).map(|page| RecordEntry {
+                id: page.id,
+                offset: offset as u32,
+                length: (HEADER_BYTES + body.len()) as u32,
+            }));
+        })?;
+    if has_unreadable_blocks {
+        tracing::warn!(
+            "the page file pages-*-{:016x} has unreadable blocks, whose pages are fetched again",
+            salt.0
+        );
+    }
     Ok(entries)
 }

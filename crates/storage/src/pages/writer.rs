@@ -2,11 +2,13 @@
 
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use pagelayer_core::MAX_PAGE_BYTES;
 use pagelayer_core::disk::DiskFile;
 use pagelayer_rpc::protocol::storage::StorageError;
 use tokio::sync::{mpsc, oneshot};
+use tokio::time::Instant;
 
 use super::catalog::Segment;
 use super::index_file::RecordEntry;
@@ -44,6 +46,11 @@ pub struct PendingWrite {
 }
 
 impl PageStore {
+    /// How long the group commit in progress has run, or zero.
+    pub fn get_write_duration(&self) -> Duration {
+        (self.directory.page_write_started_at.lock()).map_or(Duration::ZERO, |time| time.elapsed())
+    }
+
     /// Returns once every page is durable.
     pub async fn put_pages(
         self: &Arc<Self>,
@@ -169,6 +176,7 @@ impl SegmentWriter {
                 batch.push(write);
             }
             environment.crash_point("storage.before_page_write").await;
+            *self.store.directory.page_write_started_at.lock() = Some(Instant::now());
             let result;
             (self, batch, result) = environment
                 .run_blocking(move || {
@@ -176,6 +184,7 @@ impl SegmentWriter {
                     (self, batch, result)
                 })
                 .await;
+            *self.store.directory.page_write_started_at.lock() = None;
             environment.crash_point("storage.after_page_write").await;
             for write in batch {
                 // The send fails only if the caller has stopped waiting.

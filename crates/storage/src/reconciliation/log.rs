@@ -113,7 +113,7 @@ pub async fn run_repair(
 }
 
 /// Returns the highest end among the replicas, and whether it covers every acknowledged record.
-async fn find_open_end(
+pub(super) async fn find_open_end(
     service: &Service,
     peers: &Peers,
     segment: &LogSegment,

@@ -2,6 +2,9 @@
 //!
 //! The node that will take a replica closes the segment if no gateway does, copies it, and only then
 //! names itself in Raft.
+//!
+//! Once two replicas of an open segment have restarted, closing it needs all three (I8). So a restarted
+//! node also closes an open segment that no gateway owns, before a replica can be lost.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,9 +15,9 @@ use pagelayer_rpc::protocol::metadata::{
     AcquireGateway, Acquisition, ClusterView, GatewayInfo, GetActiveGateway, LogSegment,
     MoveLogReplica, ReleaseGateway, StorageNodeState,
 };
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
-use super::log::{list_segments, repair_segment};
+use super::log::{find_open_end, list_segments, repair_segment};
 use super::peers::Peers;
 use super::{RootsReceiver, wait_for_roots};
 use crate::rate_limiter::RateLimiter;
@@ -22,6 +25,8 @@ use crate::service::Service;
 
 /// The lease is not renewed, so a gateway that starts meanwhile takes over.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(30);
+/// After a restart of the whole cluster, the gateways get this long to recover their own logs.
+const GATEWAY_START_TIMEOUT: Duration = Duration::from_secs(30);
 const RETRY_DELAY: Duration = Duration::from_secs(5);
 
 pub async fn run_relocation(
@@ -30,9 +35,15 @@ pub async fn run_relocation(
     limiter: Arc<RateLimiter>,
     mut receiver: RootsReceiver,
 ) {
+    let started_at = Instant::now();
     while let Some(roots) = wait_for_roots(&mut receiver).await {
         let mut has_failed = false;
         for segment in list_segments(&roots) {
+            if let Err(error) = close_after_restart(&service, &peers, segment, started_at).await {
+                let segment_id = segment.header.segment_id;
+                tracing::warn!(%segment_id, %error, "cannot close a log segment without a gateway");
+                has_failed = true;
+            }
             if let Err(error) = relocate_replica(&service, &peers, &limiter, segment).await {
                 let segment_id = segment.header.segment_id;
                 tracing::warn!(%segment_id, %error, "cannot move a log replica to this node");
@@ -43,6 +54,35 @@ pub async fn run_relocation(
             sleep(RETRY_DELAY).await;
         }
     }
+}
+
+async fn close_after_restart(
+    service: &Service,
+    peers: &Peers,
+    segment: &LogSegment,
+    started_at: Instant,
+) -> Result<(), ClientError> {
+    let (cluster, database_id) = (&peers.cluster, segment.header.database_id);
+    let view = cluster.view();
+    let restarted_ids = Vec::from_iter(segment.replicas.iter().filter_map(|(node_id, boot_id)| {
+        (view.storage_nodes.get(node_id)?.boot_id != *boot_id).then_some(*node_id)
+    }));
+    let is_due = segment.end_position.is_none()
+        && restarted_ids.contains(&peers.local_id)
+        && (restarted_ids.len() == 1 || started_at.elapsed() >= GATEWAY_START_TIMEOUT);
+    // A close that has to wait for a replica would keep the lease from a gateway.
+    if !is_due
+        || (cluster.call(GetActiveGateway { database_id }).await?).is_some()
+        || !find_open_end(service, peers, segment).await.1
+    {
+        return Ok(());
+    }
+    close_unowned_log(
+        cluster,
+        database_id,
+        &view.storage_nodes[&peers.local_id].name,
+    )
+    .await
 }
 
 async fn relocate_replica(

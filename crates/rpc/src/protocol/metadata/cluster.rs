@@ -80,6 +80,18 @@ pub struct StorageReport {
     pub cluster_version: u64,
 }
 
+/// The unit of a storage node's reserved space.
+pub const RESERVE_STEP_BYTES: u64 = 16 * 1024 * 1024;
+/// More than a page's entry in a layer.
+pub const RESERVED_BYTES_PER_PAGE: u64 = 64;
+
+impl StorageReport {
+    /// Whether the node has no room for a batch of new pages.
+    pub fn is_disk_full(&self) -> bool {
+        self.available_bytes < self.page_count * RESERVED_BYTES_PER_PAGE + 3 * RESERVE_STEP_BYTES
+    }
+}
+
 /// Asks a storage node itself for its boot id, and for what its next heartbeat would report.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GetReport;
