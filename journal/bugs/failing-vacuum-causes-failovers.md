@@ -1,4 +1,4 @@
-# A vacuum that runs out of memory causes a failover at nearly every seal
+# A vacuum that runs out of memory causes a failover
 
 - Id: availability-7
 - Section: availability
@@ -6,7 +6,7 @@
 - Status: open
 - Found by: a model that tested overload and resource limits
 - Test: `tests/regressions/test_failing_vacuum_causes_failovers.py`
-- Known issue: If a table's last row groups hold more than `--engine-memory-limit`, as with values of several MB, the checkpoint's vacuum fails and nearly every seal causes a failover. Set `--vacuum-percent=0`.
+- Known issue: If a table's last row groups hold more than `--engine-memory-limit`, as with values of several MB, the vacuum causes one failover of each gateway, and then rests for an hour or more. Set `--vacuum-percent=0`.
 
 ## Symptom
 
@@ -18,8 +18,11 @@ The vacuum merges those row groups and pins a vector of up to 2,048 values. Runn
 
 ## Fix
 
-Not attempted yet. Suggested: after such a failure, keep the vacuum off for that table or for a doubling time, across terms, and report it in `status`.
+Partly fixed. After a vacuum has run out of memory, its gateway runs none for an hour, and for twice as long after each further failure (`VacuumBackoff`). So each gateway fails once in that time, instead of at nearly every seal.
+
+The first failover remains. Predicting it was rejected on paper: DuckDB has one vacuum setting for all tables, so one table of large values that is never merged would stop the vacuum of every table for good.
+Suggested: estimate each mergeable row group's vectors from the checkpoint's metadata, with DuckDB's merge rules.
 
 ## Cost
 
-Not measured.
+While the vacuum is suspended, no table's small or partly deleted row groups are merged. `status` does not report that.

@@ -15,18 +15,17 @@ from tests.regressions.availability_support import (
     list_log_lines,
 )
 
+VACUUM_FAILURE = "the sequencer failed: outcome unknown: seal failed: IO Error: Checkpoint failed"
 
-@pytest.mark.xfail(
-    strict=True, raises=CheckError, reason="the checkpoint's vacuum runs out of memory"
-)
-def test_seals_of_large_documents_keep_the_term(start_cluster):
+
+def list_term_ends(start_cluster, text, batch_count, max_count):
+    """Appends documents of 1 MB, and stops after over `max_count` log lines with `text`."""
     cluster = start_cluster(
         *create_arguments("--vacuum-percent=90", engine_memory="128MiB"), seal_interval="1s"
     )
-    client = create_gateway_client(cluster)
-    client.execute("CREATE TABLE documents (id INTEGER, body VARCHAR)")
-    session_headers, generator = client.open_session(), random.Random(1)
-    for batch_index in range(42):
+    create_gateway_client(cluster).execute("CREATE TABLE documents (id INTEGER, body VARCHAR)")
+    generator = random.Random(1)
+    for batch_index in range(batch_count):
         with (
             contextlib.suppress(Error),
             cluster.connect_writer() as connection,
@@ -38,9 +37,20 @@ def test_seals_of_large_documents_keep_the_term(start_cluster):
                     "documents", pa.table({"id": [batch_index], "body": [body]}), mode="append"
                 )
         cluster.run_cli("seal", check=False)
-        if not client.is_session_alive(session_headers):
+        term_ends = list_log_lines(cluster, "gateway", text)
+        if len(term_ends) > max_count:
             break
-    check_condition(
-        client.is_session_alive(session_headers),
-        list_log_lines(cluster, "gateway", "the term has ended"),
-    )
+    return term_ends
+
+
+@pytest.mark.xfail(
+    strict=True, raises=CheckError, reason="the checkpoint's vacuum runs out of memory"
+)
+def test_seals_of_large_documents_keep_the_term(start_cluster):
+    term_ends = list_term_ends(start_cluster, "the term has ended", 42, 0)
+    check_condition(not term_ends, term_ends)
+
+
+def test_each_gateway_fails_at_most_once(start_cluster):
+    term_ends = list_term_ends(start_cluster, VACUUM_FAILURE, 60, 2)
+    assert len(term_ends) <= 2, term_ends

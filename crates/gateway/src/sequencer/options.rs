@@ -51,6 +51,9 @@ pub struct Options {
     /// The most idempotency keys remembered at once. New keys are refused beyond that.
     #[arg(long, value_name = "COUNT", default_value_t = 10_000_000)]
     pub max_idempotency_keys: usize,
+    /// Shared by all terms of the process.
+    #[arg(skip)]
+    pub vacuum_backoff: super::seal::VacuumBackoff,
 }
 
 impl Default for Options {

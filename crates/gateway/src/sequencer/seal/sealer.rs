@@ -496,7 +496,24 @@ impl Sealer<'_> {
     /// A vacuum can take several times its budget, so the first checkpoint after a seal runs it.
     /// That is an intermediate one if there is any, which delays no snapshot.
     async fn run_checkpoint(&mut self) -> Result<CheckpointOutcome> {
-        let outcome = self.connection.checkpoint(self.vacuum_mode).await?;
+        let backoff = &self.context.runtime.options.vacuum_backoff;
+        if backoff.is_active() {
+            self.vacuum_mode = VacuumMode::Skip;
+        }
+        let result = self.connection.checkpoint(self.vacuum_mode).await;
+        let outcome = result.inspect_err(|error| {
+            let is_out_of_memory = [
+                "failed to pin",
+                "failed to allocate",
+                "could not allocate",
+                "Allocation failure",
+            ]
+            .iter()
+            .any(|text| error.message.contains(text));
+            if self.vacuum_mode == VacuumMode::Run && is_out_of_memory {
+                backoff.record_failure();
+            }
+        })?;
         if outcome == CheckpointOutcome::Done {
             self.vacuum_mode = VacuumMode::Skip;
             self.context.runtime.record_checkpoint();
