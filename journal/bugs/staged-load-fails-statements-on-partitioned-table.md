@@ -3,10 +3,9 @@
 - Id: new
 - Section: availability
 - Rank: 3
-- Status: open
+- Status: fixed
 - Found by: a model that tested the core
 - Test: `tests/regressions/test_staged_load_fails_statements_on_partitioned_table.py`
-- Known issue: While a staged load commits into a partitioned table, another client's write to it can fail with "is not an table" or "...__pagelayer_partition_N does not exist". The write had no effect: repeat it.
 
 ## Symptom
 
@@ -32,10 +31,10 @@ No wrong result was seen: the transaction plans again when the catalog version h
 
 ## Fix
 
-Not attempted yet. Suggested: repeat a failed `Analyze` or `DescribeTable` outside a transaction if the catalog version changed meanwhile, or run each in one transaction.
+Outside a transaction, the engine repeats a failed `Analyze`, or a `DescribeTable` that finds no table, up to 8 times if the catalog has changed during it.
 
 The first form of the test did not seal between the loads, and passed in 6 of 9 runs: only its first load dropped a partition.
 
 ## Cost
 
-Not measured.
+An invalid statement is bound up to 9 times while the catalog keeps changing. Not measured.

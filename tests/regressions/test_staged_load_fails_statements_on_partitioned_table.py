@@ -4,9 +4,7 @@ import itertools
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
-import adbc_driver_manager
 import pyarrow as pa
-import pytest
 
 PLANNER_COUNT = 4
 LOAD_COUNT = 40
@@ -14,11 +12,6 @@ LOAD_COUNT = 40
 SOURCE_QUERY = " UNION ALL ".join(f"SELECT abs({number})" for number in range(500))
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=adbc_driver_manager.ProgrammingError,
-    reason="planning outside a transaction reads the partition layout in several snapshots",
-)
 def test_statement_is_not_refused_beside_staged_loads(start_cluster):
     cluster = start_cluster("--gateway-arg=--staging-threshold=4KiB", mounts=0)
     cluster.execute(

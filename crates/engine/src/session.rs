@@ -18,7 +18,10 @@ use crate::new_views::NewViews;
 use crate::output::Output;
 use crate::reopen::DatabaseUse;
 use crate::sql::TokenCursor;
+use crate::statement_cache::get_catalog_version;
 use crate::{catalog, partition, staging, tables};
+
+const MAX_LOOKUP_RETRY_COUNT: usize = 8;
 
 pub struct Session {
     executor: StatementExecutor,
@@ -113,7 +116,7 @@ impl Session {
         let _call = writer
             .filter(|_| !matches!(request, Request::Checkpoint(_) | Request::CastBatch(..)))
             .map(|writer| writer.checkpoint_threads.start_call());
-        let result = self.dispatch(request, rows);
+        let result = self.dispatch_with_retries(request, rows);
         if is_begin && result.is_ok() {
             self.executor.is_in_transaction = true;
             self.executor.cache.confirm_snapshot();
@@ -136,6 +139,37 @@ impl Session {
             self.database_use = None;
         }
         result
+    }
+
+    /// Outside a transaction, each query of a lookup has its own snapshot. A change of a table's
+    /// partitions between two of them makes a valid name look invalid.
+    fn dispatch_with_retries(
+        &mut self,
+        request: Request,
+        rows: Option<Rows>,
+    ) -> EngineResult<(Reply, Vec<Rows>)> {
+        for _ in 0..MAX_LOOKUP_RETRY_COUNT {
+            let lookup = match &request {
+                _ if self.executor.is_in_transaction => break,
+                Request::Analyze(sql) => Request::Analyze(sql.clone()),
+                Request::DescribeTable(table) => Request::DescribeTable(table.clone()),
+                _ => break,
+            };
+            let version = get_catalog_version();
+            let result = self.dispatch(lookup, None);
+            let may_be_stale = match &result {
+                Ok((reply, _)) => matches!(reply, Reply::Table(None)),
+                Err(error) => matches!(
+                    error.kind,
+                    EngineErrorKind::Invalid | EngineErrorKind::NotFound
+                ),
+            };
+            if !may_be_stale || (version.is_some() && version == get_catalog_version()) {
+                return result;
+            }
+            self.executor.refresh_cache();
+        }
+        self.dispatch(request, rows)
     }
 
     fn dispatch(

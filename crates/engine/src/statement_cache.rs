@@ -16,7 +16,7 @@ const MAX_SQL_BYTES: usize = 256 << 10;
 static CHANGE_COUNTS: Mutex<(u64, u64)> = Mutex::new((0, 0));
 
 /// `None` during a change.
-fn get_catalog_version() -> Option<u64> {
+pub fn get_catalog_version() -> Option<u64> {
     let (started_count, finished_count) = *CHANGE_COUNTS.lock();
     (started_count == finished_count).then_some(started_count)
 }
