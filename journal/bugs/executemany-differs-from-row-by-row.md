@@ -3,10 +3,9 @@
 - Id: writes-34
 - Section: writes
 - Rank: 2
-- Status: open
+- Status: fixed
 - Found by: a model that tested SQL on the gateway
 - Test: `tests/regressions/test_executemany_differs_from_row_by_row.py`
-- Known issue: `executemany` of an upsert with 16 or more rows can store new keys in another order, and gives all rows one value if its conflict clause calls a macro that reads the table. Send fewer than 16 rows per call where that matters.
 
 ## Symptom
 
@@ -18,8 +17,11 @@ crates/engine/src/bulk_insert.rs turns the rows into one `INSERT ... SELECT`, wh
 
 ## Fix
 
-Not attempted yet. Run row by row if the clause reaches a macro, and insert the new keys separately, in order.
+A semi join finds the rows whose keys are stored already. The others, and those with a NULL in their key, go first into a plain `INSERT`, which keeps their order. The upserts follow.
+An upsert runs row by row if a macro that it calls names its table, also through other macros and views.
+
+A row that an upsert deletes and inserts again, as DuckDB does for a list column, can still get another position than row by row.
 
 ## Cost
 
-Not measured.
+One more join with the table. The median of 15 upserts of 1,000 rows into 3 million, in three alternating runs on a loaded machine: 50, 47 and 58 ms, against 50, 33 and 60 ms on 0.3.0.

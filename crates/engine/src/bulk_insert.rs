@@ -1,7 +1,8 @@
 //! Runs `INSERT ... VALUES (?, ...)` for many parameter rows as one `INSERT ... SELECT`, with the
 //! result that running it row by row would have. Any other statement runs row by row.
 //!
-//! With a conflict clause, rows with equal keys go into successive statements, in their order.
+//! With a conflict clause, rows with equal keys go into successive statements, in their order. Rows
+//! with new keys go into a plain INSERT, because DuckDB's upsert passes its rows through a hash join.
 
 use std::sync::Arc;
 
@@ -15,7 +16,7 @@ use crate::cast::Caster;
 use crate::catalog::{CATALOG_FILTER, read_definition};
 use crate::duckdb::map_extensions::{has_map, restore_map_extensions};
 use crate::duckdb::{Connection, Input, Token};
-use crate::guard::ApprovedStatement;
+use crate::guard::{ApprovedStatement, Guard};
 use crate::sql::{TokenCursor, unquote};
 
 /// For fewer rows, reading the table's definition takes longer than inserting them one by one.
@@ -26,13 +27,22 @@ pub struct BulkInsert {
     prefix: String,
     suffix: String,
     select_list: String,
-    /// The key as expressions of the parameters, if the statement has a conflict clause.
-    key_expressions: Option<String>,
+    /// Set if the statement has a conflict clause.
+    conflict_key: Option<ConflictKey>,
+}
+
+struct ConflictKey {
+    table: TableName,
+    /// The name of each column, and its value as an expression of the parameters.
+    columns: Vec<(String, String)>,
+    /// The statement's prefix without OR REPLACE and OR IGNORE.
+    insert_prefix: String,
 }
 
 impl BulkInsert {
     pub fn prepare(
         connection: &Connection,
+        guard: &Guard,
         approved: &ApprovedStatement,
         parameters: &RecordBatch,
     ) -> EngineResult<Option<Self>> {
@@ -66,7 +76,7 @@ impl BulkInsert {
                 .map_or("", |token| &sql[token.range.start..])
                 .to_owned(),
             select_list: "*".to_owned(),
-            key_expressions: None,
+            conflict_key: None,
         };
         if analysis.kind == StatementKind::Insert {
             return Ok(Some(insert));
@@ -76,6 +86,7 @@ impl BulkInsert {
             || !keys.iter().all(is_first_key)
             || definition.has_indexes
             || analysis.uses_sequences
+            || guard.may_macros_read(connection, &tokens, table)?
         {
             return Ok(None);
         }
@@ -97,39 +108,66 @@ impl BulkInsert {
             Some(format!("CAST(c{index} AS {})", column.duckdb_type))
         };
         let casts: Option<Vec<_>> = column_names.iter().map(create_cast).collect();
-        let key_casts: Option<Vec<_>> = (keys.iter())
-            .map(|(_, name)| create_cast(name).filter(|_| !may_assign(tail, name)))
+        let key_columns: Option<Vec<_>> = (keys.iter())
+            .map(|(_, name)| {
+                let cast = create_cast(name).filter(|_| !may_assign(tail, name))?;
+                Some((name.clone(), cast))
+            })
             .collect();
-        Ok(casts.zip(key_casts).map(|(casts, key_casts)| Self {
+        let Some(into) = head.iter().find(|token| token.is("into")) else {
+            return Ok(None);
+        };
+        let insert_prefix = format!("INSERT {}", &insert.prefix[into.range.start..]);
+        Ok(casts.zip(key_columns).map(|(casts, columns)| Self {
             select_list: casts.join(", "),
-            key_expressions: Some(key_casts.join(", ")),
+            conflict_key: Some(ConflictKey {
+                table: table.clone(),
+                columns,
+                insert_prefix,
+            }),
             ..insert
         }))
     }
 
     /// Returns the changed row count. Call it in a transaction.
     pub fn run(&self, connection: &Connection, parameters: &RecordBatch) -> EngineResult<u64> {
-        let mut changed_row_count = 0;
-        for batch in self.separate_equal_keys(connection, parameters)? {
+        let insert = |prefix: &str, batch: RecordBatch, suffix: &str| {
             let input = Input::register(batch.into())?;
-            let (prefix, source, suffix) = (&self.prefix, input.to_sql(), &self.suffix);
-            changed_row_count += connection.run(&format!(
-                "{prefix} SELECT {} FROM {source} {suffix}",
-                self.select_list
-            ))?;
+            let (select_list, source) = (&self.select_list, input.to_sql());
+            connection.run(&format!(
+                "{prefix} SELECT {select_list} FROM {source} {suffix}"
+            ))
+        };
+        let Some(key) = &self.conflict_key else {
+            return insert(&self.prefix, parameters.clone(), &self.suffix);
+        };
+        let mut changed_row_count = 0;
+        for (index, row_indexes) in key
+            .group_rows(connection, parameters)?
+            .into_iter()
+            .enumerate()
+        {
+            if row_indexes.is_empty() {
+                continue;
+            }
+            let batch = take_record_batch(parameters, &UInt64Array::from(row_indexes))?;
+            changed_row_count += match index {
+                0 => insert(&key.insert_prefix, batch, ""),
+                _ => insert(&self.prefix, batch, &self.suffix),
+            }?;
         }
         Ok(changed_row_count)
     }
+}
 
-    /// Batch `n` holds the `n`th row of each key.
-    fn separate_equal_keys(
+impl ConflictKey {
+    /// Group 0 has the indexes of the rows without a conflict, and group `n` those of the `n`th row of
+    /// each key that has one. A key with a NULL has no conflict.
+    fn group_rows(
         &self,
         connection: &Connection,
         parameters: &RecordBatch,
-    ) -> EngineResult<Vec<RecordBatch>> {
-        let Some(key) = &self.key_expressions else {
-            return Ok(vec![parameters.clone()]);
-        };
+    ) -> EngineResult<Vec<Vec<u64>>> {
         let mut fields = parameters.schema_ref().fields().to_vec();
         fields.push(Field::new("row_index", DataType::UInt64, false).into());
         let mut columns = parameters.columns().to_vec();
@@ -138,20 +176,34 @@ impl BulkInsert {
         )));
         let input =
             Input::register(RecordBatch::try_new(Arc::new(Schema::new(fields)), columns)?.into())?;
-        let order = format!("ORDER BY c{}", parameters.num_columns());
-        let ranks = connection.query(&format!(
-            "SELECT row_number() OVER (PARTITION BY {key} {order}) FROM {} {order}",
-            input.to_sql()
+        let join = |separator, format: fn(usize, &(String, String)) -> String| {
+            let parts = self.columns.iter().enumerate();
+            Vec::from_iter(parts.map(|(index, column)| format(index, column))).join(separator)
+        };
+        let values = join(", ", |index, (_, value)| format!("{value} AS k{index}"));
+        let key = join(", ", |index, _| format!("k{index}"));
+        let has_null = join(" OR ", |index, _| format!("k{index} IS NULL"));
+        let is_equal = join(" AND ", |index, (name, _)| {
+            format!("source.k{index} = stored.{}", quote_identifier(name))
+        });
+        let numbers = connection.query(&format!(
+            "WITH source AS MATERIALIZED (SELECT {values}, c{} AS row_index FROM {}),
+            ranked AS (SELECT *, row_number() OVER (PARTITION BY {key} ORDER BY row_index) AS rank FROM source)
+            SELECT CASE WHEN {has_null} THEN 0 WHEN rank > 1 OR row_index IN (
+                SELECT source.row_index FROM source SEMI JOIN {} AS stored ON {is_equal}
+            ) THEN rank ELSE 0 END FROM ranked ORDER BY row_index",
+            parameters.num_columns(),
+            input.to_sql(),
+            self.table.to_sql()
         ))?;
-        let ranks = (ranks.batches.iter())
+        let numbers = (numbers.batches.iter())
             .flat_map(|batch| batch.column(0).as_primitive::<Int64Type>().values());
-        let mut row_indexes: Vec<Vec<u64>> = Vec::new();
-        for (row_index, &rank) in (0..).zip(ranks) {
-            row_indexes.resize_with(row_indexes.len().max(rank as usize), Vec::new);
-            row_indexes[rank as usize - 1].push(row_index);
+        let mut groups: Vec<Vec<u64>> = Vec::new();
+        for (row_index, &number) in (0..).zip(numbers) {
+            groups.resize_with(groups.len().max(number as usize + 1), Vec::new);
+            groups[number as usize].push(row_index);
         }
-        let take_rows = |indexes| Ok(take_record_batch(parameters, &UInt64Array::from(indexes))?);
-        row_indexes.into_iter().map(take_rows).collect()
+        Ok(groups)
     }
 }
 

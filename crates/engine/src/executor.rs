@@ -299,7 +299,8 @@ impl StatementExecutor {
         let restore_types = |batch| restore_parameter_types(&self.caster, approved, batch);
         let parameters = parameters.map(restore_types).transpose()?;
         if let Some(batch) = &parameters
-            && let Some(insert) = BulkInsert::prepare(&self.connection, approved, batch)?
+            && let Some(insert) =
+                BulkInsert::prepare(&self.connection, self.get_guard(), approved, batch)?
         {
             return Ok((
                 self.run_atomically(|| insert.run(&self.connection, batch))?,

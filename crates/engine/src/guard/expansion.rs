@@ -238,3 +238,19 @@ impl Definitions {
         Ok(reached)
     }
 }
+
+impl super::Guard {
+    /// Whether a macro that the statement in `cursor` calls may read `table`, also through a view.
+    pub fn may_macros_read(
+        &self,
+        connection: &Connection,
+        cursor: &TokenCursor,
+        table: &TableName,
+    ) -> EngineResult<bool> {
+        let mut calls = self.scan(connection, cursor)?;
+        (calls.0).retain(|item| matches!(item, Reference::Call(_) | Reference::ImplicitCall));
+        let reached = self.expand(connection, &calls)?;
+        Ok(reached.has(&Reference::ComputedTable)
+            || reached.has(&Reference::Name(normalize_name(&table.name))))
+    }
+}
