@@ -11,6 +11,11 @@ from harness.cluster import Cluster
 CRASHING_STATEMENT = "DELETE FROM pings WHERE seen_at < now() - INTERVAL 30 DAY"
 
 
+def create_crashing_statement(number: int) -> str:
+    """Each `number` gives another template, which no earlier crash has quarantined."""
+    return CRASHING_STATEMENT.replace("pings", f"pings AS pings_{number}")
+
+
 def import_crashing_value(cluster: Cluster) -> None:
     """The database must be empty. The timestamp has no value in microseconds."""
     rows = pa.table({"seen_at": pa.array([18 * 10**17], pa.timestamp("ms"))})

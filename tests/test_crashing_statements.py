@@ -17,7 +17,11 @@ from adbc_driver_manager import ProgrammingError
 from pagelayer.retry import MAXIMUM_FAILOVER_COUNT
 
 from harness import wait_until
-from harness.crashing_statement import CRASHING_STATEMENT, import_crashing_value
+from harness.crashing_statement import (
+    CRASHING_STATEMENT,
+    create_crashing_statement,
+    import_crashing_value,
+)
 from harness.query import QueryClient
 from tests.query.support import (
     ENDLESS_QUERY,
@@ -92,7 +96,7 @@ def test_crashes_beside_other_writers_blame_only_their_statements(start_cluster)
         try:
             for index in range(CRASH_COUNT):
                 wait_for_every_writer()
-                sql = f"{CRASHING_STATEMENT} - INTERVAL {index} SECOND"
+                sql = create_crashing_statement(index)
                 message = cluster.run_cli("sql", sql, check=False).stderr
                 assert "has crashed the engine" in message and "INTERNAL Error" in message
         finally:

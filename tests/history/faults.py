@@ -22,7 +22,7 @@ import psutil
 from bench.measure import sleep_until
 from bench.workers import Failure
 from harness import CommandError, wait_until
-from harness.crashing_statement import CRASHING_STATEMENT
+from harness.crashing_statement import create_crashing_statement
 from tests.crash_points import find_crash_points
 from tests.history import isolation
 from tests.history.records import Fault
@@ -277,10 +277,10 @@ class FaultInjector:
         return {"kind": "kill"} if role == "gateway" else False
 
     def inject_crashing_statement(self, _name, generator):
-        """Sends statements that crash DuckDB. Each has a new text, so each ends a term."""
+        """Sends statements that crash DuckDB. Each has a new template, so ends a term."""
         statement_count = generator.choice([1, 1, 3])
         for _ in range(statement_count):
-            sql = f"{CRASHING_STATEMENT} - INTERVAL {generator.randrange(10**9)} MICROSECOND"
+            sql = create_crashing_statement(generator.randrange(10**9))
             wait_until(functools.partial(self.is_quarantined, sql), f"{sql} is refused", 120)
         names = tuple(self.cluster.get_process_names("gateway"))
         return {"targets": names, "detail": f"{statement_count} statements"}

@@ -34,7 +34,6 @@ def test_crashing_ingest_is_refused(start_cluster):
     check_condition(failover_count <= 3, f"{failover_count=}")
 
 
-@pytest.mark.xfail(strict=True, raises=CheckError, reason="the quarantine compares the exact text")
 def test_crashing_statement_is_refused_with_another_literal(start_cluster):
     cluster = start_cluster(*create_arguments())
     import_crashing_value(cluster)

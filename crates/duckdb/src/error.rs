@@ -1,6 +1,8 @@
 //! Converts errors between DuckDB and the protocol. DuckDB's codes are coarse, so this module also
 //! reads its messages. Callers decide by the resulting kind and cause.
 
+use std::cell::Cell;
+
 use libduckdb_sys::v2::DUCKDB_V2_ERROR::*;
 use libduckdb_sys::v2::*;
 use pagelayer_engine_protocol::types::{EngineError, EngineErrorKind, EngineResult, ErrorCause};
@@ -23,11 +25,25 @@ pub(super) unsafe fn check_code(
         duckdb_v2_error_info_get_text(error_info.handle, &mut text);
         copy_string(text)
     };
-    Err(EngineError {
+    let error = EngineError {
         kind: classify_error(code, &message),
         cause: find_cause(&message),
         message,
-    })
+    };
+    if error.has_cause(ErrorCause::Crash) {
+        CRASH_ERROR.set(Some(error.clone()));
+    }
+    Err(error)
+}
+
+thread_local! {
+    static CRASH_ERROR: Cell<Option<EngineError>> = const { Cell::new(None) };
+}
+
+/// Returns the error with which DuckDB has blamed a call of this thread for its invalidation. The
+/// calls that clean up after that one fail with [`ErrorCause::EarlierCrash`], and may hide it.
+pub fn take_crash_error() -> Option<EngineError> {
+    CRASH_ERROR.take()
 }
 
 fn find_cause(message: &str) -> Option<ErrorCause> {

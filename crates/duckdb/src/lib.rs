@@ -41,6 +41,7 @@ use pagelayer_engine_protocol::types::{EngineError, EngineResult};
 
 pub use catalog::TypedName;
 pub use connection::{Connection, InterruptHandle, Parameters};
+pub use error::take_crash_error;
 pub use input::{Input, set_request_inputs, set_thread_inputs};
 pub use instance::Instance;
 use libduckdb_sys::v2::{DUCKDB_V2_ERROR, duckdb_v2_str};

@@ -21,6 +21,8 @@ pub(super) struct ProcessConnection {
     pub(super) quarantine: Option<Arc<Quarantine>>,
     /// The client's statement that a fetch or a commit continues.
     last_statement: Option<Arc<StatementIdentity>>,
+    /// The client's ingest that the next `append_each` runs.
+    ingest: Option<Arc<StatementIdentity>>,
     /// The client's query from which generated ones derive. Their own texts change with the clock
     /// and the snapshot, so the quarantine would never recognize them.
     pub(super) rewritten_query: Option<Arc<StatementIdentity>>,
@@ -83,6 +85,7 @@ impl ProcessConnection {
             quarantine,
             last_statement: None,
             rewritten_query: None,
+            ingest: None,
         }
     }
 
@@ -111,8 +114,11 @@ impl ProcessConnection {
                 self.last_statement = self.rewritten_query.clone();
                 self.last_statement.clone()
             }
-            Request::Execute(sql)
-            | Request::Reader(ReaderRequest::Execute(sql) | ReaderRequest::Run { sql, .. }) => {
+            Request::Execute(sql) => {
+                self.last_statement = admit(CallKind::Write, sql)?;
+                self.last_statement.clone()
+            }
+            Request::Reader(ReaderRequest::Execute(sql) | ReaderRequest::Run { sql, .. }) => {
                 self.last_statement = admit(CallKind::Execute, sql)?;
                 self.last_statement.clone()
             }
@@ -120,7 +126,10 @@ impl ProcessConnection {
             | Request::Reader(ReaderRequest::Fetch | ReaderRequest::GetSettings) => {
                 self.last_statement.clone()
             }
-            Request::Commit | Request::Rollback => self.last_statement.take(),
+            Request::Commit | Request::Rollback => {
+                self.ingest = None;
+                self.last_statement.take()
+            }
             _ => None,
         };
         Ok(identity.map(|identity| quarantine.start_call(identity)))
@@ -139,11 +148,19 @@ impl ProcessConnection {
             Err(error) => Err(error),
         };
         self.calls.running_call.store(0, Ordering::Release);
-        let (reply, streams) = result.map_err(convert_socket_error)?;
-        if let Some(guard) = guard {
-            guard.finish(reply.as_ref().err());
+        let result = result.map_err(convert_socket_error);
+        let result = result.and_then(|(reply, streams)| Ok((reply?, streams)));
+        self.report_result(guard, result.as_ref().err());
+        result
+    }
+
+    fn report_result(&self, guard: Option<CallGuard>, error: Option<&EngineError>) {
+        if let Some((quarantine, error)) = self.quarantine.as_ref().zip(error) {
+            quarantine.record_error(error, guard.is_some());
         }
-        Ok((reply?, streams))
+        if let Some(guard) = guard {
+            guard.finish(error);
+        }
     }
 
     fn check_idle(&self) -> EngineResult<()> {
@@ -277,6 +294,15 @@ impl EngineConnection for ProcessConnection {
         }
     }
 
+    fn start_ingest(&mut self, table: &TableName, rows_hash: u64) -> EngineResult<()> {
+        if let Some(quarantine) = &self.quarantine {
+            let text = format!("INGEST {} {rows_hash}", table.to_sql());
+            self.ingest = Some(quarantine.admit_statement(CallKind::Write, &text, None)?);
+            self.last_statement = self.ingest.clone();
+        }
+        Ok(())
+    }
+
     async fn fetch_batch(&mut self) -> EngineResult<Option<RecordBatch>> {
         Ok(self
             .call_for_batches(Request::FetchBatch, None)
@@ -327,6 +353,8 @@ impl EngineConnection for ProcessConnection {
         mut calls: BoxStream<'_, Vec<RecordBatch>>,
     ) -> EngineResult<()> {
         self.check_idle()?;
+        let ingest = self.quarantine.as_ref().zip(self.ingest.take());
+        let guard = ingest.map(|(quarantine, identity)| quarantine.start_call(identity));
         let (mut result, mut has_running_call) = (Ok(()), false);
         loop {
             let batches = match result {
@@ -356,6 +384,7 @@ impl EngineConnection for ProcessConnection {
             has_running_call = is_sent;
             if !has_running_call {
                 self.calls.running_call.store(0, Ordering::Release);
+                self.report_result(guard, result.as_ref().err());
                 return result;
             }
         }

@@ -16,6 +16,7 @@ mod local_cast;
 mod process;
 mod quarantine;
 mod reader_connection;
+mod template;
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -37,6 +38,7 @@ pub use pagelayer_engine_protocol::types::*;
 pub use process::EngineProcess;
 pub use quarantine::Quarantine;
 pub use reader_connection::ReaderConnection;
+pub use template::format_template;
 
 /// Whether a failed engine has reported its own error, as opposed to being killed or stalled.
 pub async fn has_reported_failure(engine: &dyn Engine) -> bool {
@@ -187,6 +189,12 @@ pub trait EngineConnection: Send + 'static {
         statement: &str,
         parameters: Option<RecordBatch>,
     ) -> EngineResult<Execution>;
+
+    /// Reports the next `append_each`, and the commit, to the quarantine as a client's ingest of the
+    /// rows with `rows_hash`. Fails if that is refused. Acknowledged appends never call it.
+    fn start_ingest(&mut self, _table: &TableName, _rows_hash: u64) -> EngineResult<()> {
+        Ok(())
+    }
 
     /// The next rows of the last `execute`, or `None` at the end.
     async fn fetch_batch(&mut self) -> EngineResult<Option<RecordBatch>>;

@@ -2,6 +2,7 @@
 //! crashes (journal/crashing-statements.md).
 //!
 //! - A statement is identified by the kind of its call, its text and its parameters.
+//! - A write that DuckDB keeps blaming with other values is refused with all values.
 //! - A refusal precedes the call, so the statement has no effect.
 //! - The records are soft state. Gateways copy them from each other, and merging is idempotent.
 
@@ -17,11 +18,13 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::Instant;
 
-use super::{EngineError, EngineExit, EngineResult, ErrorCause};
+use super::{EngineError, EngineExit, EngineResult, ErrorCause, format_template};
 
 const QUARANTINE_DURATION: Duration = Duration::from_secs(600);
 /// A statement that is one of several possible causes is refused after this many crashes.
 const MAX_INCONCLUSIVE_CRASH_COUNT: usize = 3;
+/// The template of a write is refused once this many of its statements have crashed the engine.
+const MAX_TEMPLATE_CRASH_COUNT: usize = 3;
 /// A call that was abandoned, or has invalidated DuckDB, stays a suspect for this long.
 const SUSPICION_DURATION: Duration = Duration::from_secs(2);
 const MAX_RECORD_COUNT: usize = 4096;
@@ -36,28 +39,29 @@ pub(super) enum CallKind {
     Rewrite,
     /// No client waits for it, so any crash during it suffices for a refusal.
     Background,
+    /// A statement or an ingest on a gateway, whose crash is a failover.
+    Write,
 }
 
 pub(super) struct StatementIdentity {
     kind: CallKind,
+    /// Of the kind and the template.
     statement_hash: Checksum,
+    text_hash: Checksum,
     parameters: Option<RecordBatch>,
 }
 
 impl StatementIdentity {
+    /// Also covers the literals.
     fn hash_parameters(&self) -> Checksum {
         let encode = |batch: &RecordBatch| {
             let mut writer = StreamWriter::try_new(Vec::new(), batch.schema_ref()).ok()?;
             writer.write(batch).ok()?;
             writer.into_inner().ok()
         };
-        Checksum::compute(
-            &self
-                .parameters
-                .as_ref()
-                .and_then(encode)
-                .unwrap_or_default(),
-        )
+        let mut bytes = (self.parameters.as_ref().and_then(encode)).unwrap_or_default();
+        bytes.extend(self.text_hash.0);
+        Checksum::compute(&bytes)
     }
 }
 
@@ -74,6 +78,8 @@ struct Calls {
     by_number: BTreeMap<u64, Call>,
     /// The engine has failed. No call becomes a suspect or expires any more.
     is_frozen: bool,
+    /// DuckDB has blamed a call that is no client's, such as an apply or a checkpoint.
+    has_untracked_cause: bool,
 }
 
 impl Calls {
@@ -119,7 +125,7 @@ impl Drop for CallGuard {
 }
 
 impl Quarantine {
-    /// For one of several engines that run at once. It has its own calls, and the same records.
+    /// For one engine. It has its own calls, and the same records.
     pub fn share_records(&self) -> Self {
         Self {
             calls: Mutex::default(),
@@ -140,14 +146,25 @@ impl Quarantine {
         sql: &str,
         parameters: Option<&RecordBatch>,
     ) -> EngineResult<Arc<StatementIdentity>> {
-        let mut statement_hash = Checksum::compute(sql.as_bytes());
+        let mut statement_hash = Checksum::compute(format_template(sql).as_bytes());
         statement_hash.0[0] = kind as u8;
         let identity = StatementIdentity {
             kind,
             statement_hash,
+            text_hash: Checksum::compute(sql.as_bytes()),
             parameters: parameters.cloned(),
         };
         let mut records = self.find_records(|record| record.statement_hash == statement_hash);
+        let conclusive_records = records.iter().filter(|record| record.is_conclusive);
+        if matches!(kind, CallKind::Write)
+            && let Some(record) = conclusive_records.rev().nth(MAX_TEMPLATE_CRASH_COUNT - 1)
+        {
+            return Err(EngineError::invalid(format!(
+                "this statement or ingest has crashed the engine {MAX_TEMPLATE_CRASH_COUNT} times with different values, so it is refused with any values for another {} s; the cause was: {}",
+                record.remaining.as_secs(),
+                record.cause
+            )));
+        }
         if !records.is_empty() {
             let parameters_hash = identity.hash_parameters();
             records.retain(|record| record.parameters_hash == parameters_hash);
@@ -188,21 +205,26 @@ impl Quarantine {
         calls.is_frozen = true;
     }
 
-    /// Forgets the calls of earlier engines.
-    pub fn clear_calls(&self) {
-        self.calls.lock().by_number.clear();
+    /// Takes the error of any call. After a fatal one, no new call is a suspect.
+    pub(super) fn record_error(&self, error: &EngineError, is_tracked: bool) {
+        if error.is_fatal() {
+            self.freeze_calls();
+            self.calls.lock().has_untracked_cause |=
+                !is_tracked && error.has_cause(ErrorCause::Crash);
+        }
     }
 
     /// Records the calls that were in progress when the engine ended with `exit`. Returns whether
     /// DuckDB has blamed one of them.
     pub fn record_crash(&self, epoch: Epoch, exit: EngineExit) -> bool {
-        let mut calls = {
+        let (mut calls, has_untracked_cause) = {
             let mut calls = self.calls.lock();
             calls.remove_expired();
-            Vec::from_iter(std::mem::take(&mut calls.by_number).into_values())
+            let suspects = Vec::from_iter(std::mem::take(&mut calls.by_number).into_values());
+            (suspects, calls.has_untracked_cause)
         };
         let is_statement_blamed = calls.iter().any(|call| call.own_error.is_some());
-        if is_statement_blamed || exit.is_external_kill() {
+        if is_statement_blamed || has_untracked_cause || exit.is_external_kill() {
             calls.retain(|call| call.own_error.is_some());
         }
         // A statement is in several calls if its rollback has failed too.
@@ -317,6 +339,26 @@ mod tests {
         tokio::time::advance(SUSPICION_DURATION * 2).await;
         crash_during_calls(&quarantine, 1, &[2], Signal::ABORT);
         assert!(admit(&quarantine, 1).is_err() && admit(&quarantine, 2).is_ok());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn call_is_no_suspect_after_a_fatal_error_or_beside_a_blamed_apply() {
+        let records = Quarantine::default();
+        for epoch in 0..MAX_INCONCLUSIVE_CRASH_COUNT as u64 {
+            let quarantine = Arc::new(records.share_records());
+            let _guard = quarantine.start_call(admit(&quarantine, 1).unwrap());
+            let error = EngineError {
+                cause: Some(ErrorCause::Crash),
+                ..EngineError::fatal("INTERNAL Error")
+            };
+            quarantine.record_error(&error, false);
+            quarantine.record_crash(Epoch(epoch), EngineExit::default());
+
+            let quarantine = Arc::new(records.share_records());
+            quarantine.record_error(&EngineError::fatal("the engine is unreachable"), false);
+            crash_during_calls(&quarantine, epoch, &[2], Signal::SEGV);
+        }
+        assert!(admit(&records, 1).is_ok() && admit(&records, 2).is_ok());
     }
 
     #[tokio::test(start_paused = true)]

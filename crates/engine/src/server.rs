@@ -157,6 +157,10 @@ fn serve_connection<'scope>(
         calls.set_running_call(is_interruptible.then_some(call_number));
         let result = handle_request_within_ceiling(&mut state, calls, request, streams);
         calls.set_running_call(None);
+        let result = result.map_err(|error| match error.has_cause(ErrorCause::EarlierCrash) {
+            true => pagelayer_duckdb::take_crash_error().unwrap_or(error),
+            false => error,
+        });
 
         let error = result.as_ref().err().cloned();
         let cause = error.as_ref().and_then(|error| error.cause);

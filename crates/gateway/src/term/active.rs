@@ -36,6 +36,7 @@ pub(super) struct ActiveTerm {
     pub store: Arc<VolumeStore>,
     pub sequencer: Sequencer,
     pub engine: Arc<dyn Engine>,
+    pub quarantine: Arc<crate::engine::Quarantine>,
     /// Set once an import or restore has stopped the writes.
     pub is_replacing: AtomicBool,
 }
@@ -171,8 +172,8 @@ impl Gateway {
         {
             return Err(convert_open_error(&*engine, error, true).await.into());
         }
-        self.0.quarantine.clear_calls();
-        engine.set_quarantine(self.0.quarantine.clone());
+        let quarantine = Arc::new(self.0.quarantine.share_records());
+        engine.set_quarantine(quarantine.clone());
         let engine_duration = started_at.elapsed() - log_duration;
         let stall_timeout = context.term_options.stall_timeout;
         signal.spawn_watch(watchdog::watch_engine(engine.clone(), stall_timeout));
@@ -215,6 +216,7 @@ impl Gateway {
             store,
             sequencer,
             engine,
+            quarantine,
             is_replacing: AtomicBool::new(false),
         }))
     }

@@ -23,7 +23,7 @@ impl Gateway {
             && let Ok(exit) = timeout(EXIT_TIMEOUT, term.engine.wait_for_exit()).await
         {
             tracing::warn!("{exit}");
-            return (self.0.quarantine).record_crash(term.sequencer.get_epoch(), exit);
+            return (term.quarantine).record_crash(term.sequencer.get_epoch(), exit);
         }
         false
     }
