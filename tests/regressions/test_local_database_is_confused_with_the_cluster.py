@@ -71,6 +71,7 @@ def test_write_to_an_attached_copy_does_not_change_the_cluster(
         "ATTACH DATABASE concat('{}', '/freight.duckdb')",
         "ATTACH '{}/other.duckdb' AS \"FREIGHT\"",
         "ATTACH OR REPLACE 'duckdb:{}/freight.duckdb'",
+        "ATTACH '{}/freight.2027-01-08T10:30.duckdb'",
         "DETACH freight",
     ],
 )

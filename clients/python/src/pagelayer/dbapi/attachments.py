@@ -1,6 +1,7 @@
 """Keeps the statements that name a whole database from confusing it with the cluster's."""
 
 import os
+import re
 
 import duckdb
 
@@ -24,7 +25,7 @@ def is_attach_needed(router: Router, request: Request) -> bool:
         if path is None:
             path = router.evaluate_constant(request, tokens.get_text(start))
         # It may start with a type, as in sqlite:freight.db.
-        base_name = os.path.basename(str(path).rpartition(":")[2])
+        base_name = os.path.basename(re.sub(r"^\w+:", "", str(path)))
         name = base_name.lstrip(".").partition(".")[0].partition("?")[0]
     if name.lower() != router.instance.gateway_database:
         return True

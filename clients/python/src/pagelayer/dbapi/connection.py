@@ -167,7 +167,9 @@ class Connection:
             if statement is None:
                 return self
             value_rows = [convert_parameters(statement, row) for row in rows]
-            request = executor.resolver.resolve_names(create_request(statement, rows[0]), variables)
+            request = executor.resolver.resolve_names(
+                create_request(statement, value_rows[0]), variables
+            )
             # The last row runs alone, because its result is the call's.
             batch = [{**request.values, **values} for values in value_rows[:-1]]
             runs, cast_names = executor.plan_batches(request, batch)

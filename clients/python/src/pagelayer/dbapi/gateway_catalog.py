@@ -119,16 +119,16 @@ class GatewayCatalog:
 
     def fetch_columns(self, path: Sequence[str]) -> list[Column]:
         """Returns the columns that an INSERT fills. Defaults are known only if `is_readable`."""
-        table = quote_identifier(*path)
+        table, query_catalog = quote_identifier(*path), self._session.query_catalog
         if not self.is_readable():
             with self._instance.root.cursor() as cursor:
-                rows = import_table(cursor, self._session.run_statement(f"FROM {table} LIMIT 0")[0])
+                rows = import_table(cursor, query_catalog(f"FROM {table} LIMIT 0"))
                 return list(map(Column, rows.columns, map(str, rows.types)))
         sql = f"SELECT name, type, dflt_value FROM pragma_table_info({quote_literal(table)})"
-        columns = [Column(*row) for row in self._query_rows(sql)]
+        columns = [Column(*row) for row in list_rows(query_catalog(sql))]
         if any(column.default for column in columns):
             sql = GENERATED_COLUMNS_QUERY.format(table=quote_literal(path[-1]))
-            generated = self._query_rows(sql)
+            generated = list_rows(query_catalog(sql))
             return [column for column in columns if (column.name, column.default) not in generated]
         return columns
 

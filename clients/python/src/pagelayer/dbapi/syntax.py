@@ -9,7 +9,8 @@ from pagelayer.dbapi.query_form import QueryForm
 from pagelayer.dbapi.tokens import Tokens
 from pagelayer.dbapi.tree import Reads, Scope, TreeReader
 
-QUERY_WORDS = ("select", "from", "with", "values", "table", "(", "pivot", "unpivot")
+PIVOT_WORDS = ("pivot", "pivot_wider", "unpivot", "pivot_longer")
+QUERY_WORDS = ("select", "from", "with", "values", "table", "(", *PIVOT_WORDS)
 WRITE_WORDS = ("insert", "update", "delete", "merge", "truncate")
 CTE_PREFIX_WORDS = ("with", "recursive", ",")
 
@@ -51,7 +52,7 @@ def analyze_statement(parser: duckdb.DuckDBPyConnection, tokens: Tokens, macros:
     syntax = Syntax(tokens=tokens)
     verb_index = 0
     if tokens.get_word(0) == "with":
-        verbs = (*WRITE_WORDS, "select", "from", "values", "pivot", "unpivot", "table")
+        verbs = (*WRITE_WORDS, "select", "from", "values", "table", *PIVOT_WORDS)
         verb_index = tokens.find_word(1, *verbs)
         # Most verbs are also valid names of a common table expression.
         while is_cte_name(tokens, verb_index):

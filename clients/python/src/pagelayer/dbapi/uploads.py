@@ -41,6 +41,8 @@ class Uploads:
             rows = rows.filter(CAST_BARRIER)
         rows = rows.project(format_casts(names, types))
         stream = (rows.limit(0) if self.are_empty else rows).to_arrow_reader(READ_BATCH_ROWS)
+        # An unfinished stream blocks the local connection, and a traceback would keep it.
+        self.files.callback(stream.close)
         table_name = f"pagelayer_upload_{len(self.items)}"
         replayable = self.files.enter_context(open_replayable(stream, interrupt_source))
         self.items.append(Upload(table_name, *replayable))
