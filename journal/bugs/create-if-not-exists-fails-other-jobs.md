@@ -3,10 +3,9 @@
 - Id: availability-24
 - Section: availability
 - Rank: 3
-- Status: open
+- Status: fixed
 - Found by: a model that tested SQL on the gateway
 - Test: `tests/regressions/test_create_if_not_exists_fails_other_jobs.py`
-- Known issue: `CREATE TABLE IF NOT EXISTS` of an existing table fails other jobs' open transactions and long queries on it with a conflict. Create tables once, or retry those jobs.
 
 ## Symptom
 
@@ -18,10 +17,11 @@ An open transaction that had inserted into the table, and a long CREATE TABLE AS
 
 ## Fix
 
-Not attempted yet. Suggested: leave `redefined` empty when the guard has found that the statement has no effect.
+The analysis has `is_skipped` for a `CREATE ... IF NOT EXISTS` of an existing object, and for an `ALTER TABLE` that `IF EXISTS` or `IF NOT EXISTS` skips. Its footprint then redefines no table.
+It keeps its exclusive lock, so a transaction that starts with it can still change a busy table.
 
 The test has the open transaction. The long CREATE TABLE AS of the script is not ported.
 
 ## Cost
 
-Not measured.
+One more catalog query for each such plan. Not measured.

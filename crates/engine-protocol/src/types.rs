@@ -274,6 +274,7 @@ pub struct ScriptStatement {
     pub control_kind: Option<StatementKind>,
     /// It changes a setting or a variable, or creates a temporary object.
     pub creates_session_state: bool,
+    pub sets_search_path: bool,
     /// False only if its keywords show that it returns no rows.
     pub may_return_rows: bool,
     /// It begins a READ ONLY transaction.
@@ -335,6 +336,8 @@ pub struct StatementAnalysis {
     pub writes_database: bool,
     /// Its WAL entries are not known to replay exactly, so only a checkpoint makes it durable (I13).
     pub needs_checkpoint: bool,
+    /// It is a definition that `IF EXISTS` or `IF NOT EXISTS` skips.
+    pub is_skipped: bool,
     /// It may change values of rows without deleting and inserting them.
     pub updates_in_place: bool,
     /// It may write to one table more than once, as through a trigger.
@@ -519,6 +522,7 @@ impl StatementAnalysis {
             reads_unknown_tables: false,
             writes_database: false,
             needs_checkpoint: false,
+            is_skipped: false,
             updates_in_place: false,
             repeats_write: false,
             uses_temporary_objects: false,

@@ -58,6 +58,24 @@ pub fn replays_exactly(connection: &Connection, plan: &Value) -> EngineResult<bo
         && !(plan["type"] == "LOGICAL_ALTER" && may_call_functions(connection, &path)?))
 }
 
+/// Whether `IF EXISTS` or `IF NOT EXISTS` skips the statement with this plan.
+pub fn is_skipped(connection: &Connection, plan: &Value) -> EngineResult<bool> {
+    let (info, path) = (&plan["info"], get_path(&plan["info"]));
+    if info["on_conflict"] == "IGNORE_ON_CONFLICT" {
+        if exists(connection, info, &path)? {
+            return Ok(true);
+        }
+        // This finds a name in another case too, and a partitioned table, which is a view.
+        let table = create_table_name(&path).filter(|_| info["type"] == "TABLE_ENTRY");
+        return table.map_or(Ok(false), |table| {
+            Ok(!list_columns(connection, &table)?.is_empty())
+        });
+    }
+    Ok(plan["type"] == "LOGICAL_ALTER"
+        && info["type"] == "ALTER_TABLE"
+        && has_no_effect(connection, info, &path)?)
+}
+
 /// Whether the table at `path` has a generated column, a check, or a default that is not a literal.
 /// The replay of an `ALTER` binds them again, without the session's variables and temporary macros.
 pub fn may_call_functions(connection: &Connection, path: &[&str]) -> EngineResult<bool> {

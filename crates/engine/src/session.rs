@@ -414,6 +414,7 @@ impl Session {
                 Ok(ScriptStatement {
                     control_kind: get_control_kind(statement_type, &cursor),
                     creates_session_state: cursor.creates_session_state(),
+                    sets_search_path: cursor.sets_search_path(),
                     may_return_rows: cursor.may_return_rows(),
                     begins_read_only: statement_type == DUCKDB_V2_STATEMENT_TYPE_TRANSACTION
                         && cursor.find_clause(0, &["read", "only"]).is_some(),

@@ -101,6 +101,9 @@ impl<'a> Inspector<'a> {
         };
         self.analysis.needs_checkpoint |= self.analysis.kind == StatementKind::Definition
             && !crate::replay::replays_exactly(self.connection, &plan)?;
+        // The substitute of a statement without a plan is not that statement.
+        self.analysis.is_skipped =
+            self.has_plan && crate::replay::is_skipped(self.connection, &plan)?;
         self.view_change = ViewChange::from_plan(&plan);
         self.visit(&plan)?;
         check_positional_joins(&plan)?;

@@ -116,6 +116,13 @@ impl TokenCursor<'_> {
         !self.is_any_at(0, &verbs) && !self.creates_session_state()
     }
 
+    pub fn sets_search_path(&self) -> bool {
+        let name_index = 1 + usize::from(self.is_any_at(1, &["session", "local"]));
+        self.is_at(0, &["use"])
+            || (self.is_any_at(0, &["set", "reset", "pragma"])
+                && self.is_any_at(name_index, &["schema", "search_path"]))
+    }
+
     /// Whether the statement changes a setting or a variable, or creates a temporary object.
     pub fn creates_session_state(&self) -> bool {
         self.is_any_at(0, &["use", "set", "reset"])

@@ -217,6 +217,7 @@ impl EngineConnection for ModelConnection {
                     )
                 }),
             creates_session_state: false,
+            sets_search_path: false,
             may_return_rows: false,
             begins_read_only: false,
         };

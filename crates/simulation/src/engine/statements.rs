@@ -69,6 +69,7 @@ impl<'a> Statement<'a> {
         };
         StatementAnalysis {
             needs_checkpoint: false,
+            is_skipped: false,
             updates_in_place: false,
             repeats_write: false,
             sets_sequences: false,

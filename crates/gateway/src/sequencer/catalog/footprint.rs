@@ -124,7 +124,7 @@ impl Footprint {
         if !analysis.writes_database {
             return footprint;
         }
-        if is_definition {
+        if is_definition && !analysis.is_skipped {
             footprint.redefined = written.clone();
         }
         if analysis.kind == StatementKind::Insert && !written.is_all {
