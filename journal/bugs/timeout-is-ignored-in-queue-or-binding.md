@@ -3,10 +3,9 @@
 - Id: availability-25
 - Section: availability
 - Rank: 3
-- Status: open
+- Status: fixed
 - Found by: models that tested SQL on the gateway, followed other testers' leads, tested overload and resource limits and reviewed the design
 - Test: `tests/regressions/test_timeout_is_ignored_in_queue_or_binding.py`
-- Known issue: On a gateway, a statement timeout or `statement cancel` does not end a short write that is queued behind another, a slow bind, or a statement with tens of thousands of parameters. Set a timeout in the client too.
 
 ## Symptom
 
@@ -18,8 +17,13 @@ A queued UPDATE returned only when the table's lock was free. A statement that i
 
 ## Fix
 
-Not attempted yet. Suggested: remove a cancelled write from its queue, run `describe` under `run_interruptibly` with an activity entry, and check for an interrupt in the loop over the parameters.
+- A cancelled write leaves its group commit queue, or the group that waits for the table's lock.
+- A prepare ends at its timeout or cancellation, and is listed after 1 s. Listing it at once would give a short statement two ids.
+- No interrupt ends DuckDB's binder, so the binding goes on in the engine. A statement that is still binding 1 s after its cancellation loses its connection, and with that its session's state.
+- `get_parameter_names` reads only the first and the last name of positional parameters.
+
+Inside an open transaction, the reply still waits for the binder, as it does for one long call of a scalar function: the transaction's locks must outlast its engine call.
 
 ## Cost
 
-Not measured.
+One timer for each prepare. Not measured.

@@ -10,7 +10,6 @@ from adbc_driver_manager import Error
 
 from harness.endpoints import connect_flight
 from tests.regressions.availability_support import (
-    CheckError,
     check_condition,
     create_arguments,
     create_gateway_client,
@@ -64,7 +63,6 @@ def test_cancel_ends_a_queued_write(cluster):
     check_condition(reply.reason != "no_reply", reply)
 
 
-@pytest.mark.xfail(strict=True, raises=CheckError, reason="preparing a statement has no timeout")
 def test_timeout_ends_a_slow_binding(cluster):
     token = issue_token(cluster, "job", "writer", "--statement-timeout", "3s")
     create_gateway_client(cluster, token)
@@ -99,3 +97,24 @@ def test_timeout_ends_a_statement_with_many_parameters(cluster):
     headers = TIMEOUT_HEADERS | {"content-type": "application/json"}
     reply = client.send_sql(json.dumps(body), headers, REPLY_TIMEOUT_SECONDS)
     check_condition(reply.reason != "no_reply", reply)
+
+
+def test_timeout_ends_a_slow_binding_without_a_prepare(cluster):
+    client = create_gateway_client(cluster)
+    sql = "FROM range(levenshtein(repeat('a', 300000), repeat('b', 300000))) LIMIT 1"
+    try:
+        reply = client.send_sql(sql, TIMEOUT_HEADERS, REPLY_TIMEOUT_SECONDS)
+        assert "statement timeout" in reply.error
+        assert client.send_sql("SELECT 1").rows == [(1,)]
+    finally:
+        cluster.kill_all()
+
+
+def test_cancelled_writes_leave_the_others_of_their_queue(cluster):
+    with block_write_queue(cluster) as client:
+        kept = client.start_request("UPDATE shipments SET id = id + 10")
+        for _ in range(2):
+            reply = client.send_sql("UPDATE shipments SET id = id + 100", TIMEOUT_HEADERS)
+            assert "statement timeout" in reply.error
+    assert read_reply(kept, 60).error is None
+    assert cluster.execute("SELECT id FROM shipments") == [(11,)]

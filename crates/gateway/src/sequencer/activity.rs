@@ -24,6 +24,8 @@ use super::runtime::Runtime;
 const MAX_SQL_BYTES: usize = 2000;
 const MAX_LOGGED_SQL_BYTES: usize = 200;
 const SLOW_STATEMENT_DURATION: Duration = Duration::from_secs(10);
+/// A driver prepares each statement first, and that entry would have another id than its execution.
+const BINDING_LISTING_DELAY: Duration = Duration::from_secs(1);
 const MAX_LISTED_STATEMENT_COUNT: usize = 1000;
 const MAX_LISTED_TABLE_COUNT: usize = 32;
 
@@ -247,16 +249,39 @@ impl Activity {
         })
     }
 
+    /// Lists `binding` once it is slow. Its entry is not that of its transaction.
+    pub async fn track_binding<T>(
+        &self,
+        context: &RequestContext,
+        sql: &str,
+        binding: impl Future<Output = T>,
+    ) -> T {
+        let statement = self.create_statement(context, None, &mut self.registry.lock());
+        let mut binding = std::pin::pin!(run_as(Some(statement.clone()), binding));
+        if let Ok(value) = tokio::time::timeout(BINDING_LISTING_DELAY, &mut binding).await {
+            return value;
+        }
+        let _guard = self.register_request(statement, sql, &mut self.registry.lock());
+        binding.await
+    }
+
     fn start_request(&self, context: &RequestContext, sql: &str) -> RequestGuard<'_> {
         let mut registry = self.registry.lock();
         let known = (context.transaction_id).and_then(|id| registry.transactions.get(&id));
-        let statement = known.cloned().unwrap_or_else(|| {
-            registry.last_number += 1;
-            let statement = self.create_statement(context, registry.last_number);
-            (registry.statements).insert(statement.number, statement.clone());
-            (registry.transactions).extend(context.transaction_id.zip(Some(statement.clone())));
-            statement
+        let statement = (known.cloned()).unwrap_or_else(|| {
+            self.create_statement(context, context.transaction_id, &mut registry)
         });
+        self.register_request(statement, sql, &mut registry)
+    }
+
+    fn register_request(
+        &self,
+        statement: Arc<Statement>,
+        sql: &str,
+        registry: &mut Registry,
+    ) -> RequestGuard<'_> {
+        (registry.statements).insert(statement.number, statement.clone());
+        (registry.transactions).extend(statement.transaction_id.zip(Some(statement.clone())));
         let mut progress = statement.progress.lock();
         progress.sql = sql[..sql.floor_char_boundary(MAX_SQL_BYTES)].to_owned();
         progress.request_count += 1;
@@ -265,12 +290,19 @@ impl Activity {
         RequestGuard(self, statement)
     }
 
-    fn create_statement(&self, context: &RequestContext, number: u64) -> Arc<Statement> {
+    fn create_statement(
+        &self,
+        context: &RequestContext,
+        transaction_id: Option<TransactionId>,
+        registry: &mut Registry,
+    ) -> Arc<Statement> {
+        registry.last_number += 1;
+        let number = registry.last_number;
         Arc::new(Statement {
             number,
             id: self.format_statement_id(number),
             principal: context.principal.clone(),
-            transaction_id: context.transaction_id,
+            transaction_id,
             started_at: (Instant::now(), self.environment.wall_time()),
             cancellation: Cancellation::default(),
             progress: Mutex::new(Progress {

@@ -8,7 +8,7 @@ use futures::{FutureExt, StreamExt, future, stream};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::Sequencer;
-use super::api::{Outcome, RequestContext, Rows};
+use super::api::{Description, Outcome, RequestContext, Rows};
 use super::cancellation::Cancellation;
 use super::error::{Result, SequencerError};
 use super::rows::ResultSender;
@@ -56,6 +56,23 @@ impl Sequencer {
             rows: Some(Rows { schema, batches }),
             ..Outcome::default()
         })
+    }
+
+    /// Binds `sql` without running it. A script of several statements has empty schemas.
+    pub async fn describe(&self, context: &RequestContext, sql: &str) -> Result<Description> {
+        let timeout =
+            (context.principal.as_ref()).and_then(|principal| principal.statement_timeout);
+        let (owned_context, owned_sql) = (context.clone(), sql.to_owned());
+        // No interrupt ends a binding. It has no effect, so its task goes on after a cancellation.
+        let binding = self.run_request(async move |parts, _| {
+            parts.requests.describe(&owned_context, &owned_sql).await
+        });
+        let describe = async {
+            let cancellation = super::activity::get_cancellation();
+            cancel_after(timeout, &cancellation, cancellation.run(binding)).await?
+        };
+        let describe = self.0.activity.track_binding(context, sql, describe);
+        self.run_call(describe).await
     }
 
     async fn execute_to_end(

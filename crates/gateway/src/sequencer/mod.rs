@@ -251,14 +251,6 @@ impl Sequencer {
         .await
     }
 
-    /// Binds `sql` without running it. A script of several statements has empty schemas.
-    pub async fn describe(&self, context: &RequestContext, sql: &str) -> Result<Description> {
-        let (context, sql) = (context.clone(), sql.to_owned());
-        let describe =
-            self.run_request(async move |parts, _| parts.requests.describe(&context, &sql).await);
-        self.run_call(describe).await
-    }
-
     /// `None` if no stored table has that name. The table may change right afterwards.
     pub async fn describe_table(
         &self,
