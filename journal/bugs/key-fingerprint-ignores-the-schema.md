@@ -3,10 +3,9 @@
 - Id: writes-28
 - Section: writes
 - Rank: 2
-- Status: open
+- Status: fixed
 - Found by: a model that tested the Python package
 - Test: `tests/regressions/test_key_fingerprint_ignores_the_schema.py`
-- Known issue: A write that reuses an idempotency key and an unqualified table name after `USE` of another schema is acknowledged as a duplicate, and not stored. Qualify table names, or put the schema into the key.
 
 ## Symptom
 
@@ -18,8 +17,11 @@ Inferred: the fingerprint (crates/gateway/src/sequencer/commit/keys.rs) has the 
 
 ## Fix
 
-Not attempted yet. Include the resolved table, or the search path, in the fingerprint.
+In a session with a search path, `add_search_path` binds the write on the session's connection and on one without state. If the tables differ, the fingerprint includes the search path.
+If they are equal, or the write no longer binds, a retry matches with or without it. Statements after a script's own `USE` do not count. A commit's fingerprint includes the schemas that a session with state has written.
+
+The first version broke `connect`, which fetches the outcome of a stored write in a new session. The package's generated keys now start with `random-`, and such keys are exempt, which also saves them the bindings.
 
 ## Cost
 
-Not measured.
+Two more bindings of each statement that has a user's key, after a `USE`. Not measured. The stored format is unchanged, but a key that 0.3.0 recorded after a `USE` does not match its retry.

@@ -63,6 +63,23 @@ impl CommittedKey {
     }
 }
 
+/// Covers what a request writes.
+#[derive(Clone, Copy)]
+pub struct ValuesHash {
+    pub stored: u64,
+    /// What an earlier attempt of the same request may have stored instead.
+    pub alternative: Option<u64>,
+}
+
+impl From<u64> for ValuesHash {
+    fn from(stored: u64) -> Self {
+        Self {
+            stored,
+            alternative: None,
+        }
+    }
+}
+
 /// A stored fingerprint is the hash of the request's description, with its low bits replaced by
 /// those of the values' hash. Release 0.1.0 stored it without that replacement.
 ///
@@ -299,7 +316,7 @@ impl Keys {
         self: &Arc<Self>,
         key: Option<&str>,
         request: &str,
-        values_hash: Option<u64>,
+        values_hash: Option<ValuesHash>,
     ) -> Result<KeyCheck> {
         self.claim_for_files(key, request, values_hash, None).await
     }
@@ -320,7 +337,7 @@ impl Keys {
         self: &Arc<Self>,
         key: Option<&str>,
         request: &str,
-        values_hash: Option<u64>,
+        values_hash: Option<ValuesHash>,
         file_hash: Option<u64>,
     ) -> Result<KeyCheck> {
         let Some(key) = key else {
@@ -335,14 +352,19 @@ impl Keys {
         let hash = Checksum::compute(key.as_bytes());
         let fingerprint = Fingerprint {
             file_hash,
-            ..Fingerprint::new(request, values_hash)
+            ..Fingerprint::new(request, values_hash.map(|hash| hash.stored))
         };
+        let alternative = (values_hash.and_then(|hash| hash.alternative)).map(|hash| Fingerprint {
+            file_hash,
+            ..Fingerprint::new(request, Some(hash))
+        });
         loop {
             let claim_released = self.claim_released.notified();
             {
                 let mut state = self.state.lock();
                 if let Some(committed) = state.committed.get(&hash) {
-                    if !fingerprint.matches(committed.record.fingerprint) {
+                    let mut accepted = alternative.iter().chain([&fingerprint]);
+                    if !accepted.any(|accepted| accepted.matches(committed.record.fingerprint)) {
                         return Err(SequencerError::KeyReused(format!(
                             "idempotency key {key:?} was used for a different request (commit sequence {}): use a new key for each write",
                             committed.commit_sequence

@@ -9,11 +9,14 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
+use super::memory_retry::plan_until_cancelled;
+use super::search_path::add_written_tables;
 use super::writer::Writer;
+use crate::engine::TableName;
 use crate::sequencer::api::{KeyLifetime, Outcome, TransactionId};
 use crate::sequencer::append::Load;
 use crate::sequencer::cancellation::Cancellation;
-use crate::sequencer::catalog::{Catalog, Footprint};
+use crate::sequencer::catalog::{Catalog, Footprint, TableSet};
 use crate::sequencer::commit::{CommitLog, FACT_REQUEST, KeyCheck, KeyRecord};
 use crate::sequencer::error::{Result, SequencerError};
 use crate::sequencer::runtime::Runtime;
@@ -38,6 +41,8 @@ struct Entry {
     values_hash: Option<u64>,
     /// The session of its last request.
     session: Option<WeakSession>,
+    /// Whether that session had state after the request.
+    has_state: bool,
     last_used_at: Instant,
 }
 
@@ -50,6 +55,23 @@ impl Entry {
             }
             Phase::Open(open) => open.0.footprint.get_written().list_names(),
             _ => None,
+        }
+    }
+
+    fn get_written_tables(&self) -> TableSet {
+        match &self.phase {
+            Phase::Deferred(loads) => {
+                let names = Vec::from_iter(loads.iter().filter_map(|Load { table, .. }| {
+                    Some(TableName::new(
+                        table.catalog.as_ref()?,
+                        table.schema.as_ref()?,
+                        &table.name,
+                    ))
+                }));
+                TableSet::new(&names, false)
+            }
+            Phase::Open(open) => open.0.footprint.get_written(),
+            Phase::Failed(_) => TableSet::default(),
         }
     }
 
@@ -150,6 +172,7 @@ impl ExplicitTransactions {
             row_count: 0,
             values_hash: None,
             session: None,
+            has_state: false,
             last_used_at: Instant::now(),
         };
         let registration = Registration {
@@ -222,7 +245,7 @@ impl ExplicitTransactions {
             Ok(())
         };
         let result: Result<()> = cancellation.run_linked(&rollback, work).await;
-        entry.last_used_at = Instant::now();
+        (entry.last_used_at, entry.has_state) = (Instant::now(), session.has_state());
         entry.row_count += total.row_count.unwrap_or(0);
         match result {
             Ok(()) => Ok(total),
@@ -272,7 +295,8 @@ impl ExplicitTransactions {
             .run(self.sessions.lease_connection(session))
             .await??;
         let begin = async {
-            let mut expected: Footprint = first.plan(&mut lease, &self.catalog).await?.footprint;
+            let plan = plan_until_cancelled(first, &mut lease, &self.catalog, cancellation);
+            let mut expected: Footprint = plan.await?.footprint;
             // Its later statements may read any table, and its commit may record a key.
             expected.read.is_all = true;
             self.log.create_protected_tables().await?;
@@ -369,9 +393,11 @@ impl ExplicitTransactions {
         // The retry of a commit may name a transaction that has ended, or that has failed on the
         // rows of the first attempt.
         let (mut values_hash, mut table_names) = (None, None);
-        if let (Some(_), Ok((entry, _))) = (key, self.get_entry(id)) {
+        if let (Some(key), Ok((entry, _))) = (key, self.get_entry(id)) {
             let entry = cancellation.run(entry.lock()).await?;
-            values_hash = entry.values_hash.filter(|_| entry.holds_resources());
+            values_hash = (entry.values_hash.filter(|_| entry.holds_resources())).map(|hash| {
+                add_written_tables(key, hash, &entry.get_written_tables(), entry.has_state)
+            });
             table_names = entry.list_written_names();
         }
         let claim = match cancellation

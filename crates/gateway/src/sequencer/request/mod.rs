@@ -9,6 +9,7 @@ mod memory_retry;
 mod requests;
 mod row_insert;
 mod script;
+mod search_path;
 mod session_scope;
 mod settings;
 mod table_restore;

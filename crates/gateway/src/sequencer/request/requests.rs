@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 use super::duplicate::find_skipped_effects;
 use super::explicit::ExplicitTransactions;
 use super::script::{Block, create_blocks};
+use super::search_path::add_search_path;
 use super::session_scope::{create_missing_session_error, find_unkept_state};
 use super::writer::Writer;
 use crate::engine::{AnalyzedStatement, RowValues, ScriptStatement, StatementKind, TableReference};
@@ -20,13 +21,13 @@ use crate::sequencer::api::{
 use crate::sequencer::append::Load;
 use crate::sequencer::cancellation::Cancellation;
 use crate::sequencer::catalog::Grant;
-use crate::sequencer::commit::{CommitLog, KeyCheck};
+use crate::sequencer::commit::{CommitLog, KeyCheck, ValuesHash};
 use crate::sequencer::error::{Result, SequencerError};
 use crate::sequencer::rows::{
     ResultSender, Spool, hash_parameters, prepare_parameters, prepare_rows,
 };
 use crate::sequencer::runtime::Runtime;
-use crate::sequencer::session::{ConnectionLease, SessionScope};
+use crate::sequencer::session::{ConnectionLease, Session, SessionScope};
 use crate::sequencer::transaction::{
     Operation, WriteRequest, analyze_within_grant, hash_operation,
 };
@@ -103,17 +104,14 @@ impl Requests {
         }
         let request = format!("ingest {} {}", load.table.to_sql(), load.rows.row_count());
         let key = context.idempotency_key.as_deref();
-        let operation = key.map(|_| Operation::Load(load.clone()));
-        let values_hash = operation.map(|operation| hash_operation(None, &operation));
+        let values_hash = match key {
+            Some(key) => Some(self.hash_load(&session, key, &load).await?),
+            None => None,
+        };
         match self
             .log
             .keys
-            .claim_for_files(
-                key,
-                &request,
-                values_hash.transpose()?,
-                files.map(|files| files.hash),
-            )
+            .claim_for_files(key, &request, values_hash, files.map(|files| files.hash))
             .await?
         {
             KeyCheck::Duplicate(outcome) => {
@@ -121,6 +119,19 @@ impl Requests {
             }
             KeyCheck::New(claim) => self.writer.commit_loads(session, vec![load], claim).await,
         }
+    }
+
+    async fn hash_load(&self, session: &Session, key: &str, load: &Load) -> Result<ValuesHash> {
+        let operation = Operation::Load(load.clone());
+        let values_hash = hash_operation(None, &operation)?;
+        if !session.has_state() {
+            return Ok(values_hash.into());
+        }
+        let (explicit, session, key) = (self.explicit.clone(), session.clone(), key.to_owned());
+        let hash = async move {
+            add_search_path(&explicit, &session, &key, &[operation], values_hash).await
+        };
+        self.runtime.run_task(hash).await
     }
 
     /// The outcome of the ingest that has committed the key of `context` for the same files.
@@ -339,6 +350,10 @@ impl Requests {
         let values_hash = is_keyed.then(|| hash_parameters(&parameters)).transpose()?;
         let parameter_row_count: usize = parameters.iter().map(RecordBatch::num_rows).sum();
         let key_request = format!("execute {parameter_row_count} {sql}");
+        let inherited_path_count = (statements.iter())
+            .filter(|statement| statement.control_kind.is_none())
+            .take_while(|statement| !statement.sets_search_path)
+            .count();
         let mut blocks = create_blocks(&self.get_grant(context), statements, parameters)?;
         if let [block] = &mut blocks[..]
             && !block.is_explicit
@@ -392,6 +407,19 @@ impl Requests {
                 total.rows = result.map_err(convert_error)?.rows;
                 continue;
             }
+            let values_hash = match key.zip(values_hash) {
+                Some((key, hash)) => Some(
+                    add_search_path(
+                        &self.explicit,
+                        session,
+                        key,
+                        &operations[..inherited_path_count],
+                        hash,
+                    )
+                    .await?,
+                ),
+                None => None,
+            };
             let claim = match cancellation
                 .run(self.log.keys.claim(key, &key_request, values_hash))
                 .await
