@@ -3,10 +3,9 @@
 - Id: new
 - Section: clients
 - Rank: 3
-- Status: open
+- Status: fixed
 - Found by: a model that tested the clients and connectors
 - Test: `tests/regressions/test_failed_spool_blocks_local_statements.py`
-- Known issue: If `TMPDIR` fills after the first 32 MiB of an upload, later statements of that `pagelayer.connect` that read local data raise `ResourceInUseException`. Connect again, or call `gc.collect()`.
 
 ## Symptom
 
@@ -19,8 +18,8 @@ A failure in the first 32 MiB, in a transaction or in a session with state leave
 
 ## Fix
 
-Not attempted yet. Close the source's reader in `Spool.close`, and interrupt it after a failed write too.
+The statement closes each upload's stream when it ends (`Uploads.add`). A failure in the first 32 MiB had the same effect while the error was referenced, for example in its handler.
 
 ## Cost
 
-Not measured.
+None.
