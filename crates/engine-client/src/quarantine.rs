@@ -78,8 +78,8 @@ struct Calls {
     by_number: BTreeMap<u64, Call>,
     /// The engine has failed. No call becomes a suspect or expires any more.
     is_frozen: bool,
-    /// DuckDB has blamed a call that is no client's, such as an apply or a checkpoint.
-    has_untracked_cause: bool,
+    /// When DuckDB blamed a call that is no client's, such as an apply or a checkpoint.
+    untracked_crash_at: Option<Instant>,
 }
 
 impl Calls {
@@ -87,6 +87,7 @@ impl Calls {
         let is_recent = |time: Instant| self.is_frozen || time.elapsed() < SUSPICION_DURATION;
         self.by_number
             .retain(|_, call| call.ended_at.is_none_or(is_recent));
+        self.untracked_crash_at = self.untracked_crash_at.filter(|time| is_recent(*time));
     }
 }
 
@@ -207,10 +208,11 @@ impl Quarantine {
 
     /// Takes the error of any call. After a fatal one, no new call is a suspect.
     pub(super) fn record_error(&self, error: &EngineError, is_tracked: bool) {
+        if !is_tracked && error.has_cause(ErrorCause::Crash) {
+            self.calls.lock().untracked_crash_at = Some(Instant::now());
+        }
         if error.is_fatal() {
             self.freeze_calls();
-            self.calls.lock().has_untracked_cause |=
-                !is_tracked && error.has_cause(ErrorCause::Crash);
         }
     }
 
@@ -221,7 +223,7 @@ impl Quarantine {
             let mut calls = self.calls.lock();
             calls.remove_expired();
             let suspects = Vec::from_iter(std::mem::take(&mut calls.by_number).into_values());
-            (suspects, calls.has_untracked_cause)
+            (suspects, calls.untracked_crash_at.is_some())
         };
         let is_statement_blamed = calls.iter().any(|call| call.own_error.is_some());
         if is_statement_blamed || has_untracked_cause || exit.is_external_kill() {

@@ -157,9 +157,13 @@ fn serve_connection<'scope>(
         calls.set_running_call(is_interruptible.then_some(call_number));
         let result = handle_request_within_ceiling(&mut state, calls, request, streams);
         calls.set_running_call(None);
-        let result = result.map_err(|error| match error.has_cause(ErrorCause::EarlierCrash) {
-            true => pagelayer_duckdb::take_crash_error().unwrap_or(error),
-            false => error,
+        let crash_error = pagelayer_duckdb::take_crash_error();
+        let result = result.map_err(|error| match crash_error {
+            Some(crash_error) if error.has_cause(ErrorCause::EarlierCrash) => EngineError {
+                kind: error.kind,
+                ..crash_error
+            },
+            _ => error,
         });
 
         let error = result.as_ref().err().cloned();
