@@ -3,10 +3,9 @@
 - Id: availability-30
 - Section: availability
 - Rank: 3
-- Status: open
+- Status: fixed
 - Found by: models that tested the query service's answers and tested the previous round
 - Test: `tests/regressions/test_analysis_or_burst_exhausts_query_memory.py`
-- Known issue: A query service can fail queries for memory in a burst of joins, or while it analyzes a partitioned table with a very large ENUM. Limit concurrent joins, and send `pagelayer-reuse: off` for such a table.
 
 ## Symptom
 
@@ -18,10 +17,11 @@ Recurring aggregations failed with a limit of 2 GiB on 20 partitions with an ENU
 
 ## Fix
 
-Not attempted yet. Suggested: estimate the plan's size from the catalog before serializing, and do not repeat an analysis that ran out of memory. None was suggested for the burst.
+The engine refuses to serialize a plan for reuse if the column types of the tables that the query reaches exceed 4 MiB as SQL (crates/engine/src/reader/plan_size.rs). It measures one partition of each table, once.
+The guard still serializes the plan of a limited token's query, and so does the check for rounded decimals.
 
-The test of the analysis is not strict, because a query must allocate while the analysis runs. It failed in 3 of 3 runs on a loaded machine.
+A query that runs out of memory before its first rows, beside at least eight others, waits until they have ended, for at most 10 s. It then runs again, one at a time (crates/query/src/sharing/memory_retry.rs).
 
 ## Cost
 
-Not measured.
+In such a burst, a query that can never fit fails later, after up to two more attempts and 60 s in their queue. Speed not measured.

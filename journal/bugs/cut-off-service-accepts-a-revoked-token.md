@@ -3,10 +3,9 @@
 - Id: answers-32
 - Section: answers
 - Rank: 2
-- Status: open
+- Status: fixed
 - Found by: a model that tested the documented limitations
 - Test: `tests/regressions/test_cut_off_service_accepts_a_revoked_token.py`
-- Known issue: A query service that cannot reach the metadata nodes, while its mount can, keeps accepting revoked tokens for snapshots named by id. After a revocation, stop any service that `status` reports as down.
 
 ## Symptom
 
@@ -18,8 +17,9 @@ The service keeps its last list of tokens without an expiry.
 
 ## Fix
 
-Not attempted yet. Refuse tokens once the list is older than `lease_duration`.
+The service confirms its view with the leader four times in each `lease_duration` (crates/query/src/token_expiry.rs). Once that has failed for a whole `lease_duration`, each statement waits 5 s for it, and then fails as unavailable.
+It gets the duration from the new method `get_lease_duration`. With a leader of 0.3.0 it assumes the default.
 
 ## Cost
 
-Not measured.
+Two small metadata reads for each service every 15 s, and one new method. Not measured.

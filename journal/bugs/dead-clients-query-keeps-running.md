@@ -3,10 +3,9 @@
 - Id: availability-31
 - Section: availability
 - Rank: 3
-- Status: open
+- Status: fixed
 - Found by: a model that tested overload and resource limits
 - Test: `tests/regressions/test_dead_clients_query_keeps_running.py`
-- Known issue: If a Flight SQL client dies between `execute` and its first fetch, the query service computes and spools its result for up to 10 minutes. End it with `statement cancel`.
 
 ## Symptom
 
@@ -18,8 +17,8 @@ The pending result belongs to the session (`store_result`, crates/frontend/src/f
 
 ## Fix
 
-Not attempted yet. Suggested: drop an unfetched result soon after its connection closes.
+A query service drops an unfetched result 10 s after the connection that ran it has closed. A gateway keeps it, because its statement may have written. A host that vanishes without closing its connection is noticed only when that times out.
 
 ## Cost
 
-Not measured.
+A client must fetch within 10 s of closing that connection.

@@ -3,10 +3,9 @@
 - Id: availability-32
 - Section: availability
 - Rank: 3
-- Status: open
+- Status: fixed
 - Found by: a model that tested overload and resource limits
 - Test: `tests/regressions/test_dictionary_is_spooled_for_each_batch.py`
-- Known issue: An ingest whose batches share a large dictionary writes it to the gateway's disk again for nearly every batch, so 15 MiB can take hundreds. Send such a column as plain values.
 
 ## Symptom
 
@@ -18,8 +17,8 @@ crates/gateway/src/sequencer/rows/spool.rs charges each batch with the whole dic
 
 ## Fix
 
-Not attempted yet. Suggested: drop unused dictionary values, or decode, when a dictionary exceeds its batch's decoded size.
+`prepare_rows` (crates/gateway/src/sequencer/rows/input.rs) drops the unused values of a dictionary that has more values than its batch has rows. A dictionary inside a list or a struct is kept.
 
 ## Cost
 
-Not measured.
+One pass over the dictionary for each such batch. Not measured.

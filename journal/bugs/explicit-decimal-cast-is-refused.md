@@ -6,7 +6,7 @@
 - Status: open
 - Found by: a model that tested the fixes of the query service's reuse and its PostgreSQL port
 - Test: `tests/regressions/test_explicit_decimal_cast_is_refused.py`
-- Known issue: On the PostgreSQL port, a query with `::numeric` or a numeric parameter fails with 22003 if a macro, a lambda or a reused alias casts to `DECIMAL(38, s)` with fewer places. Cast to at most 37 digits.
+- Known issue: On the PostgreSQL port, a query with `::numeric` or a numeric parameter fails with 22003 if it passes a macro's or a reused alias's rounding cast to `DECIMAL(38, s)` to a function such as `coalesce`. Cast to at most 37 digits.
 
 ## Symptom
 
@@ -24,7 +24,9 @@ in a later argument that has the decimal type of another argument, in `list_redu
 The plans of about 16,500 calls of DuckDB 2.0.1's functions and operators, with two decimal types and their lists, had a narrower implicit cast only in `lag`, `lead`, `list_resize`, `list_reduce` and recursive queries,
 apart from comparisons that cast a number to a list.
 
-Still open: an expanded cast to 38 digits, or in one of those positions. Its node in the plan equals that of an implicit cast, so passing it could round silently. The check would have to expand macros and aliases itself.
+A cast to 38 digits passes where DuckDB never adds one that rounds: as a result column, as the only argument of an aggregate, and as an operand of `+`, `-`, `*`, `/`, `<` or `>` (`list_exact_operands`).
+
+Still open: an expanded cast to 38 digits elsewhere, as below `coalesce`. Its node in the plan equals that of an implicit cast, so passing it could round silently.
 
 ## Cost
 

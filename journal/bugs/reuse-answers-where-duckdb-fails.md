@@ -3,10 +3,9 @@
 - Id: answers-20
 - Section: answers
 - Rank: 2
-- Status: open
+- Status: fixed
 - Found by: a model that tested the documented limitations
 - Test: `tests/regressions/test_reuse_answers_where_duckdb_fails.py`
-- Known issue: A recurring query whose subquery has a failing cast, used only in a CASE branch that is not taken, fails at first and returns rows once it is refreshed incrementally. Use `TRY_CAST`.
 
 ## Symptom
 
@@ -18,8 +17,9 @@ The analysis inlines the subquery's projection into the CASE, where DuckDB does 
 
 ## Fix
 
-Not attempted yet. Do not inline a cast that can fail into CASE or TRY.
+The analysis refuses a plan in which CASE, COALESCE or TRY conditionally reads a subquery's expression that can fail (`Expression::may_fail`): a cast from text, a narrowing cast, exact arithmetic, or a listed function such as `strptime`.
+The list of functions is not derived from DuckDB, which marks most functions as fallible, so another function that fails can still be skipped.
 
 ## Cost
 
-Not measured.
+Such a query runs in full. Not measured.

@@ -3,10 +3,9 @@
 - Id: answers-34
 - Section: answers
 - Rank: 3
-- Status: open
+- Status: fixed
 - Found by: a model that tested the query service's reuse
 - Test: `tests/regressions/test_rewritten_extract_fails_late.py`
-- Known issue: A result above 4 MiB can fail with a conversion error that DuckDB does not raise, if the query compares a TIMESTAMP with `now()` and casts a column whose bad rows a join excludes. Use `TRY_CAST`, or turn reuse off.
 
 ## Symptom
 
@@ -18,8 +17,8 @@ To convert the bound, the service runs its printed plan (crates/query/src/plan/s
 
 ## Fix
 
-Not attempted yet. If a generated query's result is still open after the buffer, discard it and run the client's SQL.
+If the result of a generated full scan is still open after the buffer, the service discards it and runs the client's SQL. A merge of partial results keeps streaming, because its aggregation has read every row before the first one is returned.
 
 ## Cost
 
-Not measured.
+Such an extract computes its first 4 MiB twice, and converts the time zone for each row. Not measured.

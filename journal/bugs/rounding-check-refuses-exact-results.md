@@ -6,7 +6,7 @@
 - Status: open
 - Found by: a model that tested the fixes of the query service's reuse and its PostgreSQL port
 - Test: `tests/regressions/test_rounding_check_refuses_exact_results.py`
-- Known issue: On the PostgreSQL port, `greatest(sum(id)::numeric, 0.01)` and similar mixes of scales fail with 22003, even if no value would be rounded. Cast both sides to one `numeric(38, s)`.
+- Known issue: On the PostgreSQL port, a query with `::numeric` fails with 22003 if a view, an inner UNION or `ALL (...)` mixes a sum with a decimal of more places, even if no value would be rounded. Cast both sides to one `numeric(38, s)`.
 
 ## Symptom
 
@@ -19,14 +19,11 @@ On the tested rows, 0.3.0 equals PostgreSQL; on other rows it would round. A vie
 
 ## Fix
 
-No code was written. Three designs were rejected on paper:
+If the check finds a rounding cast, the engine adds `+ 0.00` with the needed places to each operand of the enclosing `greatest`, `least`, `coalesce`, CASE or array, or to a column of the outermost set operation (crates/engine/src/reader/decimal_widening.rs).
+It checks the new plan, and runs that query under the original column names. A sum never rounds, and an overflow is an error.
 
-- Failing only when a value is rounded does not answer `greatest(sum(id)::numeric, 0.01)`, because DuckDB rounds 0.01 before it compares.
-- Running the query again with more places in each bare cast misses `round(weight::numeric, 1)`, whose scale `round` sets, and changes the scale of unrelated columns.
-- Casting the wider side needs its location. The plan has only that of the rounded operand, and none inside a view.
-
-Suggested: find the siblings of the rounded operand in the syntax tree, cast them to its scale, and check the new plan again. An overflow would then be an error.
+Still open: such a mix in a view, in a subquery's set operation or in `< ALL (...)` is refused by its types. The plan has no location inside a view, and a widened inner column could change an operator above it, such as `//`.
 
 ## Cost
 
-Not measured.
+A query that was refused is planned up to 32 more times, and is not reused. Not measured.

@@ -3,11 +3,9 @@
 from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
-import pytest
 
 from harness.query import QueryClient
 from tests.regressions.availability_support import (
-    CheckError,
     check_condition,
     create_arguments,
     create_service_client,
@@ -16,10 +14,6 @@ from tests.regressions.availability_support import (
 PARTITION_ROW_COUNT = 200_000
 
 
-# Not strict: a query must allocate while the analysis runs in the background.
-@pytest.mark.xfail(
-    strict=False, raises=CheckError, reason="the serialized plan repeats each ENUM label"
-)
 def test_recurring_aggregation_of_a_table_with_a_large_enum(start_cluster):
     cluster = start_cluster(*create_arguments(service_memory="2GiB"))
     cluster.execute(
@@ -53,7 +47,6 @@ def test_recurring_aggregation_of_a_table_with_a_large_enum(start_cluster):
     check_condition(not any(errors), errors)
 
 
-@pytest.mark.xfail(strict=True, raises=CheckError, reason="every admitted query runs at once")
 def test_burst_of_joins(start_cluster):
     cluster = start_cluster(*create_arguments(service_memory="1GB"))
     cluster.execute(

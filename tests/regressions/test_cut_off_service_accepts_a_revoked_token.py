@@ -5,13 +5,10 @@ import itertools
 import json
 import time
 
-import pytest
-
 from harness import REPOSITORY_ROOT, Cluster, wait_until
 from harness.query import QueryClient, QueryError
 from tests.history import isolation
 from tests.regressions.outcome_support import (
-    WrongOutcomeError,
     check_one_of,
     run_package_script,
 )
@@ -50,7 +47,6 @@ def query_after_revocation(library_directory):
             return [try_query(client, snapshot_id) for _ in range(3)]
 
 
-@pytest.mark.xfail(strict=True, raises=WrongOutcomeError, reason="the list of tokens has no expiry")
 def test_revoked_token_is_refused_after_four_lease_durations(tmp_path):
     result = run_package_script(ISOLATED_SCRIPT, tmp_path, directory=REPOSITORY_ROOT)
     assert result.returncode == 0, result.stderr

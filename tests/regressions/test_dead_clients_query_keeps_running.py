@@ -1,10 +1,7 @@
 """A query ends, and frees its spool, when its Flight SQL client dies before the first fetch."""
 
-import pytest
-
 from harness import run_python
 from tests.regressions.availability_support import (
-    CheckError,
     check_condition,
     create_arguments,
     poll_until,
@@ -20,9 +17,6 @@ os._exit(0)
 """
 
 
-@pytest.mark.xfail(
-    strict=True, raises=CheckError, reason="an unfetched result belongs to the session"
-)
 def test_query_ends_after_its_connection_closes(start_cluster):
     cluster = start_cluster(
         *create_arguments(service_memory="2GiB"), "--query-arg=--spool-limit=2GiB"

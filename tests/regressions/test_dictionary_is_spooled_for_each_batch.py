@@ -3,19 +3,14 @@
 import random
 
 import pyarrow as pa
-import pytest
 
 from tests.regressions.availability_support import (
     MEBIBYTE,
-    CheckError,
     check_condition,
     create_arguments,
 )
 
 
-@pytest.mark.xfail(
-    strict=True, raises=CheckError, reason="each chunk has its own copy of the dictionary"
-)
 def test_batches_that_share_a_dictionary(start_cluster):
     cluster = start_cluster(*create_arguments())
     cluster.execute("CREATE TABLE shipments (code VARCHAR)")
@@ -32,3 +27,5 @@ def test_batches_that_share_a_dictionary(start_cluster):
         "pagelayer_gateway_spooled_bytes_total", cluster.get_active_gateway()
     )
     check_condition(spooled_bytes <= 100 * MEBIBYTE, f"{spooled_bytes=}")
+    rows = cluster.execute("SELECT code FROM shipments ORDER BY rowid")
+    assert [code for (code,) in rows] == codes.to_pylist()

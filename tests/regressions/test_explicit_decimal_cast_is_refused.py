@@ -33,12 +33,14 @@ def connection():
         "cast_to_type(rate, NULL::DECIMAL(12, 2))",
         "abs(to_money(rate)), greatest(to_money(rate), to_money(rate * 2))",
         "lag(to_money(rate), 0) OVER (), to_money(rate) + to_money(rate)",
+        "sum(rate)::DECIMAL(38, 2) AS total, total * 2, total > 0, total",
+        "max(cast_to_type(rate, NULL::DECIMAL(38, 2)))",
         pytest.param(
-            "sum(rate)::DECIMAL(38, 2) AS total, total * 2",
+            "sum(rate)::DECIMAL(38, 2) AS total, coalesce(total, 0)",
             marks=pytest.mark.xfail(
                 strict=True,
                 raises=psycopg.errors.NumericValueOutOfRange,
-                reason="an expanded explicit cast to 38 digits counts as implicit",
+                reason="below COALESCE, an expanded cast to 38 digits counts as implicit",
             ),
         ),
     ],
@@ -53,10 +55,15 @@ def test_explicit_cast_rounds(connection, select_list):
     [
         "SELECT lead(to_money(rate), 1, rate) OVER () FROM orders WHERE rate > %s",
         "SELECT list_resize([to_money(rate)], 2, rate) FROM orders WHERE rate > %s",
-        "SELECT coalesce(sum(to_money(rate)), max(rate)) FROM orders WHERE rate > %s",
         "WITH RECURSIVE r(n) AS (SELECT 1.5 UNION SELECT rate FROM r, orders WHERE n > %s) FROM r",
     ],
 )
 def test_implicit_cast_is_refused(connection, sql):
     with pytest.raises(psycopg.errors.NumericValueOutOfRange, match="would round"):
         connection.execute(sql, [Decimal("0.01")])
+
+
+def test_value_beside_an_explicit_cast_is_not_rounded(connection):
+    sql = """SELECT coalesce(sum(to_money(rate)) FILTER (false), max(rate)),
+        sum(to_money(rate)) > max(rate) FROM orders WHERE rate > %s"""
+    assert connection.execute(sql, [Decimal("0.01")]).fetchone() == (Decimal("0.087226"), True)

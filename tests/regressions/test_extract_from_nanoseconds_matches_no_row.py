@@ -5,6 +5,7 @@ import datetime
 import pytest
 from adbc_driver_manager import Error
 
+from harness.query import QueryClient
 from tests.regressions.guard_support import execute
 from tests.regressions.outcome_support import WrongOutcomeError, check_one_of, create_schema
 from tests.regressions.planner_support import SERVERS, connect_server, query_reader
@@ -65,3 +66,12 @@ def test_writes_match(shared_cluster, schema):
 def test_reader_matches(shared_cluster, schema):
     sql = f"SELECT count(*) FROM {schema}.{YEAR_FILTER}"
     check_one_of(query_reader(shared_cluster, sql), [(366,)])
+
+
+def test_recurring_query_does_not_round_the_time(start_cluster):
+    cluster = start_cluster("--query-arg=--reuse-min-rows=0")
+    cluster.execute("CREATE TABLE events AS SELECT TIMESTAMP_NS '2020-12-31 23:59:59.9999999' time")
+    cluster.seal()
+    for limit in range(1, 5):
+        sql = f"SELECT max(extract(year FROM time)) FROM events LIMIT {limit}"
+        assert QueryClient(cluster).query_value(sql) == 2020

@@ -36,6 +36,10 @@ def connections():
         "SELECT sum(weight::numeric * (1 - weight::numeric)) FROM orders",
         "SELECT weight::numeric * weight::numeric * weight::numeric FROM orders",
         "SELECT (weight / 7000)::numeric * (weight / 9000)::numeric FROM orders",
+        "SELECT coalesce(sum(quantity)::numeric, 0.5) FROM orders WHERE id = 2",
+        "SELECT sum(id::numeric) FROM orders UNION ALL SELECT rate FROM orders",
+        "SELECT coalesce(sum(price::numeric), max(rate)) FROM orders WHERE id = 2",
+        "SELECT CASE WHEN id = 1 THEN id::numeric * id::numeric ELSE rate END FROM orders",
     ],
 )
 def test_values_are_exact(connections, sql):
@@ -45,10 +49,6 @@ def test_values_are_exact(connections, sql):
 @pytest.mark.parametrize(
     "sql",
     [
-        "SELECT coalesce(sum(quantity)::numeric, 0.5) FROM orders WHERE id = 2",
-        "SELECT sum(id::numeric) FROM orders UNION ALL SELECT rate FROM orders",
-        "SELECT coalesce(sum(price::numeric), max(rate)) FROM orders WHERE id = 2",
-        "SELECT CASE WHEN id = 1 THEN id::numeric * id::numeric ELSE rate END FROM orders",
         "SELECT lag(price, 1, rate::numeric) OVER (ORDER BY id) FROM orders",
     ],
 )

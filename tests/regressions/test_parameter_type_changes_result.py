@@ -41,6 +41,10 @@ from tests.regressions.postgres_support import check_rows
         ("SELECT coalesce(sum(price), $1) FROM orders WHERE false", [Decimal("0.0100")]),
         ("SELECT sum(price) < $1, sum(price) + $1 FROM orders", [Decimal("12.501")]),
         ("SELECT price * $1, $2 FROM orders WHERE name = $3", [Decimal("0.5"), None, "007"]),
+        ("SELECT coalesce(sum(price), $1) FROM orders WHERE false", [Decimal("0.004")]),
+        ("SELECT coalesce(sum(price), $1 * 2) FROM orders WHERE false", [Decimal("0.004")]),
+        ("SELECT greatest(sum(price), $1) FROM orders", ["12.504"]),
+        ("SELECT sum(price) FROM orders UNION SELECT $1", ["12.501"]),
     ],
 )
 def test_values_match_postgres(connections, sql, parameters):
@@ -70,11 +74,7 @@ def test_parameter_between_stars_is_refused(connections):
 @pytest.mark.parametrize(
     ("sql", "parameter"),
     [
-        ("SELECT coalesce(sum(price), $1) FROM orders WHERE false", Decimal("0.004")),
-        ("SELECT coalesce(sum(price), $1 * 2) FROM orders WHERE false", Decimal("0.004")),
-        ("SELECT greatest(sum(price), $1) FROM orders", "12.504"),
         ("SELECT sum(price) = ANY($1) FROM orders", [Decimal("12.501")]),
-        ("SELECT sum(price) FROM orders UNION SELECT $1", "12.501"),
         ("SELECT lag(price, 1, $1) OVER (ORDER BY id) FROM orders", Decimal("0.004")),
         ("SELECT lag(price, 1, $1) OVER (ORDER BY id) FROM orders", "0.004"),
     ],

@@ -1,11 +1,9 @@
 """A large result that DuckDB returns does not fail with the error of a generated query."""
 
 import psycopg
-import pytest
 
 from harness.query import QueryClient
 from tests.regressions.outcome_support import (
-    WrongOutcomeError,
     check_one_of,
 )
 
@@ -13,9 +11,6 @@ SQL = """SELECT id, taken_at, reading FROM numeric_readings
 WHERE taken_at > now() - INTERVAL 100 DAY AND CAST(reading AS INTEGER) > 84"""
 
 
-@pytest.mark.xfail(
-    strict=True, raises=WrongOutcomeError, reason="the fallback covers only the first 4 MiB"
-)
 def test_cast_of_rows_that_a_join_excludes_does_not_fail(start_cluster):
     cluster = start_cluster("--query-arg=--engine-threads=2")
     cluster.execute(

@@ -12,6 +12,37 @@ use crate::time_set::TimeSet;
 pub const MAX_SIZE_BYTES: usize = 256 << 10;
 const MAX_DEPTH: usize = 100;
 const NODE_BYTES: usize = 16;
+/// These overflow for integers and decimals.
+const ARITHMETIC_FUNCTIONS: [&str; 11] = [
+    "+",
+    "-",
+    "*",
+    "//",
+    "<<",
+    "abs",
+    "add",
+    "subtract",
+    "multiply",
+    "factorial",
+    "lcm",
+];
+/// These refuse ordinary values. So do those that start with `make_` or `json_`.
+const PARTIAL_FUNCTIONS: [&str; 14] = [
+    "acos",
+    "asin",
+    "chr",
+    "decode",
+    "from_base64",
+    "from_hex",
+    "gamma",
+    "ln",
+    "log",
+    "log10",
+    "log2",
+    "sqrt",
+    "strptime",
+    "unhex",
+];
 
 /// The SQL that names a column. It is unique in a plan.
 pub type ColumnName = Arc<str>;
@@ -141,6 +172,31 @@ impl Expression {
 
     pub fn is_constant(&self) -> bool {
         !self.has_node(&|node| matches!(node.kind, Kind::Column(_) | Kind::Unsupported(_)))
+    }
+
+    /// Whether it can fail for some values of its columns, apart from times beyond their type's range.
+    pub fn may_fail(&self) -> bool {
+        use DataType::*;
+        self.has_node(&|node| {
+            let is_exact_number = matches!(node.data_type, Integer(_) | HugeInt | Decimal { .. });
+            let is_partial = match (&node.kind, &*node.arguments) {
+                (Kind::Cast, [input]) => match (&input.data_type, &node.data_type) {
+                    (_, Varchar) => false,
+                    (Varchar | Json | List(_) | Enum(_), _) => true,
+                    (Boolean, _) | (Integer(_), HugeInt) => false,
+                    (Integer(name), Integer("BIGINT")) => *name == "UBIGINT",
+                    _ => is_exact_number,
+                },
+                (Kind::Function(name), _) => {
+                    (is_exact_number && ARITHMETIC_FUNCTIONS.contains(&&**name))
+                        || PARTIAL_FUNCTIONS.contains(&&**name)
+                        || name.starts_with("make_")
+                        || name.starts_with("json_")
+                }
+                _ => false,
+            };
+            is_partial && !node.is_constant()
+        })
     }
 
     /// Whether its value can differ between rows in which the columns of `is_key` are equal.

@@ -8,6 +8,7 @@ use serde::Deserialize;
 use serde_json::Value;
 
 use crate::duckdb::Connection;
+use crate::memory_ceiling::create_allocation_error;
 
 /// Selects one table in a catalog function. The parameters are the parts of its path.
 pub const CATALOG_FILTER: &str =
@@ -171,7 +172,15 @@ pub fn serialize_query(connection: &Connection, sql: &str) -> EngineResult<Optio
 /// `None` if the result of `query` for the parameter `sql` is not JSON.
 fn query_json(connection: &Connection, query: &str, sql: &str) -> EngineResult<Option<Value>> {
     let text = connection.query_value(query, &[sql])?.unwrap_or_default();
-    Ok(parse_json(&text))
+    match parse_json(&text) {
+        // DuckDB's serializing functions return every error as their value.
+        Some(reply)
+            if (reply["error_type"].as_str()).is_some_and(|name| name == "out of memory") =>
+        {
+            Err(create_allocation_error())
+        }
+        reply => Ok(reply),
+    }
 }
 
 fn parse_json(text: &str) -> Option<Value> {

@@ -26,6 +26,7 @@ use crate::index_repair::{repair_indexes, repair_unstable_indexes};
 use crate::indexes::bind_indexes;
 use crate::planner_faults::WORKAROUND_SETTINGS;
 use crate::reopen::Reopener;
+use crate::spill_limit::{SPILL_LIMIT_SETTING, SpillLimit};
 use crate::vacuum::{VACUUM_SETTING, Vacuum};
 use crate::view_comments::ViewComments;
 
@@ -40,6 +41,7 @@ pub struct Database {
     /// Has no database file, so casts on it never wait for a checkpoint or for storage.
     pub cast_instance: Instance,
     pub guard: Guard,
+    pub spill_limit: SpillLimit,
     memory_limit_bytes: u64,
     /// `None` if the database is read-only.
     pub writer: Option<WriterState>,
@@ -157,6 +159,7 @@ impl Database {
                 instance,
                 cast_instance,
                 guard,
+                spill_limit: SpillLimit::new(settings.spill_directory.clone()),
                 memory_limit_bytes: settings.memory_limit_bytes,
             })
         })
@@ -245,7 +248,7 @@ fn open_file(mut instance: Instance, options: &OpenOptions) -> EngineResult<Inst
         &[
             &SESSION_SETTINGS[..],
             &WORKAROUND_SETTINGS,
-            &["memory_limit"],
+            &["memory_limit", SPILL_LIMIT_SETTING],
         ]
         .concat(),
     )?;

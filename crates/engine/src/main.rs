@@ -29,6 +29,7 @@ mod replay;
 mod segments;
 mod server;
 mod session;
+mod spill_limit;
 mod sql;
 mod staging;
 mod statement_cache;

@@ -46,6 +46,9 @@ pub enum Activity {
     Planning,
 }
 
+/// The allocations that have failed, by a refusal or by `RLIMIT_DATA`.
+static FAILURE_COUNT: AtomicU64 = AtomicU64::new(0);
+
 thread_local! {
     static ACTIVITY: Cell<Activity> = const { Cell::new(Activity::Worker) };
     /// Includes the bytes that were freed again.
@@ -80,6 +83,39 @@ pub fn set_ceiling(size_bytes: u64) -> std::io::Result<()> {
 
 pub fn get_refusal_count() -> u64 {
     REFUSAL_COUNT.load(Relaxed)
+}
+
+/// Detects a failed allocation that DuckDB may have caught, and turned into a value.
+#[derive(Clone, Copy)]
+pub struct AllocationCheck(u64);
+
+impl AllocationCheck {
+    pub fn start() -> Self {
+        Self(FAILURE_COUNT.load(Relaxed))
+    }
+
+    /// Fails if an allocation of any thread has failed since the start.
+    pub fn verify(self) -> EngineResult<()> {
+        match FAILURE_COUNT.load(Relaxed) == self.0 {
+            true => Ok(()),
+            false => Err(create_allocation_error()),
+        }
+    }
+}
+
+pub fn create_allocation_error() -> EngineError {
+    EngineError::new(
+        EngineErrorKind::ResourceExhausted,
+        "Out of Memory Error: an allocation failed in the engine while the statement serialized SQL or a plan: repeat it",
+    )
+}
+
+/// Returns `pointer`.
+fn count_failure<T>(pointer: *mut T, failure: *mut T) -> *mut T {
+    if pointer == failure {
+        FAILURE_COUNT.fetch_add(1, Relaxed);
+    }
+    pointer
 }
 
 pub fn run_activity<T>(activity: Activity, work: impl FnOnce() -> T) -> T {
@@ -160,6 +196,7 @@ fn check_allocation(size_bytes: usize) -> bool {
         IS_PLANNING_REFUSED.set(true);
     }
     REFUSAL_COUNT.fetch_add(1, Relaxed);
+    FAILURE_COUNT.fetch_add(1, Relaxed);
     // SAFETY: the location belongs to this thread.
     unsafe { *libc::__errno_location() = libc::ENOMEM };
     true
@@ -172,7 +209,7 @@ mod interposition {
     use std::ffi::{c_int, c_long, c_void};
     use std::ptr::null_mut;
 
-    use super::is_refused;
+    use super::{count_failure, is_refused};
 
     unsafe extern "C" {
         safe fn __libc_malloc(size_bytes: usize) -> *mut c_void;
@@ -185,7 +222,7 @@ mod interposition {
         if is_refused(size_bytes) {
             return null_mut();
         }
-        __libc_malloc(size_bytes)
+        count_failure(__libc_malloc(size_bytes), null_mut())
     }
 
     #[unsafe(no_mangle)]
@@ -195,7 +232,11 @@ mod interposition {
             if is_refused(size_bytes.saturating_sub(libc::malloc_usable_size(pointer))) {
                 return null_mut();
             }
-            __libc_realloc(pointer, size_bytes)
+            match size_bytes {
+                // It frees `pointer`, and returns null.
+                0 => __libc_realloc(pointer, 0),
+                _ => count_failure(__libc_realloc(pointer, size_bytes), null_mut()),
+            }
         }
     }
 
@@ -235,7 +276,10 @@ mod interposition {
                 offset,
             )
         };
-        result as *mut c_void
+        match is_memory {
+            true => count_failure(result as *mut c_void, libc::MAP_FAILED),
+            false => result as *mut c_void,
+        }
     }
 }
 

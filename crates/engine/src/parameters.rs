@@ -62,10 +62,7 @@ impl BoundQuery {
         names: &[String],
         constants: &[String],
     ) -> EngineResult<Self> {
-        let parse = |sql: &str| {
-            serialize_query(connection, sql)?
-                .ok_or_else(|| EngineError::invalid("DuckDB cannot serialize the query's syntax"))
-        };
+        let parse = |sql: &str| parse_query(connection, sql);
         let mut expected_syntax = parse(sql)?;
         let constant_query = parse(&format!("SELECT {}", constants.join(", ")))?;
         let nodes = get_items(&constant_query["statements"][0]["node"]["select_list"]);
@@ -81,11 +78,15 @@ impl BoundQuery {
             ))
         })?;
         expected_syntax["statements"][0]["named_param_map"] = Value::Array(Vec::new());
+        Self::from_syntax(connection, expected_syntax)
+    }
+
+    pub fn from_syntax(connection: &Connection, expected_syntax: Value) -> EngineResult<Self> {
         let print_sql = "SELECT system.main.json_deserialize_sql(?::VARCHAR)";
         let sql = (connection.query_value(print_sql, &[&expected_syntax.to_string()])?)
             .unwrap_or_default();
         Ok(Self {
-            syntax: parse(&sql)?,
+            syntax: parse_query(connection, &sql)?,
             sql,
             expected_syntax,
         })
@@ -95,6 +96,11 @@ impl BoundQuery {
     pub fn is_exact(&self) -> bool {
         is_same_syntax(&self.expected_syntax, &self.syntax)
     }
+}
+
+fn parse_query(connection: &Connection, sql: &str) -> EngineResult<Value> {
+    serialize_query(connection, sql)?
+        .ok_or_else(|| EngineError::invalid("DuckDB cannot serialize the query's syntax"))
 }
 
 /// `None` if `get_constant` returns it.

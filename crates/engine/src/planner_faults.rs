@@ -59,8 +59,8 @@ impl Fault {
 #[derive(Clone)]
 pub struct SuspectedFaults {
     pub faults: Vec<Fault>,
-    /// The statement, as DuckDB can plan it.
-    pub sql: String,
+    /// The statement, as DuckDB can plan it. `None` if its plan is too large to inspect.
+    pub sql: Option<String>,
 }
 
 /// The workarounds that are in effect on one connection.
@@ -82,7 +82,10 @@ impl Workarounds {
         if faults.is_empty() {
             return Ok(());
         }
-        let plan = get_bound_plan(connection, &suspected.sql, parameters)?;
+        let plan = match &suspected.sql {
+            Some(sql) => get_bound_plan(connection, sql, parameters)?,
+            None => None,
+        };
         for fault in faults {
             let is_triggered = match (fault, &plan) {
                 (Fault::SemiJoin, Some(plan)) => has_node(plan, is_complex_semi_join),

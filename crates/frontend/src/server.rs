@@ -109,12 +109,10 @@ impl Connection {
                 Err(response) => *response,
             }
         };
-        serve_http_connection_until(
-            stream,
-            axum::Router::new().fallback(handle_request),
-            shutdown,
-        )
-        .await
+        let router = axum::Router::new().fallback(handle_request);
+        let result = serve_http_connection_until(stream, router, shutdown).await;
+        id.record_end();
+        result
     }
 
     pub fn authorize_request(

@@ -24,6 +24,7 @@ mod snapshot;
 mod statement_reports;
 mod statistics;
 mod template;
+mod token_expiry;
 mod warming;
 
 pub use options::Options;

@@ -145,6 +145,7 @@ pub async fn run(context: ProcessContext, mut options: Options) -> anyhow::Resul
         never = exchange_statements => match never {},
         _ = futures::future::join(shut_down, peers.follow_cluster()) => Ok(()),
         never = service.expire_idle_state() => match never {},
+        never = service.token_expiry.refresh_tokens() => match never {},
         _ = front_ends => Err(anyhow!("the client ports have stopped")),
     }
 }

@@ -29,6 +29,7 @@ use crate::session::{QuerySession, Request, ResultBuffers, Statement};
 use crate::sharing::Peers;
 use crate::snapshot::convert_client_error;
 use crate::statistics::Statistics;
+use crate::token_expiry::TokenExpiry;
 
 const EXPIRY_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -40,6 +41,7 @@ pub struct QueryService {
     database: Mutex<Option<(Arc<Database>, AbortOnDropHandle<()>)>>,
     pub registry: Arc<Registry>,
     pub peers: Arc<Peers>,
+    pub token_expiry: TokenExpiry,
     results: ResultBuffers,
     /// The sessions that may outlast a request, by address.
     sessions: Mutex<BTreeMap<usize, Weak<QuerySession>>>,
@@ -60,6 +62,7 @@ impl QueryService {
                 Statistics::new(options.slow_query_threshold),
             ),
             results: ResultBuffers::new(&options),
+            token_expiry: TokenExpiry::new(cluster.clone()),
             cluster,
             peers,
             database_name,
@@ -121,6 +124,9 @@ impl QueryService {
         context: &'a RequestContext,
         statement: &'a Statement,
     ) -> Result<Request<'a>> {
+        (self.token_expiry)
+            .check_principal(context.principal.as_ref())
+            .await?;
         let grant = (self.get_grant(context.principal.as_ref()))
             .with_catalog_access(context.may_read_catalog);
         Request::start(

@@ -114,7 +114,7 @@ pub struct Scalar {
     pub named_arguments: Vec<Ignored>,
     arguments: Ignored,
     has_serialize: Ignored,
-    positional_arguments: Ignored,
+    pub positional_arguments: usize,
     is_operator: Ignored,
 
     // Aggregates

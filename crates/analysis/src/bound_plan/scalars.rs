@@ -61,6 +61,27 @@ pub fn create_function_error(name: &str) -> Unsupported {
     Unsupported::from_construct(format!("the function {name}()"))
 }
 
+fn list_case_parts(scalar: &Scalar) -> impl Iterator<Item = &Scalar> {
+    let checks = scalar.case_checks.iter();
+    let parts = checks.flat_map(|check| [&check.when_expr, &check.then_expr]);
+    parts.chain(scalar.else_expr.as_deref())
+}
+
+/// The operands that DuckDB evaluates only for some rows, or whose errors it catches.
+fn list_conditional_parts(scalar: &Scalar) -> Vec<&Scalar> {
+    match &*scalar.r#type {
+        "OPERATOR_TRY" => Vec::from_iter(&scalar.children),
+        "OPERATOR_COALESCE" => Vec::from_iter(scalar.children.iter().skip(1)),
+        _ => Vec::from_iter(
+            list_case_parts(scalar)
+                .enumerate()
+                .filter_map(|(index, part)| {
+                    (index > 0 || part.r#type.starts_with("CONJUNCTION_")).then_some(part)
+                }),
+        ),
+    }
+}
+
 impl Scope<'_> {
     pub fn convert_scalar(self, scalar: &Scalar) -> Expression {
         let expression =
@@ -89,10 +110,26 @@ impl Scope<'_> {
         orders.iter().map(convert_order).collect()
     }
 
+    /// DuckDB computes a column of the input for every row. Inlined, it may be skipped or caught.
+    fn reads_fallible_column(self, scalar: &Scalar) -> bool {
+        if scalar.r#type == "BOUND_REF" {
+            return (self.columns.get(scalar.index)).is_some_and(Expression::may_fail);
+        }
+        (scalar.children.iter().chain(list_case_parts(scalar)))
+            .any(|part| self.reads_fallible_column(part))
+    }
+
     fn try_convert_scalar(self, scalar: &Scalar) -> Result<Expression> {
         if let ("VALUE_CONSTANT", Some(constant)) = (&*scalar.r#type, &scalar.value) {
             return convert_constant(constant);
         }
+        let skips_failure = |part: &Scalar| self.reads_fallible_column(part);
+        require_support(
+            !list_conditional_parts(scalar)
+                .into_iter()
+                .any(skips_failure),
+            "a subquery's expression that can fail, in CASE, COALESCE or TRY",
+        )?;
         let data_type = match scalar.r#type.starts_with("CONJUNCTION_") {
             // DuckDB does not serialize its type.
             true => DataType::Boolean,
@@ -144,10 +181,7 @@ impl Scope<'_> {
             ("OPERATOR_COALESCE", _) => Kind::Keyword("COALESCE"),
             ("OPERATOR_TRY", [_]) => Kind::Keyword("TRY"),
             ("CASE_EXPR", []) => {
-                let checks = scalar.case_checks.iter();
-                let parts = checks.flat_map(|check| [&check.when_expr, &check.then_expr]);
-                let parts = parts.chain(scalar.else_expr.as_deref());
-                arguments.extend(parts.map(|part| self.convert_scalar(part)));
+                arguments.extend(list_case_parts(scalar).map(|part| self.convert_scalar(part)));
                 Kind::Case
             }
             ("BOUND_FUNCTION", _) => {
@@ -159,6 +193,10 @@ impl Scope<'_> {
                 if !is_deterministic_function(name) || UNPRINTABLE_FUNCTIONS.contains(&name) {
                     return Err(create_function_error(name));
                 }
+                // Binding has named `date_part` after its part. That function would round the value.
+                let is_nanosecond_part = scalar.positional_arguments == 2
+                    && matches!(&*arguments, [value] if value.data_type == DataType::TimestampNanoseconds);
+                require_support(!is_nanosecond_part, "date_part() of a TIMESTAMP_NS")?;
                 Kind::Function(name.into())
             }
             (name, [_, _]) => Kind::Infix(get_comparison(name)?),

@@ -42,9 +42,9 @@ use self::expansion::Definitions;
 pub use self::index_types::check_index_after_update;
 use self::plan::Inspector;
 pub use self::reader::VolatileTables;
-use self::references::{Reference, References, Scanner, normalize_name};
+use self::references::{Reference, References, Scanner};
 use self::seed::{SEED_FUNCTION, check_seed_calls, create_seed_error};
-pub use self::syntax::{check_spelling, get_control_kind};
+pub use self::syntax::{check_spelling, get_control_kind, normalize_name};
 use crate::duckdb::StatementType::*;
 use crate::duckdb::{Connection, Signature, Statement};
 use crate::index_records::check_unique_indexes;
@@ -52,6 +52,8 @@ use crate::new_views::ViewChange;
 use crate::partition::{self, PartitionStatement, Rewrite};
 use crate::planner_faults::{Fault, SuspectedFaults};
 use crate::sql::TokenCursor;
+
+const SERIALIZING_FUNCTIONS: &[&str] = &["json_serialize_sql", "json_serialize_plan"];
 
 pub struct Guard {
     scanner: Scanner,
@@ -73,6 +75,8 @@ pub struct ApprovedStatement {
     pub partition_statement: Option<PartitionStatement>,
     pub view_change: Option<ViewChange>,
     pub suspected_faults: Option<SuspectedFaults>,
+    /// It calls a function that returns a failed allocation as its value.
+    pub catches_allocation_failures: bool,
     /// Whether its plan has shown the types of the columns that it defines.
     has_planned_types: bool,
 }
@@ -122,6 +126,7 @@ impl ApprovedStatement {
             partition_statement: None,
             view_change: None,
             suspected_faults: None,
+            catches_allocation_failures: false,
             has_planned_types: true,
         })
     }
@@ -182,6 +187,7 @@ impl Guard {
             partition_statement: None,
             view_change: None,
             suspected_faults: None,
+            catches_allocation_failures: false,
             has_planned_types: true,
         };
         if control_kind.is_some() {
@@ -244,6 +250,7 @@ impl Guard {
         }
         result?;
 
+        approved.catches_allocation_failures = reached.calls_any(SERIALIZING_FUNCTIONS);
         let analysis = &mut approved.analysis;
         let reads_tables = analysis.reads_unknown_tables || !analysis.read_tables.is_empty();
         if analysis.kind != StatementKind::Definition && reads_tables {
@@ -292,7 +299,7 @@ impl Guard {
         // Binding it once more could advance a sequence.
         (!faults.is_empty() && !reached.calls_any(SEQUENCE_FUNCTIONS)).then(|| SuspectedFaults {
             faults,
-            sql: sql.to_owned(),
+            sql: Some(sql.to_owned()),
         })
     }
 
@@ -354,6 +361,7 @@ impl Guard {
             partition_statement: None,
             view_change: None,
             suspected_faults: explained.suspected_faults,
+            catches_allocation_failures: false,
             has_planned_types: true,
         })
     }

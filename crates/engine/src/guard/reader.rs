@@ -60,6 +60,23 @@ impl Guard {
         Ok(tables)
     }
 
+    /// A superset of the normalized names of the tables that `sql` reads.
+    pub fn list_reached_names(
+        &self,
+        connection: &Connection,
+        sql: &str,
+    ) -> EngineResult<Vec<String>> {
+        let references = self
+            .scanner
+            .scan(connection, &TokenCursor::new(connection, sql)?)?;
+        let get_name = |reference| match reference {
+            Reference::Name(name) => Some(name),
+            _ => None,
+        };
+        let reached = self.expand(connection, &references)?;
+        Ok(Vec::from_iter(reached.0.into_iter().filter_map(get_name)))
+    }
+
     /// Approves a SELECT without listing its tables.
     /// `None` if it needs [`Guard::approve`].
     pub fn approve_by_names(
@@ -103,6 +120,7 @@ impl Guard {
             partition_statement: None,
             view_change: None,
             suspected_faults: self.list_suspected_faults(cursor.sql, &reached),
+            catches_allocation_failures: reached.calls_any(super::SERIALIZING_FUNCTIONS),
             has_planned_types: true,
         };
         Ok(Some((

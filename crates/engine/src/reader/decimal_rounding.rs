@@ -1,4 +1,4 @@
-//! Refuses a query in which DuckDB would silently round a DECIMAL, if the query asks for that check.
+//! Rewrites or refuses a query in which DuckDB would silently round a DECIMAL, if the query asks for that.
 //!
 //! If the common type of two decimals needs more than 38 digits, DuckDB drops decimal places, as in
 //! `coalesce(sum(price), 0.004)`. The bound plan has each such implicit cast.
@@ -12,12 +12,10 @@ use pagelayer_engine_protocol::reader::EXACT_DECIMALS_COMMENT;
 use pagelayer_engine_protocol::types::*;
 use serde_json::Value;
 
+use super::decimal_widening::{Location, get_location, list_groups, widen_operands};
 use crate::catalog::{get_items, get_plan, get_type, serialize_query, visit_nodes};
 use crate::duckdb::Connection;
 use crate::parameters::{BoundQuery, format_constants};
-
-/// The offset and the length of an expression in the text.
-type Location = (u64, u64);
 
 const MAX_DECIMAL_WIDTH: u64 = 38;
 /// These cast their arguments to a common type, and never to the type of one of them.
@@ -33,44 +31,99 @@ const UNIFYING_FUNCTIONS: [&str; 9] = [
     "list_value",
 ];
 
+/// These keep the decimal places of their arguments, so a cast directly below one is explicit.
+const EXACT_FUNCTIONS: [&str; 4] = ["+", "-", "*", "/"];
+/// The most rewritten queries that are planned for one statement.
+const MAX_ATTEMPT_COUNT: usize = 32;
+
+/// An implicit cast that drops decimal places.
+struct Rounding {
+    location: Option<Location>,
+    source_size: (u64, u64),
+    target_size: (u64, u64),
+}
+
+impl Rounding {
+    fn create_error(&self) -> EngineError {
+        let ((source_width, source_scale), (width, scale)) = (self.source_size, self.target_size);
+        EngineError::invalid(format!(
+            "Out of Range Error: DuckDB would round a DECIMAL({source_width}, {source_scale}) to the type DECIMAL({width}, {scale}) of the value beside it, such as a sum: cast both to one type, such as NUMERIC(38, {source_scale})"
+        ))
+    }
+}
+
+/// If `sql` would round, returns a query without parameters that does not, or fails.
 /// The guard has approved `sql`. It passes unless it is a SELECT with one plan.
-pub fn check_statement(
+pub fn find_exact_query(
     connection: &Connection,
     sql: &str,
     parameters: Option<&RecordBatch>,
-) -> EngineResult<()> {
+) -> EngineResult<Option<String>> {
     if !sql.ends_with(EXACT_DECIMALS_COMMENT) {
-        return Ok(());
+        return Ok(None);
     }
     let Some(mut syntax) = serialize_query(connection, sql)? else {
-        return Ok(());
+        return Ok(None);
     };
-    let mut sql = sql.to_owned();
+    let (mut sql, mut can_rewrite) = (sql.to_owned(), true);
     if let Some(batch) = parameters.filter(|batch| batch.num_columns() > 0) {
         let names = connection.parse_one(&sql)?.get_parameter_names()?;
         let query = format_constants(connection, batch.clone())
             .and_then(|constants| BoundQuery::new(connection, &sql, &names, &constants));
         match query {
-            Ok(query) => (sql, syntax) = (query.sql, query.syntax),
+            Ok(query) => (can_rewrite, sql, syntax) = (query.is_exact(), query.sql, query.syntax),
             // The port casts each numeric parameter, so DuckDB can usually plan without the values.
-            Err(error) if error.kind == EngineErrorKind::Invalid => {}
+            Err(error) if error.kind == EngineErrorKind::Invalid => can_rewrite = false,
             Err(error) => return Err(error),
         }
     }
-    let Some(plan) = get_plan(connection, &sql)? else {
-        return Ok(());
+    let mut roundings = list_roundings(connection, &sql, &syntax)?.unwrap_or_default();
+    let (mut exact_sql, mut attempt_count) = (None, 0);
+    'roundings: while let Some(rounding) = roundings.first() {
+        for group in list_groups(&syntax, rounding.location) {
+            attempt_count += 1;
+            if !can_rewrite || attempt_count > MAX_ATTEMPT_COUNT {
+                break;
+            }
+            let widened = widen_operands(connection, &syntax, &group, rounding.source_size.1)?;
+            if let Ok(query) = BoundQuery::from_syntax(connection, widened)
+                && query.is_exact()
+                && let Some(remaining) = list_roundings(connection, &query.sql, &query.syntax)?
+                && remaining.len() < roundings.len()
+            {
+                (exact_sql, syntax, roundings) = (Some(query.sql), query.syntax, remaining);
+                continue 'roundings;
+            }
+        }
+        return Err(rounding.create_error());
+    }
+    Ok(exact_sql)
+}
+
+/// `None` if `sql` has no plan.
+fn list_roundings(
+    connection: &Connection,
+    sql: &str,
+    syntax: &Value,
+) -> EngineResult<Option<Vec<Rounding>>> {
+    let Some(plan) = get_plan(connection, sql)? else {
+        return Ok(None);
     };
     let mut operand_locations = BTreeSet::new();
-    visit_nodes(&syntax, &mut |node| {
+    visit_nodes(syntax, &mut |node| {
         if node["class"].as_str().is_some_and(|class| class != "CAST") {
             operand_locations.extend(get_location(node));
         }
     });
-    let mut adapted_values = BTreeSet::new();
+    let (mut adapted_values, mut exact_values) = (BTreeSet::new(), BTreeSet::new());
+    if plan["type"] == "LOGICAL_PROJECTION" {
+        exact_values.extend(get_items(&plan["expressions"]).iter().map(ptr::from_ref));
+    }
     visit_nodes(&plan, &mut |node| {
+        exact_values.extend(list_exact_operands(node).iter().map(ptr::from_ref));
         adapted_values.extend(list_adapted_values(node).into_iter().map(ptr::from_ref));
     });
-    let mut result = Ok(());
+    let mut roundings = Vec::new();
     visit_nodes(&plan, &mut |node| {
         if node["type"] == "OPERATOR_CAST"
             && let [operand] = get_items(&node["children"])
@@ -81,14 +134,39 @@ pub fn check_statement(
                     .unwrap_or(source_scale)
                     .min(source_scale)
             && (width >= MAX_DECIMAL_WIDTH || adapted_values.contains(&ptr::from_ref(node)))
+            && !exact_values.contains(&ptr::from_ref(node))
             && is_implicit_cast(node, operand, &operand_locations)
         {
-            result = Err(EngineError::invalid(format!(
-                "Out of Range Error: DuckDB would round a DECIMAL({source_width}, {source_scale}) to the type DECIMAL({width}, {scale}) of the value beside it, such as a sum: cast both to one type, such as NUMERIC(38, {source_scale})"
-            )));
+            roundings.push(Rounding {
+                location: get_location(node),
+                source_size: (source_width, source_scale),
+                target_size: (width, scale),
+            });
         }
     });
-    result
+    Ok(Some(roundings))
+}
+
+fn get_function_name(node: &Value) -> Option<&str> {
+    get_items(&node["qname"]["path"]).last()?.as_str()
+}
+
+/// The operands of `node`, if DuckDB never drops their decimal places for it.
+fn list_exact_operands(node: &Value) -> &[Value] {
+    let children = get_items(&node["children"]);
+    let is_comparison = (node["type"].as_str()).is_some_and(|name| {
+        ["COMPARE_LESS", "COMPARE_GREATER"]
+            .iter()
+            .any(|prefix| name.starts_with(prefix))
+    });
+    let is_exact_call = get_function_name(node).is_some_and(|name| EXACT_FUNCTIONS.contains(&name));
+    match is_comparison
+        || is_exact_call
+        || (node["expression_class"] == "BOUND_AGGREGATE" && children.len() == 1)
+    {
+        true => children,
+        false => &[],
+    }
 }
 
 /// The expressions of `node` that DuckDB may cast to the type of another value. Every other cast
@@ -99,9 +177,7 @@ fn list_adapted_values(node: &Value) -> Vec<&Value> {
         let branches = children.iter().skip(1);
         return Vec::from_iter(branches.flat_map(|branch| get_items(&branch["expressions"])));
     }
-    let name = get_items(&node["qname"]["path"])
-        .last()
-        .and_then(Value::as_str);
+    let name = get_function_name(node);
     if name.is_some_and(|name| name.ends_with("reduce")) {
         let mut values = Vec::new();
         visit_nodes(node, &mut |value| values.push(value));
@@ -128,11 +204,6 @@ fn list_adapted_values(node: &Value) -> Vec<&Value> {
         })
     };
     Vec::from_iter(children.iter().skip(1).filter(shares_size))
-}
-
-fn get_location(node: &Value) -> Option<Location> {
-    let offset = (node["query_location"].as_u64()).filter(|offset| *offset != u64::MAX)?;
-    Some((offset, node["query_location_length"].as_u64().unwrap_or(0)))
 }
 
 /// An implicit cast has its operand's location. The plan has none for a column, so the syntax tells.

@@ -1,13 +1,15 @@
 //! Handles a query service's requests on one connection to a read-only database.
 
 mod decimal_rounding;
+mod decimal_widening;
 mod plan;
+mod plan_size;
 mod settings;
 
 use std::sync::{Arc, OnceLock};
 
 use arrow::array::RecordBatch;
-use arrow::datatypes::SchemaRef;
+use arrow::datatypes::{Schema, SchemaRef};
 use pagelayer_engine_protocol::frame::Rows;
 use pagelayer_engine_protocol::reader::*;
 use pagelayer_engine_protocol::types::*;
@@ -102,12 +104,14 @@ impl ReaderSession {
                 let classified = self.get_classification(classified, sql)?;
                 let (connection, parameters) =
                     (&self.executor.connection, get_batch(streams.next()));
-                decimal_rounding::check_statement(
+                match decimal_rounding::find_exact_query(
                     connection,
                     &classified.sql,
                     parameters.as_ref(),
-                )?;
-                self.start_statement(classified, parameters)?;
+                )? {
+                    Some(sql) => self.start_replacement(&classified, sql)?,
+                    None => self.start_statement(classified, parameters)?,
+                }
                 return self.fetch_rows();
             }
             ReaderRequest::Run {
@@ -132,8 +136,18 @@ impl ReaderSession {
                     .ok_or_else(|| EngineError::invalid("the query is not deterministic"))?;
                 let (connection, parameters) =
                     (&self.executor.connection, get_batch(streams.next()));
-                if !is_optimized {
-                    decimal_rounding::check_statement(connection, sql, parameters.as_ref())?;
+                if plan_size::has_oversized_plan(&self.database.guard, connection, sql)? {
+                    return Err(EngineError::invalid(
+                        "the column types of its tables exceed 4 MiB",
+                    ));
+                }
+                if !is_optimized
+                    && decimal_rounding::find_exact_query(connection, sql, parameters.as_ref())?
+                        .is_some()
+                {
+                    return Err(EngineError::invalid(
+                        "the query is rewritten to keep its decimal places",
+                    ));
                 }
                 ReaderReply::Plan(plan::serialize_plan(
                     connection,
@@ -209,13 +223,18 @@ impl ReaderSession {
             ReaderStatementKind::SelectSnapshot(selector?)
         } else if is_select
             && !self.has_temporary_objects
-            && let Some((statement, determinism)) = guard.approve_by_names(
+            && let Some((mut statement, determinism)) = guard.approve_by_names(
                 connection,
                 statement,
                 &cursor,
                 self.get_volatile_tables()?,
             )?
         {
+            if let Some(suspected) = &mut statement.suspected_faults
+                && plan_size::has_oversized_plan(guard, connection, &sql)?
+            {
+                suspected.sql = None;
+            }
             approved = Some(statement);
             self.executor.private_guard = None;
             ReaderStatementKind::Query(determinism)
@@ -281,6 +300,29 @@ impl ReaderSession {
         Ok(())
     }
 
+    /// Runs the query `sql` under the column names of `original`.
+    fn start_replacement(
+        &mut self,
+        original: &ClassifiedStatement,
+        sql: String,
+    ) -> EngineResult<()> {
+        let connection = &self.executor.connection;
+        let signature = connection.bind(&connection.parse_one(&original.sql)?)?;
+        let replacement = self.get_classification(None, sql)?;
+        self.start_statement(replacement, None)?;
+        if let Some((schema, signature)) = self.result_schema.as_mut().zip(signature)
+            && signature.columns.len() == schema.fields().len()
+        {
+            let fields = (schema.fields().iter().zip(signature.columns))
+                .map(|(field, column)| field.as_ref().clone().with_name(column.name));
+            *schema = Arc::new(Schema::new_with_metadata(
+                Vec::from_iter(fields),
+                schema.metadata().clone(),
+            ));
+        }
+        Ok(())
+    }
+
     fn start_generated_query(&mut self, sql: &str, output: GeneratedOutput) -> EngineResult<()> {
         let (connection, parameters) = (&self.executor.connection, &Default::default());
         let statement = connection.parse_one(sql)?;
@@ -317,7 +359,10 @@ impl ReaderSession {
                 break;
             };
             size_bytes += batch.get_array_memory_size();
-            rows.batches.push(batch);
+            rows.batches.push(match batch.schema_ref() == &rows.schema {
+                true => batch,
+                false => RecordBatch::try_new(rows.schema.clone(), batch.columns().to_vec())?,
+            });
         }
         let is_complete = size_bytes < REPLY_BYTES;
         Ok((ReaderReply::Rows { is_complete }, vec![rows]))

@@ -56,6 +56,7 @@ impl Call {
         results.push_back((
             result_id,
             Instant::now(),
+            client.connection_id.clone(),
             client.connection_id.start_use(),
             rows,
         ));

@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
+use tokio::time::Instant;
 use tokio_util::task::task_tracker::{TaskTracker, TaskTrackerToken};
 
 use super::registry::SessionId;
@@ -21,6 +22,8 @@ struct ConnectionState {
     /// The requests in progress, and the results that wait for `DoGet`.
     uses: TaskTracker,
     is_closed: Mutex<bool>,
+    /// When the socket has ended. Only a query service sets it.
+    ended_at: OnceLock<Instant>,
 }
 
 impl PartialEq for ConnectionId {
@@ -54,6 +57,14 @@ impl ConnectionId {
             let mut is_closed = self.0.is_closed.lock();
             *is_closed = self.0.uses.is_empty();
         }
+    }
+
+    pub fn record_end(&self) {
+        self.0.ended_at.get_or_init(Instant::now);
+    }
+
+    pub(super) fn get_end_time(&self) -> Option<Instant> {
+        self.0.ended_at.get().copied()
     }
 
     pub(super) fn record_session(&self, session_id: SessionId) {

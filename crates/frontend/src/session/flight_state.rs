@@ -15,13 +15,21 @@ pub const RESULT_TIMEOUT: Duration = Duration::from_secs(600);
 /// A stopping service does not wait for the `DoGet` of an older result. ADBC sends none if its caller
 /// does not fetch.
 const DRAIN_FETCH_TIMEOUT: Duration = Duration::from_secs(20);
+/// How long the client of a broken connection has to fetch over a new one.
+pub const RECONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Random, so that a ticket from an earlier term never names another result.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ResultId(pub u64);
 
 /// The token keeps a stopping service from closing the connection.
-type PendingResult = (ResultId, Instant, Option<TaskTrackerToken>, Rows);
+type PendingResult = (
+    ResultId,
+    Instant,
+    ConnectionId,
+    Option<TaskTrackerToken>,
+    Rows,
+);
 
 #[derive(Default)]
 pub struct FlightSession {
@@ -32,9 +40,11 @@ pub struct FlightSession {
 impl FlightSession {
     pub fn remove_expired_results(&self) {
         let mut results = self.pending_results.lock();
-        results.retain_mut(|(_, stored_at, connection_use, _)| {
+        results.retain_mut(|(_, stored_at, connection_id, connection_use, _)| {
             connection_use.take_if(|_| stored_at.elapsed() > DRAIN_FETCH_TIMEOUT);
             stored_at.elapsed() < RESULT_TIMEOUT
+                && (connection_id.get_end_time())
+                    .is_none_or(|time| time.elapsed() < RECONNECT_TIMEOUT)
         });
     }
 

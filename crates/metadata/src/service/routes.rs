@@ -100,6 +100,10 @@ pub fn add_routes(router: &mut Router, service: &Arc<Service>) {
         .add_route(service, async |service, request: EndUpload| {
             (service.write(Command::EndUploads(vec![request.epoch]))).await
         })
+        .add_route(service, async |service, _: GetLeaseDuration| {
+            let duration = service.get_settings().lease_duration;
+            service.read(|_| Ok(duration)).await
+        })
         .add_route(service, async |service, _: GetLiveRoots| {
             service.read(|state| Ok(state.get_live_roots())).await
         });

@@ -270,6 +270,11 @@ impl Planner {
             mut is_useful,
         } = decision;
         let mut answer = match run_strategy(execution, strategy).await {
+            // An error after the first rows could no longer lead to the client's SQL (I24).
+            Ok(Some((_, ExecutionKind::Full))) if execution.has_open_result() => {
+                (reason, is_useful) = (Some("the result is too large for reuse".to_owned()), false);
+                None
+            }
             Ok(answer) => answer,
             Err(error @ RequestError::Unavailable(_)) => return Err(error),
             Err(error) => {

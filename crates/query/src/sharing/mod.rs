@@ -9,6 +9,7 @@ mod call;
 mod copy;
 mod forward;
 mod locality;
+mod memory_retry;
 mod partials;
 mod peers;
 pub mod protocol;

@@ -10,6 +10,7 @@ use pagelayer_frontend::{RequestError, Result};
 use tokio::sync::OnceCell;
 use tokio::time::Instant;
 
+use super::memory_retry::MemoryRetries;
 use super::partials::{PartialCopier, TransferTable};
 use super::peers::Peers;
 use super::protocol::{Compatibility, ExecutionSummary, ForwardId, LoadLimit, RELEASE, RunQuery};
@@ -73,6 +74,7 @@ pub struct Runner {
     replicator: Replicator,
     compatibility: OnceCell<Compatibility>,
     task_count: AtomicUsize,
+    memory_retries: MemoryRetries,
     pub core_count: usize,
 }
 
@@ -93,6 +95,7 @@ impl Runner {
             transfers: Arc::default(),
             compatibility: OnceCell::new(),
             task_count: AtomicUsize::new(0),
+            memory_retries: MemoryRetries::new(),
         }
     }
 
@@ -144,8 +147,20 @@ impl Runner {
             .await
     }
 
-    /// The planner runs only queries without side effects, so admission may restart it once.
     pub async fn run_alone(
+        &self,
+        snapshot: &Arc<Snapshot>,
+        query: &Query,
+        activity: &Arc<Activity>,
+    ) -> Result<Attempt> {
+        let attempt = || Box::pin(self.run_restartable(snapshot, query, activity));
+        (self.memory_retries)
+            .run_query(&self.planner.executor.admission, attempt)
+            .await
+    }
+
+    /// The planner runs only queries without side effects, so admission may restart it once.
+    async fn run_restartable(
         &self,
         snapshot: &Arc<Snapshot>,
         query: &Query,

@@ -1,8 +1,9 @@
 //! Checks the batches that clients send, and splits those that expand when they are decoded.
 
-use arrow::array::{Array, ArrayData, AsArray, RecordBatch, make_array};
+use arrow::array::{Array, ArrayData, ArrayRef, AsArray, RecordBatch, make_array};
 use arrow::compute::cast;
 use arrow::datatypes::{DataType, Int64Type, TimeUnit};
+use arrow_select::dictionary::garbage_collect_any_dictionary;
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::decoded_size::{MAX_MEASURED_BYTES, get_decoded_bytes};
@@ -21,13 +22,34 @@ const MAX_PARAMETER_BATCH_CELLS: usize = 1 << 20;
 pub fn prepare_rows(batches: BatchStream) -> BatchStream {
     let prepare_batch = async |batch: RecordBatch| {
         check_columns(&batch)?;
-        let mut slices = Vec::new();
+        let (batch, mut slices) = (remove_unused_values(batch)?, Vec::new());
         // Each slice has a copy of the shared buffers once it is encoded.
         let max_bytes = SLICE_BYTES.max(2 * get_batch_bytes(&batch));
         split_batch(batch, max_bytes, &mut slices)?;
         Ok(stream::iter(slices).map(Ok))
     };
     batches.and_then(prepare_batch).try_flatten().boxed()
+}
+
+/// The batches of a stream can share a dictionary, of which each encoding would have a copy.
+fn remove_unused_values(batch: RecordBatch) -> Result<RecordBatch> {
+    let is_sparse = |column: &ArrayRef| {
+        (column.as_any_dictionary_opt()).is_some_and(|array| array.values().len() > array.len())
+    };
+    if !batch.columns().iter().any(is_sparse) {
+        return Ok(batch);
+    }
+    let columns = batch
+        .columns()
+        .iter()
+        .map(|column| match is_sparse(column) {
+            true => garbage_collect_any_dictionary(column.as_any_dictionary()),
+            false => Ok(column.clone()),
+        });
+    Ok(RecordBatch::try_new(
+        batch.schema(),
+        columns.collect::<Result<_, _>>()?,
+    )?)
 }
 
 /// The same rows, in batches whose cell count is bounded.

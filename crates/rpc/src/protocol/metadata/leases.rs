@@ -46,6 +46,11 @@ pub struct RenewLease {
 }
 define_metadata_request!(RenewLease => Duration, "renew_lease", Reader);
 
+/// Returns the duration of a new lease.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetLeaseDuration;
+define_metadata_request!(GetLeaseDuration => Duration, "get_lease_duration", Reader);
+
 /// Replaces the pins. Fails with `Conflict` if a higher `version` was applied; the minimum never
 /// decreases. Returns the listed snapshots that are gone or unpublished, and so not pinned (I9).
 #[derive(Clone, Debug, Serialize, Deserialize)]

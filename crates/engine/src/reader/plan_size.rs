@@ -1,0 +1,63 @@
+//! Tells, without serializing it, that the plan of a query is too large to serialize.
+//!
+//! DuckDB writes every label of an ENUM several times for each scan of its table, even if the query
+//! does not read that column, and a partitioned table has one scan for each partition.
+
+use std::collections::BTreeMap;
+use std::sync::OnceLock;
+
+use pagelayer_engine_protocol::types::*;
+use parking_lot::Mutex;
+
+use crate::duckdb::Connection;
+use crate::guard::{Guard, normalize_name};
+
+/// The analysis refuses a larger plan anyway.
+const MAX_TYPE_BYTES: usize = 4 << 20;
+
+/// By normalized name. The process has one database, which never changes.
+static TABLES: OnceLock<BTreeMap<String, Vec<TableName>>> = OnceLock::new();
+/// The length of a table's column types as SQL, by its schema and its name without a partition number.
+static TYPE_BYTES: Mutex<BTreeMap<(String, String), usize>> = Mutex::new(BTreeMap::new());
+
+pub fn has_oversized_plan(guard: &Guard, connection: &Connection, sql: &str) -> EngineResult<bool> {
+    let (tables, mut size_bytes) = (list_tables(connection)?, 0);
+    for name in guard.list_reached_names(connection, sql)? {
+        for table in tables.get(&name).into_iter().flatten() {
+            size_bytes += measure_types(connection, table)?;
+        }
+    }
+    Ok(size_bytes > MAX_TYPE_BYTES)
+}
+
+fn list_tables(connection: &Connection) -> EngineResult<&'static BTreeMap<String, Vec<TableName>>> {
+    if let Some(tables) = TABLES.get() {
+        return Ok(tables);
+    }
+    let sql = "SELECT database_name, schema_name, table_name FROM system.main.duckdb_tables() WHERE NOT temporary";
+    let mut tables = BTreeMap::<_, Vec<_>>::new();
+    for [catalog, schema, name] in connection.query_strings(sql, &[])? {
+        let table = TableName::new(&catalog, &schema, &name);
+        tables.entry(normalize_name(&name)).or_default().push(table);
+    }
+    Ok(TABLES.get_or_init(|| tables))
+}
+
+fn measure_types(connection: &Connection, table: &TableName) -> EngineResult<usize> {
+    let stem = table.name.split(PARTITION_INFIX).next().unwrap_or_default();
+    let key = (table.schema.clone(), stem.to_owned());
+    if let Some(size_bytes) = TYPE_BYTES.lock().get(&key) {
+        return Ok(*size_bytes);
+    }
+    let statement = connection.parse_one(&format!("FROM {}", table.to_sql()))?;
+    let size_bytes = match connection.bind(&statement) {
+        Ok(signature) => (signature.iter().flat_map(|signature| &signature.columns))
+            .map(|column| column.duckdb_type.len())
+            .sum(),
+        // A generated column does not bind. The query may not read this table.
+        Err(error) if error.kind == EngineErrorKind::Invalid => 0,
+        Err(error) => return Err(error),
+    };
+    TYPE_BYTES.lock().insert(key, size_bytes);
+    Ok(size_bytes)
+}
