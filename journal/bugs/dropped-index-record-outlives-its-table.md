@@ -3,10 +3,9 @@
 - Id: new
 - Section: availability
 - Rank: 3
-- Status: open
+- Status: fixed
 - Found by: a model that tested the fixes of dropped indexes and replaced storage nodes
 - Test: `tests/regressions/test_dropped_index_record_outlives_its_table.py`
-- Known issue: After `index_dropped` for a UNIQUE index, its table can be dropped but not created, replaced or restored again. First drop the view `pagelayer_dropped_index_NAME`, as the error says.
 
 ## Symptom
 
@@ -19,8 +18,8 @@ The record names its table by text, and DROP TABLE leaves it (`find_record`, `cr
 
 ## Fix
 
-Not attempted yet. Drop a table's records in the transaction that drops or replaces the table. Ignoring a record while its table is missing is not enough: it would apply to the new table.
+A statement or an ingest that drops or replaces a table drops its records in the same transaction (`run_definition`, which compares the table's id before and after). `CREATE OR REPLACE TABLE` and a replacing ingest are no longer refused for such a table.
 
 ## Cost
 
-Not measured.
+None in a database without records.

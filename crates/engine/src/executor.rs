@@ -19,6 +19,7 @@ use crate::cast::Caster;
 use crate::database::Database;
 use crate::duckdb::{Connection, Parameters, QueryResult, StatementType, TypedName};
 use crate::guard::{ApprovedStatement, Guard, mark_transaction_as_writing};
+use crate::index_records::run_definition;
 use crate::interrupt::CallState;
 use crate::memory_ceiling::run_planning;
 use crate::new_views::{NewViews, ViewChange};
@@ -336,14 +337,25 @@ impl StatementExecutor {
             if approved.names_sequence_function {
                 mark_transaction_as_writing(&self.connection)?;
             }
-            match &approved.partition_statement {
-                Some(statement) => {
-                    partition::execute(&self.connection, statement, &parameter_rows, &mut output)
+            let defined_tables = match analysis.kind {
+                StatementKind::Definition | StatementKind::CreateTableAs => {
+                    &analysis.written_tables[..]
                 }
-                None => (parameter_rows.iter()).try_for_each(|parameters| {
-                    output.run(&approved.statement, parameters).map(drop)
-                }),
-            }?;
+                _ => &[],
+            };
+            run_definition(&self.connection, defined_tables, || {
+                match &approved.partition_statement {
+                    Some(statement) => partition::execute(
+                        &self.connection,
+                        statement,
+                        &parameter_rows,
+                        &mut output,
+                    ),
+                    None => (parameter_rows.iter()).try_for_each(|parameters| {
+                        output.run(&approved.statement, parameters).map(drop)
+                    }),
+                }
+            })?;
             approved.check_effect(&self.connection)
         })?;
         let changed_row_count = if analysis.kind == StatementKind::Query {

@@ -3,6 +3,7 @@
 //! The record of a UNIQUE index names its table. Until it is dropped, no write may add a key to that
 //! table. A record of release 0.3.0 names no table, and refuses nothing.
 
+use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use pagelayer_engine_protocol::types::*;
@@ -21,6 +22,16 @@ pub struct UniqueIndexRecord {
     pub statement: String,
     /// The index's comment, if each start tries to build the index again.
     pub rebuild_comment: Option<String>,
+}
+
+impl UniqueIndexRecord {
+    /// Quoted, with its schema.
+    fn format_view_name(&self) -> String {
+        let name = format!("{DROPPED_INDEX_PREFIX}{}", self.index_name);
+        [&self.schema, &name]
+            .map(|part| quote_identifier(part))
+            .join(".")
+    }
 }
 
 /// Call it before a record is created, and keep the result until its commit.
@@ -86,9 +97,7 @@ pub fn check_unique_indexes(connection: &Connection, tables: &[TableName]) -> En
     let Some(record) = find_record(connection, tables)? else {
         return Ok(());
     };
-    let view_name = format!("{DROPPED_INDEX_PREFIX}{}", record.index_name);
-    let view = [&record.schema, &view_name].map(|part| quote_identifier(part));
-    let view = view.join(".");
+    let view = record.format_view_name();
     let rebuild_advice = match record.rebuild_comment {
         Some(_) => "Each start of a gateway tries to build the index again, and logs the error. ",
         None => "",
@@ -97,6 +106,40 @@ pub fn check_unique_indexes(connection: &Connection, tables: &[TableName]) -> En
         "table {}.{} accepts only deletes, because the gateway had to drop its UNIQUE index {}: the view {view} has the statement and the cause. {rebuild_advice}To write without that index, or to replace it, run DROP VIEW {view}",
         record.schema, record.table, record.index_name
     )))
+}
+
+/// Runs `definition`, and drops the records of those of `tables` that it has dropped or replaced.
+/// Call it in a transaction.
+pub fn run_definition(
+    connection: &Connection,
+    tables: &[TableName],
+    definition: impl FnOnce() -> EngineResult<()>,
+) -> EngineResult<()> {
+    if find_record(connection, tables)?.is_none() {
+        return definition();
+    }
+    // An ALTER keeps the id.
+    let find_table_id = |record: &UniqueIndexRecord| {
+        let sql = "SELECT table_oid::VARCHAR FROM system.main.duckdb_tables()
+            WHERE database_name = $1 AND schema_name = $2 AND table_name = $3";
+        connection.query_value(
+            sql,
+            &[connection.get_catalog(), &record.schema, &record.table],
+        )
+    };
+    let mut table_ids = BTreeMap::new();
+    for record in list_records(connection)? {
+        table_ids.insert(record.format_view_name(), find_table_id(&record)?);
+    }
+    definition()?;
+    for record in list_records(connection)? {
+        let view = record.format_view_name();
+        if table_ids.get(&view) != Some(&find_table_id(&record)?) {
+            let catalog = quote_identifier(connection.get_catalog());
+            connection.run(&format!("DROP VIEW {catalog}.{view}"))?;
+        }
+    }
+    Ok(())
 }
 
 /// Refuses a client's definition of a record, whose statement a start would run.

@@ -211,7 +211,7 @@ pub fn create_table(
     {
         partition::drop_table(connection, &partitioned)?;
     }
-    connection.run(&format!(
+    let sql = format!(
         "CREATE {} {} TABLE {} {} AS SELECT {} FROM {}",
         if mode == CreateMode::Replace {
             "OR REPLACE"
@@ -227,7 +227,8 @@ pub fn create_table(
         reference.to_sql(),
         columns.join(", "),
         input.to_sql()
-    ))?;
+    );
+    crate::index_records::run_definition(connection, &[name], || connection.run(&sql).map(drop))?;
     if find_table(connection, &reference)?.is_none() {
         return Err(EngineError::new(
             EngineErrorKind::AlreadyExists,

@@ -367,7 +367,6 @@ impl Load {
         {
             self.check_column_types(&description)?;
         }
-        connection.check_unique_indexes(table).await?;
         let schema = self.rows.schema();
         if let Some(mode) = create_mode {
             let reference = TableReference {
@@ -378,6 +377,7 @@ impl Load {
                 .create_table(&reference, schema.clone(), mode)
                 .await?;
         }
+        connection.check_unique_indexes(table).await?;
         // The columns of an empty load must fit too.
         let empty_chunk =
             (self.rows.row_count() == 0).then(|| Ok(vec![RecordBatch::new_empty(schema.clone())]));
