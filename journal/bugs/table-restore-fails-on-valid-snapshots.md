@@ -3,10 +3,9 @@
 - Id: availability-43
 - Section: availability
 - Rank: 3
-- Status: open
+- Status: fixed
 - Found by: a model that tested the operator's tools
 - Test: `tests/regressions/test_table_restore_fails_on_valid_snapshots.py`
-- Known issue: `table restore` fails for a table with a foreign key to itself. Read the rows from the snapshot, and load them.
 
 ## Symptom
 
@@ -18,8 +17,11 @@ A hierarchy with one child row could be restored neither in place nor with `--as
 
 ## Fix
 
-The block size is fixed, with [import-refuses-a-small-block-size](import-refuses-a-small-block-size.md). The foreign key was not attempted yet; the cause suggests inserting parents before their children.
+The block size was fixed with [import-refuses-a-small-block-size](import-refuses-a-small-block-size.md).
+
+For a foreign key to the table itself, the second engine computes the longest chain of parents of each row (`table_copy/row_order.rs`), and the restore runs one INSERT for each depth. DuckDB cannot add a foreign key to a filled table.
+A chain of more than 1,000 parents is refused with its cause, and so is `--as`, as before.
 
 ## Cost
 
-Not measured.
+Only for such a table: the second engine runs the recursive query twice; not measured.

@@ -3,10 +3,9 @@
 - Id: new
 - Section: writes
 - Rank: 2
-- Status: open
+- Status: fixed
 - Found by: the model that fixed failed rebuilds, by reading; a model that tested that fix reproduced it
 - Test: `tests/regressions/test_table_restore_loses_dropped_unique_index.py`
-- Known issue: `table restore` from a snapshot sealed during `index_dropped` restores the table without that UNIQUE index, so it accepts duplicates and `status` reports nothing. Restore from a snapshot that has the index.
 
 ## Symptom
 
@@ -20,8 +19,9 @@ From a snapshot sealed after the rebuild, the duplicate is refused. 0.3.0 is no 
 
 ## Fix
 
-Not attempted yet. Add the index of each record that names the table to the copy, or refuse the restore with an error that names the index.
+`TableCopy::read` refuses a table that has the record of a UNIQUE index in the snapshot, and the error names the index. The rows can still be read from the snapshot.
+Building the index from its record was not chosen: it was dropped because its keys cannot be trusted or its rows have duplicates. Records of 0.3.0 name no table, so its snapshots are not refused.
 
 ## Cost
 
-Not measured.
+One more catalog query for each table restore; not measured.

@@ -1,33 +1,42 @@
 """`table restore` handles a self-referencing foreign key, and a snapshot of another block size."""
 
 import pytest
+from adbc_driver_manager import Error
 
 from tests.regressions.availability_support import (
-    CheckError,
     check_condition,
     create_arguments,
     create_gateway_client,
     import_database,
 )
+from tests.regressions.guard_support import fail_over
 
 
-@pytest.mark.xfail(
-    strict=True, raises=CheckError, reason="one INSERT stores parents and children, and --as fails"
-)
-def test_table_with_a_foreign_key_to_itself(start_cluster):
+@pytest.mark.parametrize("table", ["locations", "sales.locations"])
+def test_table_with_a_foreign_key_to_itself(start_cluster, table):
     cluster = start_cluster(*create_arguments())
     cluster.execute(
-        "CREATE TABLE locations (id INT PRIMARY KEY, parent_id INT REFERENCES locations (id))",
-        "INSERT INTO locations VALUES (1, NULL)",
-        "INSERT INTO locations VALUES (2, 1)",
+        "CREATE SCHEMA sales",
+        f"""CREATE TABLE {table} (id INT PRIMARY KEY, parent_id INT REFERENCES {table} (id),
+            depth INT REFERENCES {table} (id))""",
     )
-    arguments = ["table", "restore", "locations", "--from", cluster.seal()]
-    results = [
-        cluster.run_cli(*arguments, *options, check=False) for options in [[], ["--as", "copy"]]
-    ]
-    check_condition(
-        any(result.returncode == 0 for result in results), [result.stderr for result in results]
+    empty_id = cluster.seal()
+    # The longest chain of row 2 has both keys, and row 5 precedes its parent in the file.
+    for values in ["9, NULL, NULL", "5, NULL, NULL", "3, 9, NULL", "4, NULL, 3", "2, 9, 4"]:
+        cluster.execute(f"INSERT INTO {table} VALUES ({values})")
+    cluster.execute(f"UPDATE {table} SET parent_id = 2 WHERE id = 5")
+    query = f"FROM {table} ORDER BY id"
+    expected_rows, snapshot_id = cluster.execute(query), cluster.seal()
+    cluster.run_cli("table", "restore", table, "--from", empty_id)
+    assert cluster.execute(query) == []
+    assert (
+        "restored 5 rows"
+        in cluster.run_cli("table", "restore", table, "--from", snapshot_id).stdout
     )
+    fail_over(cluster)
+    assert cluster.execute(query) == expected_rows
+    with pytest.raises(Error, match="foreign key"):
+        cluster.execute(f"INSERT INTO {table} VALUES (7, 8, NULL)")
 
 
 def test_snapshot_with_another_block_size(start_cluster):

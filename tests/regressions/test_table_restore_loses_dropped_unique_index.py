@@ -6,13 +6,10 @@ from adbc_driver_manager import Error
 from tests.regressions.availability_support import import_database
 from tests.regressions.guard_support import fail_over
 from tests.regressions.nodes_support import SERVERS_ONLY
-from tests.regressions.outcome_support import WrongOutcomeError, check_outcome, try_sql
+from tests.regressions.outcome_support import check_outcome, try_sql
 from tests.regressions.test_failed_index_rebuild_admits_duplicates import SETUP
 
 
-@pytest.mark.xfail(
-    strict=True, raises=WrongOutcomeError, reason="the restore copies neither index nor record"
-)
 @pytest.mark.parametrize("table_name", ["reports", "copied"])
 def test_restored_table_refuses_a_duplicate(start_cluster, table_name):
     cluster = start_cluster(**SERVERS_ONLY)

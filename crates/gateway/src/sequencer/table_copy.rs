@@ -1,8 +1,11 @@
 //! Reads a table's definition in one database, and writes the SQL that creates it in another.
 
+mod row_order;
+
+use self::row_order::{DEPTH_COLUMN, RowOrder};
 use crate::engine::{
-    CONSTRAINTS_SQL, EngineConnection, EngineError, EngineResult, PARTITION_INFIX,
-    PARTITION_OPTION, PROTECTED_SCHEMA, RESTORE_SOURCE_SETTING, TableName, TableReference,
+    EngineConnection, EngineError, EngineResult, PARTITION_INFIX, PARTITION_OPTION,
+    PROTECTED_SCHEMA, RESTORE_SOURCE_SETTING, TableName, TableReference,
     format_dependency_schemas_query, format_search_path_setting, quote_identifier, quote_string,
 };
 
@@ -11,10 +14,13 @@ pub struct TableCopy {
     /// As it was spelled at the table's creation.
     pub name: String,
     /// The quoted names of the stored columns.
-    pub column_list: String,
+    column_list: String,
+    /// Returns the rows that [`Self::format_statements`] inserts.
+    pub rows_sql: String,
     /// Why a copy cannot replace the table.
     pub unsupported_reason: Option<&'static str>,
-    pub references_itself: bool,
+    /// Of its hierarchy, if it has a foreign key to itself.
+    pub max_depth: Option<u64>,
     /// The CREATE statement from its first parenthesis on.
     column_definitions: String,
     /// With the column's name, or `None` for the table.
@@ -42,6 +48,13 @@ impl TableCopy {
         let summary = (connection.list_tables().await?.into_iter())
             .find(|other| TableName::new(&table.catalog, &other.schema, &other.name) == *table)
             .ok_or_else(|| EngineError::invalid("the snapshot has no such table"))?;
+        (connection.check_unique_indexes(table).await).map_err(|error| match error.is_fatal() {
+            true => error,
+            false => EngineError::invalid(format!(
+                "it lacks a UNIQUE index there, so the copy would accept duplicates: restore another snapshot, or read the rows from this one and load them. In the snapshot, {}",
+                error.message
+            )),
+        })?;
         let description = connection.describe_table(&table.to_reference()).await?;
         let definition = description.expect("the table is listed").definition;
         let columns = definition.columns.iter();
@@ -99,15 +112,16 @@ impl TableCopy {
             expressions: strip_to_parenthesis(&statement),
             comment: get_nonempty(comment),
         });
-        let sql = format!("SELECT referenced_table FROM {CONSTRAINTS_SQL} {filter}");
-        let references_itself = (connection.query_strings(&sql).await?.iter())
-            .any(|[other]| other.eq_ignore_ascii_case(&summary.name));
+        let column_list = columns.join(", ");
+        let rows_sql = format!("SELECT {column_list} FROM {}", table.to_sql());
+        let order = RowOrder::read(connection, &filter, &rows_sql).await?;
         let sql = format_dependency_schemas_query(&filter);
         Ok(Self {
             dependency_schemas: connection.query_strings::<1>(&sql).await?.concat(),
-            column_list: columns.join(", "),
+            column_list,
+            max_depth: order.as_ref().map(|order| order.max_depth),
+            rows_sql: order.map_or(rows_sql, |order| order.query),
             unsupported_reason: find_unsupported_reason(connection, table).await?,
-            references_itself,
             column_definitions: strip_to_parenthesis(&statement),
             comments: comments.collect(),
             indexes: indexes.collect(),
@@ -148,10 +162,17 @@ impl TableCopy {
         index_prefix: &str,
     ) -> Vec<String> {
         let (table_sql, columns) = (table.to_sql(), &self.column_list);
-        let mut statements = vec![
-            format!("CREATE TABLE {table_sql} {}", self.column_definitions),
-            format!("INSERT INTO {table_sql} ({columns}) FROM {source_sql}"),
-        ];
+        let mut statements = vec![format!(
+            "CREATE TABLE {table_sql} {}",
+            self.column_definitions
+        )];
+        let insert = format!("INSERT INTO {table_sql} ({columns})");
+        match self.max_depth {
+            None => statements.push(format!("{insert} FROM {source_sql}")),
+            Some(max_depth) => statements.extend((0..=max_depth).map(|depth| {
+                format!("{insert} SELECT * EXCLUDE ({DEPTH_COLUMN}) FROM {source_sql} WHERE {DEPTH_COLUMN} = {depth}")
+            })),
+        }
         let format_comment =
             |object: String, text: &str| format!("COMMENT ON {object} IS {}", quote_string(text));
         for (column, text) in &self.comments {

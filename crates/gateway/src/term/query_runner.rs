@@ -108,7 +108,7 @@ impl QueryRunner for SnapshotQueryRunner {
     ) -> EngineResult<(TableCopy, QueryResult)> {
         let read_definition = async |mut connection: Box<dyn EngineConnection>| {
             let copy = TableCopy::read(&mut *connection, table).await?;
-            let query = format!("SELECT {} FROM {}", copy.column_list, table.to_sql());
+            let query = copy.rows_sql.clone();
             Ok((copy, query))
         };
         let selector = SnapshotSelector::Id(snapshot_id);

@@ -153,7 +153,7 @@ fn format_statements(
         ..table.to_reference()
     };
     if let Some(new_name) = &request.new_name {
-        if copy.references_itself {
+        if copy.max_depth.is_some() {
             return Err(SequencerError::Invalid(
                 "it has a foreign key to itself, which would reference the original table: clone the snapshot instead".to_owned(),
             ));
