@@ -3,10 +3,9 @@
 - Id: new
 - Section: clients
 - Rank: 2
-- Status: open
+- Status: fixed
 - Found by: a model that tested the clients and connectors
 - Test: `tests/regressions/test_dbt_retry_repeats_a_committed_model.py`
-- Known issue: If a failover hits the commit of an incremental dbt model that has an `after_commit` hook, the model fails although its rows are stored, and `dbt retry` appends them again. Give it a `unique_key`, or filter on `is_incremental()`.
 
 ## Symptom
 
@@ -19,8 +18,10 @@ An incremental model creates a temporary table, so its session has state. `_reso
 
 ## Fix
 
-Not attempted yet. In the plugin, replace a lost session after a successful commit if its only state is dbt's temporary table. The manual should also say that `dbt retry` needs idempotent models.
+The session records which state the user's statements may have created. After a commit, the plugin marks dbt's temporary tables as no longer needed. A session that is lost with no other state is replaced, and the statement is repeated under its key. The session is not closed at the commit, because a materialization may still use its table.
+
+A hook that fails for another reason, or other session state from a hook, still fails a model that has committed, as on a local file.
 
 ## Cost
 
-Not measured.
+None.

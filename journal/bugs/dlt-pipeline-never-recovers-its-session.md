@@ -3,10 +3,9 @@
 - Id: new
 - Section: clients
 - Rank: 3
-- Status: open
+- Status: fixed
 - Found by: a model that tested the clients and connectors
 - Test: `tests/regressions/test_dlt_pipeline_never_recovers_its_session.py`
-- Known issue: After a failover, or an hour without a call, every run of a dlt pipeline fails with "the session lost its settings". Create the pipeline again with a new `pagelayer.connect` for each run and each retry.
 
 ## Symptom
 
@@ -19,8 +18,10 @@ dlt works on cursors, but `borrow_conn` also runs `SET search_path` on the conne
 
 ## Fix
 
-Not attempted yet. Keep `search_path` in the client and apply it to each new session, as is done for `TimeZone`.
+If the search path was a lost session's only state, `USE` or `SET search_path` creates all of it again, so that statement now opens a new session. If it fails, the session stays lost, because DuckDB would keep the earlier path. Local settings, which dlt sends first, do not need the lost path.
+
+Applying the old path to each new session was not chosen: it would change the documented error of every connection with `USE`, and must fail somehow if the schema has been dropped.
 
 ## Cost
 
-Not measured.
+None.

@@ -3,10 +3,9 @@
 - Id: new
 - Section: clients
 - Rank: 2
-- Status: open
+- Status: fixed
 - Found by: a model that tested the clients and connectors
 - Test: `tests/regressions/test_lost_session_denies_stored_part_of_a_call.py`
-- Known issue: With `pagelayer.connect` after `USE` or other session state, `executemany` or a script can raise `SessionLostError` with "had no effect" in a failover although most of its rows are stored. Run such calls in a transaction.
 
 ## Symptom
 
@@ -19,8 +18,8 @@ Without session state both calls succeed. Release 0.3.0 sets `is_outcome_unknown
 
 ## Fix
 
-Not attempted yet. Record in `_guard_call` whether a statement of the call has committed, and then set `is_outcome_unknown`, or say how many statements took effect.
+The executor counts each autocommit statement that may write, each batch and each committed transaction. If that count has grown during a call, `_guard_call` gives its `SessionLostError` `is_outcome_unknown`, and says that the first statements or rows are stored.
 
 ## Cost
 
-Not measured.
+None.

@@ -3,10 +3,9 @@
 - Id: new
 - Section: clients
 - Rank: 2
-- Status: open
+- Status: fixed
 - Found by: a model that tested the clients and connectors
 - Test: `tests/regressions/test_writer_changes_parameter_values.py`
-- Known issue: A parameter of `Writer.execute` or `query` silently loses the offset of a `datetime.time`, and a list that starts with a date loses the time of its datetimes. Pass such values as text, or use `pagelayer.connect`.
 
 ## Symptom
 
@@ -18,8 +17,8 @@ The parameter `time(8, tzinfo=+05:00)` is stored in a TIMETZ column as `08:00:00
 
 ## Fix
 
-Not attempted yet. Convert the parameters in the package, and refuse one for which `is_same_value` is false.
+`Writer.execute` and `query` convert each time and container as ADBC will, and raise `ValueError` if that changes it, with the comparison that `ingest` uses. A pandas `Timestamp` still loses its nanoseconds, as it does in DuckDB.
 
 ## Cost
 
-Not measured.
+Such a parameter is converted twice. Not measured.

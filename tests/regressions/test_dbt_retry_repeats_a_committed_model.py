@@ -4,11 +4,9 @@ import os
 import subprocess
 import sys
 
-import pytest
-
 from harness.dbt_project import DBT_PROGRAM, get_cluster_target, write_project
 from harness.tools import get_client_environment
-from tests.regressions.outcome_support import WrongOutcomeError, check_one_of
+from tests.regressions.outcome_support import check_one_of
 
 # The first hook creates the file of a crash point, so that the model's COMMIT is the next to pass.
 MODEL = """{{ config(materialized='incremental', incremental_strategy='append', post_hook=[
@@ -27,9 +25,6 @@ def run_dbt(directory, hook_path, *arguments):
     )
 
 
-@pytest.mark.xfail(
-    strict=True, raises=WrongOutcomeError, reason="the lost session fails a hook after the commit"
-)
 def test_rows_are_appended_once(cluster, tmp_path):
     cluster.execute("CREATE SCHEMA marts; CREATE TABLE marts.days AS SELECT 1 AS day")
     target = get_cluster_target("freight", cluster.get_writer_config())

@@ -1,9 +1,12 @@
 """A dlt pipeline that is run again after a failover completes its load."""
 
+import duckdb
+import pagelayer
 import pytest
 
 from harness.tools import get_client_environment
-from tests.regressions.outcome_support import WrongOutcomeError, check_one_of, run_package_script
+from tests.clients.support import connect, fail_over
+from tests.regressions.outcome_support import check_one_of, run_package_script
 
 # Creating the file of the crash point makes the gateway exit at the second run's first commit.
 PIPELINE = """
@@ -27,9 +30,6 @@ for _ in range(3):
 """
 
 
-@pytest.mark.xfail(
-    strict=True, raises=WrongOutcomeError, reason="dlt keeps the connection that lost its session"
-)
 def test_repeated_load_succeeds(cluster, tmp_path):
     gateway = cluster.get_active_gateway()
     crash_path = cluster.create_crash_point_directory(gateway) / "commit.before_acknowledgment.kill"
@@ -45,3 +45,22 @@ def test_repeated_load_succeeds(cluster, tmp_path):
     cluster.wait_for_process_state(gateway, "exited")
     check_one_of(result.stdout, "loaded\n")
     assert cluster.execute("SELECT id FROM crm.customers ORDER BY id") == [(1,), (2,)]
+
+
+def test_only_a_new_search_path_revives_a_session_that_had_no_other_state(cluster):
+    cluster.execute("CREATE SCHEMA crm; CREATE TABLE crm.customers AS SELECT 1 AS id")
+    with connect(cluster) as connection, connection.cursor() as cursor:
+        connection.execute("USE crm")
+        cursor.execute("USE crm; SET VARIABLE day = 1")
+        fail_over(cluster)
+        with pytest.raises(duckdb.CatalogException):
+            connection.execute("SET search_path = 'missing'")
+        with pytest.raises(pagelayer.SessionLostError):
+            connection.execute("CREATE TABLE orders (id INTEGER)")
+        assert connection.execute("USE crm; FROM customers").fetchall() == [(1,)]
+        for _ in range(2):
+            with pytest.raises(pagelayer.SessionLostError):
+                cursor.execute("USE crm")
+        fail_over(cluster)
+        with pytest.raises(pagelayer.SessionLostError):
+            connection.execute("FROM customers")

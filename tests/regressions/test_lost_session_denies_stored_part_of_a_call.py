@@ -4,7 +4,7 @@ import pagelayer
 import pytest
 
 from tests.clients.support import connect
-from tests.regressions.outcome_support import WrongOutcomeError, check_outcome
+from tests.regressions.outcome_support import check_outcome
 
 CALLS = {
     "executemany": lambda connection: connection.executemany(
@@ -16,9 +16,6 @@ CALLS = {
 }
 
 
-@pytest.mark.xfail(
-    strict=True, raises=WrongOutcomeError, reason="the error covers only the last statement"
-)
 @pytest.mark.parametrize("form", CALLS)
 def test_error_accounts_for_the_stored_rows(cluster, form):
     cluster.execute("CREATE SCHEMA raw; CREATE TABLE raw.scans (id INT)")

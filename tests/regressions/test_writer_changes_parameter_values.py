@@ -5,15 +5,12 @@ import datetime
 
 import pytest
 
-from tests.regressions.outcome_support import WrongOutcomeError, check_one_of
+from tests.regressions.outcome_support import check_one_of
 from tests.regressions.python_package_support import create_writer
 
 ZONE = datetime.timezone(datetime.timedelta(hours=5))
 
 
-@pytest.mark.xfail(
-    strict=True, raises=WrongOutcomeError, reason="pyarrow converts the parameter without a check"
-)
 @pytest.mark.parametrize(
     ("type_name", "value", "expected"),
     [
@@ -32,3 +29,12 @@ def test_parameter_is_exact_or_refused(shared_cluster, table_name, type_name, va
         writer.execute(f"INSERT INTO {table_name} VALUES (?)", [value])
     rows = shared_cluster.execute(f"SELECT value::VARCHAR FROM {table_name}")
     check_one_of(rows, [(expected,)], [])
+
+
+def test_exact_parameters_are_accepted(shared_cluster):
+    instant = datetime.datetime(2026, 1, 1, 5, tzinfo=ZONE)
+    values = [datetime.time(8), instant, [instant, None], [1, 2.5], [], {"a": [1], "b": None}]
+    markers = ", ".join(f"? AS value_{index}" for index in range(len(values)))
+    with create_writer(shared_cluster) as writer:
+        [row] = writer.query(f"SELECT {markers}", values).to_pylist()
+    assert list(row.values()) == values

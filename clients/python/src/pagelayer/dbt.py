@@ -20,6 +20,7 @@ from pagelayer.discovery import list_gateways, load_config
 DATABASE_FILTER_PATTERN = re.compile(
     r"\b(?:table_catalog|catalog_name|database_name)\)? ?= ?(?:upper\()?'([^']*)'"
 )
+TEMPORARY_TABLE_MARKER = "__dbt_tmp"
 CATALOG_SOURCE_PATTERN = re.compile(r"system\.information_schema\.\w+|duckdb_\w+\(\)")
 
 
@@ -28,9 +29,19 @@ class AdapterConnection(Connection):
 
     def _execute(self, query: Any, parameters: Any, variables: Variables) -> Self:
         if parameters or not isinstance(query, str) or not self._reads_attached_catalog(query):
-            return super()._execute(query, parameters, variables)
+            return self._execute_in_session(query, parameters, variables)
         with self._lock, self._guard_call(is_execute=True, discards_result=True):
             self._result = self._router.run_locally(Request(query))
+        return self
+
+    def _execute_in_session(self, query: Any, parameters: Any, variables: Variables) -> Self:
+        """A model that has committed must not fail for its temporary table: dbt would repeat it."""
+        session = self._session
+        was_in_transaction = session.is_in_user_transaction
+        super()._execute(query, parameters, variables)
+        if was_in_transaction and not session.is_in_user_transaction and session.is_committed:
+            names = {name for name in session.state_names if TEMPORARY_TABLE_MARKER in name}
+            session.disposable_state |= names
         return self
 
     def _reads_attached_catalog(self, sql: str) -> bool:

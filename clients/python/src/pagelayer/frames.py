@@ -2,13 +2,15 @@
 
 import datetime
 import sys
-from collections.abc import Sized
+from collections.abc import Mapping, Sequence, Sized
 from typing import Any
 
 import pyarrow as pa
 
 # pandas' names for object columns with one type of value, which Arrow converts exactly.
 EXACT_OBJECT_KINDS = {"boolean", "bytes", "decimal", "empty", "floating", "integer", "string"}
+# Arrow drops a time's offset, and gives a container's items one type.
+CHECKED_PARAMETER_TYPES = (datetime.time, dict, list, set, tuple)
 
 
 def is_in_memory(data: Any) -> bool:
@@ -44,6 +46,21 @@ def convert_to_table(data: Any) -> pa.Table:
     return table
 
 
+def check_parameters(parameters: Any) -> None:
+    """Refuses a statement's parameter that ADBC's conversion to Arrow would change."""
+    if not isinstance(parameters, Mapping | Sequence):
+        return
+    for value in parameters.values() if isinstance(parameters, Mapping) else parameters:
+        if not isinstance(value, CHECKED_PARAMETER_TYPES):
+            continue
+        scalar = pa.array([value])[0]
+        if not is_same_scalar(value, scalar):
+            raise ValueError(
+                f"the parameter {value!r} has the Arrow type {scalar.type}, which would store it "
+                f"as {format_scalar(scalar)}: pass it as text, or give its items one type"
+            )
+
+
 def format_scalar(scalar: pa.Scalar) -> str:
     try:
         return repr(scalar.as_py())
@@ -74,6 +91,8 @@ def is_exact_instant(value: Any) -> bool:
 
 
 def is_same_value(value: Any, converted: Any) -> bool:
+    if isinstance(value, pa.Scalar | pa.Array):
+        return True
     if converted is None or isinstance(converted, pa.MonthDayNano):
         return True
     if isinstance(converted, dict):

@@ -31,6 +31,7 @@ from pagelayer.cancellation import (
 from pagelayer.discovery import DATABASE_HEADER
 from pagelayer.failures import OutcomeUnknownError, ResultLostError, SessionLostError, parse_failure
 from pagelayer.forks import is_forked, record_driver_load
+from pagelayer.frames import check_parameters
 from pagelayer.keepalive import Keepalive
 from pagelayer.names import parse_table_name
 from pagelayer.retry import RETRYABLE_REASONS, Action, Failure, Outcome, Reason, RetryState
@@ -255,10 +256,12 @@ class Writer:
         idempotency_key: str | None = None,
     ) -> None:
         """Runs one statement, or several separated by semicolons as one transaction."""
+        check_parameters(parameters)
         self._write(lambda cursor: cursor.execute(statement, parameters), idempotency_key)
 
     def query(self, statement: str, parameters: Sequence[Any] | None = None) -> pa.Table:
         """Reads on the gateway, which sees every acknowledged write, sealed or not."""
+        check_parameters(parameters)
         rows: pa.Table | None = None
 
         def fetch_rows(cursor: flight_sql.Cursor) -> pa.Table:

@@ -17,6 +17,7 @@ from pagelayer.cancellation import run_with_preemption
 from pagelayer.dbapi.equivalence import list_text_expressions, refuse_lost_collation
 from pagelayer.dbapi.errors import (
     ConnectionResultLostError,
+    ConnectionSessionLostError,
     create_unsupported_error,
     is_engine_error,
 )
@@ -32,6 +33,7 @@ from pagelayer.dbapi.syntax import QUERY_WORDS, WRITE_WORDS
 from pagelayer.dbapi.tokens import quote_identifier
 from pagelayer.dbapi.visibility import wait_for_snapshot
 from pagelayer.discovery import ClusterConfig, Gateway, list_gateways, load_config
+from pagelayer.failures import SessionLostError
 from pagelayer.forks import check_not_forked
 from pagelayer.frames import is_in_memory
 
@@ -385,6 +387,8 @@ class Connection:
             elif statement.type == StatementType.SELECT:
                 self._session.check_usable()
                 kept_rows = self._keep_query_rows(request, variables, is_queried)
+                if self._instance.analyze(request.sql).has_nested_write:
+                    executor.effect_count += not self._session.is_in_user_transaction
             else:
                 result = executor.run_statement(statement.type, request, variables)
                 rows, check_collations = self._keep_returned_rows(request, result, not is_queried)
@@ -462,6 +466,7 @@ class Connection:
         if checks_session:
             self._session.check_usable()
         self._router.release_objects()
+        effect_count = self._executor.effect_count
         try:
             with self._session.heartbeat.cover_statement():
                 yield self._executor
@@ -477,6 +482,9 @@ class Connection:
                 and is_engine_error(error)
                 and (self._session.has_refused_statement or not has_parameters)
             )
+            if isinstance(error, SessionLostError) and self._executor.effect_count > effect_count:
+                cause = f"only its first statements or rows are known to be stored: {error.cause}"
+                raise ConnectionSessionLostError(cause, is_outcome_unknown=True) from error
             raise
 
 

@@ -47,6 +47,8 @@ class Executor:
         self.resolver = Resolver(router)
         # The temporary objects that a rollback restores. None outside a transaction.
         self._saved_objects: dict[str, Any] | None = None
+        # The number of autocommit statements and transactions that may have changed anything.
+        self.effect_count = 0
         self._has_own_time_zone = False
         # Whether a rollback of the local transaction may detach a database.
         self._has_attached_database = False
@@ -54,10 +56,26 @@ class Executor:
     def run_statement(
         self, statement_type: StatementType, request: Request, variables: Variables
     ) -> Result:
+        was_in_transaction = self.session.is_in_user_transaction
+        result = self._dispatch_statement(statement_type, request, variables)
+        if statement_type == StatementType.TRANSACTION:
+            self.effect_count += was_in_transaction and self.session.is_committed
+        elif (
+            statement_type not in (StatementType.SELECT, StatementType.SET)
+            or self.instance.analyze(request.sql).has_nested_write
+        ):
+            self.effect_count += not was_in_transaction
+        return result
+
+    def _dispatch_statement(
+        self, statement_type: StatementType, request: Request, variables: Variables
+    ) -> Result:
         syntax = self.instance.analyze(request.sql)
         if statement_type == StatementType.TRANSACTION:
             return self._control_transaction(syntax)
-        self.session.check_usable()
+        # dlt configures its connection again before each run, and sets the search path last.
+        is_configuration = statement_type in (StatementType.SET, StatementType.LOAD)
+        self.session.check_usable(not (is_configuration or syntax.verb == "pragma"))
         if syntax.verb == "attach":
             if not attachments.is_attach_needed(self.router, request):
                 return self.router.create_result()
@@ -126,7 +144,9 @@ class Executor:
         if len(value_rows) < 2:
             return None
         try:
-            return self.router.run_on_gateway(request, (), value_rows, cast_names).rowcount
+            row_count = self.router.run_on_gateway(request, (), value_rows, cast_names).rowcount
+            self.effect_count += not self.session.is_in_user_transaction
+            return row_count
         except TypeError:
             return None
         except REFUSAL_ERRORS:
@@ -203,7 +223,8 @@ class Executor:
                 raise create_unsupported_error(f"USE {path[0]}: qualify the names of its tables")
             # The gateway takes no parameters in SET.
             literals = {key: quote_literal(str(value)) for key, value in request.values.items()}
-            return router.run_on_gateway(Request(request.rename_parameters(literals)))
+            self.session.set_search_path(request.rename_parameters(literals))
+            return router.create_result()
         if name == "variable":
             result = router.run(request)
             router.copy_variable(tokens.read_name(index + 1)[0][0])

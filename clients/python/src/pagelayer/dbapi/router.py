@@ -38,7 +38,7 @@ from pagelayer.dbapi.gateway_catalog import GatewayCatalog
 from pagelayer.dbapi.local import PURE_TABLE_FUNCTIONS, LocalInstance
 from pagelayer.dbapi.request import Request, get_token_range, replace_references
 from pagelayer.dbapi.results import SUCCESS_TABLE, GatewayResult, Result, create_count_table
-from pagelayer.dbapi.session import Phase, Session, Upload
+from pagelayer.dbapi.session import OTHER_STATE, Phase, Session, Upload
 from pagelayer.dbapi.staging import STAGING_TABLE, open_staging_table
 from pagelayer.dbapi.syntax import QUERY_WORDS, WRITE_WORDS, Syntax
 from pagelayer.dbapi.tokens import Tokens, quote_identifier, quote_literal
@@ -256,16 +256,16 @@ class Router:
                 }
             )
         is_pragma_call = syntax.verb == "pragma" and syntax.tokens.get_word(2) in ("(", ";", "")
-        may_create_state = (
-            not (syntax.verb in STATELESS_VERBS or is_pragma_call)
-            or "setseed" in syntax.names
-            or syntax.is_temporary
-        )
+        state_name = None
+        if not (syntax.verb in STATELESS_VERBS or is_pragma_call) or "setseed" in syntax.names:
+            state_name = OTHER_STATE
+        elif syntax.is_temporary:
+            state_name = syntax.target[-1].lower() if syntax.object_type == "table" else OTHER_STATE
         has_returning = syntax.tokens.find_word(0, "returning") < len(syntax.tokens)
         if batch is not None and syntax.verb in WRITE_WORDS and not (has_returning or uploads):
             row_count = self.session.run_update(sql, batch)
             return self.create_result(create_count_table(row_count), row_count)
-        table, row_count = self.session.run_statement(sql, batch, uploads, may_create_state)
+        table, row_count = self.session.run_statement(sql, batch, uploads, state_name)
         if table.num_columns:
             return self.create_result(table)
         if syntax.verb in WRITE_WORDS or (syntax.object_type == "table" and syntax.source):

@@ -3,6 +3,7 @@
 Invariants:
 - The session is replaced, and the call repeated with its idempotency key, only while the user has
   created no state in it. Uploads and the time zone are created again.
+  The exception is state that the user no longer needs (`disposable_state`).
 - Nothing is repeated inside a transaction. After any error the transaction can only end.
 - A signal handler can raise between two methods, and can replace the result of one. So a failed
   commit keeps its error until the next statement.
@@ -12,7 +13,7 @@ Invariants:
 import contextlib
 import enum
 import uuid
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence, Set
 from dataclasses import dataclass
 from typing import Literal, TypeVar
 
@@ -49,6 +50,9 @@ from pagelayer.writer import (
 # It gets a commit sequence, and commits its idempotency key.
 EMPTY_WRITE = "DROP INDEX IF EXISTS pagelayer_missing_index"
 HEARTBEAT_QUERY = "SELECT 'the client is working on a statement of this transaction'"
+
+# The names of session state, besides the lowercase name of a temporary table.
+SEARCH_PATH_STATE, OTHER_STATE = ".search_path", ".other"
 
 Value = TypeVar("Value")
 IngestMode = Literal["append", "create", "replace"]
@@ -102,6 +106,10 @@ class Session(Writer):
         self._applied_time_zone = "UTC"
         self._initialized_connection: flight_sql.Connection | None = None
         self._upload_names: set[str] = set()
+        # What the user's statements may have created in the session.
+        self.state_names: set[str] = set()
+        # A lost session is replaced silently if it had no other state than this.
+        self.disposable_state: set[str] = set()
         self.heartbeat = Heartbeat(
             self._lock, lambda: self.phase is Phase.OPEN, self._send_heartbeat
         )
@@ -128,20 +136,43 @@ class Session(Writer):
         sql: str,
         parameters: pa.RecordBatch | None = None,
         uploads: Sequence[Upload] = (),
-        may_create_state: bool = False,
+        state_name: str | None = None,
     ) -> tuple[pa.Table, int]:
-        """Returns the rows, and the number of changed rows or -1."""
+        """Returns the rows, and the number of changed rows or -1.
+
+        `state_name` names the session state that the statement may create.
+        """
 
         def execute_statement(cursor: flight_sql.Cursor) -> tuple[tuple[pa.Table, int], bool]:
+            if state_name is not None:
+                self.state_names.add(state_name)
             result = execute_query(cursor, sql, parameters)
             # The gateway cannot tell the user's state from uploads and the time zone.
             return result, self._has_state or (
-                may_create_state and fetch_has_state(cursor.connection)
+                state_name is not None and fetch_has_state(cursor.connection)
             )
 
         result, self._has_state = self._call(execute_statement, uploads)
         self._remove_uploads()
         return result
+
+    @run_exclusively
+    def set_search_path(self, sql: str) -> None:
+        """It replaces all that a session has lost, if that had no other state."""
+        connection, state_names = self._connection, set(self.state_names)
+        loss_cause, has_state = self._session_loss_cause, self._has_state
+        self.disposable_state.add(SEARCH_PATH_STATE)
+        try:
+            self.run_statement(sql, state_name=SEARCH_PATH_STATE)
+        except BaseException as error:
+            # The earlier path would stay, and a new session lacks it.
+            is_replaced = has_state and self._connection is not connection
+            if self._session_loss_cause is None and (loss_cause or is_replaced):
+                self._disconnect(loss_cause or str(error))
+                self.state_names = state_names
+            raise
+        finally:
+            self.disposable_state.remove(SEARCH_PATH_STATE)
 
     def query_catalog(self, sql: str) -> pa.Table:
         """Leaves a pending transaction pending, so that its snapshot and idle time start later."""
@@ -183,15 +214,22 @@ class Session(Writer):
         def end_session() -> None:
             self.fail_transaction(would_fail_in_duckdb=False)
             self._reset_driver_transaction()
+            self.state_names.add(OTHER_STATE)
             self._disconnect("the connection is closed")
 
         self._preempt_running_call(end_session)
 
-    def check_usable(self) -> None:
-        if self._session_loss_cause is not None:
+    def check_usable(self, needs_search_path: bool = True) -> None:
+        unneeded_state = set() if needs_search_path else {SEARCH_PATH_STATE}
+        if self._session_loss_cause is not None and not self._can_lose_state(unneeded_state):
             raise convert_error(SessionLostError(self._session_loss_cause))
         if self.phase in (Phase.FAILED, Phase.ABORTED):
             raise create_transaction_error("Current transaction is aborted (please ROLLBACK)")
+
+    def _can_lose_state(self, unneeded_state: Set[str] = frozenset()) -> bool:
+        return self.phase in (Phase.AUTOCOMMIT, Phase.PENDING) and (
+            bool(self.state_names) and self.state_names <= self.disposable_state | unneeded_state
+        )
 
     @run_exclusively
     def fail_transaction(self, would_fail_in_duckdb: bool) -> None:
@@ -419,13 +457,24 @@ class Session(Writer):
     def _call_in_any_session(
         self, call: Callable[[flight_sql.Cursor], Value], is_cursor_shared: bool, key: str
     ) -> Value:
-        return self.call_with_retries(
-            call,
-            is_cursor_shared,
-            may_create_state=False,
-            idempotency_key=key,
-            can_replace_session=True,
-        )
+        # Decided before the call, which may add to `state_names`.
+        can_lose_state = self._can_lose_state()
+        while True:
+            if can_lose_state and self._session_loss_cause is not None:
+                self._disconnect(None)
+                self.state_names, can_lose_state = set(), False
+            try:
+                return self.call_with_retries(
+                    call,
+                    is_cursor_shared,
+                    may_create_state=False,
+                    idempotency_key=key,
+                    can_replace_session=True,
+                )
+            except SessionLostError:
+                # The key keeps a write that has committed from running again.
+                if not can_lose_state or self._session_loss_cause is None:
+                    raise
 
     def _fetch_committed_result(
         self, call: Callable[[flight_sql.Cursor], Value], key: str, loss: SessionLostError
