@@ -1,0 +1,25 @@
+# A limited token cannot use its own view if a word in it equals a constant view's name
+
+- Id: new
+- Section: answers
+- Rank: 3
+- Status: open
+- Found by: a model that tested the fixes of the statement guard
+- Test: `tests/regressions/test_word_in_a_view_counts_as_a_constant_view.py`
+- Known issue: A limited token can be refused its own view or macro if a column, alias or CTE in it has the name of a view that reads no table and is outside the token's patterns. Rename one of them, or allow that view.
+
+## Symptom
+
+With `CREATE VIEW calendar AS FROM range(3)` in `main`, a token for `own.*` cannot read its view that has a common table expression `calendar`, or run `CREATE VIEW own.v AS SELECT 1 AS calendar`. 0.3.0 accepts both.
+
+## Cause
+
+`may_read_view` (crates/engine/src/guard/view_sources.rs) follows views and macros by their words. `find_table_references` does not probe a CREATE VIEW.
+
+## Fix
+
+Not attempted yet. Suggested: follow the paths of `QuerySources` through views and macros.
+
+## Cost
+
+Not measured.
