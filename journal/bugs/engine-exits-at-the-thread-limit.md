@@ -3,10 +3,9 @@
 - Id: new
 - Section: availability
 - Rank: 2
-- Status: open
+- Status: fixed
 - Found by: a model that read the engine while it tested overload
 - Test: `tests/regressions/test_engine_exits_at_the_thread_limit.py`
-- Known issue: If the gateway's engine cannot start a thread, as when a burst of queries reaches systemd's `TasksMax`, it exits and causes a failover. Raise `TasksMax`, and send queries to a query service.
 
 ## Symptom
 
@@ -19,8 +18,11 @@ The test makes the thread's start fail with a limit on the engine's address spac
 
 ## Fix
 
-Not attempted yet. Suggested: refuse only that connection, with an error that the gateway reports as an overload, and bound the number of connections.
+The engine refuses only that connection. The gateway pings each new connection, tries again for 5 s, and then fails the request with `resource_exhausted`.
+An interrupt and a vacuum, whose failed thread starts were panics, now do without their threads.
+
+The number of connections is still not bounded. A seal or an apply that gets no connection for 5 s can still end the term. Neither that nor the two other threads has a test.
 
 ## Cost
 
-Not measured.
+One more round trip for each new engine connection. Not measured.

@@ -6,7 +6,7 @@
 - Status: open
 - Found by: models that reproduced the admitted limits and followed other testers' leads
 - Test: `tests/regressions/test_large_wal_stops_writes_after_failover.py`
-- Known issue: A failover while a transaction has stayed open beside loads of an indexed table can stop writes for over a minute, because the new gateway replays the whole WAL. Keep transactions short.
+- Known issue: A failover while a transaction has stayed open beside loads of an indexed table stops writes until the new gateway has replayed the whole WAL, which can take a minute. Keep transactions short.
 
 ## Symptom
 
@@ -18,10 +18,13 @@ The transaction blocks checkpoints, so the new gateway replays the whole WAL. A 
 
 ## Fix
 
-Not attempted yet. Suggested: do not abandon a start that makes progress, and start from the last fork.
+Partly fixed. A start's timeout now counts only the time in which its engine uses less than a twentieth of a core (`watch_start`), up to 60 timeouts in all. So a replay runs once, while a paused engine, or one without storage, still gives way.
+The engine's reads would not show progress, because it builds indexes without any.
 
-The test shows the abandoned start, with `--stall-timeout=500ms` on the standby. It stands for `large_wal_stops_writes_after_failover` and `large_wal_stops_writes`, but does not port their bound of 15 s on the write gap, which depends on the machine's speed.
+The whole WAL is still replayed. Starting from the last fork needs another recovery point: the engine's later WAL refers to row ids and blocks of its own file, not of the fork's. That was not attempted.
+
+The tests do not port the scripts' bound of 15 s on the write gap, which depends on the machine's speed.
 
 ## Cost
 
-Not measured.
+An engine that loops in its replay is abandoned after 20 minutes instead of 20 s. Not measured.

@@ -2,12 +2,9 @@
 
 import resource
 
-import pytest
-
 from harness.query import SESSION_HEADER
 from tests.regressions.availability_support import (
     MEBIBYTE,
-    CheckError,
     check_condition,
     create_arguments,
     create_gateway_client,
@@ -18,7 +15,6 @@ from tests.regressions.availability_support import (
 SPARE_ADDRESS_SPACE_BYTES = 192 * MEBIBYTE
 
 
-@pytest.mark.xfail(strict=True, raises=CheckError, reason="a failed thread start ends the engine")
 def test_session_survives_a_failed_thread_start(start_cluster):
     cluster = start_cluster(*create_arguments())
     client = create_gateway_client(cluster)

@@ -8,6 +8,7 @@ use std::os::fd::AsFd;
 use std::process::Stdio;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::time::Duration;
 
 use arrow::array::RecordBatch;
 use async_trait::async_trait;
@@ -33,6 +34,9 @@ pub(super) const LIBRARY_NAME: &str = "libduckdb.so";
 const LOWEST_PRIORITY: i32 = 19;
 const MAX_CONCURRENT_CASTS: usize = 16;
 const EXIT_TIMEOUT: std::time::Duration = std::time::Duration::from_millis(500);
+/// How long a new connection waits for other threads to end, if the engine cannot start one.
+const THREAD_START_TIMEOUT: Duration = Duration::from_secs(5);
+const THREAD_START_RETRY_DELAY: Duration = Duration::from_millis(50);
 
 /// Dropping it kills the process.
 pub struct EngineProcess {
@@ -124,6 +128,19 @@ impl EngineProcess {
         read_page_count().unwrap_or(0) * rustix::param::page_size() as u64
     }
 
+    /// The CPU time of all its threads. `None` once the process has exited.
+    pub fn get_cpu_time(&self) -> Option<Duration> {
+        let text =
+            std::fs::read_to_string(format!("/proc/{}/stat", self.get_id()?.as_raw_nonzero()))
+                .ok()?;
+        // The fields utime and stime. The process's name precedes them, and may have spaces.
+        let fields = text.rsplit_once(") ")?.1.split(' ').skip(11).take(2);
+        let tick_count: u64 = fields.flat_map(str::parse::<u64>).sum();
+        Some(Duration::from_millis(
+            tick_count * 1000 / rustix::param::clock_ticks_per_second(),
+        ))
+    }
+
     /// While growth is not allowed, each of DuckDB's allocations that needs a new mapping fails. The
     /// engine allows growth again when its own code needs memory.
     pub fn set_growth_allowed(&self, is_allowed: bool) -> io::Result<()> {
@@ -147,7 +164,24 @@ impl EngineProcess {
         }
     }
 
+    /// Returns once the connection has its thread in the engine.
     pub(super) async fn open_connection(&self) -> EngineResult<ProcessConnection> {
+        let deadline = tokio::time::Instant::now() + THREAD_START_TIMEOUT;
+        loop {
+            let mut connection = self.send_connection().await?;
+            match connection.call(Request::Ping, &[]).await {
+                Err(error)
+                    if error.kind == EngineErrorKind::ResourceExhausted
+                        && tokio::time::Instant::now() < deadline =>
+                {
+                    tokio::time::sleep(THREAD_START_RETRY_DELAY).await;
+                }
+                result => return result.map(|_| connection),
+            }
+        }
+    }
+
+    async fn send_connection(&self) -> EngineResult<ProcessConnection> {
         let connection_id = self.next_connection_id.fetch_add(1, Ordering::Relaxed);
         let (socket, child_socket) = std::os::unix::net::UnixStream::pair().map_err(|error| {
             EngineError::new(
@@ -182,12 +216,7 @@ impl EngineProcess {
 
     /// Returns once the process has answered. If it fails before that, its input is not the cause.
     pub(super) async fn open_first_connection(&self) -> EngineResult<ProcessConnection> {
-        let open = async {
-            let mut connection = self.open_connection().await?;
-            connection.call(Request::Ping, &[]).await?;
-            Ok(connection)
-        };
-        let error = match open.await {
+        let error = match self.open_connection().await {
             Ok(connection) => return Ok(connection),
             Err(error) => error,
         };

@@ -72,9 +72,10 @@ impl CallState {
         }
         drop(state);
         raise_data_limit();
-        std::thread::spawn(move || {
+        let calls = self.clone();
+        let thread = std::thread::Builder::new().spawn(move || {
             loop {
-                let mut state = self.0.lock();
+                let mut state = calls.0.lock();
                 state.is_repeating = state.is_interrupted();
                 if !state.is_repeating {
                     return;
@@ -84,5 +85,13 @@ impl CallState {
                 std::thread::sleep(REPEAT_INTERVAL);
             }
         });
+        if thread.is_err() {
+            // The gateway repeats its interrupt.
+            let mut state = self.0.lock();
+            state.is_repeating = false;
+            if state.is_interrupted() {
+                state.handle.iter().for_each(InterruptHandle::interrupt);
+            }
+        }
     }
 }

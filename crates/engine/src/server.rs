@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 use pagelayer_core::encoding;
 use pagelayer_engine_protocol::frame::{Frame, Rows, decode_frame};
 use pagelayer_engine_protocol::messages::{ControlMessage, Reply, Request};
-use pagelayer_engine_protocol::types::{EngineError, EngineResult, ErrorCause};
+use pagelayer_engine_protocol::types::{EngineError, EngineErrorKind, EngineResult, ErrorCause};
 use parking_lot::Mutex;
 use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, recvmsg};
 
@@ -52,21 +52,28 @@ pub fn serve_control_socket(socket: impl AsFd) -> io::Result<()> {
                 let calls = Arc::new(CallState::default());
                 CONNECTIONS.lock().insert(connection_id, calls.clone());
                 raise_data_limit();
-                std::thread::Builder::new()
+                let socket = Arc::new(UnixStream::from(descriptor));
+                let thread_socket = socket.clone();
+                let thread = std::thread::Builder::new()
                     .name("connection".to_owned())
                     .stack_size(STACK_BYTES)
                     .spawn(move || {
                         // An error here means that the gateway dropped the connection.
-                        let socket = UnixStream::from(descriptor);
-                        let reader = Mutex::new(BufReader::new(&socket));
+                        let socket = &*thread_socket;
+                        let reader = Mutex::new(BufReader::new(socket));
                         std::thread::scope(|scope| {
-                            let _ = serve_connection(scope, &reader, &socket, &calls);
+                            let _ = serve_connection(scope, &reader, socket, &calls);
                             // This ends a thread that reads ahead.
                             let _ = socket.shutdown(Shutdown::Both);
                         });
                         calls.close();
                         CONNECTIONS.lock().remove(&connection_id);
-                    })?;
+                    });
+                if let Err(error) = thread {
+                    CONNECTIONS.lock().remove(&connection_id);
+                    // An error here means that the gateway dropped the connection.
+                    let _ = refuse_connection(&socket, &error);
+                }
             }
             (ControlMessage::Connect { .. }, None) => {
                 return Err(io::Error::other(
@@ -88,6 +95,19 @@ pub fn serve_control_socket(socket: impl AsFd) -> io::Result<()> {
         }
     }
     Ok(())
+}
+
+/// Answers the ping that the gateway sends on each new connection.
+fn refuse_connection(mut socket: &UnixStream, cause: &io::Error) -> io::Result<()> {
+    SEGMENT_POOL.read_segments(&mut socket)?;
+    let error = EngineError::new(
+        EngineErrorKind::ResourceExhausted,
+        format!(
+            "the engine cannot start a thread: {cause}; retry later, or raise the limit of tasks"
+        ),
+    );
+    let frame = Frame::encode(&EngineResult::<Reply>::Err(error), &[]).map_err(io::Error::other)?;
+    write_slices(&mut socket, &mut frame.as_slices())
 }
 
 fn receive_control_message(

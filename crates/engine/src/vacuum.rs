@@ -83,7 +83,7 @@ impl Vacuum {
         let started_at = Instant::now();
         let (end_sender, end_receiver) = mpsc::channel::<()>();
         let result = std::thread::scope(|scope| {
-            let window = scope.spawn(move || {
+            let window = std::thread::Builder::new().spawn_scoped(scope, move || {
                 for (timeout, task_count) in [(delay, self.task_count), (budget, 0)] {
                     if end_receiver.recv_timeout(timeout) != Err(RecvTimeoutError::Timeout) {
                         break;
@@ -92,6 +92,9 @@ impl Vacuum {
                 }
                 EngineResult::Ok(())
             });
+            let Ok(window) = window else {
+                return self.run_checkpoint(instance, connection, VacuumMode::Skip);
+            };
             let result = connection.run("CHECKPOINT");
             drop(end_sender);
             result.and(window.join().expect("changing a setting does not panic"))

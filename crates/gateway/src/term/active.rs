@@ -23,8 +23,8 @@ use crate::sequencer::{Sequencer, SequencerContext};
 use crate::term_signal::TermSignal;
 use crate::volume::VolumeStore;
 
-/// A start may take this many stall timeouts. It doubles after each failed start, so that a long
-/// replay completes in the end, while a gateway without a route to storage still gives way.
+/// A start may be idle for this many stall timeouts. It doubles after each failed start, so that a slow
+/// recovery completes in the end, while a gateway without a route to storage still gives way.
 pub(super) const START_TIMEOUT_FACTOR: u32 = 2;
 /// How long a handover waits for the writes in progress.
 const DRAIN_TIMEOUT: Duration = Duration::from_millis(500);
@@ -72,9 +72,12 @@ impl Gateway {
                 log_tail,
                 &signal,
             ));
-            timeout(start_timeout, start)
-                .await
-                .map_err(|_| format!("recovery did not complete within {start_timeout:?}"))?
+            let result = tokio::select! {
+                biased;
+                result = start => result,
+                reason = watchdog::watch_start(&*context.host, start_timeout) => return Err(reason),
+            };
+            result
                 .ok_or("the gateway is shutting down")?
                 .map_err(|error| {
                     if signal.check().is_ok() {

@@ -2,7 +2,8 @@
 
 use std::io;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use anyhow::Context;
 use async_trait::async_trait;
@@ -14,7 +15,7 @@ use parking_lot::Mutex;
 use super::active::run_teardown_step;
 use super::fork_launcher::ProcessForkLauncher;
 use super::query_runner::SnapshotQueryRunner;
-use crate::engine::{Engine, EngineFiles, EngineRole, ProcessLauncher};
+use crate::engine::{Engine, EngineFiles, EngineProcess, EngineRole, ProcessLauncher};
 use crate::sequencer::{ForkLauncher, QueryRunner};
 use crate::volume::{Volume, VolumeMount};
 
@@ -23,6 +24,11 @@ use crate::volume::{Volume, VolumeMount};
 pub trait EngineHost: Send + Sync + 'static {
     /// The future may be dropped. [`Self::stop_engine`] follows every call, whatever its outcome.
     async fn start_engine(&self, volume: Volume) -> anyhow::Result<Arc<dyn Engine>>;
+
+    /// The CPU time of the newest engine, also while it starts.
+    fn get_engine_cpu_time(&self) -> Option<Duration> {
+        None
+    }
 
     fn get_fork_launcher(&self) -> Arc<dyn ForkLauncher>;
 
@@ -46,6 +52,8 @@ pub struct LocalHost {
     /// Locked for the whole of mounting, which goes on when `start_engine` is dropped.
     mount: Arc<tokio::sync::Mutex<Option<VolumeMount>>>,
     engine: Mutex<Option<Arc<dyn Engine>>>,
+    /// Set before `engine` is.
+    process: Mutex<Weak<EngineProcess>>,
 }
 
 impl LocalHost {
@@ -75,6 +83,7 @@ impl LocalHost {
             spill_directory: data_directory.join("spill"),
             mount: Arc::default(),
             engine: Mutex::default(),
+            process: Mutex::default(),
         })
     }
 }
@@ -104,9 +113,14 @@ impl EngineHost for LocalHost {
             spill_directory: self.spill_directory.clone(),
         };
         let engine = self.launcher.launch_engine(EngineRole::Writer(files))?;
+        *self.process.lock() = Arc::downgrade(&engine.process);
         let engine: Arc<dyn Engine> = engine.open().await?;
         *self.engine.lock() = Some(engine.clone());
         Ok(engine)
+    }
+
+    fn get_engine_cpu_time(&self) -> Option<Duration> {
+        self.process.lock().upgrade()?.get_cpu_time()
     }
 
     fn get_fork_launcher(&self) -> Arc<dyn ForkLauncher> {

@@ -18,6 +18,8 @@ const RENEWALS_PER_LEASE: u32 = 8;
 const CHECK_INTERVAL: Duration = Duration::from_millis(250);
 /// An engine that answers pings may be in a long checkpoint, so it gets this many stall timeouts.
 const ENGINE_WORK_TIMEOUT_FACTOR: u32 = 60;
+/// A starting engine is busy while it uses at least one core's time divided by this.
+const BUSY_CPU_DIVISOR: u32 = 20;
 
 pub(super) async fn renew_lease(
     cluster: Cluster,
@@ -37,6 +39,32 @@ pub(super) async fn renew_lease(
             result => result?,
         }
     }
+}
+
+/// Returns once the start has made no progress for `idle_timeout`. An engine that computes is replaying
+/// the WAL, which a new start would repeat from its beginning.
+pub(super) async fn watch_start(
+    host: &dyn super::host::EngineHost,
+    idle_timeout: Duration,
+) -> String {
+    let (started_at, mut busy_at) = (Instant::now(), Instant::now());
+    let work_timeout = idle_timeout.saturating_mul(ENGINE_WORK_TIMEOUT_FACTOR);
+    let mut cpu_time = Duration::ZERO;
+    while busy_at.elapsed() < idle_timeout && started_at.elapsed() < work_timeout {
+        sleep(CHECK_INTERVAL.min(idle_timeout.saturating_sub(busy_at.elapsed()))).await;
+        // Idle threads use a little CPU time too.
+        let min_cpu_time = cpu_time + idle_timeout / BUSY_CPU_DIVISOR;
+        if let Some(time) = host
+            .get_engine_cpu_time()
+            .filter(|time| *time >= min_cpu_time)
+        {
+            (cpu_time, busy_at) = (time, Instant::now());
+        }
+    }
+    format!(
+        "recovery did not complete within {:.1?}",
+        started_at.elapsed()
+    )
 }
 
 pub(super) async fn watch_engine(
