@@ -3,10 +3,9 @@
 - Id: new
 - Section: writes
 - Rank: 2
-- Status: open
+- Status: fixed
 - Found by: a model that listed the limitations that the journal admits
 - Test: `tests/regressions/test_lost_session_is_unnoticed_beyond_the_record_limit.py`
-- Known issue: After 262,144 later Flight SQL sessions with state were left unclosed, a lost ADBC session that is over an hour old can go unnoticed, so its unqualified names write to other tables. Close connections, and qualify table names.
 
 ## Symptom
 
@@ -18,8 +17,11 @@ A session has a temporary table `events`, and its driver has missed the header u
 
 ## Fix
 
-Not attempted yet. Keep a durable bound of the dropped records, and treat an unknown session from before it as lost; that needs session ids that show their age. Or refuse new state at the limit.
+No record is dropped any more. To keep their number small, a record is removed once the client's header shows the same fact: the state flag in any request, or a transaction in the request that ends one.
+So only clients that vanish right after their first state or in their first transaction leave a record. At `--max-idempotency-keys` records, a new one is refused.
+
+A bound by the age of sessions was rejected on paper: a session id has no room for a time beside its random bits, and old sessions without state would be lost too.
 
 ## Cost
 
-Not measured.
+About 20 bytes of memory and one row for each remaining record. Not measured.

@@ -3,19 +3,21 @@
 import duckdb
 import pyarrow as pa
 import pytest
+from adbc_driver_manager import Error
 
 from harness import wait_until
+from harness.endpoints import connect_flight
 from tests.regressions.guard_support import (
     EMBEDDED_CONFIG,
+    execute,
 )
 from tests.regressions.nodes_support import SERVERS_ONLY
 from tests.regressions.outcome_support import (
-    WrongOutcomeError,
     check_one_of,
 )
 from tests.test_sessions import RawClient, StaleDriver
 
-RECORD_LIMIT = 262_144
+RECORD_COUNT = 262_144
 SESSION_HASH_PREFIX = int.from_bytes(b"\nsession")
 
 
@@ -25,10 +27,9 @@ def add_later_session_records(path):
         connection.execute(f"""INSERT INTO __pagelayer.idempotency_keys_v1 BY NAME
             SELECT {SESSION_HASH_PREFIX} AS hash_high, range AS hash_low, 0 AS fingerprint,
                 0 AS row_count, 86400 AS clock_seconds, 1 AS commit_sequence
-            FROM range({RECORD_LIMIT})""")
+            FROM range({RECORD_COUNT})""")
 
 
-@pytest.mark.xfail(strict=True, raises=WrongOutcomeError, reason="the oldest record is dropped")
 def test_session_that_lost_its_header_update_writes_to_no_other_table(start_cluster, tmp_path):
     source, cluster = start_cluster(**SERVERS_ONLY), start_cluster(**SERVERS_ONLY)
     source.execute("CREATE TABLE events (id BIGINT)")
@@ -48,3 +49,28 @@ def test_session_that_lost_its_header_update_writes_to_no_other_table(start_clus
     except pa.ArrowException as error:
         assert "session has lost" in str(error)
     check_one_of(cluster.execute("FROM events"), [])
+
+
+def test_session_with_a_current_header_needs_no_record(start_cluster):
+    cluster = start_cluster(**SERVERS_ONLY)
+    cluster.execute("CREATE TABLE events (id BIGINT)")
+    metric = ("pagelayer_gateway_session_keys", cluster.get_active_gateway())
+
+    def count_records():
+        cluster.seal()
+        return cluster.sum_metric(*metric)
+
+    suffix = ";transaction=none;session=0"
+    client = RawClient(cluster.endpoints.flight_uris[0], cluster.endpoints.token, suffix)
+    client.execute("CREATE TEMPORARY TABLE events (id BIGINT)")
+    uri = cluster.endpoints.flight_uris[1 - cluster.get_active_gateway_index()]
+    with connect_flight(uri, cluster.endpoints.token, autocommit=False) as connection:
+        for _ in range(3):
+            execute(connection, "CREATE OR REPLACE TEMPORARY TABLE events (id BIGINT)")
+            connection.commit()
+        wait_until(lambda: count_records() == 1, "only the raw client has a record")
+        cluster.kill_process(cluster.get_active_gateway())
+        cluster.seal()
+        with pytest.raises(Error, match="session has lost"):
+            execute(connection, "INSERT INTO events VALUES (1)")
+    assert cluster.execute("FROM events") == []

@@ -227,6 +227,11 @@ impl Call {
         &self,
         transaction_id: TransactionId,
     ) -> (TransactionId, RequestContext) {
+        // Once a transaction has ended, no reply makes this client's header `Connected` again.
+        if let Some((ClientState::Open(_) | ClientState::Ended, handle)) = self.get_client_state() {
+            self.backend
+                .release_session_key(&format_begin_key(handle.id));
+        }
         let key = SessionKey::Transaction(transaction_id.0);
         let (transaction_id, owner) = self.find_transaction(transaction_id);
         (self.client.sessions).remove(&self.client.principal.token_name, key);

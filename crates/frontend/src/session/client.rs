@@ -4,7 +4,7 @@
 //! - A session that is not in the registry starts again if it had no state, and is lost otherwise.
 //!   Two records tell which. The client's [`SessionHandle`] never expires, but the client may lose
 //!   its update. A session key is committed before the reply that reports the state, and is kept
-//!   until the client closes the session.
+//!   until the client sends the updated handle, or closes the session.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -127,6 +127,12 @@ impl Client {
                 ClientSession::new(engine)
             })
         });
+        // No reply takes the flag back.
+        if let Some(handle) = handle.filter(|handle| handle.has_state)
+            && session.is_state_recorded.swap(false, Ordering::SeqCst)
+        {
+            backend.release_session_key(&format_state_key(&principal.token_name, handle.id));
+        }
         // ADBC appends to a header's earlier values each time that the option is set.
         let get_header = |name| {
             (headers.get_all(name).iter().next_back())

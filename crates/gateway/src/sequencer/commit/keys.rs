@@ -224,6 +224,16 @@ impl Keys {
         self.is_committed(key) || self.state.lock().session_keys.contains(hash)
     }
 
+    pub fn check_session_key_limit(&self) -> Result<()> {
+        let key_count = self.state.lock().session_keys.get_count();
+        if key_count < self.max_key_count {
+            return Ok(());
+        }
+        Err(SequencerError::ResourceExhausted(format!(
+            "the gateway holds the records of {key_count} unclosed sessions, the limit set by --max-idempotency-keys"
+        )))
+    }
+
     pub fn release_session_key(&self, key: &str) {
         let hash = compute_session_hash(key);
         self.state.lock().session_keys.remove(hash);

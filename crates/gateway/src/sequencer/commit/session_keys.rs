@@ -1,9 +1,9 @@
 //! Session keys: committed facts about a session, which hold however long its client is idle (I16).
 //!
 //! They are stored as idempotency keys are, with a hash prefix that exempts them from expiry. One is
-//! removed when its session is closed, or when it is the oldest of more than [`MAX_SESSION_KEY_COUNT`].
+//! removed when its session is closed, or when its client's header shows the same fact.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use pagelayer_core::Checksum;
 
@@ -11,7 +11,6 @@ use crate::volume::sequencer_record::KeyRecord;
 
 /// The first half of a session key's hash. The second half is its id.
 pub const SESSION_HASH_PREFIX: u64 = u64::from_be_bytes(*b"\nsession");
-const MAX_SESSION_KEY_COUNT: usize = 262_144;
 
 pub fn compute_session_hash(key: &str) -> Checksum {
     let mut hash = Checksum::compute(key.as_bytes());
@@ -27,9 +26,7 @@ fn get_id(hash: Checksum) -> Option<u64> {
 
 #[derive(Default)]
 pub struct SessionKeys {
-    clock_seconds_by_id: BTreeMap<u64, u64>,
-    /// The clock value and the id of each key.
-    eviction_order: BTreeSet<(u64, u64)>,
+    ids: BTreeSet<u64>,
     /// The keys whose rows are yet to be deleted.
     removed_ids: BTreeSet<u64>,
 }
@@ -40,37 +37,22 @@ impl SessionKeys {
         let Some(id) = get_id(record.hash) else {
             return false;
         };
-        self.remove_id(id);
         self.removed_ids.remove(&id);
-        self.clock_seconds_by_id.insert(id, record.clock_seconds);
-        self.eviction_order.insert((record.clock_seconds, id));
-        if self.eviction_order.len() > MAX_SESSION_KEY_COUNT
-            && let Some(&(_, oldest_id)) = self.eviction_order.first()
-        {
-            self.remove_id(oldest_id);
-        }
+        self.ids.insert(id);
         true
     }
 
     pub fn contains(&self, hash: Checksum) -> bool {
-        get_id(hash).is_some_and(|id| self.clock_seconds_by_id.contains_key(&id))
+        get_id(hash).is_some_and(|id| self.ids.contains(&id))
     }
 
     pub fn remove(&mut self, hash: Checksum) {
-        if let Some(id) = get_id(hash) {
-            self.remove_id(id);
-        }
-    }
-
-    fn remove_id(&mut self, id: u64) {
-        if let Some(clock_seconds) = self.clock_seconds_by_id.remove(&id) {
-            self.eviction_order.remove(&(clock_seconds, id));
-            self.removed_ids.insert(id);
-        }
+        self.removed_ids
+            .extend(get_id(hash).filter(|id| self.ids.remove(id)));
     }
 
     pub fn get_count(&self) -> usize {
-        self.clock_seconds_by_id.len()
+        self.ids.len()
     }
 
     pub fn take_removed_ids(&mut self) -> BTreeSet<u64> {
@@ -83,7 +65,8 @@ mod tests {
     use super::*;
 
     #[test]
-    fn only_the_oldest_key_is_evicted_at_the_limit() {
+    fn a_key_stays_until_it_is_removed() {
+        const KEY_COUNT: usize = 300_000;
         let create_record = |index: usize| KeyRecord {
             hash: compute_session_hash(&index.to_string()),
             fingerprint: 0,
@@ -91,13 +74,14 @@ mod tests {
             clock_seconds: index as u64,
         };
         let mut keys = SessionKeys::default();
-        for index in (0..=MAX_SESSION_KEY_COUNT).chain([1]) {
+        for index in (0..=KEY_COUNT).chain([1]) {
             assert!(keys.try_insert(&create_record(index)));
         }
-        assert_eq!(keys.get_count(), MAX_SESSION_KEY_COUNT);
-        assert!(!keys.contains(create_record(0).hash));
-        assert!(keys.contains(create_record(1).hash));
-        let expected = BTreeSet::from_iter(get_id(create_record(0).hash));
+        keys.remove(create_record(1).hash);
+        assert_eq!(keys.get_count(), KEY_COUNT);
+        assert!(keys.contains(create_record(0).hash));
+        assert!(!keys.contains(create_record(1).hash));
+        let expected = BTreeSet::from_iter(get_id(create_record(1).hash));
         assert_eq!(keys.take_removed_ids(), expected);
     }
 }

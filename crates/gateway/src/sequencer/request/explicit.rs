@@ -470,6 +470,7 @@ impl ExplicitTransactions {
         };
         let mut keys = Vec::from_iter(claim.iter().map(|claim| claim.create_record(0)));
         if let (KeyLifetime::Session, Some(claim)) = (lifetime, &claim) {
+            self.log.keys.check_session_key_limit()?;
             keys.push(claim.create_session_record(key));
         }
         self.commit_keys(keys, cancellation).await
