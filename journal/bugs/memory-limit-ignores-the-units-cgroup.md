@@ -3,10 +3,9 @@
 - Id: new
 - Section: availability
 - Rank: 3
-- Status: open
+- Status: fixed
 - Found by: a model that read the code against the design
 - Test: `tests/regressions/test_memory_limit_ignores_the_units_cgroup.py`
-- Known issue: The default memory limits of gateways and query services ignore a systemd unit's `MemoryMax`, so the kernel can kill their engines. Set `--engine-memory-limit` and `--memory-limit`.
 
 ## Symptom
 
@@ -19,8 +18,8 @@ The test's control groups are files in a private mount namespace. A real unit, a
 
 ## Fix
 
-Not attempted yet. Suggested: find the control group in /proc/self/cgroup, and take the lowest limit of it and its ancestors.
+`get_memory_bytes` finds the process's control group in /proc/self/cgroup, for both versions, and takes the lowest limit of it and its ancestors.
 
 ## Cost
 
-Not measured.
+Under a unit with `MemoryMax`, the default limits are lower than before.

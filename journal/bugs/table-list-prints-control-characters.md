@@ -3,10 +3,9 @@
 - Id: answers-41
 - Section: answers
 - Rank: 3
-- Status: open
+- Status: fixed
 - Found by: a model that tested the PostgreSQL port and access control
 - Test: `tests/regressions/test_table_list_prints_control_characters.py`
-- Known issue: `pagelayer table list` prints escape sequences and line breaks in table names as they are, so a writer can forge rows in an administrator's terminal. Use `--json`.
 
 ## Symptom
 
@@ -18,8 +17,8 @@ Inferred: names do not pass through `summarize_sql` (crates/cli/src/output.rs), 
 
 ## Fix
 
-Not attempted yet. Escape every cell in the table printer.
+The table printer of all commands escapes control characters in every cell.
 
 ## Cost
 
-Not measured.
+None.

@@ -25,7 +25,6 @@ exec "$@"
 """
 
 
-@pytest.mark.xfail(strict=True, raises=CheckError, reason="only the root control group is read")
 def test_default_limit_is_a_quarter_of_memory_max(start_cluster):
     cluster = start_cluster("--gateway-arg=--engine-threads=2", mounts=0, query_services=0)
     names = cluster.get_process_names("gateway")

@@ -10,7 +10,6 @@ from tests.regressions.outcome_support import (
 )
 
 
-@pytest.mark.xfail(strict=True, raises=WrongOutcomeError, reason="names are printed as they are")
 def test_name_cannot_forge_a_row(start_cluster):
     cluster = start_cluster(**SERVERS_ONLY)
     try_sql(cluster, 'CREATE TABLE "events\x1b[2K\nmain  forged_row" (id INTEGER)')

@@ -44,13 +44,16 @@ pub fn print_report(
     })
 }
 
-/// Aligns `rows` in columns under `headings`.
+/// Aligns `rows` in columns under `headings`, and escapes the characters that control a terminal.
 pub fn format_table<const N: usize>(
     headings: [&str; N],
     rows: impl IntoIterator<Item = [String; N]>,
 ) -> String {
     let rows: Vec<_> = std::iter::once(headings.map(str::to_owned))
-        .chain(rows)
+        .chain(
+            rows.into_iter()
+                .map(|row| row.map(|cell| escape_control_characters(&cell))),
+        )
         .collect();
     let widths: [usize; N] = std::array::from_fn(|column| {
         rows.iter()
@@ -68,6 +71,14 @@ pub fn format_table<const N: usize>(
         format!("{}\n", line.trim_end())
     };
     rows.iter().map(format_row).collect()
+}
+
+fn escape_control_characters(text: &str) -> String {
+    let escape = |character: char| match character.is_control() {
+        true => character.escape_default().to_string(),
+        false => character.to_string(),
+    };
+    text.chars().map(escape).collect()
 }
 
 /// Returns the start of a client's text on one line, without characters that control a terminal.

@@ -284,14 +284,25 @@ pub(super) async fn create_empty_directory(path: &Path) -> EngineResult<()> {
         .map_err(|error| EngineError::fatal(format!("cannot prepare {}: {error}", path.display())))
 }
 
-/// The host's memory, or the limit of this control group if that is lower.
+/// The host's memory, or the lowest limit of this process's control group and its ancestors.
 pub fn get_memory_bytes() -> u64 {
     let system = rustix::system::sysinfo();
-    let limits = [
-        "/sys/fs/cgroup/memory.max",
-        "/sys/fs/cgroup/memory/memory.limit_in_bytes",
-    ]
-    .into_iter()
-    .filter_map(|path| std::fs::read_to_string(path).ok()?.trim().parse().ok());
+    let membership = std::fs::read_to_string("/proc/self/cgroup").unwrap_or_default();
+    // Each line is `ID:CONTROLLERS:PATH`. Version 2 names no controllers.
+    let list_files = |controller: &str, root: &str, file_name: &str| {
+        let group = membership.lines().find_map(|line| {
+            let (controllers, path) = line.split_once(':')?.1.split_once(":/")?;
+            (controllers.split(',').any(|name| name == controller)).then_some(path)
+        });
+        let groups = Path::new(group.unwrap_or_default()).ancestors();
+        Vec::from_iter(groups.map(|group| Path::new(root).join(group).join(file_name)))
+    };
+    let limits = (list_files("", "/sys/fs/cgroup", "memory.max").into_iter())
+        .chain(list_files(
+            "memory",
+            "/sys/fs/cgroup/memory",
+            "memory.limit_in_bytes",
+        ))
+        .filter_map(|path| std::fs::read_to_string(path).ok()?.trim().parse().ok());
     limits.fold(system.totalram * u64::from(system.mem_unit), u64::min)
 }
