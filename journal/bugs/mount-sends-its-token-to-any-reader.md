@@ -3,10 +3,9 @@
 - Id: answers-31
 - Section: answers
 - Rank: 2
-- Status: open
+- Status: fixed
 - Found by: a model that tested the documented limitations
 - Test: `tests/regressions/test_mount_sends_its_token_to_any_reader.py`
-- Known issue: A mount sends its token to the peer address of any other reader's mount, so that reader can learn a token that outlives its own revocation. Give mounts only reader tokens, and use `--no-peers` if readers are not trusted.
 
 ## Symptom
 
@@ -18,8 +17,9 @@ crates/mount/src/pages/distribution.rs takes the peer addresses of all leases, a
 
 ## Fix
 
-Not attempted yet. Authenticate to peers with a derived credential that is valid only for pages.
+The leader lists as peers only the leases that the caller's own token has renewed, so the greeting reveals nothing new. It keeps that in memory.
+A credential derived from the token was rejected: every unlimited reader knows all token hashes, so it would outlive a revocation too. A process with a query host's certificate that takes the address of a dead mount with the same token is still greeted.
 
 ## Cost
 
-Not measured.
+Mounts with different tokens no longer share pages. After a change of leader, a mount is no peer until it renews its lease. Neither was measured.

@@ -3,10 +3,9 @@
 - Id: answers-24
 - Section: answers
 - Rank: 2
-- Status: open
+- Status: fixed
 - Found by: a model that tested the mount
 - Test: `tests/regressions/test_recent_time_names_an_older_snapshot.py`
-- Known issue: For a time between a seal's start and its publication, `at/TIME` names the previous snapshot at first, and the new one a moment later. Use times at least 15 s in the past, or a snapshot id.
 
 ## Symptom
 
@@ -18,8 +17,9 @@ Inferred: `sealed_at` is the time of the cut, but `find_by_time` (crates/metadat
 
 ## Fix
 
-Not attempted yet. Wait or refuse while a seal at or before that time can still appear.
+The metadata leader answers a lookup by time with `Unavailable`, which every client retries, while a snapshot at or before that time is unpublished or may still be committed. The active gateway reports every 250 ms the time before which it will commit no further cut (`ReportSealProgress`). Without such reports, as from a gateway of 0.3.0 or a dead one, the lookup waits until the time is 15 s old.
+A time more than 2 s in the future still names the latest snapshot.
 
 ## Cost
 
-Not measured.
+A lookup of the present waits for the next report, or for the running seal's publication. One new request, without a Raft write, four times a second for each active gateway.

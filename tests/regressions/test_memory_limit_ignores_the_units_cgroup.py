@@ -3,10 +3,7 @@
 The control group is a mock in a private mount namespace, so no real limit changes.
 """
 
-import pytest
-
 from tests.regressions.availability_support import (
-    CheckError,
     check_condition,
     create_gateway_client,
 )

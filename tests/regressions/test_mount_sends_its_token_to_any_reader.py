@@ -6,13 +6,10 @@ import select
 import socket
 from pathlib import Path
 
-import pytest
-
 from harness import wait_until
 from harness.membership import reserve_address
 from harness.tools import get_binary_path
 from tests.regressions.outcome_support import (
-    WrongOutcomeError,
     check_outcome,
 )
 
@@ -41,9 +38,6 @@ def receive_greetings(listeners):
     return received
 
 
-@pytest.mark.xfail(
-    strict=True, raises=WrongOutcomeError, reason="the greeting to a peer has the token"
-)
 def test_listener_on_a_peer_address_receives_no_token(start_cluster):
     cluster = start_cluster("--mount-arg=--disk-cache-size=0", mounts=3, query_services=0)
     command = cluster.get_process("mount-0")["command"]

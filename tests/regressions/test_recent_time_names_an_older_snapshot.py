@@ -6,16 +6,12 @@ import os
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-import pytest
-
 from harness.endpoints import parse_snapshot_id
 from tests.regressions.outcome_support import (
-    WrongOutcomeError,
     check_one_of,
 )
 
 
-@pytest.mark.xfail(strict=True, raises=WrongOutcomeError, reason="unpublished seals are ignored")
 def test_time_during_a_seal_keeps_its_snapshot(start_cluster):
     def resolve_time(instant):
         return parse_snapshot_id(os.readlink(directory / "at" / instant.isoformat()))

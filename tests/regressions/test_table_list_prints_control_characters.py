@@ -1,10 +1,7 @@
 """`table list` escapes the control characters in a table's name."""
 
-import pytest
-
 from tests.regressions.nodes_support import SERVERS_ONLY
 from tests.regressions.outcome_support import (
-    WrongOutcomeError,
     check_outcome,
     try_sql,
 )

@@ -386,6 +386,12 @@ impl Sequencer {
         self.0.requests.get_grant(context)
     }
 
+    /// `None` once the sequencer has stopped, because an import or a restore may then be sealing.
+    pub fn get_next_cut_time(&self) -> Option<pagelayer_core::Timestamp> {
+        let time = self.0.seals.get_next_cut_time();
+        self.0.runtime.failure.check().is_ok().then_some(time)
+    }
+
     pub fn get_rejection(&self) -> Option<Rejection> {
         self.0.runtime.get_rejection()
     }

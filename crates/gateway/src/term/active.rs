@@ -205,6 +205,11 @@ impl Gateway {
         });
         let sequencer = sequencer.await.context("sequencer start")?;
         tracing::info!(wal_bytes, ?log_duration, ?engine_duration, sequencer_duration = ?started_at.elapsed() - log_duration - engine_duration, "recovered");
+        signal.spawn(super::seal_progress::report_seal_progress(
+            self.cluster().clone(),
+            database_id,
+            sequencer.clone(),
+        ));
         signal.spawn_watch(watchdog::watch_sequencer(sequencer.clone(), stall_timeout));
         if let Some(snapshot_id) = find_replaced_snapshot(grant)
             && !sequencer.has_commits()

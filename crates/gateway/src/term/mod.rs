@@ -11,6 +11,7 @@ mod host;
 mod lost_log;
 mod query_runner;
 mod replacement;
+mod seal_progress;
 mod watchdog;
 
 use std::sync::Arc;

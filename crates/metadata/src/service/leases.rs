@@ -5,6 +5,8 @@
 
 use std::time::Duration;
 
+use pagelayer_core::LeaseId;
+use pagelayer_rpc::Principal;
 use pagelayer_rpc::protocol::metadata::*;
 
 use super::Service;
@@ -16,18 +18,28 @@ fn add_drift_margin(duration: Duration) -> Duration {
 }
 
 impl Service {
-    pub(super) async fn create_lease(&self, request: CreateLease) -> MetadataResult<LeaseGrant> {
+    pub(super) async fn create_lease(
+        &self,
+        caller: &Principal,
+        request: CreateLease,
+    ) -> MetadataResult<LeaseGrant> {
         let (secret, duration) = (request.secret, self.get_settings().lease_duration);
         let grant: LeaseGrant = (self.write(Command::CreateLease { request, duration })).await?;
         // A retry finds a lease whose timer started before the retry was sent.
         let lease_id = grant.lease_id;
-        self.renew_lease(RenewLease { lease_id, secret }).await?;
+        self.renew_lease(caller, RenewLease { lease_id, secret })
+            .await?;
         Ok(grant)
     }
 
-    pub(super) async fn renew_lease(&self, request: RenewLease) -> MetadataResult<Duration> {
+    pub(super) async fn renew_lease(
+        &self,
+        caller: &Principal,
+        request: RenewLease,
+    ) -> MetadataResult<Duration> {
         self.read_with_timers(|state, timers| {
             let lease = state.get_valid_lease(request.lease_id, request.secret)?;
+            (timers.lease_tokens).insert(request.lease_id, caller.token_name.clone());
             (timers.leases.renew(request.lease_id))
                 .then_some(lease.duration)
                 .ok_or(MetadataError::LeaseEnded(request.lease_id))
@@ -54,15 +66,25 @@ impl Service {
         .await
     }
 
-    pub(super) async fn list_peers(&self, request: ListPeers) -> MetadataResult<Option<PeerList>> {
+    /// A mount presents its token to its peers, so those are the mounts that hold it already.
+    pub(super) async fn list_peers(
+        &self,
+        caller: &Principal,
+        request: ListPeers,
+    ) -> MetadataResult<Option<PeerList>> {
         self.get_leader_raft()?;
         Ok(self.state_machine.read(|applied| {
+            let timers = self.timers.lock();
             let peers = (applied.state.leases.iter())
+                .filter(|(id, _)| timers.lease_tokens.get(id) == Some(&caller.token_name))
                 .filter(|(_, lease)| lease.database_id == request.database_id)
                 .filter_map(|(id, lease)| Some((*id, lease.peer_address.as_ref()?)));
-            let version = (peers.clone())
-                .fold(PeerListVersion::default(), |(_, count), (id, _)| {
-                    (id, count + 1)
+            let version =
+                (peers.clone()).fold(PeerListVersion::default(), |(sum, count), (id, _)| {
+                    (
+                        LeaseId(sum.0.wrapping_add(id.0.wrapping_mul(id.0))),
+                        count + 1,
+                    )
                 });
             (Some(version) != request.known_version).then(|| PeerList {
                 version,
@@ -85,6 +107,7 @@ impl Service {
         let (term, lease_ids, epochs) = self
             .read_with_timers(|state, timers| {
                 timers.leases.retain(|id| state.leases.contains_key(id));
+                (timers.lease_tokens).retain(|id, _| state.leases.contains_key(id));
                 (timers.uploads).retain(|epoch| state.uploads.contains_key(epoch));
                 let mut lease_ids = Vec::new();
                 for (lease_id, lease) in &state.leases {

@@ -20,6 +20,7 @@ mod routes;
 mod service_statements;
 mod snapshots;
 mod storage_nodes;
+mod time_lookup;
 mod timers;
 
 use std::sync::Arc;

@@ -31,7 +31,10 @@ const MAX_CONFIRMATION_AGE: Duration = Duration::from_millis(25);
 
 impl Service {
     pub(super) async fn get_snapshot(&self, request: GetSnapshot) -> MetadataResult<SnapshotView> {
-        self.read(|state| {
+        self.read_with_timers(|state, timers| {
+            if let SnapshotSelector::At(time) = request.selector {
+                self.check_time_is_settled(state, timers, request.database_id, time)?;
+            }
             // The holder of a lease on a dropped database may need a newer manifest (P4).
             let database = match (&request.selector, state.databases.get(&request.database_id)) {
                 (SnapshotSelector::Id(_), Some(database)) if database.latest_id.is_some() => {

@@ -95,7 +95,11 @@ pub struct Timers {
     pub term: u64,
     pub started_at: Instant,
     pub leases: TimerSet<LeaseId>,
+    /// The name of the token that last renewed each lease.
+    pub lease_tokens: BTreeMap<LeaseId, String>,
     pub uploads: TimerSet<Epoch>,
+    /// From each database's newest [`pagelayer_rpc::protocol::metadata::ReportSealProgress`].
+    pub next_cut_times: BTreeMap<DatabaseId, pagelayer_core::Timestamp>,
     pub gateway_epochs: TimerSet<Epoch>,
     /// Since the leader first saw each snapshot that is staged or the newest.
     pub snapshots: TimerSet<(DatabaseId, SnapshotId)>,
@@ -121,7 +125,9 @@ impl Timers {
             term,
             started_at: Instant::now(),
             leases: TimerSet::default(),
+            lease_tokens: BTreeMap::new(),
             uploads: TimerSet::default(),
+            next_cut_times: BTreeMap::new(),
             gateway_epochs: TimerSet::default(),
             snapshots: TimerSet::default(),
             publications: BTreeMap::new(),

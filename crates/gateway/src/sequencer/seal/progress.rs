@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use pagelayer_core::{CommitSequence, FileId, SnapshotRecord};
+use pagelayer_core::{CommitSequence, FileId, SnapshotRecord, Timestamp};
 use tokio::sync::watch;
 
 use crate::sequencer::commit::CommitLog;
@@ -16,6 +16,8 @@ struct SealProgress {
     snapshot: Option<SnapshotRecord>,
     /// The highest request number that the running seal serves.
     running_request_number: Option<u64>,
+    /// Before the running seal's cut.
+    started_at: Option<Timestamp>,
 }
 
 pub struct Seals {
@@ -44,12 +46,23 @@ impl Seals {
 
     pub(super) fn record_start(&self) {
         let number = *self.request_number.borrow();
-        (self.progress).send_modify(|progress| progress.running_request_number = Some(number));
+        self.progress.send_modify(|progress| {
+            progress.running_request_number = Some(number);
+            progress.started_at = Some(self.runtime.environment.wall_time());
+        });
+    }
+
+    /// No snapshot that is not committed yet has an earlier `sealed_at`.
+    pub fn get_next_cut_time(&self) -> Timestamp {
+        // The borrow keeps a seal from starting before the clock is read.
+        let progress = self.progress.borrow();
+        (progress.started_at).unwrap_or_else(|| self.runtime.environment.wall_time())
     }
 
     pub(super) fn record_end(&self) {
         let snapshot = self.runtime.store.get_newest_snapshot();
         self.progress.send_modify(|progress| {
+            progress.started_at = None;
             if let Some(number) = progress.running_request_number.take() {
                 (progress.served_request_number, progress.snapshot) = (number, snapshot);
             }

@@ -93,7 +93,7 @@ pub struct ListLeases {
 }
 define_metadata_request!(ListLeases => Vec<LeaseInfo>, "list_leases", Reader);
 
-/// Identifies a set of leases, because ids only increase: its highest id, and its size.
+/// Identifies a set of leases: a checksum of their ids, and their count.
 pub type PeerListVersion = (LeaseId, u64);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -102,8 +102,8 @@ pub struct PeerList {
     pub addresses: Vec<String>,
 }
 
-/// Lists the leases' peer addresses, or returns `None` if they are still those of `known_version`.
-/// The answer may be stale.
+/// Lists the peer addresses of the leases of the caller's token, or returns `None` if they are still
+/// those of `known_version`. The answer may be stale, and a new leader omits a lease until its renewal.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ListPeers {
     pub database_id: DatabaseId,

@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use pagelayer_core::{
-    DatabaseId, LayerRef, Manifest, RaftIndex, SnapshotId, SnapshotRecord, SnapshotSelector,
+    DatabaseId, Epoch, LayerRef, Manifest, RaftIndex, SnapshotId, SnapshotRecord, SnapshotSelector,
+    Timestamp,
 };
 use serde::{Deserialize, Serialize};
 
@@ -26,6 +27,15 @@ pub struct GetSnapshot {
     pub allow_staged: bool,
 }
 define_metadata_request!(GetSnapshot => SnapshotView, "get_snapshot", Reader);
+
+/// No snapshot that is not committed yet has a `sealed_at` before `next_cut_time`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReportSealProgress {
+    pub database_id: DatabaseId,
+    pub epoch: Epoch,
+    pub next_cut_time: Timestamp,
+}
+define_metadata_request!(ReportSealProgress => (), "report_seal_progress", Administrator);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LatestSnapshot {
