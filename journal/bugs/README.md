@@ -99,144 +99,68 @@ Each comes from reading, or from one run. None has a test.
 
 | Rank | Id | Bug |
 | --- | --- | --- |
-| 2 | writes-26 | [A backup succeeds but cannot be restored, also after `--full`](backup-reuses-a-corrupt-pack.md) |
-| 2 | new | [Storage nodes that were moved by copying their directories return with the originals, and acknowledged rows are lost](copied-storage-directory-returns.md) |
-| 2 | new | [A backup that is delayed before it has a name counts as the newest, so a prune deletes newer data](delayed-backup-counts-as-newest.md) |
-| 2 | writes-31 | [A dense union whose type ids are not its members' indexes is stored as NULL](dense-union-values-become-null.md) |
-| 2 | writes-34 | [`executemany` of an upsert differs from running it row by row](executemany-differs-from-row-by-row.md) |
-| 2 | writes-29 | [After a timed-out begin or commit, ADBC's ingests are lost or stored wrongly](ingest-after-timed-out-begin-or-commit.md) |
-| 2 | writes-28 | [A key's fingerprint ignores the session's schema, so a write to another table is skipped](key-fingerprint-ignores-the-schema.md) |
-| 2 | writes-35 | [A large ingest fires a statement trigger several times](large-ingest-fires-statement-trigger-twice.md) |
-| 2 | new | [A lost session can go unnoticed beyond 262,144 records](lost-session-is-unnoticed-beyond-the-record-limit.md) |
+| 1 | new | [A MERGE into a partitioned table inserts duplicates if its source can choose among rows](partitioned-merge-evaluates-its-source-twice.md) |
+| 2 | new | [A volatile subquery in a macro runs once for each partition](macro-subquery-repeats-per-partition.md) |
+| 2 | new | [A new partition loses the collation inside a struct or list, so a DELETE misses rows](new-partition-loses-nested-collation.md) |
 | 2 | writes-30 | [`nextval` around a large UPDATE stores wrong values, repeats ids or crashes the engine](nextval-around-a-large-update.md) |
-| 2 | new | [`node remove` takes the metadata node of an ambiguous name, and can leave one voter without a warning](node-remove-weakens-the-metadata-quorum.md) |
+| 2 | new | [One large MERGE or UPDATE that calls `nextval` repeats ids or crashes the engine](one-statement-evicts-its-sequence.md) |
+| 2 | new | [A VALUES list in parentheses stores other values if the gateway rewrites its INSERT](parenthesized-values-lose-column-types.md) |
 | 2 | writes-38 | [A proxy that retries applies an HTTP write without a key twice](proxy-repeats-http-write.md) |
-| 2 | new | [A prune inside the copy of a manifest leaves a listed backup that cannot be restored](prune-leaves-a-damaged-backup-listed.md) |
 | 2 | new | [`recover` drops the unsealed fences, so an attempt commits although `unused` was answered](recover-forgets-fences.md) |
-| 2 | writes-37 | [`range(nextval('s'))` stores other rows than DuckDB](sequence-advances-in-each-binding.md) |
-| 2 | writes-33 | [A failover or reopen loses `OWNED BY`, and a sequence that owns itself crashes the seal](sequence-ownership-is-lost.md) |
 | 2 | new | [After `recover`, a sequence repeats the ids that the saved appends hold](sequence-repeats-after-recover.md) |
-| 2 | new | [`table restore` from a snapshot that records a dropped UNIQUE index loses the constraint](table-restore-loses-dropped-unique-index.md) |
-| 2 | writes-25 | [`table restore` matches idempotency keys to tables by name](table-restore-matches-keys-by-name.md) |
-| 2 | writes-36 | [Three writes that DuckDB refuses succeed, and change stored tables](writes-that-duckdb-refuses-succeed.md) |
-| 2 | answers-26 | [An error shows another token's SQL](checkpoint-error-shows-other-tokens-sql.md) |
-| 2 | answers-32 | [A cut-off query service accepts a revoked token without end](cut-off-service-accepts-a-revoked-token.md) |
+| 2 | new | [An acknowledged update from `'1 month'` to `'30 days'` is not stored](update-to-an-equal-interval-is-lost.md) |
 | 2 | new | [`timestamptz::DATE = day` drops the rows of a day's 25th hour](date-filter-drops-the-25th-hour.md) |
 | 2 | new | [`/v1/snapshot` names a snapshot for a write that `recover` has dropped](dropped-write-is-reported-as-visible.md) |
 | 2 | new | [`extract(year FROM x) = 2020` matches no row of a TIMESTAMP_NS column](extract-from-nanoseconds-matches-no-row.md) |
 | 2 | answers-21 | [Another token's failed allocation arrives as a value](failed-allocation-arrives-as-a-value.md) |
-| 2 | answers-23 | [`latest` over HTTP stays old under DuckDB's metadata cache](http-metadata-cache-keeps-old-latest.md) |
-| 2 | answers-28 | [A limited token's ingest probes a forbidden table's keys](limited-ingest-probes-a-foreign-key.md) |
-| 2 | answers-27 | [A limited token drops an administrator's trigger](limited-token-drops-a-trigger.md) |
-| 2 | answers-30 | [A limited token reads a view outside its patterns](limited-token-reads-a-view-of-values.md) |
-| 2 | answers-29 | [A limited token's view comes to read a forbidden table](limited-view-changes-its-target.md) |
-| 2 | answers-31 | [Mounts send their token to any reader's address](mount-sends-its-token-to-any-reader.md) |
-| 2 | new | [A percentile of a bare cast to `numeric` is truncated to the operand's scale](percentile-of-numeric-cast-is-truncated.md) |
+| 2 | new | [A JSON number of over 15 digits compares with a quoted literal as text](long-json-number-compares-as-text.md) |
 | 2 | answers-22 | [POSITIONAL JOIN of a partitioned table pairs the wrong rows](positional-join-of-partitions-pairs-wrong-rows.md) |
-| 2 | answers-33 | [A reader token can run `node forget` and `token list`](reader-token-runs-administrator-commands.md) |
-| 2 | answers-24 | [`at/TIME` changes its snapshot for a time just past](recent-time-names-an-older-snapshot.md) |
-| 2 | answers-20 | [Reuse answers where DuckDB fails](reuse-answers-where-duckdb-fails.md) |
-| 2 | answers-18 | [ROLLBACK does not undo SET on the PostgreSQL port](rollback-keeps-postgres-setting.md) |
 | 2 | new | [A semi join on inequalities turns NULLs into other values](semi-join-on-inequalities-loses-nulls.md) |
-| 2 | answers-16 | [Timestamp parameters with PM or a zone abbreviation become other times](timestamp-parameter-text-has-another-meaning.md) |
-| 2 | answers-17 | [`to_timestamp` after a comparison inverts AT TIME ZONE](to-timestamp-after-comparison-inverts-time-zone.md) |
 | 2 | answers-25 | [Snapshots of two databases share size and mtime](two-databases-share-an-mtime.md) |
-| 2 | new | [A transaction's reads of an attached database have no snapshot, so a concurrent update is lost](attached-read-is-outside-the-transaction.md) |
-| 2 | new | [In a transaction, `now()` in an attached view is the time of an earlier transaction](attached-view-reads-an-earlier-transactions-time.md) |
-| 2 | clients-32 | [A command's error hides its commit and its key](command-error-hides-its-commit-and-key.md) |
-| 2 | clients-18 | [A download loses a nested collation](download-loses-a-nested-collation.md) |
-| 2 | new | [`executemany` gives `None` the type of other rows' values, so `coalesce(?, column)` changes stored values](executemany-gives-null-the-type-of-other-rows.md) |
-| 2 | clients-23 | [Forked workers hang](forked-worker-hangs.md) |
-| 2 | clients-19 | [`SET GLOBAL TimeZone` misses open cursors](global-time-zone-misses-open-cursors.md) |
+| 2 | new | [A value between two `unnest` calls in a set operation is refused, or makes its column text](value-between-unnest-calls-has-no-type.md) |
+| 2 | new | [A load skips a row of data above the header if it alone starts with a word such as `Export`](load-drops-first-row-with-a-title-word.md) |
 | 2 | clients-27 | [A load guesses numbers and separators](load-guesses-numbers-and-separators.md) |
 | 2 | clients-28 | [A load takes a row for the header, or a total for a row](load-mistakes-headers-and-totals.md) |
-| 2 | clients-14 | [`COPY FROM DATABASE` and ATTACH confuse the cluster with a local database](local-database-is-confused-with-the-cluster.md) |
-| 2 | clients-16 | [A stored macro hides a cast from the CSV rule](macro-hides-a-csv-cast.md) |
-| 2 | new | [`Relation.materialize` silently drops a stored column's collation](materialize-loses-a-collation.md) |
-| 2 | clients-17 | [`connect` resolves a name on the wrong side](name-is-resolved-on-the-wrong-side.md) |
 | 2 | clients-22 | [The Python package of 0.2.0 reports a stored write as failed](old-package-denies-a-stored-write.md) |
-| 2 | new | [A relation of `UNPIVOT`, `PIVOT`, `TABLE`, `SUMMARIZE` or a parenthesized `WITH` query keeps the rows of its creation](relation-of-unpivot-keeps-old-rows.md) |
-| 2 | new | [`--mode replace` reads times without an offset as UTC if the first file has offsets](replace-reads-local-times-as-utc.md) |
-| 2 | clients-24 | [`SharedReader` deadlocks if the garbage collector returns a connection](shared-reader-deadlocks-in-garbage-collection.md) |
-| 2 | new | [Readers see a SQLMesh model without its rows while it is restated](sqlmesh-publishes-half-of-a-model-run.md) |
 | 2 | availability-12 | [Clients take a query service's process far above its memory limit](clients-exceed-the-services-memory-limit.md) |
+| 2 | new | [A commit that conflicts on a definition causes a failover if its transaction has replaced a key](commit-conflict-after-key-replacement-fails-over.md) |
 | 2 | new | [A commit that loads more index pages than its memory reserve causes a failover](commit-that-loads-a-large-index-fails-over.md) |
-| 2 | availability-5 | [A gateway that is cut off from the cluster keeps its term, and its clients hang](cut-off-gateway-hangs-its-clients.md) |
-| 2 | new | [The gateway's engine exits if it cannot start a thread](engine-exits-at-the-thread-limit.md) |
-| 2 | availability-7 | [A vacuum that runs out of memory causes a failover at nearly every seal](failing-vacuum-causes-failovers.md) |
-| 2 | availability-3 | [With two full storage nodes, an added node gets no page](full-nodes-block-rebalancing.md) |
-| 2 | new | [A gateway that loses only the storage nodes keeps its lease, and its queries hang](gateway-without-storage-keeps-its-lease.md) |
-| 2 | availability-15 | [A storage node whose disk hangs is reported as healthy](hung-disk-is-reported-as-healthy.md) |
-| 2 | new | [An index that is created after an uncommitted STRUCT update makes a DELETE cause a failover](index-after-struct-update-causes-failover.md) |
-| 2 | new | [An index on `age(t)` is accepted, and a DELETE from its table causes a failover](index-on-age-causes-failover.md) |
-| 2 | availability-21 | [One ingest locks DuckDB 1.5 readers out of their database](ingest-locks-out-old-readers.md) |
+| 2 | availability-7 | [A vacuum that runs out of memory causes a failover](failing-vacuum-causes-failovers.md) |
+| 2 | new | [After an interrupted `node add`, a metadata node without a vote looks like a follower](interrupted-node-add-leaves-a-hidden-learner.md) |
 | 2 | availability-4 | [A failover beside a long transaction stops writes for over a minute](large-wal-stops-writes-after-failover.md) |
-| 2 | availability-18 | [Without a metadata leader, opens of `latest` hang for minutes](latest-hangs-without-a-leader.md) |
 | 2 | availability-6 | [One statement's memory fails other clients' commits and connections](memory-of-one-statement-fails-others.md) |
-| 2 | availability-16 | [`node remove` of a dead storage node hangs beside an idle clone](node-remove-hangs-beside-an-idle-clone.md) |
 | 2 | availability-11 | [One query passes an engine's memory ceiling](one-query-exceeds-the-memory-ceiling.md) |
-| 2 | availability-20 | [A pinned or retained snapshot is deleted early](pinned-or-retained-snapshot-is-deleted-early.md) |
 | 2 | availability-8 | [A crash of the gateway's engine repeats, because the quarantine misses it](quarantine-misses-repeated-crashes.md) |
-| 2 | new | [A renamed child table leaves a stale foreign key, and a DELETE from its parent causes a failover](renamed-child-table-causes-failover.md) |
-| 2 | new | [An ALTER TABLE blocks the gateway while a slow view of its table is bound](slow-view-blocks-alter-checkpoint.md) |
+| 2 | new | [`restore` of an intact snapshot hangs if the gateway needs a page without a valid copy](restore-hangs-if-the-gateway-needs-a-lost-page.md) |
 | 2 | availability-13 | [An engine cannot spill again after its disk was full](spilling-stays-broken-after-a-full-disk.md) |
-| 2 | availability-9 | [Valid values panic in the engine's conversions to and from Arrow](valid-values-panic-in-conversions.md) |
-| 2 | availability-10 | [A view that has lost a commented column causes a failover](view-comment-causes-failover.md) |
-| 3 | answers-38 | [The PostgreSQL catalog drops a partitioned table's constraints](catalog-drops-constraints-of-partitioned-table.md) |
-| 3 | new | [A column's name counts as a view or table of `main`, and gets a limited token refused](column-name-counts-as-view-or-table.md) |
-| 3 | answers-39 | [`current_user` is 'duckdb' in a query that reads a table](current-user-is-duckdb-beside-a-table.md) |
-| 3 | answers-36 | [A cursor WITH HOLD is accepted, and lost](cursor-with-hold-is-lost.md) |
-| 3 | answers-40 | [A numeric parameter below 1 prints as `.5`](decimal-parameter-loses-leading-zero.md) |
+| 3 | new | [A small transaction cannot use a sequence after another session has spilled](other-sessions-spill-refuses-a-sequence.md) |
+| 3 | new | [A MERGE on a partitioned table fails if an old row no longer passes a CHECK](partitioned-merge-checks-old-rows-again.md) |
+| 3 | new | [A READ ONLY transaction refuses statements that change no stored object](read-only-script-refuses-reads.md) |
+| 3 | new | [After `log_lost`, `recover` gives new writes the commit sequences of lost ones](recover-reuses-commit-sequences.md) |
 | 3 | new | [An explicit decimal cast in a macro, a lambda or a reused alias is refused as an implicit one](explicit-decimal-cast-is-refused.md) |
-| 3 | new | [The median of a timestamp fails if its expression has a bare cast to `numeric`](median-of-timestamp-arithmetic-fails.md) |
-| 3 | answers-35 | [A parameter in both the select list and GROUP BY is refused](parameter-repeated-in-group-by-is-refused.md) |
-| 3 | answers-37 | [`RESET snapshot` fails for good after a snapshot that lacks the session's schema](reset-snapshot-is-refused.md) |
-| 3 | answers-34 | [A rewritten extract fails where DuckDB answers](rewritten-extract-fails-late.md) |
 | 3 | new | [The check for rounded decimals refuses queries whose results were exact](rounding-check-refuses-exact-results.md) |
-| 3 | new | [Untyped values after a `*` in a set operation are matched with the wrong columns of other branches](set-column-is-misaligned-after-star.md) |
-| 3 | answers-41 | [`table list` prints control characters](table-list-prints-control-characters.md) |
-| 3 | new | [Stock ADBC fails after about 200 keyed writes on one cursor](adbc-cursor-exceeds-the-header-limit.md) |
-| 3 | clients-38 | [A busy transaction is rolled back as idle](busy-transaction-is-rolled-back-as-idle.md) |
-| 3 | clients-37 | [With Polars installed, Ctrl-C does not stop dbt](dbt-ignores-sigint-beside-polars.md) |
-| 3 | new | [After `from_arrow` of a dataset or a stream, a connection refuses all concurrent calls](from-arrow-refuses-later-concurrent-calls.md) |
-| 3 | new | [`Writer.ingest` raises OverflowError for a zoned time of the year 9999 in a list or a struct](ingest-refuses-nested-times-of-the-year-9999.md) |
-| 3 | new | [`Writer.ingest` of over 4 MiB with a union or list view column always fails](large-union-ingest-has-an-unknown-outcome.md) |
+| 3 | new | [A limited token cannot use its own view if a word in it equals a constant view's name](word-in-a-view-counts-as-a-constant-view.md) |
 | 3 | new | [A limited token cannot `COPY` a file into a table with a generated column](limited-token-cannot-copy-into-generated-columns.md) |
 | 3 | clients-33 | [A load refuses ordinary files](load-refuses-ordinary-files.md) |
-| 3 | new | [A last row of data is refused as a total if it is half the sum of the others](load-takes-half-a-sum-for-a-total.md) |
-| 3 | clients-36 | [`pagelayer sql` refuses a script for a key that nobody gave](sql-command-blames-a-key-never-given.md) |
-| 3 | clients-40 | [A UHUGEINT, or dlt's Arrow dataset, cannot be fetched](uhugeint-and-dlt-arrow-cannot-be-fetched.md) |
-| 3 | clients-39 | [An autocommit write with a Python function is not retried](write-with-python-function-is-not-retried.md) |
-| 3 | availability-30 | [The analysis of a query, or a burst of joins, fails queries for memory](analysis-or-burst-exhausts-query-memory.md) |
-| 3 | new | [`pagelayer certificate` writes an invalid certificate if `ca.pem` starts with another authority](certificate-is-issued-with-another-authoritys-name.md) |
-| 3 | availability-37 | [A clone keeps its parent's later pages for ever](clone-keeps-later-pages.md) |
+| 3 | new | [A title row is refused as data if any row below the header starts with a word such as `Export`](title-word-in-data-refuses-a-title.md) |
 | 3 | new | [Each stock DuckDB connection counts as three refreshes](connection-counts-as-three-refreshes.md) |
-| 3 | availability-24 | [A `CREATE TABLE IF NOT EXISTS` without effect fails other jobs](create-if-not-exists-fails-other-jobs.md) |
-| 3 | availability-36 | [A storage node or mount does not start on a damaged or full disk](damaged-or-full-disk-prevents-a-start.md) |
-| 3 | availability-31 | [A dead client's query goes on](dead-clients-query-keeps-running.md) |
-| 3 | availability-32 | [A dictionary is spooled again for each batch](dictionary-is-spooled-for-each-batch.md) |
+| 3 | new | [A compacting node that cannot reach the other storage nodes is never replaced](cut-off-compactor-is-never-replaced.md) |
 | 3 | availability-35 | [Full or failing disks fail queries on the gateway, or are reported as `invalid`](disk-faults-fail-gateway-requests.md) |
-| 3 | new | [The record of a dropped UNIQUE index outlives its table, and refuses a new table of that name](dropped-index-record-outlives-its-table.md) |
 | 3 | availability-27 | [An innocent statement is refused for 10 minutes](innocent-statement-is-quarantined.md) |
+| 3 | new | [A page without a valid copy blocks `node add`, also after the runbook's `restore`](lost-page-blocks-membership-changes.md) |
 | 3 | availability-41 | [Many concurrent scans exceed a mount's memory bound](many-scans-exceed-the-mounts-memory.md) |
-| 3 | new | [The default memory limits ignore systemd's `MemoryMax`](memory-limit-ignores-the-units-cgroup.md) |
 | 3 | availability-34 | [A restart of the metadata nodes forgets a dead mount](metadata-restart-forgets-dead-mount.md) |
 | 3 | availability-28 | [One token takes all engines, sessions, transactions or idempotency keys](one-token-takes-shared-limits.md) |
 | 3 | availability-38 | [An open file blocks without a metadata leader, although its lease lives](open-file-blocks-without-a-leader.md) |
 | 3 | availability-22 | [One open transaction makes snapshots over a minute old](open-transaction-delays-snapshots.md) |
-| 3 | availability-42 | [A partitioned table never rolls, or is unreadable in a clone](partitioned-table-keeps-qualified-names.md) |
 | 3 | new | [Pins does not name a client that keeps an old snapshot with autocommit queries](pins-omit-autocommit-client.md) |
 | 3 | availability-40 | [Reconnecting does not cure a lost lease](reconnect-stays-stale.md) |
 | 3 | availability-33 | [With two of three metadata nodes up, a restarted one does not vote](restarted-metadata-node-does-not-vote.md) |
+| 3 | new | [`table restore` refuses the only table with TIMESTAMPTZ_NS](restore-refuses-nanosecond-timestamps.md) |
 | 3 | new | [One slow call raises the reported latency quantiles for a minute](slow-call-distorts-latency-quantiles.md) |
-| 3 | new | [A staged load into a partitioned table makes other jobs' valid statements on that table fail as `invalid`](staged-load-fails-statements-on-partitioned-table.md) |
-| 3 | new | [The indexes of stored tables block writes to small temporary tables with a key while a transaction is open](stored-index-blocks-temporary-writes.md) |
-| 3 | availability-43 | [`table restore` fails on a self-referencing key, or another block size](table-restore-fails-on-valid-snapshots.md) |
 | 3 | availability-39 | [A mount's takeover drops live files, or keeps its old address](takeover-drops-files-or-keeps-old-address.md) |
-| 3 | new | [`DROP INDEX` on a temporary table is refused once indexes take three quarters of the memory limit](temporary-index-cannot-be-dropped.md) |
-| 3 | new | [Another session's temporary table makes a commit fail with "disks are nearly full"](temporary-table-counts-as-commit-size.md) |
-| 3 | availability-25 | [Timeouts and cancellations are ignored in a queue, or while binding](timeout-is-ignored-in-queue-or-binding.md) |
-| 3 | new | [With five or more storage nodes, two that are down stop the statements that write pages, and make the gateways fail over in a loop](two-storage-nodes-down-stop-writes.md) |
+| 3 | new | [A timeout during a slow binding drops the temporary tables of its session](timeout-in-a-binding-ends-the-session.md) |
+| 3 | new | [A storage node that sends heartbeats but accepts no connection causes no problem in `status`](unreachable-storage-node-is-no-problem.md) |
 | 3 | availability-23 | [An unrelated transaction fails or stalls a write to another table](unrelated-transaction-fails-a-write.md) |
 
 ## Fixed bugs
@@ -302,21 +226,60 @@ Each comes from reading, or from one run. None has a test.
 | 1 | new | [One large `UPDATE` or keyed `INSERT` still fills the storage disks for good](large-commit-fills-disks-for-good.md) |
 | 1 | availability-2 | [One failed statement fills the storage disks for good](large-write-fills-disks-for-good.md) |
 | 1 | availability-1 | [Restarted metadata nodes refuse the tokens that are newer than their Raft snapshot](metadata-restart-refuses-new-tokens.md) |
+| 2 | writes-26 | [A backup succeeds but cannot be restored, also after `--full`](backup-reuses-a-corrupt-pack.md) |
+| 2 | new | [Storage nodes that were moved by copying their directories return with the originals, and acknowledged rows are lost](copied-storage-directory-returns.md) |
+| 2 | new | [A backup that is delayed before it has a name counts as the newest, so a prune deletes newer data](delayed-backup-counts-as-newest.md) |
+| 2 | writes-31 | [A dense union whose type ids are not its members' indexes is stored as NULL](dense-union-values-become-null.md) |
+| 2 | writes-34 | [`executemany` of an upsert differs from running it row by row](executemany-differs-from-row-by-row.md) |
 | 2 | new | [A UNIQUE index is lost if its rebuild at an engine's start fails](failed-index-rebuild-admits-duplicates.md) |
 | 2 | writes-32 | [A failover drops a UNIQUE index that names a temporary type](failover-drops-unique-index.md) |
+| 2 | writes-29 | [After a timed-out begin or commit, ADBC's ingests are lost or stored wrongly](ingest-after-timed-out-begin-or-commit.md) |
+| 2 | writes-28 | [A key's fingerprint ignores the session's schema, so a write to another table is skipped](key-fingerprint-ignores-the-schema.md) |
+| 2 | writes-35 | [A large ingest fires a statement trigger several times](large-ingest-fires-statement-trigger-twice.md) |
+| 2 | new | [A lost session can go unnoticed beyond 262,144 records](lost-session-is-unnoticed-beyond-the-record-limit.md) |
+| 2 | new | [`node remove` takes the metadata node of an ambiguous name, and can leave one voter without a warning](node-remove-weakens-the-metadata-quorum.md) |
+| 2 | new | [A prune inside the copy of a manifest leaves a listed backup that cannot be restored](prune-leaves-a-damaged-backup-listed.md) |
 | 2 | writes-27 | [A backup that a prune restarts counts as the newest, so the next prune deletes newer data](restarted-backup-counts-as-newest.md) |
 | 2 | new | [The runbook's steps after `recover` replay the dropped writes out of order, and lose rows](runbook-replays-saved-writes-out-of-order.md) |
+| 2 | writes-37 | [`range(nextval('s'))` stores other rows than DuckDB](sequence-advances-in-each-binding.md) |
+| 2 | writes-33 | [A failover or reopen loses `OWNED BY`, and a sequence that owns itself crashes the seal](sequence-ownership-is-lost.md) |
 | 2 | writes-24 | [`table restore` across a `restore` repeats or drops keyed writes](table-restore-across-a-restore.md) |
+| 2 | new | [`table restore` from a snapshot that records a dropped UNIQUE index loses the constraint](table-restore-loses-dropped-unique-index.md) |
+| 2 | writes-25 | [`table restore` matches idempotency keys to tables by name](table-restore-matches-keys-by-name.md) |
 | 2 | new | [`table restore` after an undone `restore` of an old snapshot repeats and drops keyed writes](table-restore-takes-recent-keys-for-expired.md) |
 | 2 | writes-23 | [A torn block of `raft.log` destroys committed entries](torn-raft-block-loses-commits.md) |
+| 2 | writes-36 | [Three writes that DuckDB refuses succeed, and change stored tables](writes-that-duckdb-refuses-succeed.md) |
+| 2 | answers-26 | [An error shows another token's SQL](checkpoint-error-shows-other-tokens-sql.md) |
+| 2 | answers-32 | [A cut-off query service accepts a revoked token without end](cut-off-service-accepts-a-revoked-token.md) |
 | 2 | new | [A decimal sum over joins was 100 times too large](decimal-sum-over-joins-loses-scale.md) |
+| 2 | answers-23 | [`latest` over HTTP stays old under DuckDB's metadata cache](http-metadata-cache-keeps-old-latest.md) |
+| 2 | answers-28 | [A limited token's ingest probes a forbidden table's keys](limited-ingest-probes-a-foreign-key.md) |
+| 2 | answers-27 | [A limited token drops an administrator's trigger](limited-token-drops-a-trigger.md) |
+| 2 | answers-30 | [A limited token reads a view outside its patterns](limited-token-reads-a-view-of-values.md) |
+| 2 | answers-29 | [A limited token's view comes to read a forbidden table](limited-view-changes-its-target.md) |
+| 2 | answers-31 | [Mounts send their token to any reader's address](mount-sends-its-token-to-any-reader.md) |
+| 2 | new | [A percentile of a bare cast to `numeric` is truncated to the operand's scale](percentile-of-numeric-cast-is-truncated.md) |
 | 2 | new | [A JDBC script that reads an older snapshot cannot reset it, and leaves its connection there](pipeline-cannot-reset-its-snapshot.md) |
+| 2 | answers-33 | [A reader token can run `node forget` and `token list`](reader-token-runs-administrator-commands.md) |
+| 2 | answers-24 | [`at/TIME` changes its snapshot for a time just past](recent-time-names-an-older-snapshot.md) |
+| 2 | answers-20 | [Reuse answers where DuckDB fails](reuse-answers-where-duckdb-fails.md) |
 | 2 | answers-19 | [Reuse changed the result type of `equi_width_bins`](reuse-changes-result-type.md) |
+| 2 | answers-18 | [ROLLBACK does not undo SET on the PostgreSQL port](rollback-keeps-postgres-setting.md) |
+| 2 | answers-16 | [Timestamp parameters with PM or a zone abbreviation become other times](timestamp-parameter-text-has-another-meaning.md) |
+| 2 | answers-17 | [`to_timestamp` after a comparison inverts AT TIME ZONE](to-timestamp-after-comparison-inverts-time-zone.md) |
 | 2 | new | [A value after `max(COLUMNS(...))` or `unnest` in a set operation gets another column's type](value-after-expanded-columns-gets-wrong-type.md) |
+| 2 | new | [A transaction's reads of an attached database have no snapshot, so a concurrent update is lost](attached-read-is-outside-the-transaction.md) |
+| 2 | new | [In a transaction, `now()` in an attached view is the time of an earlier transaction](attached-view-reads-an-earlier-transactions-time.md) |
 | 2 | new | [`close()` and the exit of a process wait for the statement of another thread](close-waits-for-another-threads-statement.md) |
+| 2 | clients-32 | [A command's error hides its commit and its key](command-error-hides-its-commit-and-key.md) |
 | 2 | clients-25 | [A connection never finds a gateway that was down when it opened](connection-never-finds-the-new-gateway.md) |
 | 2 | new | [A query with parameters returns no rows if a common table expression is named `merge`, `update`, `insert` or `delete`](cte-name-is-taken-for-the-verb.md) |
+| 2 | new | [`dbt retry` appends an incremental model's rows twice if a hook follows its commit](dbt-retry-repeats-a-committed-model.md) |
+| 2 | clients-18 | [A download loses a nested collation](download-loses-a-nested-collation.md) |
 | 2 | clients-30 | [An escaped partition directory leaves its column NULL](escaped-partition-directory-leaves-null.md) |
+| 2 | new | [`executemany` gives `None` the type of other rows' values, so `coalesce(?, column)` changes stored values](executemany-gives-null-the-type-of-other-rows.md) |
+| 2 | clients-23 | [Forked workers hang](forked-worker-hangs.md) |
+| 2 | clients-19 | [`SET GLOBAL TimeZone` misses open cursors](global-time-zone-misses-open-cursors.md) |
 | 2 | clients-20 | [The key `0` is ignored, and a key that is not ASCII never loads](idempotency-key-is-ignored-or-unsendable.md) |
 | 2 | clients-15 | [`LIMIT?` becomes an alias, so a DELETE of one batch deletes every row](limit-marker-becomes-an-alias.md) |
 | 2 | new | [A load skips rows of data above the header if their first word is one of a title](load-drops-rows-with-title-words.md) |
@@ -326,41 +289,106 @@ Each comes from reading, or from one run. None has a test.
 | 2 | new | [A key that 0.3.0 used for `./a.csv` does not skip that file after the upgrade](load-repeats-a-file-after-the-upgrade.md) |
 | 2 | new | [`load` succeeds with part of a file that is rewritten during its upload](load-stores-a-file-that-changed-during-its-upload.md) |
 | 2 | new | [A row of totals is stored if its sum is rounded or a footer follows it](load-stores-rounded-totals.md) |
+| 2 | clients-14 | [`COPY FROM DATABASE` and ATTACH confuse the cluster with a local database](local-database-is-confused-with-the-cluster.md) |
+| 2 | new | [`executemany` or a script of `connect` reports "no effect" in a failover although it has stored rows](lost-session-denies-stored-part-of-a-call.md) |
+| 2 | clients-16 | [A stored macro hides a cast from the CSV rule](macro-hides-a-csv-cast.md) |
+| 2 | new | [`Relation.materialize` silently drops a stored column's collation](materialize-loses-a-collation.md) |
 | 2 | new | [A JSON key that only some rows lack becomes NULL, not the default](missing-json-key-ignores-the-default.md) |
+| 2 | clients-17 | [`connect` resolves a name on the wrong side](name-is-resolved-on-the-wrong-side.md) |
 | 2 | new | [`connect` loses rows of a pipe that `file_search_path` or a URI names](pipe-behind-a-search-path-loses-rows.md) |
 | 2 | new | [`**` follows a link such as `latest`, and its files are stored twice](recursive-pattern-loads-linked-files-twice.md) |
 | 2 | new | [`**` silently omits the files below a linked directory](recursive-pattern-omits-linked-directories.md) |
+| 2 | new | [A relation of `UNPIVOT`, `PIVOT`, `TABLE`, `SUMMARIZE` or a parenthesized `WITH` query keeps the rows of its creation](relation-of-unpivot-keeps-old-rows.md) |
 | 2 | new | [`--mode replace` of several files picks a type that rounds values or compares them as text](replace-combines-types-with-loss.md) |
+| 2 | new | [`--mode replace` reads times without an offset as UTC if the first file has offsets](replace-reads-local-times-as-utc.md) |
 | 2 | new | [Repeating a `load` as its error advises stores the refused code `01234` as 1234](resumed-load-strips-a-refused-code.md) |
+| 2 | clients-24 | [`SharedReader` deadlocks if the garbage collector returns a connection](shared-reader-deadlocks-in-garbage-collection.md) |
+| 2 | new | [Readers see a SQLMesh model without its rows while it is restated](sqlmesh-publishes-half-of-a-model-run.md) |
 | 2 | new | [A stream that queries the connection that reads it deadlocks](stream-that-queries-its-connection-deadlocks.md) |
 | 2 | new | [A write is misread if its list of common table expressions ends with a comma](trailing-comma-after-cte-hides-the-verb.md) |
 | 2 | new | [A JSON array that is cut after a comma loads as complete](truncated-json-array-is-loaded.md) |
 | 2 | clients-21 | [An unpickled `SessionLostError` says that the call had no effect](unpickled-error-says-no-effect.md) |
 | 2 | new | [In a transaction, a Python variable hides the stored table if `USE` spells the schema in another case](variable-hides-table-in-transaction.md) |
+| 2 | new | [`Writer.execute` drops the offset of a time, and the time of day in a list that starts with a date](writer-changes-parameter-values.md) |
+| 2 | availability-5 | [A gateway that is cut off from the cluster keeps its term, and its clients hang](cut-off-gateway-hangs-its-clients.md) |
 | 2 | availability-19 | [One damaged backup object stops all backups, or aborts a restore](damaged-backup-object-stops-backups.md) |
+| 2 | new | [The gateway's engine exits if it cannot start a thread](engine-exits-at-the-thread-limit.md) |
+| 2 | availability-3 | [With two full storage nodes, an added node gets no page](full-nodes-block-rebalancing.md) |
+| 2 | new | [A gateway that loses only the storage nodes keeps its lease, and its queries hang](gateway-without-storage-keeps-its-lease.md) |
+| 2 | availability-15 | [A storage node whose disk hangs is reported as healthy](hung-disk-is-reported-as-healthy.md) |
 | 2 | availability-14 | [`import` of a file whose WAL DuckDB rejects succeeds, and halts the database](import-of-a-rejected-wal-halts-database.md) |
+| 2 | new | [An index that is created after an uncommitted STRUCT update makes a DELETE cause a failover](index-after-struct-update-causes-failover.md) |
+| 2 | new | [An index on `age(t)` is accepted, and a DELETE from its table causes a failover](index-on-age-causes-failover.md) |
+| 2 | availability-21 | [One ingest locks DuckDB 1.5 readers out of their database](ingest-locks-out-old-readers.md) |
+| 2 | availability-18 | [Without a metadata leader, opens of `latest` hang for minutes](latest-hangs-without-a-leader.md) |
 | 2 | availability-17 | [A storage node is "catching up" for ever after transient read errors](node-catches-up-for-ever-after-read-errors.md) |
+| 2 | availability-16 | [`node remove` of a dead storage node hangs beside an idle clone](node-remove-hangs-beside-an-idle-clone.md) |
+| 2 | availability-20 | [A pinned or retained snapshot is deleted early](pinned-or-retained-snapshot-is-deleted-early.md) |
+| 2 | new | [A renamed child table leaves a stale foreign key, and a DELETE from its parent causes a failover](renamed-child-table-causes-failover.md) |
+| 2 | new | [An ALTER TABLE blocks the gateway while a slow view of its table is bound](slow-view-blocks-alter-checkpoint.md) |
 | 2 | new | [`table restore` fails for a table with an index on a VARIANT value or a cast to JSON](table-restore-refuses-existing-index.md) |
 | 2 | new | [One session's temporary table with a key stops all writes to indexed tables until the session ends](temporary-index-blocks-keyed-writes.md) |
+| 2 | availability-9 | [Valid values panic in the engine's conversions to and from Arrow](valid-values-panic-in-conversions.md) |
+| 2 | availability-10 | [A view that has lost a commented column causes a failover](view-comment-causes-failover.md) |
 | 3 | new | [An INSERT with RETURNING is refused because it qualifies a column with its table](column-qualifier-counts-as-late-scan.md) |
+| 3 | answers-38 | [The PostgreSQL catalog drops a partitioned table's constraints](catalog-drops-constraints-of-partitioned-table.md) |
+| 3 | new | [A column's name counts as a view or table of `main`, and gets a limited token refused](column-name-counts-as-view-or-table.md) |
+| 3 | answers-39 | [`current_user` is 'duckdb' in a query that reads a table](current-user-is-duckdb-beside-a-table.md) |
+| 3 | answers-36 | [A cursor WITH HOLD is accepted, and lost](cursor-with-hold-is-lost.md) |
+| 3 | answers-40 | [A numeric parameter below 1 prints as `.5`](decimal-parameter-loses-leading-zero.md) |
 | 3 | new | [A JSON integer above 64 bits fails beside a text column, after a parameter in arithmetic](long-json-integer-fails-beside-text.md) |
+| 3 | new | [The median of a timestamp fails if its expression has a bare cast to `numeric`](median-of-timestamp-arithmetic-fails.md) |
+| 3 | answers-35 | [A parameter in both the select list and GROUP BY is refused](parameter-repeated-in-group-by-is-refused.md) |
+| 3 | answers-37 | [`RESET snapshot` fails for good after a snapshot that lacks the session's schema](reset-snapshot-is-refused.md) |
+| 3 | answers-34 | [A rewritten extract fails where DuckDB answers](rewritten-extract-fails-late.md) |
+| 3 | new | [Untyped values after a `*` in a set operation are matched with the wrong columns of other branches](set-column-is-misaligned-after-star.md) |
 | 3 | new | [After DROP COLUMN, a snapshot's catalog still lists that column for a view](snapshot-lists-a-views-dropped-column.md) |
 | 3 | new | [An array of decimal-looking strings took seconds on each snapshot](string-literals-exhaust-type-inference.md) |
+| 3 | answers-41 | [`table list` prints control characters](table-list-prints-control-characters.md) |
 | 3 | new | [A text parameter after a `*` in a set operation is refused](text-parameter-after-star-is-refused.md) |
+| 3 | new | [Stock ADBC fails after about 200 keyed writes on one cursor](adbc-cursor-exceeds-the-header-limit.md) |
+| 3 | clients-38 | [A busy transaction is rolled back as idle](busy-transaction-is-rolled-back-as-idle.md) |
+| 3 | clients-37 | [With Polars installed, Ctrl-C does not stop dbt](dbt-ignores-sigint-beside-polars.md) |
+| 3 | new | [After a failover or an idle hour, every later run of a dlt pipeline fails](dlt-pipeline-never-recovers-its-session.md) |
+| 3 | new | [After an upload has filled `TMPDIR`, the connection's local statements raise `ResourceInUseException`](failed-spool-blocks-local-statements.md) |
 | 3 | clients-35 | [A file name that is not UTF-8 aborts `load`](file-name-aborts-load.md) |
+| 3 | new | [After `from_arrow` of a dataset or a stream, a connection refuses all concurrent calls](from-arrow-refuses-later-concurrent-calls.md) |
 | 3 | new | [`Writer.ingest` fails for DataFrames that 0.3.0 stored exactly](ingest-refuses-exact-dataframes.md) |
+| 3 | new | [`Writer.ingest` raises OverflowError for a zoned time of the year 9999 in a list or a struct](ingest-refuses-nested-times-of-the-year-9999.md) |
+| 3 | new | [`Writer.ingest` of over 4 MiB with a union or list view column always fails](large-union-ingest-has-an-unknown-outcome.md) |
 | 3 | new | [A key that is reused with a corrected option reports success and keeps the old values](load-key-ignores-corrected-options.md) |
 | 3 | new | [A header such as `Origin,Destination` is refused for a new table of only text](load-refuses-ordinary-text-headers.md) |
 | 3 | new | [A title row is refused as data if a row of the file is sparse](load-refuses-title-rows.md) |
 | 3 | new | [A last row of data is refused as a total because of one column](load-takes-a-row-number-for-a-total.md) |
+| 3 | new | [A last row of data is refused as a total if it is half the sum of the others](load-takes-half-a-sum-for-a-total.md) |
 | 3 | new | [`connect` refuses a pipe that 0.3.0 loaded exactly](pipe-with-explicit-columns-is-refused.md) |
+| 3 | clients-36 | [`pagelayer sql` refuses a script for a key that nobody gave](sql-command-blames-a-key-never-given.md) |
 | 3 | new | [A stored table with a UUID, JSON, BIT, BIGNUM or TIMETZ column cannot be read by a local statement](table-with-uuid-cannot-be-downloaded.md) |
+| 3 | clients-40 | [A UHUGEINT, or dlt's Arrow dataset, cannot be fetched](uhugeint-and-dlt-arrow-cannot-be-fetched.md) |
 | 3 | clients-34 | [Valid multipart loads are refused](valid-multipart-load-is-refused.md) |
+| 3 | clients-39 | [An autocommit write with a Python function is not retried](write-with-python-function-is-not-retried.md) |
 | 3 | new | [ADD COLUMN IF NOT EXISTS of an existing column fails beside an open transaction](alter-without-effect-needs-a-checkpoint.md) |
+| 3 | availability-30 | [The analysis of a query, or a burst of joins, fails queries for memory](analysis-or-burst-exhausts-query-memory.md) |
+| 3 | new | [`pagelayer certificate` writes an invalid certificate if `ca.pem` starts with another authority](certificate-is-issued-with-another-authoritys-name.md) |
+| 3 | availability-37 | [A clone keeps its parent's later pages for ever](clone-keeps-later-pages.md) |
 | 3 | new | [Two updates of one table fail at their commit if the session cannot bind a generated column](commit-binds-generated-columns.md) |
+| 3 | availability-24 | [A `CREATE TABLE IF NOT EXISTS` without effect fails other jobs](create-if-not-exists-fails-other-jobs.md) |
+| 3 | availability-36 | [A storage node or mount does not start on a damaged or full disk](damaged-or-full-disk-prevents-a-start.md) |
+| 3 | availability-31 | [A dead client's query goes on](dead-clients-query-keeps-running.md) |
+| 3 | availability-32 | [A dictionary is spooled again for each batch](dictionary-is-spooled-for-each-batch.md) |
+| 3 | new | [The record of a dropped UNIQUE index outlives its table, and refuses a new table of that name](dropped-index-record-outlives-its-table.md) |
 | 3 | new | [`import` refuses a valid file with a small block size](import-refuses-a-small-block-size.md) |
 | 3 | new | [After `node remove`, `pagelayer up` no longer starts on its directory](local-cluster-fails-after-node-remove.md) |
+| 3 | new | [The default memory limits ignore systemd's `MemoryMax`](memory-limit-ignores-the-units-cgroup.md) |
+| 3 | availability-42 | [A partitioned table never rolls, or is unreadable in a clone](partitioned-table-keeps-qualified-names.md) |
 | 3 | availability-26 | [A commit that is refused for its key keeps the transaction's locks](refused-commit-keeps-its-locks.md) |
 | 3 | new | [A script with a temporary table fails with `session_lost` after a conflict, although it has no session](script-with-temporary-table-is-not-retried.md) |
+| 3 | new | [A staged load into a partitioned table makes other jobs' valid statements on that table fail as `invalid`](staged-load-fails-statements-on-partitioned-table.md) |
+| 3 | new | [The indexes of stored tables block writes to small temporary tables with a key while a transaction is open](stored-index-blocks-temporary-writes.md) |
+| 3 | availability-43 | [`table restore` fails on a self-referencing key, or another block size](table-restore-fails-on-valid-snapshots.md) |
 | 3 | new | [After a gateway's restart, `table restore` refuses snapshots whose keys have only expired](table-restore-refuses-expired-keys.md) |
+| 3 | new | [`DROP INDEX` on a temporary table is refused once indexes take three quarters of the memory limit](temporary-index-cannot-be-dropped.md) |
+| 3 | new | [Another session's temporary table makes a commit fail with "disks are nearly full"](temporary-table-counts-as-commit-size.md) |
 | 3 | availability-29 | [A temporary view blocks other limited tokens](temporary-view-blocks-other-tokens.md) |
+| 3 | availability-25 | [Timeouts and cancellations are ignored in a queue, or while binding](timeout-is-ignored-in-queue-or-binding.md) |
+| 3 | new | [With five or more storage nodes, two that are down stop the statements that write pages, and make the gateways fail over in a loop](two-storage-nodes-down-stop-writes.md) |

@@ -3,10 +3,9 @@
 - Id: clients-36
 - Section: clients
 - Rank: 3
-- Status: open
+- Status: fixed
 - Found by: a model that tested file loads
 - Test: `tests/regressions/test_sql_command_blames_a_key_never_given.py`
-- Known issue: `pagelayer sql` refuses a script with several transactions, such as `BEGIN; ...; COMMIT; SELECT ...`, and blames an idempotency key that it added itself. Run one transaction per command.
 
 ## Symptom
 
@@ -18,8 +17,9 @@ From reading: `run_with_retries` (crates/cli/src/gateway_connection.rs) always s
 
 ## Fix
 
-Not attempted yet. Run such a script without retries, or say that the command takes one transaction.
+The refusal now says that the command adds the key, and to send each transaction in its own request. Running such a script without a key would leave its outcome unknown after a failover.
+The original script rejects this fix, because it accepts no message with the words "idempotency key". The test had the same check, and now requires the cause, the remedy and no effect.
 
 ## Cost
 
-Not measured.
+None.

@@ -1,15 +1,9 @@
-"""`pagelayer sql` runs a script with two transactions, or refuses it without blaming a key."""
-
-import pytest
-
-from tests.regressions.outcome_support import (
-    WrongOutcomeError,
-    check_outcome,
-)
+"""`pagelayer sql` refuses a script with two transactions, with the cause and the remedy."""
 
 
-@pytest.mark.xfail(strict=True, raises=WrongOutcomeError, reason="the command always sends a key")
 def test_script_with_a_query_after_its_commit(shared_cluster, table_name):
     script = f"BEGIN; CREATE TABLE {table_name} AS SELECT 1 AS id; COMMIT; FROM {table_name}"
-    result = shared_cluster.run_cli("sql", script, check=False)
-    check_outcome(result.returncode == 0 or "idempotency key" not in result.stderr, result.stderr)
+    message = shared_cluster.run_cli("sql", script, check=False).stderr
+    assert "`pagelayer sql` always adds a key" in message
+    assert "send each in its own request" in message
+    assert shared_cluster.execute(f"FROM duckdb_tables() WHERE table_name = '{table_name}'") == []

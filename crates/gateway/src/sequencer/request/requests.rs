@@ -377,7 +377,7 @@ impl Requests {
         let key = context.idempotency_key.as_deref();
         if key.is_some() && blocks.len() > 1 {
             return Err(SequencerError::Invalid(format!(
-                "the script has {} transactions, but an idempotency key covers only one",
+                "the script has {} transactions, but an idempotency key covers only one: send each in its own request; `pagelayer sql` always adds a key, for its retries",
                 blocks.len()
             )));
         }
