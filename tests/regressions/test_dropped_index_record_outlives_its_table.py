@@ -12,6 +12,8 @@ from tests.regressions.test_failed_index_rebuild_admits_duplicates import REFUSA
 # Each leaves a table `reports` with one row.
 REPLACEMENTS = {
     "drop": ["DROP TABLE reports", "CREATE TABLE reports AS SELECT 1 AS id"],
+    "replace": ["CREATE OR REPLACE TABLE reports (id BIGINT); INSERT INTO reports VALUES (1)"],
+    "replace_as": ["CREATE OR REPLACE TABLE reports AS SELECT DISTINCT id FROM reports"],
     "ingest": [],
 }
 
@@ -21,6 +23,7 @@ def test_new_table_accepts_writes(start_cluster, method):
     cluster = start_cluster(**SERVERS_ONLY)
     import_database(cluster, SETUP, "STORAGE_VERSION 'latest'")
     cluster.execute("BEGIN; DROP TABLE reports; ROLLBACK")
+    cluster.execute("CREATE TABLE IF NOT EXISTS reports (id BIGINT)")
     with pytest.raises(Error, match=REFUSAL):
         cluster.execute("INSERT INTO reports FROM reports")
 

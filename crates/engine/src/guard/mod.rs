@@ -260,6 +260,11 @@ impl Guard {
         let has_one_write = analysis.written_tables.len() == 1 && !analysis.repeats_write;
         let may_add_keys = match statement_type {
             DUCKDB_V2_STATEMENT_TYPE_DROP => false,
+            DUCKDB_V2_STATEMENT_TYPE_CREATE if analysis.kind == StatementKind::Definition => false,
+            // It drops the record together with the table.
+            DUCKDB_V2_STATEMENT_TYPE_CREATE if cursor.is_at(0, &["create", "or", "replace"]) => {
+                analysis.written_tables.len() != 1
+            }
             DUCKDB_V2_STATEMENT_TYPE_CREATE | DUCKDB_V2_STATEMENT_TYPE_DELETE => !has_one_write,
             _ => true,
         };
