@@ -3,10 +3,9 @@
 - Id: new
 - Section: availability
 - Rank: 2
-- Status: open
+- Status: fixed
 - Found by: a model that tested the operator's tools
 - Test: `tests/regressions/test_interrupted_node_add_leaves_a_hidden_learner.py`
-- Known issue: After an interrupted `node add` of a metadata node, `status` shows it as a follower although it has no vote. After `node remove` of the old node, one more failure then stops the cluster. Repeat `node add` until it succeeds.
 
 ## Symptom
 
@@ -18,8 +17,8 @@ A new metadata node could not reach its peers, so `node add` waited and was inte
 
 ## Fix
 
-Not attempted yet. Suggested: let the leader promote a learner that has caught up. Until then, show it as a learner with a problem, and refuse the removal of a voter.
+The leader promotes a reachable learner that has caught up (`promote_learner`). While a learner exists, the removal of a voter waits for its promotion, or is refused if the learner does not answer. A learner that does not answer is listed as down, as before.
 
 ## Cost
 
-Not measured.
+None. No protocol change.

@@ -8,7 +8,6 @@ from harness import wait_until
 from harness.membership import get_server_config_path, reserve_address, start_node
 from harness.tools import get_binary_path
 from tests.regressions.availability_support import (
-    CheckError,
     check_condition,
     is_command_successful,
 )
@@ -51,17 +50,7 @@ def interrupt_node_add(cluster):
 
 @pytest.mark.parametrize(
     "repeats_command",
-    [
-        True,
-        pytest.param(
-            False,
-            marks=pytest.mark.xfail(
-                strict=True,
-                raises=CheckError,
-                reason="`status` shows a learner as a follower",
-            ),
-        ),
-    ],
+    [True, False],
 )
 def test_replaced_group_tolerates_one_failure(start_cluster, repeats_command):
     cluster = start_cluster(**SERVERS_ONLY)
@@ -86,6 +75,5 @@ def test_replaced_group_tolerates_one_failure(start_cluster, repeats_command):
 
     cluster.kill_process("metadata-1")
     arguments = ["snapshot", "tag", "latest", "checked"]
-    timeout_seconds = 120 if repeats_command else 15
-    is_tagged = is_command_successful(cluster, *arguments, timeout_seconds=timeout_seconds)
+    is_tagged = is_command_successful(cluster, *arguments, timeout_seconds=120)
     check_condition(is_tagged, "two of three metadata nodes run, and have no leader")

@@ -188,6 +188,23 @@ impl Service {
             let change = ChangeMembers::RemoveNodes([node_id].into());
             return self.change_membership(change).await;
         }
+        // The cluster view does not show that a member has no vote, so the operator counts on it.
+        if let Some(learner_id) = members.membership.non_write_voter_ids().next() {
+            let name = members
+                .membership
+                .get_node(&learner_id)
+                .map(|node| node.name.as_str());
+            let reason = format!(
+                "metadata node {:?} has no vote yet",
+                name.unwrap_or_default()
+            );
+            return Err(match members.reachable_ids.contains(&learner_id) {
+                true => MetadataError::Conflict(reason),
+                false => MetadataError::Invalid(format!(
+                    "{reason}, and does not answer: start it or remove it first"
+                )),
+            });
+        }
         let reachable_ids: Vec<_> = voter_ids.intersection(&members.reachable_ids).collect();
         if reachable_ids.len() <= voter_ids.len() / 2 {
             return Err(MetadataError::Invalid(format!(
@@ -205,6 +222,20 @@ impl Service {
         }
         let change = ChangeMembers::RemoveVoters([node_id].into());
         self.change_membership(change).await
+    }
+
+    /// Completes an interrupted `node add`.
+    pub(super) async fn promote_learner(&self) -> MetadataResult<()> {
+        let members = Members::inspect(self.get_leader_raft()?);
+        let learner_id = (members.membership.non_write_voter_ids())
+            .find(|id| members.caught_up_ids.contains(id) && members.reachable_ids.contains(id));
+        match learner_id {
+            Some(id) => {
+                self.change_membership(ChangeMembers::AddVoterIds([id].into()))
+                    .await
+            }
+            None => Ok(()),
+        }
     }
 
     async fn change_membership(&self, change: ChangeMembers<u64, Member>) -> MetadataResult<()> {

@@ -69,6 +69,7 @@ impl Service {
                 biased;
                 self.add_bootstrap_tokens(),
                 self.expire_leases(),
+                self.promote_learner(),
                 self.apply_retention(),
                 self.update_placement(&mut placement_inputs),
                 self.prune_timers()
