@@ -1,4 +1,4 @@
-# A failover beside a long transaction stops writes for over a minute
+# A failover beside a long transaction stops writes until the whole WAL is replayed
 
 - Id: availability-4
 - Section: availability
@@ -6,7 +6,7 @@
 - Status: open
 - Found by: models that reproduced the admitted limits and followed other testers' leads
 - Test: `tests/regressions/test_large_wal_stops_writes_after_failover.py`
-- Known issue: A failover while a transaction has stayed open beside loads of an indexed table stops writes until the new gateway has replayed the whole WAL, which can take a minute. Keep transactions short.
+- Known issue: A failover while a transaction has stayed open beside loads of an indexed table stops writes until the new gateway has replayed the whole WAL, which can take half a minute or more. Keep transactions short.
 
 ## Symptom
 
@@ -23,7 +23,7 @@ The engine's reads would not show progress, because it builds indexes without an
 
 The whole WAL is still replayed. Starting from the last fork needs another recovery point: the engine's later WAL refers to row ids and blocks of its own file, not of the fork's. That was not attempted.
 
-The tests do not port the scripts' bound of 15 s on the write gap, which depends on the machine's speed.
+Both scripts still miss their bound of 15 s: in one run each on a loaded machine, writes resumed after 33 s with 3.9 million rows, and after 34 s with 8 million. The tests do not port that bound.
 
 ## Cost
 

@@ -3,10 +3,9 @@
 - Id: new
 - Section: availability
 - Rank: 3
-- Status: open
+- Status: fixed
 - Found by: a model that tested the fixes of the gateway's write path
 - Test: `tests/regressions/test_timeout_in_a_binding_ends_the_session.py`
-- Known issue: If a write is cancelled or times out while DuckDB binds it, and the binding lasts another second, its session loses its settings and temporary tables. Open a new connection.
 
 ## Symptom
 
@@ -18,8 +17,8 @@ The statement fails with its timeout. The session's next request fails with "the
 
 ## Fix
 
-Not attempted yet. Suggested: answer the client, and return a session's connection to it once the binding has ended.
+Only a connection without session state is abandoned.
 
 ## Cost
 
-Not measured.
+A session with state gets its timeout only when the binder returns, as on 0.3.0, unless that happens in a prepare.

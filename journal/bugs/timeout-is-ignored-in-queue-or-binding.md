@@ -19,10 +19,10 @@ A queued UPDATE returned only when the table's lock was free. A statement that i
 
 - A cancelled write leaves its group commit queue, or the group that waits for the table's lock.
 - A prepare ends at its timeout or cancellation, and is listed after 1 s. Listing it at once would give a short statement two ids.
-- No interrupt ends DuckDB's binder, so the binding goes on in the engine. A statement that is still binding 1 s after its cancellation loses its connection, and with that its session's state.
+- No interrupt ends DuckDB's binder, so the binding goes on in the engine. A statement that is still binding 1 s after its cancellation loses its connection, unless that has session state.
 - `get_parameter_names` reads only the first and the last name of positional parameters.
 
-Inside an open transaction, the reply still waits for the binder, as it does for one long call of a scalar function: the transaction's locks must outlast its engine call.
+In an open transaction, or a session with state, an execution still waits for the binder, as it does for one long call of a scalar function: the locks and the state must outlast the engine call.
 
 ## Cost
 

@@ -1,17 +1,12 @@
 """A session keeps its state after a statement timeout during a slow binding."""
 
-import pytest
-
 from tests.regressions.availability_support import create_arguments, create_gateway_client
-from tests.regressions.outcome_support import WrongOutcomeError, check_outcome
+from tests.regressions.outcome_support import check_outcome
 
 # The binder evaluates the argument, which takes 3.6 * 10^9 steps.
 SQL = "INSERT INTO events FROM range(levenshtein(repeat('a', 60000), repeat('b', 60000)))"
 
 
-@pytest.mark.xfail(
-    strict=True, raises=WrongOutcomeError, reason="the gateway closes the session's connection"
-)
 def test_session_survives_the_timeout(start_cluster):
     client = create_gateway_client(start_cluster(*create_arguments()))
     client.execute("CREATE TABLE events (id BIGINT)")

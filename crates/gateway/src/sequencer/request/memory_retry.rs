@@ -32,13 +32,15 @@ impl MemoryRetry {
     }
 }
 
-/// DuckDB's binder evaluates some expressions, and no interrupt ends that.
+/// DuckDB's binder evaluates some expressions, and no interrupt ends that. A session with state waits for
+/// it, because the state would be lost with the connection.
 pub async fn plan_until_cancelled(
     operation: &Operation,
     lease: &mut ConnectionLease,
     catalog: &Catalog,
     cancellation: &Cancellation,
 ) -> Result<Plan> {
+    let has_state = lease.has_state();
     let error = tokio::select! {
         biased;
         result = operation.plan(lease, catalog) => return result,
@@ -46,7 +48,7 @@ pub async fn plan_until_cancelled(
             let error = cancellation.wait().await;
             sleep(CANCELLED_BINDING_TIMEOUT).await;
             error
-        } => error,
+        }, if !has_state => error,
     };
     lease.is_abandoned = true;
     Err(error)
