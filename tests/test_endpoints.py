@@ -31,6 +31,7 @@ READER_METHODS = {
     "metadata.get_gateway_silence",
     "metadata.get_health_reports",
     "metadata.get_latest",
+    "metadata.get_lease_duration",
     "metadata.get_reports",
     "metadata.get_snapshot",
     "metadata.get_status",

@@ -3,10 +3,9 @@
 - Id: availability-13
 - Section: availability
 - Rank: 2
-- Status: open
+- Status: fixed
 - Found by: a model that tested overload and resource limits
 - Test: `tests/regressions/test_spilling_stays_broken_after_a_full_disk.py`
-- Known issue: If the data directory of a gateway or query service is full at its engine's first spill, large queries keep failing after space is freed. Restart that process.
 
 ## Symptom
 
@@ -18,8 +17,8 @@ DuckDB fixes `max_temp_directory_size` at 90% of the space that is free at its f
 
 ## Fix
 
-Not attempted yet. Suggested: set `max_temp_directory_size` explicitly, to the disk's size.
+After an error of that limit, the engine raises `max_temp_directory_size` before each request to 90% of the free space, if that is more (crates/engine/src/spill_limit.rs). The disk's size as a fixed limit would let a query fill the disk.
 
 ## Cost
 
-Not measured.
+One `statvfs` for each request of such an engine. Not measured.

@@ -6,7 +6,6 @@ from harness.storage import (
     fill_disk,
 )
 from tests.regressions.availability_support import (
-    CheckError,
     check_condition,
     create_arguments,
     create_gateway_client,
@@ -20,9 +19,6 @@ SPILLING_QUERY = "SELECT count(*) FROM (SELECT DISTINCT md5(i::VARCHAR) FROM ran
 
 
 @pytest.mark.parametrize("role", ["gateway", "query"])
-@pytest.mark.xfail(
-    strict=True, raises=CheckError, reason="DuckDB fixes max_temp_directory_size at its first spill"
-)
 def test_query_spills_after_space_returns(start_cluster, role):
     cluster = start_cluster(*create_arguments(engine_memory="256MiB", service_memory="1GiB"))
     with mount_tmpfs(cluster, "size=500m") as disk:

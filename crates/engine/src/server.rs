@@ -261,6 +261,10 @@ fn handle_request_within_ceiling(
     let is_checkpoint = matches!(request, Request::Checkpoint(_) | Request::CheckFile);
     let is_append = matches!(request, Request::Append(_) | Request::RewriteLastRows(..));
     let refusal_count = memory_ceiling::get_refusal_count();
+    let database = DATABASE.get();
+    if let Some(database) = database.filter(|_| !matches!(request, Request::Ping)) {
+        database.spill_limit.refresh(&database.instance);
+    }
     let handle = || handle_request(state, calls, request, streams);
     let result = if is_checkpoint {
         memory_ceiling::run_checkpoint(handle)
@@ -269,6 +273,9 @@ fn handle_request_within_ceiling(
     } else {
         memory_ceiling::run_activity(activity, handle)
     };
+    if let (Some(database), Err(error)) = (database, &result) {
+        database.spill_limit.record_error(error);
+    }
     if memory_ceiling::get_refusal_count() != refusal_count
         && let Some(database) = DATABASE.get()
     {
