@@ -3,10 +3,9 @@
 - Id: new
 - Section: answers
 - Rank: 2
-- Status: open
+- Status: fixed
 - Found by: a model that tested the operator's tools
 - Test: `tests/regressions/test_dropped_write_is_reported_as_visible.py`
-- Known issue: After `recover`, `GET /v1/snapshot?commit_sequence=N` reports a dropped write as visible. Do not rely on it for writes from before the halt: check the rows.
 
 ## Symptom
 
@@ -20,8 +19,11 @@ From the code, the same holds for the writes that `restore` and a discard of rej
 
 ## Fix
 
-Not attempted yet. Record the range of dropped commit sequences with the lineage, and refuse a wait for one of them.
+The snapshot of a recovery starts a new *generation* of commit sequences, at the next multiple of 2^40. `wait_for_write` confirms a number of an earlier generation only by its idempotency key, or by a retained snapshot of that generation, and otherwise fails.
+So no record is needed that a crash could lose. A list of dropped ranges would also confirm old writes after their snapshots have expired, but needs a new format in Raft.
+
+A discarded append leaves a key, so it is refused for `--idempotency-key-retention`, and reported as visible after that. A write that `restore` has undone was sealed first, and counts as one that a later DELETE has removed.
 
 ## Cost
 
-Not measured.
+Commit sequences exceed 32 bits after a `recover`. One key for each discarded append. No format change.

@@ -3,10 +3,9 @@
 - Id: new
 - Section: writes
 - Rank: 2
-- Status: open
+- Status: fixed
 - Found by: a model that tested the operator's tools
 - Test: `tests/regressions/test_recover_forgets_fences.py`
-- Known issue: After `recover`, a delayed attempt of a write can commit although its retry was answered with `idempotency-key-state: unused`. Restart the proxies between jobs and gateways before you run `recover`.
 
 ## Symptom
 
@@ -20,8 +19,12 @@ The cause is that of `restore` forgetting fences, but here no engine runs that c
 
 ## Fix
 
-Not attempted yet. Copy the fences of the readable commit records into the new lineage. For a lost log that is not enough: bind each attempt to a lineage, or refuse fenced requests that began before the recovery.
+`recover`, and `restore` on a halted gateway, collect the fences and session records of the readable commit records, and send them to every gateway (`InheritDroppedLog`) before the replacement. The first term commits them before it serves (`sequencer/dropped_writes.rs`).
+The command sends them again afterwards, for a gateway that has restarted in between; that gateway serves for a moment without them.
+
+A fence in a lost part of the log cannot be known, and a first attempt carries neither a time nor a lineage by which to refuse it. That needs more failures than the guarantees assume, and the runbook says what to do.
+Storing the records in Raft with the replacement would survive every restart, but changes the format of the state.
 
 ## Cost
 
-Not measured.
+Protocol: the new method `gateway.inherit_dropped_log`. With a gateway of 0.3.0, the command warns and behaves as before.

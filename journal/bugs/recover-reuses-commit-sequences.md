@@ -3,10 +3,9 @@
 - Id: new
 - Section: writes
 - Rank: 3
-- Status: open
+- Status: fixed
 - Found by: a model that tested the operator's tools
 - Test: `tests/regressions/test_recover_reuses_commit_sequences.py`
-- Known issue: After `recover` from `log_lost`, new writes can get lower commit sequences than writes that were acknowledged before it. Do not compare commit sequences across a `recover`.
 
 ## Symptom
 
@@ -18,8 +17,8 @@ The halt's end is the end of the readable records (crates/gateway/src/term/halt.
 
 ## Fix
 
-Not attempted yet. Suggested: after a lost open segment, skip more positions than a segment can hold, such as 2^32.
+The snapshot of a recovery takes the next multiple of 2^40, by the fix of [dropped-write-is-reported-as-visible](dropped-write-is-reported-as-visible.md).
 
 ## Cost
 
-Not measured.
+Commit sequences exceed 32 bits after a `recover`.

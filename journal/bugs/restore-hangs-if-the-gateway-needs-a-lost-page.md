@@ -3,10 +3,9 @@
 - Id: new
 - Section: availability
 - Rank: 2
-- Status: open
+- Status: fixed
 - Found by: a model that tested the operator's tools
 - Test: `tests/regressions/test_restore_hangs_if_the_gateway_needs_a_lost_page.py`
-- Known issue: If a page of the latest snapshot's catalog has no valid copy, no gateway starts, and `restore` and `recover` hang. Run `pagelayer clone` on an intact snapshot, and start a gateway for the clone.
 
 ## Symptom
 
@@ -18,8 +17,9 @@ Only an active or a halted term can replace the database (crates/gateway/src/ter
 
 ## Fix
 
-Not attempted yet. Suggested: halt when all assigned nodes answer that they have no valid copy, and resume if a copy returns, as for `log_lost`. A lost index chunk needs more, because a restore reads the old page table; that case was not run.
+A start that ends because a page has no valid copy counts as an engine's exit does (`record_lost_page`). After 10 of them the gateway halts, which lets `restore` replace the database, and it retries at doubling intervals in case a copy returns.
+A lost chunk of the index was not run: a restore reads the old page table, so it probably still needs a clone.
 
 ## Cost
 
-Not measured.
+The `restore` of the test waits about 25 s for the halt.

@@ -3,10 +3,9 @@
 - Id: new
 - Section: writes
 - Rank: 2
-- Status: open
+- Status: fixed
 - Found by: a model that tested the operator's tools
 - Test: `tests/regressions/test_sequence_repeats_after_recover.py`
-- Known issue: `recover` returns sequences to the snapshot's counters, so new rows get the ids of the saved appends that you load. Advance each sequence with `setval` before the jobs resume.
 
 ## Symptom
 
@@ -20,8 +19,9 @@ The report lists the call only as a commit of an unknown statement, and neither 
 
 ## Fix
 
-Not attempted yet. Read the sequence entries of the saved WAL, and advance each counter that the snapshot has before writes resume. If part of the log is lost, the counters are unknown: name the sequences in the report.
+`recover` reads the sequence entries of the WAL as it rebuilds it, also before each truncation (`wal/sequence_values.rs`), and hands the furthest counters to the next term [as it does the fences](recover-forgets-fences.md). That term advances each sequence that is behind, before it serves.
+If part of the log is unreadable, the command says that a sequence may repeat its values.
 
 ## Cost
 
-Not measured.
+One pass over the saved WAL; not measured.

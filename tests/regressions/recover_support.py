@@ -22,6 +22,15 @@ def halt_and_recover(cluster, output_directory):
     return cluster.run_cli_json("recover", "--output-dir", output_directory, "--yes")
 
 
+def write_and_recover(cluster, output_directory, write, is_write_sealed):
+    """Calls `write` on a trimmed log, and recovers. Returns its result, and the report."""
+    trim_log(cluster)
+    result = write()
+    if is_write_sealed:
+        trim_log(cluster)
+    return result, halt_and_recover(cluster, output_directory)
+
+
 def call_gateway(cluster, path, body=None, headers=None):
     """Returns the status, the headers and the JSON body of the active gateway's HTTP reply."""
     uri = cluster.endpoints.http_uris[cluster.get_active_gateway_index()]

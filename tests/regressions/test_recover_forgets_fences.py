@@ -11,15 +11,7 @@ HEADERS = {"idempotency-key": "payment-1", "idempotency-fence": "7f3a9c"}
 
 @pytest.mark.parametrize(
     "is_fence_sealed",
-    [
-        True,
-        pytest.param(
-            False,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="`recover` drops the unsealed fences"
-            ),
-        ),
-    ],
+    [True, False],
 )
 def test_fenced_attempt_does_not_commit_after_recover(start_cluster, tmp_path, is_fence_sealed):
     cluster = start_cluster(mounts=0)

@@ -1,8 +1,6 @@
 """A write after `recover` has a higher commit sequence than every acknowledged write before it."""
 
-import pytest
-
-from tests.regressions.availability_support import CheckError, check_condition
+from tests.regressions.availability_support import check_condition
 from tests.regressions.lost_page_support import wait_for_every_copy
 from tests.regressions.nodes_support import SERVERS_ONLY
 from tests.regressions.recover_support import trim_log
@@ -13,9 +11,6 @@ def insert_row(cluster):
     return cluster.run_cli_json("sql", "INSERT INTO events VALUES (1)")["commit_sequence"]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=CheckError, reason="`recover` continues after the last readable record"
-)
 def test_commit_sequence_increases(start_cluster, tmp_path):
     cluster = start_cluster(**SERVERS_ONLY)
     cluster.execute("CREATE TABLE events (id BIGINT)")

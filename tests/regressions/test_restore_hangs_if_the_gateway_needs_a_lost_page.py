@@ -3,7 +3,6 @@
 import pytest
 
 from tests.regressions.availability_support import (
-    CheckError,
     check_condition,
     is_command_successful,
 )
@@ -13,15 +12,10 @@ from tests.test_recovery import stop_gateways
 
 # It has no repeated part, so a compressed page holds it as it is.
 TABLE_NAME = "qZ8xK2vN7mB4wL9pR3tY6uH1jD5fG0sA"
-OPEN_BUG = pytest.mark.xfail(
-    strict=True, raises=CheckError, reason="the gateway neither starts nor halts"
-)
 
 
-@pytest.mark.parametrize(
-    ("corrupt_copy_count", "timeout_seconds"), [(2, 120), pytest.param(3, 20, marks=OPEN_BUG)]
-)
-def test_intact_snapshot_is_restored(start_cluster, tmp_path, corrupt_copy_count, timeout_seconds):
+@pytest.mark.parametrize("corrupt_copy_count", [2, 3])
+def test_intact_snapshot_is_restored(start_cluster, tmp_path, corrupt_copy_count):
     cluster = start_cluster(**SERVERS_ONLY)
     cluster.execute("CREATE TABLE orders AS SELECT 1 AS id")
     intact_id = cluster.seal()
@@ -32,6 +26,6 @@ def test_intact_snapshot_is_restored(start_cluster, tmp_path, corrupt_copy_count
     cluster.restart_process("gateway-0")
 
     arguments = ["restore", intact_id, "--output-dir", tmp_path]
-    is_restored = is_command_successful(cluster, *arguments, timeout_seconds=timeout_seconds)
+    is_restored = is_command_successful(cluster, *arguments, timeout_seconds=180)
     check_condition(is_restored, cluster.read_log("gateway-0")[-500:])
     assert cluster.execute("FROM orders") == [(1,)]

@@ -22,6 +22,8 @@ pub enum EndCause {
     EngineFailure,
     /// A ping has failed. It can notice an exit first.
     PingFailure,
+    /// The storage nodes have no valid copy of a page of the database.
+    LostPage,
     /// The engine's errors then follow from the term's end, which fails every file operation.
     Other,
 }

@@ -45,7 +45,7 @@ pub async fn restore_snapshot(
             .save_writes(&options.output_dir, Some(reader.record()))
             .await?;
         eprintln!("{}", saved.format_text());
-        commit_restore(context, reader.record(), Some(halted.halt.epoch)).await
+        halted.resume_from(reader.record(), &saved).await
     };
     let record = with_pinned_snapshot(context, "restore", options.snapshot, restore)
         .await

@@ -9,7 +9,9 @@ use pagelayer_client::{ClientError, SnapshotReader};
 use pagelayer_core::disk::create_private_directory;
 use pagelayer_core::{DatabaseId, FileId, SnapshotId, SnapshotRecord, SnapshotSelector};
 use pagelayer_gateway::volume::unsealed::{UnsealedWriteSaver, UnsealedWrites};
-use pagelayer_rpc::protocol::gateway::{DiscardAppends, GetHalt, Halt, HaltCause, Seal};
+use pagelayer_rpc::protocol::gateway::{
+    DiscardAppends, GetHalt, Halt, HaltCause, InheritDroppedLog, Seal,
+};
 use pagelayer_rpc::protocol::metadata::{
     GetRecoveryState, GetStatus, ListSnapshots, RecoveryState,
 };
@@ -17,9 +19,10 @@ use serde::Serialize;
 
 use super::seal::SEAL_TIMEOUT;
 use crate::context::CommandContext;
-use crate::transfer::replacement::commit_restore;
+use crate::transfer::replacement::{commit_restore, get_database_log};
 use crate::transfer::{report_unknown_outcome, with_pinned_snapshot};
 
+const STANDBY_TIMEOUT: Duration = Duration::from_secs(5);
 const GATEWAY_TIMEOUT: Duration = Duration::from_secs(60);
 
 #[derive(clap::Args)]
@@ -91,7 +94,7 @@ pub async fn run(context: &CommandContext, options: Options) -> anyhow::Result<(
     let record = match base {
         Some(base) => {
             let restore = async |reader: &SnapshotReader, _: &_| {
-                commit_restore(context, reader.record(), Some(halt_epoch)).await
+                halted.resume_from(reader.record(), &saved).await
             };
             with_pinned_snapshot(context, "recover", SnapshotSelector::Id(base.id), restore)
                 .await
@@ -179,6 +182,41 @@ impl<'a> HaltedDatabase<'a> {
         )?))
     }
 
+    /// Returns the database to `base`, which the caller has pinned, with the fences, the records of
+    /// sessions and the counters of sequences that `saved` has found in the log.
+    pub async fn resume_from(
+        &self,
+        base: &SnapshotRecord,
+        saved: &SavedWrites,
+    ) -> anyhow::Result<SnapshotRecord> {
+        let (cluster, database_id) = (&self.context.cluster, self.database_id);
+        let request = InheritDroppedLog {
+            lineage: get_database_log(cluster, database_id).await?.lineage,
+            snapshot_id: (self.state.snapshot.as_ref()).map_or(base.id, |view| view.record.id),
+            ..saved.writes.inheritance.clone()
+        };
+        // Any gateway can start the next term. None is active, so each replies with an error.
+        let databases = cluster.call(GetStatus).await?.databases;
+        let calls = (databases.iter())
+            .filter(|database| database.name == self.context.database_name)
+            .flat_map(|database| &database.gateways)
+            .map(|gateway| {
+                (cluster.context().rpc).call(&gateway.rpc_address, &request, STANDBY_TIMEOUT)
+            });
+        futures::future::join_all(calls).await;
+        let record = commit_restore(self.context, base, Some(self.halt.epoch)).await?;
+        // For a gateway that has started since the first request.
+        if let Err(error) = cluster
+            .call_gateway(database_id, request, GATEWAY_TIMEOUT)
+            .await
+        {
+            eprintln!(
+                "warning: the gateway has not confirmed the unsealed fences and sequence counters, so check each sequence before the jobs resume: {error}"
+            );
+        }
+        Ok(record)
+    }
+
     /// Saves what the database loses by returning to `base`, or by dropping the rejected appends.
     pub async fn save_writes(
         &self,
@@ -241,6 +279,9 @@ impl SavedWrites {
         lines.extend(
             (writes.unreadable_records.iter()).map(|part| format!("not recovered: {part}")),
         );
+        if !writes.unreadable_records.is_empty() {
+            lines.push("a sequence that those records have advanced repeats its values: check each one before the jobs resume".to_owned());
+        }
         lines.extend((writes.wal_files.iter()).map(|name| format!("saved DuckDB's WAL as {name}")));
         lines.push(match self.base_snapshot_id {
             Some(id) => format!("resuming returns the database to snapshot {id}"),

@@ -56,7 +56,7 @@ async fn wait_for_snapshot(
         timeout,
     }) = parameters?;
     let timeout = timeout.unwrap_or(DEFAULT_SNAPSHOT_TIMEOUT);
-    let snapshot = tokio::time::timeout(timeout, sequencer.wait_for_snapshot(commit_sequence)).await.map_err(|_| {
+    let snapshot = tokio::time::timeout(timeout, sequencer.wait_for_write(commit_sequence)).await.map_err(|_| {
         let message = format!("no snapshot with commit sequence {commit_sequence} was published within {timeout:?}");
         HttpError::from(SequencerError::Unavailable(message)).with_status(StatusCode::GATEWAY_TIMEOUT)
     })??;

@@ -9,7 +9,7 @@ use std::time::Duration;
 use pagelayer_core::{CommitSequence, SnapshotId};
 use pagelayer_rpc::protocol::metadata::SnapshotView;
 
-use super::commit::SnapshotKeys;
+use super::commit::{CommittedKey, SnapshotKeys};
 use super::{Result, Sequencer, SequencerError, SnapshotSource};
 
 /// Bounds the size of a log record.
@@ -58,6 +58,10 @@ impl Sequencer {
             tracing::warn!(%error, %snapshot_id, "cannot read the fences and sessions of the previous snapshot");
             Vec::new()
         });
+        self.commit_missing_facts(facts).await
+    }
+
+    pub(super) async fn commit_missing_facts(&self, facts: Vec<CommittedKey>) -> Result<()> {
         for keys in (self.0.log.keys.renew_missing(facts)).chunks(MAX_KEYS_PER_COMMIT) {
             let keys = keys.to_vec();
             let commit = self.run_request(async move |parts, cancellation| {

@@ -20,7 +20,7 @@ use crate::engine::{
     CheckpointOutcome, Engine, EngineError, EngineResult, VacuumMode, convert_open_error,
 };
 use crate::sequencer::{Sequencer, SequencerContext};
-use crate::term_signal::TermSignal;
+use crate::term_signal::{EndCause, TermSignal};
 use crate::volume::VolumeStore;
 
 /// A start may be idle for this many stall timeouts. It doubles after each failed start, so that a slow
@@ -99,6 +99,9 @@ impl Gateway {
 
         let ended = signal.end("the gateway is shutting down");
         tracing::warn!(%epoch, reason = ended.reason, "the term has ended");
+        if term.is_none() && ended.cause == EndCause::LostPage {
+            self.0.failures.lock().record_lost_page(ended.reason);
+        }
         let stop_sequencer = async {
             if let Some(term) = &term {
                 run_teardown_step("stop the sequencer", term.sequencer.stop()).await;
@@ -211,10 +214,19 @@ impl Gateway {
             sequencer.clone(),
         ));
         signal.spawn_watch(watchdog::watch_sequencer(sequencer.clone(), stall_timeout));
-        if let Some(snapshot_id) = find_replaced_snapshot(grant)
-            && !sequencer.has_commits()
-            && let Err(error) = sequencer.inherit_facts(snapshot_id, stall_timeout).await
-        {
+        let replaced_id = find_replaced_snapshot(grant);
+        let dropped_log = (self.0.dropped_log.lock().clone())
+            .filter(|log| Some(log.snapshot_id) == replaced_id && log.lineage != grant.lineage);
+        let inherit = async {
+            if let Some(snapshot_id) = replaced_id.filter(|_| !sequencer.has_commits()) {
+                sequencer.inherit_facts(snapshot_id, stall_timeout).await?;
+            }
+            match dropped_log {
+                Some(log) => sequencer.inherit_dropped_log(&log).await,
+                None => Ok(()),
+            }
+        };
+        if let Err(error) = inherit.await {
             run_teardown_step("stop the sequencer", sequencer.stop()).await;
             return Err(error).context("commit of the previous fences and sessions");
         }

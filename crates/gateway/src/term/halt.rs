@@ -86,6 +86,13 @@ impl FailureHistory {
         self.last_rejection = Some(Rejection { cause, error });
     }
 
+    /// A node that is down may have the page, so the halt ends after a delay, as after kills.
+    pub fn record_lost_page(&mut self, error: String) {
+        self.crash_count += 1;
+        let cause = HaltCause::Replay;
+        self.last_rejection = Some(Rejection { cause, error });
+    }
+
     pub fn has_rejected_appends(&self) -> bool {
         (self.last_rejection.as_ref()).is_some_and(|last| matches!(last.cause, HaltCause::Apply(_)))
     }

@@ -25,8 +25,8 @@ use pagelayer_core::disk::Disk;
 use pagelayer_core::{DatabaseId, SnapshotRecord};
 use pagelayer_rpc::Router;
 use pagelayer_rpc::protocol::gateway::{
-    CheckImport, DiscardAppends, GatewayError, GetHalt, ListTables, ReplaceDatabase, RestoreTable,
-    Seal,
+    CheckImport, DiscardAppends, GatewayError, GetHalt, InheritDroppedLog, ListTables,
+    ReplaceDatabase, RestoreTable, Seal,
 };
 use pagelayer_rpc::protocol::health::{
     CancelStatement, GatewayHealth, GetHealth, ListDroppedIndexes, ListStatements, WatchCrashes,
@@ -99,6 +99,7 @@ struct GatewayInner {
     active_term: Mutex<Option<Arc<ActiveTerm>>>,
     halted_term: Mutex<Option<Arc<HaltedTerm>>>,
     failures: Mutex<FailureHistory>,
+    dropped_log: Mutex<Option<InheritDroppedLog>>,
     quarantine: Arc<crate::engine::Quarantine>,
 }
 
@@ -114,6 +115,7 @@ impl Gateway {
             active_term: Mutex::new(None),
             halted_term: Mutex::new(None),
             failures: Mutex::default(),
+            dropped_log: Mutex::default(),
             quarantine: Arc::default(),
         }))
     }
@@ -179,6 +181,14 @@ impl Gateway {
             })
             .add_route(self, |gateway, _: GetHalt| async move {
                 Ok(gateway.get_halted_term().map(|term| term.halt.clone()))
+            })
+            .add_route(self, |gateway, request: InheritDroppedLog| async move {
+                *gateway.0.dropped_log.lock() = Some(request.clone());
+                let term = gateway.get_active_term()?;
+                if term.store.get_lineage_id() != request.lineage {
+                    term.sequencer.inherit_dropped_log(&request).await?;
+                }
+                Ok(())
             })
             .add_route(self, |gateway, request: DiscardAppends| async move {
                 gateway.discard_appends(request.halt_epoch).await

@@ -17,7 +17,7 @@ use pagelayer_rpc::protocol::metadata::{
 
 use super::active::ActiveTerm;
 use super::halt::HaltedTerm;
-use crate::sequencer::SequencerError;
+use crate::sequencer::{SequencerError, get_next_generation_start};
 use crate::snapshots::{commit_layer, wait_until_published};
 use crate::term_signal::TermSignal;
 use crate::volume::store::TermEnded;
@@ -161,7 +161,9 @@ impl HaltedTerm {
             signal: &self.signal,
             page_writer: &PageWriter::new(cluster, grant.epoch),
             snapshot: SnapshotReader::new(cluster, database_id, view),
-            next_position: self.halt.end_position.max(record.commit_sequence.next()),
+            next_position: get_next_generation_start(
+                self.halt.end_position.max(record.commit_sequence),
+            ),
         };
         let commit = replacement.commit(cluster, term, grant.epoch);
         finish_replacing(cluster, database_id, &self.signal, commit).await

@@ -48,7 +48,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use upload::{Job, PageUpload};
 
 use crate::term_signal::TermEnded;
-use crate::term_signal::{TermSignal, retry_operation};
+use crate::term_signal::{EndCause, TermSignal, retry_operation};
 
 /// Writes wait while this many pages wait for the page writer: 256 MiB.
 const MAX_QUEUED_PAGE_COUNT: usize = 1024;
@@ -294,7 +294,14 @@ impl Volume {
         }
         // Each attempt starts from the current state: a seal may have retired the previous one's.
         let load = retry_operation("read a page", || self.try_load_page(inode, page_number));
-        self.0.signal.run_or_end(load).await?
+        self.0.signal.run(load).await?.map_err(|error| {
+            let cause = match error {
+                ClientError::PageNotFound(_) | ClientError::Corrupt(_) => EndCause::LostPage,
+                _ => EndCause::Other,
+            };
+            let reason = error.to_string();
+            self.0.signal.cancel(TermEnded { cause, reason })
+        })?
     }
 
     /// One attempt of [`Self::load_page`], whose failure does not end the term.

@@ -64,19 +64,6 @@ impl RecordHeader {
     }
 }
 
-/// Returns the table, row count and Arrow IPC stream of an append, or `None` for another record.
-pub fn parse_append(record: &Bytes) -> Result<Option<(TableName, u64, Bytes)>, DecodeError> {
-    Ok(match RecordHeader::decode(record)? {
-        (
-            RecordHeader::Append {
-                table, row_count, ..
-            },
-            body,
-        ) => Some((table, row_count, body)),
-        (RecordHeader::Commit { .. } | RecordHeader::Discard { .. }, _) => None,
-    })
-}
-
 pub fn encode_discard(ranges: Vec<AppendRange>) -> SequencerRecord {
     SequencerRecord::encode(&RecordHeader::Discard { ranges }.encode())
 }

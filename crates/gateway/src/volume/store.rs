@@ -18,7 +18,7 @@ use pagelayer_client::{
 use pagelayer_core::{
     CommitSequence, DatabaseId, Epoch, FileId, RaftIndex, SnapshotId, SnapshotRecord,
 };
-use pagelayer_rpc::protocol::metadata::{GatewayGrant, SnapshotView};
+use pagelayer_rpc::protocol::metadata::{GatewayGrant, ListSnapshots, SnapshotView};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, mpsc, oneshot};
 use tokio::time::Instant;
@@ -34,6 +34,7 @@ use super::upload::Job;
 use super::{MAX_QUEUED_PAGE_COUNT, SharedVolume, Volume, VolumeFork, VolumeState};
 pub use crate::term_signal::TermEnded;
 use crate::term_signal::TermSignal;
+use crate::term_signal::retry_operation;
 
 const MAX_PREPARED_CAPTURE_COUNT: usize = 256;
 const MAX_PENDING_SEAL_COUNT: usize = 16;
@@ -337,6 +338,15 @@ impl VolumeStore {
             snapshot_id,
         );
         self.signal().run_or_end(publication).await
+    }
+
+    /// The retained, published snapshots, oldest first.
+    pub async fn list_snapshots(&self) -> Result<Vec<SnapshotRecord>, TermEnded> {
+        let (cluster, database_id) = (&self.volume.0.cluster, self.volume.0.database_id);
+        let listing = retry_operation("list the snapshots", || {
+            cluster.call(ListSnapshots { database_id })
+        });
+        Ok(self.signal().run_or_end(listing).await?.snapshots)
     }
 
     pub fn get_space(&self) -> &StorageSpace {

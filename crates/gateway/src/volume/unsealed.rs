@@ -1,7 +1,7 @@
 //! Saves the writes above a snapshot as local files, from the log alone: no engine or volume runs.
 
 use std::fs::File;
-use std::io::Write;
+use std::io::{BufReader, Write};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::time::Duration;
@@ -11,14 +11,15 @@ use bytes::Bytes;
 use futures::TryStreamExt;
 use pagelayer_client::{Cluster, SnapshotReader, inspect_log, stream_log_records};
 use pagelayer_core::{CommitSequence, DatabaseId, FileId, Geometry, PageKey, PageRef};
-use pagelayer_rpc::protocol::gateway::{Halt, HaltCause};
+use pagelayer_duckdb_format::wal::visit_sequence_counters;
+use pagelayer_rpc::protocol::gateway::{Halt, HaltCause, InheritDroppedLog};
 use pagelayer_rpc::protocol::metadata::RecoveryState;
 use pagelayer_rpc::protocol::storage::ReadPriority;
 use serde::Serialize;
 use tempfile::NamedTempFile;
 
 use super::record::{FileRecord, FragmentAssembler, LogRecord};
-use crate::volume::sequencer_record::parse_append;
+use crate::volume::sequencer_record::RecordHeader;
 
 const INSPECTION_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -42,6 +43,25 @@ pub struct UnsealedWrites {
     pub wal_files: Vec<String>,
     /// A description of each part of the log that cannot be read.
     pub unreadable_records: Vec<String>,
+    /// The caller sets its `lineage` and `snapshot_id`.
+    #[serde(skip)]
+    pub inheritance: InheritDroppedLog,
+}
+
+impl UnsealedWrites {
+    fn add_counters(&mut self, wal_file: &NamedTempFile) -> std::io::Result<()> {
+        let (file, ranges) = (wal_file.reopen()?, &mut self.inheritance.counter_ranges);
+        let size_bytes = file.metadata()?.len();
+        visit_sequence_counters(
+            &mut BufReader::new(file),
+            size_bytes,
+            |schema, name, counter| {
+                let entry = ranges.entry((schema.to_owned(), name.to_owned()));
+                let range = entry.or_insert((counter, counter));
+                *range = (range.0.min(counter), range.1.max(counter));
+            },
+        )
+    }
 }
 
 pub struct UnsealedWriteSaver<'a> {
@@ -88,8 +108,16 @@ impl UnsealedWriteSaver<'_> {
             while let Some((position, record)) = records.try_next().await? {
                 let result = match LogRecord::parse(record) {
                     Ok(LogRecord::Sequencer(record)) if position >= first_position => {
-                        match record.decode().and_then(|record| parse_append(&record)) {
-                            Ok(Some((table, row_count, body))) => {
+                        match record
+                            .decode()
+                            .and_then(|record| RecordHeader::decode(&record))
+                        {
+                            Ok((
+                                RecordHeader::Append {
+                                    table, row_count, ..
+                                },
+                                body,
+                            )) => {
                                 if rejected_ranges.is_none_or(|ranges| {
                                     (ranges.iter()).any(|range| {
                                         range.contains(&table.schema, &table.name, position)
@@ -105,16 +133,23 @@ impl UnsealedWriteSaver<'_> {
                                 }
                                 Ok(())
                             }
-                            Ok(None) if rejected_ranges.is_some() => Ok(()),
-                            result => {
-                                result.map(|_| writes.statement_commit_sequences.push(position))
+                            Ok(_) if rejected_ranges.is_some() => Ok(()),
+                            Ok((header, _)) => {
+                                writes.statement_commit_sequences.push(position);
+                                if let RecordHeader::Commit { keys } = header {
+                                    let keys = keys.iter().filter(|key| key.row_count == 0);
+                                    (writes.inheritance.keys)
+                                        .extend(keys.map(|key| (key.hash, key.fingerprint)));
+                                }
+                                Ok(())
                             }
+                            Err(error) => Err(error),
                         }
                     }
                     Ok(LogRecord::FileFragment(fragment)) if position >= point.file_position => {
                         match (&mut wal_files, assembler.push(fragment)) {
                             (Some(files), Ok(Some(record))) => {
-                                Ok(self.apply_record(files, record).await?)
+                                Ok(self.apply_record(files, record, &mut writes).await?)
                             }
                             (Some(_), result) => result.map(drop),
                             (None, _) => Ok(()),
@@ -173,6 +208,7 @@ impl UnsealedWriteSaver<'_> {
         let prefix = format!("{}-epoch-{}", self.database_name, self.halt.epoch);
         for (file_id, file) in FileId::ALL.into_iter().zip(files.unwrap_or_default()) {
             if let Some(file) = file {
+                writes.add_counters(&file)?;
                 let name = file_id.file_name(&prefix);
                 self.persist_file(file, &name)?;
                 writes.wal_files.push(name);
@@ -225,7 +261,12 @@ impl UnsealedWriteSaver<'_> {
         Ok(files)
     }
 
-    async fn apply_record(&self, files: &mut WalFiles, record: FileRecord) -> anyhow::Result<()> {
+    async fn apply_record(
+        &self,
+        files: &mut WalFiles,
+        record: FileRecord,
+        writes: &mut UnsealedWrites,
+    ) -> anyhow::Result<()> {
         let mut previous_files = std::mem::take(files);
         for logged in (record.0.into_iter()).filter(|file| file.name != FileId::Database) {
             let file = match logged
@@ -235,6 +276,10 @@ impl UnsealedWriteSaver<'_> {
                 Some(file) => file,
                 None => NamedTempFile::new_in(self.output_directory)?,
             };
+            // A checkpoint truncates or removes the WAL.
+            if logged.retained_bytes == 0 {
+                writes.add_counters(&file)?;
+            }
             file.as_file().set_len(logged.retained_bytes)?;
             for (page_number, page) in logged.pages {
                 self.copy_page(page, page_number, file.as_file()).await?;
@@ -244,6 +289,9 @@ impl UnsealedWriteSaver<'_> {
             }
             file.as_file().set_len(logged.size_bytes)?;
             files[logged.name as usize] = Some(file);
+        }
+        for file in previous_files.iter().flatten() {
+            writes.add_counters(file)?;
         }
         Ok(())
     }

@@ -1,7 +1,10 @@
 //! Internal requests to a gateway. Writes use Flight SQL and HTTP.
 
+use std::collections::BTreeMap;
+
 use pagelayer_core::{
-    CommitSequence, Epoch, FileSizes, Geometry, LayerRef, SnapshotId, SnapshotRecord, TableSummary,
+    Checksum, CommitSequence, Epoch, FileSizes, Geometry, LayerRef, SnapshotId, SnapshotRecord,
+    TableSummary,
 };
 use serde::{Deserialize, Serialize};
 
@@ -73,6 +76,22 @@ pub struct ReplaceDatabase {
     pub halt_epoch: Option<Epoch>,
 }
 define_request!(ReplaceDatabase => Result<SnapshotRecord, GatewayError>, "gateway.replace_database", Administrator, Control);
+
+/// What clients know from the unsealed log of a halted gateway, and must stay true without that log.
+///
+/// Every gateway stores it for the first term after the replacement, and then replies as to any
+/// other request. A gateway that serves a later lineage commits it at once.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct InheritDroppedLog {
+    /// The lineage and the newest snapshot of the halted database.
+    pub lineage: u64,
+    pub snapshot_id: SnapshotId,
+    /// The hash and the fingerprint of each key that a commit without rows has recorded.
+    pub keys: Vec<(Checksum, u64)>,
+    /// The lowest and the highest logged counter of each sequence, by its schema and name.
+    pub counter_ranges: BTreeMap<(String, String), (i64, i64)>,
+}
+define_request!(InheritDroppedLog => Result<(), GatewayError>, "gateway.inherit_dropped_log", Administrator, Control);
 
 /// The logged appends to one table, from `first_position` on.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -13,7 +13,7 @@ use pagelayer_core::{Checksum, CommitSequence};
 use super::backlog::{Backlog, PendingAppend};
 use crate::engine::TableName;
 use crate::sequencer::commit::{
-    CommitLog, CommittedKey, Keys, ProtectedTables, Sequences, UNKNOWN_SEQUENCE,
+    CommitLog, CommittedKey, KeyRecord, Keys, ProtectedTables, Sequences, UNKNOWN_SEQUENCE,
 };
 use crate::sequencer::error::{Result, SequencerError};
 use crate::sequencer::runtime::Runtime;
@@ -36,7 +36,7 @@ pub async fn recover(runtime: &Arc<Runtime>, backlog: &Backlog) -> Result<Arc<Co
         let rows = protected.read_keys(connection).await?;
         Ok(runtime.environment.run_blocking(|| index_keys(rows)).await)
     };
-    let (mut keys, (logged_keys, mut last_commit_sequence)) =
+    let (mut keys, (logged_keys, discarded_positions, mut last_commit_sequence)) =
         futures::try_join!(load_keys, replay_records(store, &progress, backlog))?;
     let unsequenced = keys
         .values()
@@ -66,6 +66,16 @@ pub async fn recover(runtime: &Arc<Runtime>, backlog: &Backlog) -> Result<Arc<Co
         last_commit_sequence = last_commit_sequence.max(key.commit_sequence);
         unsequenced_keys.push(*key);
     }
+    // The next seal stores these keys, before it trims the record of the discard.
+    let clock_values = keys.values().map(|key| key.record.clock_seconds);
+    let clock_seconds = clock_values.max().unwrap_or(0);
+    for position in discarded_positions {
+        let hash = Checksum::compute(KeyRecord::format_discard_key(position).as_bytes());
+        let key = KeyRecord::create_fact(hash, clock_seconds).to_committed(position);
+        if keys.insert(hash, key).is_none() {
+            unsequenced_keys.push(key);
+        }
+    }
     let sequences = Sequences::new(connection).await?;
     runtime.connections.release(pooled);
     let keys = Keys::new(&runtime.options, keys, unsequenced_keys);
@@ -88,12 +98,13 @@ fn index_keys(mut rows: Vec<CommittedKey>) -> BTreeMap<Checksum, CommittedKey> {
     rows.into_iter().map(|key| (key.record.hash, key)).collect()
 }
 
-/// Queues the pending appends. Returns the keys of all records in log order, and the last position.
+/// Queues the pending appends. Returns the keys of all records in log order, the positions of the
+/// discarded appends, and the last position.
 async fn replay_records(
     store: &VolumeStore,
     progress: &BTreeMap<TableName, CommitSequence>,
     backlog: &Backlog,
-) -> Result<(Vec<CommittedKey>, CommitSequence)> {
+) -> Result<(Vec<CommittedKey>, BTreeSet<CommitSequence>, CommitSequence)> {
     let mut keys = Vec::new();
     let mut appends: Vec<(TableName, PendingAppend, bool)> = Vec::new();
     let mut discarded_positions = BTreeSet::new();
@@ -140,5 +151,5 @@ async fn replay_records(
         let reservation = backlog.try_reserve(append.body.len());
         backlog.push(&table, reservation, || Ok(append))?;
     }
-    Ok((keys, last_commit_sequence))
+    Ok((keys, discarded_positions, last_commit_sequence))
 }

@@ -44,6 +44,20 @@ pub struct CommittedKey {
 }
 
 impl KeyRecord {
+    /// The key that records the discard of an append. No client's key has a line feed.
+    pub fn format_discard_key(position: CommitSequence) -> String {
+        format!("\ndiscard {position}")
+    }
+
+    pub fn create_fact(hash: Checksum, clock_seconds: u64) -> Self {
+        Self {
+            hash,
+            fingerprint: compute_fingerprint(FACT_REQUEST),
+            row_count: 0,
+            clock_seconds,
+        }
+    }
+
     pub fn to_committed(self, commit_sequence: CommitSequence) -> CommittedKey {
         CommittedKey {
             record: self,
@@ -203,6 +217,11 @@ impl Keys {
         let state = self.state.lock();
         let current = state.committed.get(&key.record.hash);
         current.is_some_and(|current| current.commit_sequence == key.commit_sequence)
+    }
+
+    /// Whether the write `sequence` has a key. It reads every key.
+    pub fn has_commit_sequence(&self, sequence: CommitSequence) -> bool {
+        (self.state.lock().committed.values()).any(|key| key.commit_sequence == sequence)
     }
 
     /// Returns new records for those of `keys` that the database lacks.
