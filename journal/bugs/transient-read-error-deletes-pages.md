@@ -3,10 +3,9 @@
 - Id: new
 - Section: writes
 - Rank: 2
-- Status: open
+- Status: fixed
 - Found by: a model that tested the fixes of hung and damaged disks
 - Test: `tests/regressions/test_transient_read_error_deletes_pages.py`
-- Known issue: A storage node deletes the pages that give a read error at its start. If all three nodes start during a temporary fault of shared storage, those pages are lost. Keep the nodes stopped until their disks are readable.
 
 ## Symptom
 
@@ -21,8 +20,9 @@ From reading: with some entries it punches holes in the skipped blocks, and writ
 
 ## Fix
 
-Not attempted yet. Do not index, punch, rewrite or delete a segment with skipped blocks until the node lacks no page.
+A segment whose scan has skipped blocks gets no index and no holes, and is neither rewritten nor deleted, so each start scans it again. The first fix wrongly took an unreadable block for a lost one.
+Releasing it once the node lacks no page was not chosen, because it would rest the last copy on that count.
 
 ## Cost
 
-Not measured.
+A file with a permanent bad sector keeps its space until the disk is replaced.

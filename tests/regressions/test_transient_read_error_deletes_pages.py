@@ -3,11 +3,8 @@
 import os
 from pathlib import Path
 
-import pytest
-
 from harness.storage import restart_storage_node, wait_for_replication
 from tests.regressions.availability_support import (
-    CheckError,
     check_condition,
     create_arguments,
     create_random_insert,
@@ -19,9 +16,6 @@ from tests.regressions.moved_nodes_support import restart_until_registered_or_ex
 ERROR_DURATION_SECONDS = 15
 
 
-@pytest.mark.xfail(
-    strict=True, raises=CheckError, reason="the blocks that a scan has skipped are freed"
-)
 def test_pages_are_valid_after_read_errors_have_ended(start_cluster):
     cluster = start_cluster(*create_arguments())
     cluster.execute("CREATE TABLE events (value BIGINT)", create_random_insert(4))

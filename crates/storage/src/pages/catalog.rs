@@ -22,6 +22,9 @@ pub struct Segment {
     pub live_bytes: u64,
     /// Whether the writer may still append.
     pub is_open: bool,
+    /// The scan at the start has skipped blocks. They may hold the last copy of a page, and be
+    /// readable at the next start, so the file gets no holes and no index, and is not deleted.
+    pub has_unreadable_blocks: bool,
     /// The records, in ascending order of offset, for as long as there is no index file.
     pub unindexed_entries: Option<Vec<RecordEntry>>,
     /// Records that nothing names any longer, and whose space has not been reclaimed.
@@ -37,6 +40,7 @@ impl Segment {
             index_bytes: 0,
             live_bytes: 0,
             is_open: false,
+            has_unreadable_blocks: false,
             unindexed_entries: None,
             freed_offsets: Vec::new(),
         }

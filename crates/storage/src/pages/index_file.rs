@@ -90,8 +90,8 @@ fn encode_record(salt: Salt, body: &[u8]) -> Vec<u8> {
     record
 }
 
-/// Lists the valid records of a segment file.
-pub fn scan_segment(file: &dyn DiskFile, salt: Salt) -> io::Result<Vec<RecordEntry>> {
+/// Lists the valid records of a segment file, and returns whether it has unreadable blocks.
+pub fn scan_segment(file: &dyn DiskFile, salt: Salt) -> io::Result<(Vec<RecordEntry>, bool)> {
     let mut entries = Vec::new();
     let has_unreadable_blocks =
         envelope::scan_records(file, salt, RECORD_ALIGNMENT_BYTES, |offset, body| {
@@ -101,11 +101,5 @@ pub fn scan_segment(file: &dyn DiskFile, salt: Salt) -> io::Result<Vec<RecordEnt
                 length: (HEADER_BYTES + body.len()) as u32,
             }));
         })?;
-    if has_unreadable_blocks {
-        tracing::warn!(
-            "the page file pages-*-{:016x} has unreadable blocks, whose pages are fetched again",
-            salt.0
-        );
-    }
-    Ok(entries)
+    Ok((entries, has_unreadable_blocks))
 }

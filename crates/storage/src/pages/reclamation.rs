@@ -32,6 +32,9 @@ impl PageStore {
         let mut catalog = self.catalog.write();
         catalog.dirty_segments.remove(&number);
         let segment = catalog.get_segment_mut(number);
+        if segment.has_unreadable_blocks {
+            return Ok(());
+        }
         let (salt, size_bytes, is_open) = (segment.salt, segment.size_bytes, segment.is_open);
         if segment.live_bytes == 0 && !is_open {
             catalog.segments.remove(&number);

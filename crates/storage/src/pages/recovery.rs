@@ -111,7 +111,12 @@ fn load_segment(
     }
     // After a process crash, the scan also finds records that are not durable yet.
     file.sync()?;
-    let entries = scan_segment(&*file, salt)?;
+    let entries;
+    (entries, segment.has_unreadable_blocks) = scan_segment(&*file, salt)?;
+    if segment.has_unreadable_blocks {
+        let name = FileName::Pages(number, salt);
+        tracing::warn!(file = %name, "cannot read some blocks: their pages are fetched again, and the file is kept");
+    }
     segment.unindexed_entries = Some(entries.clone());
     Ok((segment, entries))
 }
