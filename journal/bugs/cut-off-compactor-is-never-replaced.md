@@ -3,10 +3,9 @@
 - Id: new
 - Section: availability
 - Rank: 3
-- Status: open
+- Status: fixed
 - Found by: a model that tested the operator's tools
 - Test: `tests/regressions/test_cut_off_compactor_is_never_replaced.py`
-- Known issue: If the storage node that compacts cannot reach the other storage nodes, deleted snapshots keep their space, and `status` shows no problem. Watch for a layer count near 16, and stop that node or repair its network.
 
 ## Symptom
 
@@ -18,8 +17,8 @@ One node's connections to the other two storage nodes were dropped. After 25 upd
 
 ## Fix
 
-Not attempted yet. Suggested: let the next node compact once a merge has been due for some time. The commit is a compare-and-set, so two compactors are safe.
+The next node in the order also compacts a database whose merge has been due for 10 s plus 20 µs for each entry (`crates/storage/src/reconciliation/compaction.rs`). That run also scans for garbage. A database without new layers has no due merge, so its garbage waits for the next ones.
 
 ## Cost
 
-Not measured.
+A merge that is merely that slow runs twice; not measured.

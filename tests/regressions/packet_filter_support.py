@@ -53,7 +53,10 @@ def drop_packets(cluster, condition):
     # A pending log record or page would end the term, and nothing reports that none is left.
     time.sleep(5)
     assert cluster.get_active_gateway() == cluster.get_process_names("gateway")[0]
-    rule = f"meta skgid {GROUP_ID} {condition} drop;"
+    set_packet_rule(f"meta skgid {GROUP_ID} {condition} drop;")
+
+
+def set_packet_rule(rule):
     chain = f"chain output {{ type filter hook output priority 0; {rule} }}"
     script = f"table inet faults {{ {chain}; }}\n"
     subprocess.run(["/usr/sbin/nft", "-f", "-"], input=script, text=True, check=True)

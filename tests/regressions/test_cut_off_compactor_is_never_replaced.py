@@ -2,19 +2,16 @@
 
 import json
 
-import pytest
-
 from harness import Cluster
 from harness.storage import restart_storage_node, wait_for_replication
 from tests.regressions.availability_support import (
-    CheckError,
     check_condition,
     list_log_lines,
     poll_until,
 )
 from tests.regressions.nodes_support import SERVERS_ONLY
+from tests.regressions.packet_filter_support import GROUP_ID, set_packet_rule
 from tests.regressions.storage_partition_support import get_internal_port, run_in_network_namespace
-from tests.regressions.test_cut_off_gateway_hangs_its_clients import GROUP_ID, set_packet_rule
 
 SEAL_COUNT = 8
 
@@ -36,14 +33,13 @@ def is_chain_compacted(cluster):
         for _ in range(SEAL_COUNT):
             cluster.execute("INSERT INTO events VALUES (1)")
             cluster.seal()
-        if not poll_until(lambda: cluster.get_status()["layer_count"] < SEAL_COUNT, 15):
+        if not poll_until(lambda: cluster.get_status()["layer_count"] < SEAL_COUNT, 60):
             return False
         if liveness_changes == list_log_lines(cluster, "metadata", "liveness changed"):
             return True
     return False
 
 
-@pytest.mark.xfail(strict=True, raises=CheckError, reason="only heartbeats select the compactor")
 def test_layers_are_merged():
     check_condition(run_in_network_namespace(__file__), f"{SEAL_COUNT} layers are not merged")
 

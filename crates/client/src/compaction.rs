@@ -41,9 +41,14 @@ struct GarbageScan {
     next_scan_at: Instant,
 }
 
+/// Whether the chain's depth needs a merge.
+pub fn is_merge_due(roots: &DatabaseRoots) -> bool {
+    select_layers_to_merge(&roots.manifest.layers).is_some()
+}
+
 /// Whether [`compact_database`] would have any work with these roots. Sends no request.
 pub fn is_compaction_due(cluster: &Cluster, roots: &DatabaseRoots) -> bool {
-    select_layers_to_merge(&roots.manifest.layers).is_some() || is_garbage_scan_due(cluster, roots)
+    is_merge_due(roots) || is_garbage_scan_due(cluster, roots)
 }
 
 /// Runs one merge if the chain needs one. Returns whether the manifest has changed.

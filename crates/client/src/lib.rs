@@ -14,7 +14,7 @@ mod verification;
 
 pub use cache::PageCache;
 pub use cluster::Cluster;
-pub use compaction::{compact_database, is_compaction_due, merge_all_layers};
+pub use compaction::{compact_database, is_compaction_due, is_merge_due, merge_all_layers};
 pub use error::{ClientError, Result};
 pub use follower::{DatabaseFollower, LATEST_TIMEOUT};
 pub use layers::{
