@@ -3,10 +3,9 @@
 - Id: new
 - Section: availability
 - Rank: 3
-- Status: open
+- Status: fixed
 - Found by: a model that tested the fixes of hung and damaged disks
 - Test: `tests/regressions/test_log_repair_is_reported_as_a_gateway.py`
-- Known issue: After a storage node restarts, `status` can report `no_active_gateway` and `gateway_down` for 5 s for a clone whose gateway is stopped. Ignore a gateway named "log repair on ...".
 
 ## Symptom
 
@@ -20,8 +19,8 @@ A regression of [node-remove-hangs-beside-an-idle-clone](node-remove-hangs-besid
 
 ## Fix
 
-Not attempted yet. Do not list a holder without an address as a gateway.
+A holder of the lease without an address is neither listed nor reported as the active gateway (`GatewayInfo::is_gateway`).
 
 ## Cost
 
-Not measured.
+None.

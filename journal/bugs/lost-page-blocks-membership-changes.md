@@ -18,7 +18,8 @@ A node is caught up only with no missing page (crates/metadata/src/service/stora
 
 ## Fix
 
-Not attempted yet. Suggested: count the pages that no node can supply separately, report them as a problem of their own, and let them block no move.
+A design without a change of protocol was worked out, and not built: a node would omit from its count the pages that every node has denied. `status` would then lose its only sign of those pages, and `node remove` could discard a copy that is only [unreadable for now](transient-read-error-deletes-pages.md).
+A second count needs a new heartbeat method. Suggested: count the pages that no node can supply separately, report them as a problem of their own, and let them block no move.
 
 ## Cost
 

@@ -1,12 +1,9 @@
 """The restart of a storage node causes no problem for a clone whose gateway is stopped."""
 
-import pytest
-
 from harness import wait_until
 from harness.membership import start_node
 from harness.storage import restart_storage_node
 from tests.regressions.availability_support import (
-    CheckError,
     check_condition,
     create_arguments,
     poll_until,
@@ -20,10 +17,6 @@ def list_clone_problems(cluster):
     return [problem["message"] for problem in problems if "staging" in problem["message"]]
 
 
-# The entry lasts 5 s, which a slow `status` can miss.
-@pytest.mark.xfail(
-    strict=False, raises=CheckError, reason="the node that closes the log is listed as a gateway"
-)
 def test_idle_clone_has_no_problem_after_a_restart(start_cluster):
     cluster = start_cluster(*create_arguments())
     cluster.execute("CREATE TABLE events (id INTEGER)")

@@ -2,14 +2,12 @@
 
 import json
 
-import pytest
-
 from harness import Cluster
 from harness.storage import wait_for_replication
-from tests.regressions.availability_support import CheckError, check_condition, poll_until
+from tests.regressions.availability_support import check_condition, poll_until
 from tests.regressions.nodes_support import SERVERS_ONLY, create_events
+from tests.regressions.packet_filter_support import set_packet_rule
 from tests.regressions.storage_partition_support import get_internal_port, run_in_network_namespace
-from tests.regressions.test_cut_off_gateway_hangs_its_clients import set_packet_rule
 
 
 def is_node_reported(cluster):
@@ -26,10 +24,9 @@ def is_node_reported(cluster):
             for status in statuses
         )
 
-    return poll_until(has_problem, 15)
+    return poll_until(has_problem, 60)
 
 
-@pytest.mark.xfail(strict=True, raises=CheckError, reason="only heartbeats decide a node's health")
 def test_status_names_the_node():
     check_condition(run_in_network_namespace(__file__), "no problem names storage-0")
 

@@ -8,14 +8,18 @@ use futures::future::join_all;
 use futures::{StreamExt, stream};
 use pagelayer_client::{ClientError, Cluster, SegmentHealth, inspect_log};
 use pagelayer_core::config::MetadataNode;
+use pagelayer_core::{BootId, NodeId};
 use pagelayer_rpc::protocol::health::{
     DroppedIndex, GatewayHealth, GetHealth, ListDroppedIndexes, TermHealth,
 };
 use pagelayer_rpc::protocol::metadata::*;
 use pagelayer_rpc::{Request, RpcClient, RpcError};
+use tokio::time::{Instant, sleep_until};
 
 /// `status` must answer while nodes are paused.
 const NODE_TIMEOUT: Duration = Duration::from_secs(1);
+/// The metadata leader marks a dead storage node as down within this time.
+const DOWN_DETECTION_TIME: Duration = Duration::from_secs(2);
 /// Two missed reports. It is shorter than the time for which the leader lists a silent gateway.
 const SILENCE_TIMEOUT: Duration = Duration::from_millis(4500);
 const CONCURRENT_DATABASE_COUNT: usize = 64;
@@ -25,6 +29,8 @@ pub struct Observation {
     pub reports: Reports,
     health_reports: BTreeMap<ProcessKey, HealthReport>,
     pub databases: Vec<DatabaseObservation>,
+    /// The error of each storage node that sends heartbeats, but answers no request.
+    pub unreachable_nodes: BTreeMap<NodeId, RpcError>,
 }
 
 pub struct DatabaseObservation {
@@ -189,11 +195,11 @@ pub async fn observe_cluster(
             observe_database(cluster, viewer, database, log)
         });
         let databases = databases.buffered(CONCURRENT_DATABASE_COUNT);
-        let (databases, ()) = tokio::join!(
+        let (databases, unreachable_nodes) = tokio::join!(
             databases.collect::<Vec<_>>(),
             confirm_storage_reports(cluster, &mut status)
         );
-        Ok((status, databases))
+        Ok((status, databases, unreachable_nodes))
     };
     let (result, (mut reports, _), health) = tokio::join!(
         observe_databases,
@@ -201,7 +207,7 @@ pub async fn observe_cluster(
         collect_health_reports(cluster, database_name)
     );
     reports.history.add_history(&health.history);
-    let (status, mut databases) = match result {
+    let (status, mut databases, unreachable_nodes) = match result {
         Err(ClientError::Unavailable(reason)) => {
             let (_, nodes) = collect_reports(cluster, database_name).await;
             return Err(MetadataOutage { nodes, reason }.into());
@@ -215,13 +221,19 @@ pub async fn observe_cluster(
         status,
         reports,
         health_reports: health.processes,
+        unreachable_nodes,
         databases,
     })
 }
 
 /// Asks each storage node for its own count of missing pages, because the leader's report may be
-/// that of a process that has died since. The count is unknown unless both have one.
-async fn confirm_storage_reports(cluster: &Cluster, status: &mut ClusterStatus) {
+/// that of a process that has died since. The count is unknown unless both have one. Returns the
+/// nodes that are up and unreachable.
+async fn confirm_storage_reports(
+    cluster: &Cluster,
+    status: &mut ClusterStatus,
+) -> BTreeMap<NodeId, RpcError> {
+    let (started_at, mut silent_nodes) = (Instant::now(), Vec::new());
     let nodes = (status.view.storage_nodes.iter()).filter(|(_, node)| node.is_up);
     let calls = nodes.map(|(node_id, node)| async move {
         let reply = cluster.call_node(*node_id, &GetReport, NODE_TIMEOUT).await;
@@ -232,7 +244,10 @@ async fn confirm_storage_reports(cluster: &Cluster, status: &mut ClusterStatus) 
             Ok((boot_id, report)) => (boot_id == expected_boot_id).then_some(report),
             // During a rolling upgrade, the node may not know the request yet.
             Err(error) if error == RpcError::unknown_method(GetReport::METHOD) => continue,
-            Err(_) => None,
+            Err(_) => {
+                silent_nodes.push((node_id, expected_boot_id));
+                None
+            }
         };
         if let Some(report) = status.storage_reports.get_mut(&node_id) {
             let own_count = own_report.and_then(|report| report.missing_page_count);
@@ -243,6 +258,35 @@ async fn confirm_storage_reports(cluster: &Cluster, status: &mut ClusterStatus) 
             status.storage_reports.insert(node_id, report);
         }
     }
+    let calls = silent_nodes
+        .into_iter()
+        .map(|(node_id, boot_id)| async move {
+            Some((
+                node_id,
+                confirm_unreachable(cluster, node_id, boot_id, started_at).await?,
+            ))
+        });
+    join_all(calls).await.into_iter().flatten().collect()
+}
+
+/// Returns the error of a second call, unless the process answers it, or has only died recently.
+async fn confirm_unreachable(
+    cluster: &Cluster,
+    node_id: NodeId,
+    boot_id: BootId,
+    started_at: Instant,
+) -> Option<RpcError> {
+    sleep_until(started_at + DOWN_DETECTION_TIME).await;
+    let status = cluster
+        .call_with_timeout(GetStatus, NODE_TIMEOUT)
+        .await
+        .ok()?;
+    (status.view.storage_nodes.get(&node_id))
+        .filter(|node| node.is_up && node.boot_id == boot_id)?;
+    cluster
+        .call_node(node_id, &GetReport, NODE_TIMEOUT)
+        .await
+        .err()
 }
 
 async fn observe_database(
@@ -254,7 +298,11 @@ async fn observe_database(
     let (segments, holder) =
         log.map_or_else(Default::default, |log| (log.segments, log.active_gateway));
     // A new leader lists the holder of the lease only after its next renewal.
-    let listed = status.gateways.iter().cloned().chain(holder);
+    let listed = status
+        .gateways
+        .iter()
+        .cloned()
+        .chain(holder.filter(GatewayInfo::is_gateway));
     let listed = BTreeMap::from_iter(listed.map(|gateway| (gateway.name.clone(), gateway)));
     let gateways = listed.into_values().map(|gateway| async move {
         let (health, dropped_indexes) = tokio::join!(

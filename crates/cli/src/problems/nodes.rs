@@ -1,7 +1,7 @@
 //! The problems of metadata nodes, storage nodes and mounts.
 
 use bytesize::ByteSize;
-use pagelayer_rpc::protocol::metadata::{ClusterStatus, StorageReport};
+use pagelayer_rpc::protocol::metadata::StorageReport;
 
 use super::{Problem, Severity, format_duration};
 use crate::observation::{MetadataOutage, Observation};
@@ -52,7 +52,7 @@ pub fn check_nodes(observation: &Observation) -> Vec<Problem> {
             remedy: format_restart_remedy(name),
         })
     });
-    let problems = metadata_problems.chain(check_storage_nodes(status));
+    let problems = metadata_problems.chain(check_storage_nodes(observation));
     problems.chain(mount_problems).collect()
 }
 
@@ -60,7 +60,8 @@ pub fn format_restart_remedy(name: &str) -> String {
     format!("Restart it. If its host is gone for good, run `pagelayer node forget {name}`.")
 }
 
-fn check_storage_nodes(status: &ClusterStatus) -> impl Iterator<Item = Problem> {
+fn check_storage_nodes(observation: &Observation) -> impl Iterator<Item = Problem> {
+    let status = &observation.status;
     (status.view.storage_nodes.iter()).filter_map(|(node_id, node)| {
         let name = &node.name;
         let (code, message, remedy) = match status.storage_reports.get(node_id) {
@@ -68,6 +69,11 @@ fn check_storage_nodes(status: &ClusterStatus) -> impl Iterator<Item = Problem> 
                 "storage_node_down",
                 format!("{name} is down, so its pages have one copy less"),
                 "Restart it. If its disk is lost, start it with an empty directory, or run `pagelayer node remove`.",
+            ),
+            _ if let Some(error) = observation.unreachable_nodes.get(node_id) => (
+                "storage_node_unreachable",
+                format!("{name} sends heartbeats, but answers no request at {}: {error}", node.address),
+                "Check its firewall, its --advertise-host and its certificate, or stop it.",
             ),
             Some(report) if is_disk_full(report) => (
                 "disk_full",

@@ -54,6 +54,7 @@ impl Service {
                 layer_count: database.manifest.layers.len() as u64,
                 log_segment_count: database.segments.len() as u64,
                 active_gateway: (timers.find_active_gateway(database))
+                    .filter(|holder| holder.is_gateway())
                     .map(|gateway| gateway.name.clone()),
                 gateways: (timers.gateways.iter())
                     .filter(|((database_id, _), _)| database_id == id)

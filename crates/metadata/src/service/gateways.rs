@@ -24,6 +24,9 @@ impl Timers {
     }
 
     fn record_gateway(&mut self, database_id: DatabaseId, gateway: &GatewayInfo) {
+        if !gateway.is_gateway() {
+            return;
+        }
         self.gateway_contacts.renew(database_id);
         let key = (database_id, gateway.name.clone());
         self.gateways.insert(key, (gateway.clone(), Instant::now()));

@@ -44,6 +44,13 @@ pub struct GatewayInfo {
     pub http_uri: String,
 }
 
+impl GatewayInfo {
+    /// False for a storage node that holds the lease to close a log segment.
+    pub fn is_gateway(&self) -> bool {
+        !self.rpc_address.is_empty()
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LogSegment {
     pub header: SegmentHeader,
