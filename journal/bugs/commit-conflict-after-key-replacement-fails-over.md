@@ -3,10 +3,9 @@
 - Id: new
 - Section: availability
 - Rank: 2
-- Status: open
+- Status: fixed
 - Found by: a model that tested the gateway's commit and takeover path
 - Test: `tests/regressions/test_commit_conflict_after_key_replacement_fails_over.py`
-- Known issue: If a transaction deletes and reinserts a key, and its later DROP SCHEMA or CREATE TRIGGER conflicts with another job's DDL at the commit, the gateway fails over. Commit such DDL in its own transaction.
 
 ## Symptom
 
@@ -23,8 +22,9 @@ The gateway's locks do not prevent the conflict. `add_dependents` in `crates/eng
 
 ## Fix
 
-Not attempted yet. Suggested: before `COMMIT`, refuse a transaction that drops a schema or creates a trigger if the catalog has changed since its snapshot.
+A transaction that changes rows of an indexed table and then drops a schema or creates a trigger fails with a conflict before its `COMMIT`, if any catalog change has ended since it began. With autocommit, the gateway retries it.
+By DuckDB's source, its other conflicts at the commit need a second definition that itself needs a checkpoint, and so cannot commit beside this transaction.
 
 ## Cost
 
-Not measured.
+Such a transaction also conflicts with an unrelated definition, or with another session's temporary object or setting. Speed: not measured.

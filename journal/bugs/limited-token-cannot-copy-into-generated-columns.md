@@ -3,10 +3,9 @@
 - Id: new
 - Section: clients
 - Rank: 3
-- Status: open
+- Status: fixed
 - Found by: a model that tested the clients and connectors
 - Test: `tests/regressions/test_limited_token_cannot_copy_into_generated_columns.py`
-- Known issue: With a limited token, `pagelayer.connect` cannot `COPY` or `INSERT` a CSV or JSON file into a table that has a generated column. List the other columns in `COPY`.
 
 ## Symptom
 
@@ -20,8 +19,9 @@ Without access to the catalog, `GatewayCatalog.fetch_columns` (clients/python/sr
 
 ## Fix
 
-Not attempted yet. Take the insertable columns from the gateway, for example from field metadata in the result's schema.
+Flight SQL's GetTables marks a generated column with the standard field metadata `ARROW:FLIGHT:SQL:IS_READ_ONLY`, and the client reads that if it may not read the catalog.
+It does so for any token if a partitioned table has a generated column, which failed in the same way. Binding an INSERT for each column was tried first, but its error fails an open transaction.
 
 ## Cost
 
-Not measured.
+With a limited token, each such load lists the tables by the driver. Other loads make one more query. GetTables with schemas runs one more query. Not measured.

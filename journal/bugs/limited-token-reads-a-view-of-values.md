@@ -21,7 +21,7 @@ A view that holds rows itself, because it names no table or has a `VALUES` list,
 Other views outside the patterns stay readable if their tables match, as dashboards on 0.3.0 may rely on that.
 
 DuckDB's plan names no view, so the guard finds them by name, and asks the parser and the catalog whether a word is that view, and not a column, a common table expression or another schema's table.
-Inside another view or a macro, a word that only equals the name still counts. Constants in a macro, in an ENUM or in the expressions of a view over matching tables are not protected.
+It follows the syntax trees of views and macros; a first version matched their words, and refused a token's own view for a column's name. With `DESCRIBE` or `SUMMARIZE`, every word still counts. Constants in a macro, in an ENUM or in the expressions of a view over matching tables are not protected.
 
 ## Cost
 

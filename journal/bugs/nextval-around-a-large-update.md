@@ -6,7 +6,7 @@
 - Status: open
 - Found by: a model that tried DuckDB's reported bugs on the cluster
 - Test: `tests/regressions/test_nextval_around_a_large_update.py`
-- Known issue: An UPDATE that calls `nextval`, follows another change in its transaction and has more undo data than the engine's memory is refused, but can first crash the engine or corrupt its memory. Run such an UPDATE in its own transaction.
+- Known issue: A transaction that first uses a busy sequence, or one of over 48, after an UPDATE or DELETE can be refused, or crash the engine, once changes exceed the engine's memory. Call `nextval` before the first change.
 
 ## Symptom
 
@@ -19,12 +19,17 @@ The first 4 KiB of undo data are a tiny buffer, which is never evicted.
 
 ## Fix
 
-Partly fixed (`crates/engine/src/executor/sequence_undo.rs`). A sequence that a transaction uses before it changes stored rows is safe. For any other, the engine compares DuckDB's spilled undo data before and after each statement or ingest that uses it,
-and fails the transaction once half of the undo data that was in memory at the first use has been spilled. The reported script is refused before its second call.
+Partly fixed (`crates/gateway/src/sequencer/transaction/sequence_undo.rs`). Before a transaction first changes a row, the gateway creates the undo entry of each sequence that the transaction has named or that its script is expected to,
+so the entry lies in the tiny buffer. It calls `setval` with the current counter under the sequence's exclusive lock, which skips no value. If a long statement holds that lock, it calls `nextval`.
+If later statements are unknown, as with autocommit off, it does the same for up to 48 other sequences that no statement is using at that moment.
 
-Still open: one statement that both calls the sequence and spills, after an earlier change. It is refused afterwards, so it stores nothing, but DuckDB has by then written through the stale pointer, which can crash the engine or damage another cached block.
-The threshold is also an estimate, because DuckDB reports one total for all transactions. Creating the entry at the transaction's start would be exact, but needs a `nextval`, which skips a value in every ordinary script, or a `setval`, which races with other sessions. The cure is DuckDB's.
+For any other sequence, the gateway compares DuckDB's spilled undo data before and after each operation that uses it. It fails the transaction once half of the undo data that was in memory at the first use has been spilled.
+A script is then retried with that sequence expected, and succeeds. With autocommit off the transaction is refused, also if another one has caused the spill: a one-row UPDATE already fills an evictable block.
+
+Still open: that refusal, and one such operation that both calls the sequence and spills. It stores nothing, but DuckDB has by then written through the stale pointer, which can crash the engine or damage another cached block. The threshold is an estimate, because DuckDB reports one total.
+
+The first attempt had only the comparison, and took a sequence for safe if the first statement named it. A tester showed that one MERGE or UPDATE whose first call comes late still repeated ids or crashed.
 
 ## Cost
 
-Two queries of `duckdb_memory()` for each such statement. Not measured.
+A transaction that changes rows makes two more engine calls for each such sequence, including those of the defaults of an updated table, and may wait 100 ms for its lock. With unknown later statements it makes up to three more. Not measured.

@@ -3,10 +3,9 @@
 - Id: new
 - Section: writes
 - Rank: 2
-- Status: open
+- Status: fixed
 - Found by: a model that tested the fixes of the statement guard
 - Test: `tests/regressions/test_one_statement_evicts_its_sequence.py`
-- Known issue: One MERGE or UPDATE that calls `nextval`, also as a default, and whose undo data exceeds the engine's memory can crash the engine, or repeat ids after a failover. Send `SELECT nextval(...)` first in the same transaction.
 
 ## Symptom
 
@@ -20,7 +19,7 @@ A script that began with an INSERT of no rows, and then used the sequence around
 
 ## Fix
 
-Not attempted yet. Suggested: create the sequence's undo entry before such a statement, even if that skips a value. Otherwise, count an UPDATE or a MERGE as undo data before it runs, and take a sequence for safe only after its counter has moved.
+The gateway creates the sequence's undo entry before the statement. [nextval-around-a-large-update.md](nextval-around-a-large-update.md) describes that, and its cost.
 
 ## Cost
 

@@ -3,10 +3,9 @@
 - Id: new
 - Section: writes
 - Rank: 3
-- Status: open
+- Status: fixed
 - Found by: a model that tested the fixes of the statement guard
 - Test: `tests/regressions/test_other_sessions_spill_refuses_a_sequence.py`
-- Known issue: A transaction that calls `nextval` after an UPDATE, DELETE or definition can be refused if another session fills the engine's memory meanwhile. Call `nextval` first in the transaction, or retry it.
 
 ## Symptom
 
@@ -18,7 +17,8 @@ crates/engine/src/executor/sequence_undo.rs compares the spilled undo data of al
 
 ## Fix
 
-Not attempted yet. Suggested: create the sequence's undo entry before the first change, or exempt a transaction that has changed few rows. Report the remaining refusals as retryable.
+The gateway creates the undo entries of idle sequences before the transaction's first change ([nextval-around-a-large-update.md](nextval-around-a-large-update.md), which lists the cases that are still refused).
+Exempting small transactions would be wrong: by DuckDB's source, the undo entry of a one-row UPDATE has space for 2,048 rows, and so exceeds the 4 KiB.
 
 ## Cost
 

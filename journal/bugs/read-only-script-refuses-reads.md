@@ -3,10 +3,9 @@
 - Id: new
 - Section: writes
 - Rank: 3
-- Status: open
+- Status: fixed
 - Found by: a model that tested the fixes of the statement guard
 - Test: `tests/regressions/test_read_only_script_refuses_reads.py`
-- Known issue: A script that begins with `BEGIN READ ONLY` is refused if it uses a temporary sequence, or `query_table` of a computed name while any view calls `nextval`. Omit `READ ONLY`.
 
 ## Symptom
 
@@ -18,7 +17,7 @@ Each fails with "a transaction that begins as READ ONLY cannot write to the data
 
 ## Fix
 
-Not attempted yet. Suggested: refuse by the statement's kind, its stored targets and its stored sequences.
+A statement is refused only for a stored target, or for a stored sequence that it may advance. Beside a computed table name or `currval`, a `nextval` behind a view is accepted, which only skips a value.
 
 ## Cost
 

@@ -3,10 +3,9 @@
 - Id: new
 - Section: availability
 - Rank: 3
-- Status: open
+- Status: fixed
 - Found by: a model that tested the fixes of the statement guard
 - Test: `tests/regressions/test_restore_refuses_nanosecond_timestamps.py`
-- Known issue: Before storage version 2.0, `table restore` is refused for a table with a TIMESTAMPTZ_NS column unless another table has that type. Restore it with `--as` while the table exists.
 
 ## Symptom
 
@@ -18,7 +17,7 @@ Inferred: the restore drops the table first, so `check_new_type_is_storable` (cr
 
 ## Fix
 
-Not attempted yet. Suggested: accept the type in a restore, as `check_index_keys` does for its indexes.
+The restore of such a table identifies itself to the engine before its `CREATE TABLE`, as it does for some indexes, and the check accepts it.
 
 ## Cost
 

@@ -3,10 +3,9 @@
 - Id: new
 - Section: answers
 - Rank: 3
-- Status: open
+- Status: fixed
 - Found by: a model that tested the fixes of the statement guard
 - Test: `tests/regressions/test_word_in_a_view_counts_as_a_constant_view.py`
-- Known issue: A limited token can be refused its own view or macro if a column, alias or CTE in it has the name of a view that reads no table and is outside the token's patterns. Rename one of them, or allow that view.
 
 ## Symptom
 
@@ -18,7 +17,7 @@ With `CREATE VIEW calendar AS FROM range(3)` in `main`, a token for `own.*` cann
 
 ## Fix
 
-Not attempted yet. Suggested: follow the paths of `QuerySources` through views and macros.
+The guard follows the table references in the syntax trees of views and macros, and resolves each one. `CREATE VIEW` itself reads no rows; its view is checked once it exists.
 
 ## Cost
 

@@ -18,7 +18,7 @@ From reading: `find_target_table` (crates/engine/src/partition/statement.rs) exp
 ## Fix
 
 The partition rules find the object's type after all modifiers. A name that resolves to a temporary view is an error wherever a table is looked up.
-A script's `READ ONLY` is honored: a statement in that transaction is refused if it writes to the database or uses a sequence. Temporary objects stay writable, as in DuckDB.
+A script's `READ ONLY` is honored: a statement in that transaction is refused if it writes to the database or advances a stored sequence. Temporary objects stay writable, as in DuckDB.
 
 ## Cost
 

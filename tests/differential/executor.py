@@ -24,7 +24,7 @@ DUCKDB_BUGS = (duckdb.InternalException, duckdb.FatalException)
 # Refusals of what DuckDB accepts on a plain table. They must have no effect.
 PARTITION_REFUSALS = re.compile(r"partitioned|partition of|cannot partition")
 OTHER_REFUSALS = re.compile(
-    r"an index or a generated column cannot call scale\(\)|does not store OWNED BY|was renamed from"
+    r"an index or a generated column cannot call scale\(\)|does not store OWNED BY"
 )
 PATH_COUNTERS = ("long_queries", "staged_loads")
 

@@ -6,11 +6,11 @@ import adbc_driver_manager
 import pytest
 
 from tests.regressions.availability_support import (
-    CheckError,
     check_condition,
     create_arguments,
     create_gateway_client,
     list_log_lines,
+    open_transaction,
 )
 from tests.test_exact_recovery import run
 
@@ -36,9 +36,6 @@ def check_conflicting_commit(cluster, *statements):
     )
 
 
-@pytest.mark.xfail(
-    strict=True, raises=CheckError, reason="DuckDB cannot revert the commit of a replaced key"
-)
 def test_session_survives_a_conflict_after_a_replaced_key(start_cluster):
     cluster = start_cluster(*create_arguments())
     check_conflicting_commit(cluster, DELETION, "INSERT INTO shipments VALUES (1)")
@@ -47,3 +44,24 @@ def test_session_survives_a_conflict_after_a_replaced_key(start_cluster):
 def test_session_survives_a_conflict_after_another_key(start_cluster):
     cluster = start_cluster(*create_arguments())
     check_conflicting_commit(cluster, DELETION, "INSERT INTO shipments VALUES (2)")
+
+
+def test_session_survives_a_conflict_of_a_trigger(start_cluster):
+    cluster = start_cluster(*create_arguments())
+    client = create_gateway_client(cluster)
+    client.execute("CREATE TABLE shipments (id INTEGER PRIMARY KEY, tags INTEGER[])")
+    client.execute("INSERT INTO shipments VALUES (1, []); CREATE TABLE audit (id INTEGER)")
+    client.execute("CREATE TABLE events (id INTEGER)")
+    session_headers = client.open_session()
+    statements = [
+        "UPDATE shipments SET tags = [1]",
+        "CREATE TRIGGER log AFTER INSERT ON events FOR EACH STATEMENT INSERT INTO audit VALUES (1)",
+    ]
+    with open_transaction(cluster, *statements) as connection:
+        client.execute("DROP TABLE audit")
+        with pytest.raises(adbc_driver_manager.Error):
+            connection.commit()
+    assert client.is_session_alive(session_headers)
+    client.execute("CREATE TABLE audit (id INTEGER)")
+    with open_transaction(cluster, *statements) as connection:
+        connection.commit()

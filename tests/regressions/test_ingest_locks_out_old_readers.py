@@ -58,3 +58,5 @@ def test_file_that_has_the_type_accepts_more_of_it(start_cluster):
         cluster, "CREATE TABLE events (time TIMESTAMPTZ_NS)", "STORAGE_VERSION 'v1.5.0'"
     )
     create_gateway_client(cluster).execute("CREATE OR REPLACE TABLE events AS FROM events")
+    snapshot_id = cluster.seal()
+    cluster.run_cli("table", "restore", "events", "--from", snapshot_id)

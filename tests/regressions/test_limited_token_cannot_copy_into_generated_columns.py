@@ -9,12 +9,6 @@ import pytest
 from harness.tools import wait_until
 from tests.clients.support import LOCAL_CONFIG
 
-XFAIL = pytest.mark.xfail(
-    strict=True,
-    raises=duckdb.InvalidInputException,
-    reason="fetch_columns includes generated columns for a limited token",
-)
-
 
 def is_token_accepted(config_path):
     with (
@@ -24,9 +18,12 @@ def is_token_accepted(config_path):
         return connection.execute("SELECT 1").fetchall()
 
 
-@pytest.mark.parametrize("is_limited", [pytest.param(True, marks=XFAIL), False])
-def test_copy_fills_the_stored_columns(cluster, tmp_path, is_limited):
+@pytest.mark.parametrize("is_limited", [True, False])
+@pytest.mark.parametrize("is_partitioned", [True, False])
+def test_copy_fills_the_stored_columns(cluster, tmp_path, is_limited, is_partitioned):
     cluster.execute("CREATE TABLE scans (id INTEGER, doubled AS (id * 2), code VARCHAR)")
+    if is_partitioned:
+        cluster.run_cli("table", "partition", "scans")
     config_path, csv_path = tmp_path / "job.toml", tmp_path / "scans.csv"
     options = ["--role", "writer", "--output", config_path]
     cluster.run_cli("token", "create", "job", *options, *["--allow", "main.scans"] * is_limited)
@@ -34,4 +31,8 @@ def test_copy_fills_the_stored_columns(cluster, tmp_path, is_limited):
     csv_path.write_text("id,code\n5,north\n")
     with pagelayer.connect(config_path, config=LOCAL_CONFIG) as connection:
         connection.execute(f"COPY scans FROM '{csv_path}'")
-        assert connection.execute("FROM scans").fetchall() == [(5, 10, "north")]
+        connection.execute(f"INSERT INTO Main.Scans FROM '{csv_path}'")
+        connection.begin()
+        connection.execute(f"COPY {cluster.endpoints.database}.scans FROM '{csv_path}'")
+        connection.commit()
+        assert connection.execute("FROM scans").fetchall() == [(5, 10, "north")] * 3

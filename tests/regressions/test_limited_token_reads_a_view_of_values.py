@@ -27,6 +27,7 @@ SETUP = """
     CREATE SCHEMA own; CREATE TABLE own.events AS SELECT 1 AS id, 2 AS rates;
     CREATE VIEW rates AS FROM (VALUES (1, 3)) t(id, rate); CREATE VIEW pin AS SELECT 42 AS id;
     CREATE VIEW own.report AS FROM main.rates; CREATE MACRO list_rates() AS TABLE FROM rates;
+    CREATE VIEW own.nested AS FROM report;
     CREATE VIEW mixed AS FROM own.events JOIN (VALUES (1, 3)) t(id, rate) USING (id);
     CREATE VIEW totals AS SELECT count(*) FROM own.events; CREATE VIEW own.pin AS SELECT 1 AS id"""
 REFUSED_STATEMENTS = [
@@ -45,11 +46,18 @@ REFUSED_STATEMENTS = [
     "SET VARIABLE copy = (FROM pin)",
     "INSERT INTO own.events FROM rates",
     "UPDATE own.events SET id = (FROM pin)",
+    "UPDATE own.events SET id = (SELECT max(id) FROM list_rates())",
+    "CREATE TEMPORARY VIEW copy AS FROM rates; FROM copy",
+    "FROM own.nested",
     "DELETE FROM own.events USING own.pin AS other, main.pin",
     "CREATE TABLE own.copy AS FROM rates",
     "CREATE VIEW own.copy AS FROM main.rates",
 ]
 ALLOWED_STATEMENTS = [
+    "CREATE VIEW own.labels AS WITH pin AS (SELECT 1 AS rates) FROM pin, own.events",
+    "FROM own.labels",
+    "UPDATE own.events SET id = (SELECT count(*) FROM own.labels)",
+    "CREATE VIEW own.pins AS SELECT 1 AS pin",
     "FROM own.pin",
     "FROM totals, range(1)",
     "SELECT rates, 'pin' FROM own.events, range(1)",

@@ -1,78 +1,104 @@
 """`nextval` around an UPDATE whose undo data is evicted causes no crash and no wrong value."""
 
 import pytest
+from adbc_driver_manager import Error
 
-from tests.regressions.guard_support import (
-    fail_over,
-)
+from tests.regressions.guard_support import execute, fail_over
 from tests.regressions.nodes_support import SERVERS_ONLY
-from tests.regressions.outcome_support import (
-    WrongOutcomeError,
-    check_one_of,
-    check_outcome,
-    try_sql,
-)
+from tests.regressions.outcome_support import WrongOutcomeError, check_outcome
 
-SCRIPT = """
-UPDATE rates SET price = price + 1 WHERE id < 10000;
-INSERT INTO audit SELECT nextval('audit_ids');
-UPDATE rates SET price = price + 1 WHERE id >= 10000;
-INSERT INTO audit SELECT nextval('audit_ids') FROM range(1000)"""
+SMALL_UPDATE = "UPDATE rates SET price = price + 1 WHERE id < 10000"
+LARGE_UPDATE = "UPDATE rates SET price = price + 1 WHERE id >= 10000"
+INSERT = "INSERT INTO audit SELECT nextval('ids') FROM range(1000)"
+NUMBERING = """UPDATE rates SET price = id + 1,
+    serial = CASE WHEN id > 20000 AND id % 100 = 0 THEN nextval('ids') END"""
 
 
-def test_script_keeps_its_rows_and_its_sequence_in_a_failover(start_cluster):
-    limits = ["--gateway-arg=--engine-memory-limit=64MiB", "--gateway-arg=--engine-threads=2"]
-    cluster = start_cluster(*limits, **SERVERS_ONLY)
-    cluster.execute("CREATE SEQUENCE audit_ids", "CREATE TABLE audit (id BIGINT)")
-    for _ in range(3):
-        cluster.execute(
-            "CREATE OR REPLACE TABLE rates AS SELECT id, id AS price FROM range(4000000) t(id)"
-        )
-        cluster.seal()
-        reply = try_sql(cluster, SCRIPT)
-        if "error" in reply:
-            is_crash = reply["reason"] in ("interrupted", "gateway_lost", "unavailable")
-            check_outcome(not is_crash and reply["outcome"] == "not_applied", reply)
-            continue
-        active_name = cluster.get_active_gateway()
-        fail_over(cluster)
-        cluster.restart_process(active_name)
-        state = cluster.execute("""SELECT (SELECT count(*) FROM rates WHERE price <> id + 1),
-            nextval('audit_ids') > (SELECT max(id) FROM audit)""")
-        check_one_of(state, [(0, True)])
-
-
-def start_with_rates(start_cluster):
+@pytest.fixture
+def rates_cluster(start_cluster):
     limits = ["--gateway-arg=--engine-memory-limit=64MiB", "--gateway-arg=--engine-threads=2"]
     cluster = start_cluster(*limits, **SERVERS_ONLY)
     cluster.execute(
-        "CREATE SEQUENCE audit_ids; CREATE TABLE audit (id BIGINT)",
-        "CREATE TABLE rates AS SELECT id, id AS price FROM range(4000000) t(id)",
+        "CREATE SEQUENCE ids; CREATE TABLE audit (id BIGINT)",
+        "CREATE TABLE rates (id BIGINT, price BIGINT, serial BIGINT DEFAULT nextval('ids'))",
+        "INSERT INTO rates SELECT id, id, NULL FROM range(4000000) t(id)",
+        "CREATE TABLE events AS SELECT 1 AS id",
     )
     cluster.seal()
     return cluster
 
 
-def test_sequence_that_is_used_first_or_only_afterwards_is_not_refused(start_cluster):
-    cluster = start_with_rates(start_cluster)
-    cluster.execute(f"SELECT nextval('audit_ids'); {SCRIPT}")
-    cluster.seal()
-    cluster.execute(
-        "UPDATE rates SET price = price + 1; INSERT INTO audit SELECT nextval('audit_ids')"
-    )
+def check_state_after_failover(cluster):
     fail_over(cluster)
-    assert cluster.execute("SELECT count(*) FROM rates WHERE price <> id + 2") == [(0,)]
-    assert cluster.execute("SELECT nextval('audit_ids') > (SELECT max(id) FROM audit)") == [(True,)]
+    sql = """SELECT count(*) FILTER (price <> id + 1),
+        nextval('ids') > greatest(max(serial), (SELECT max(id) FROM audit)) FROM rates"""
+    assert cluster.execute(sql) == [(0, True)]
+
+
+@pytest.mark.parametrize(
+    "statements",
+    [
+        [SMALL_UPDATE, INSERT, LARGE_UPDATE, INSERT],
+        ["UPDATE events SET id = 2", INSERT, SMALL_UPDATE, LARGE_UPDATE, INSERT],
+        [NUMBERING],
+        ["UPDATE events SET id = 2", NUMBERING],
+    ],
+)
+def test_script_keeps_its_rows_and_its_sequence_in_a_failover(rates_cluster, statements):
+    rates_cluster.execute(";".join(statements))
+    check_state_after_failover(rates_cluster)
+
+
+def create_other_sequences(cluster):
+    """The gateway prepares only the first 48 sequences for a transaction's unknown statements."""
+    cluster.execute(";".join(f"CREATE SEQUENCE a_{index}" for index in range(48)))
+
+
+def test_transaction_keeps_its_rows_and_its_sequence_in_a_failover(rates_cluster):
+    with rates_cluster.connect_writer(autocommit=False) as connection:
+        for sql in ["UPDATE events SET id = 2", NUMBERING]:
+            execute(connection, sql)
+        connection.commit()
+    check_state_after_failover(rates_cluster)
+
+
+def test_transaction_is_refused_only_if_it_names_the_sequence_late(rates_cluster):
+    create_other_sequences(rates_cluster)
+    with rates_cluster.connect_writer(autocommit=False) as connection:
+        for sql in ["UPDATE events SET id = 2", INSERT, SMALL_UPDATE, LARGE_UPDATE]:
+            execute(connection, sql)
+        with pytest.raises(Error, match="call nextval before that statement"):
+            execute(connection, INSERT)
+        connection.rollback()
+        for sql in [f"{INSERT} WHERE false", "UPDATE events SET id = 2", INSERT]:
+            execute(connection, sql)
+        for sql in [SMALL_UPDATE, LARGE_UPDATE, INSERT]:
+            execute(connection, sql)
+        connection.commit()
+    check_state_after_failover(rates_cluster)
+
+
+def test_update_skips_no_value_of_its_tables_sequence(start_cluster):
+    cluster = start_cluster(**SERVERS_ONLY)
+    cluster.execute(
+        "CREATE SEQUENCE ids MAXVALUE 2",
+        "CREATE TABLE orders (id INT DEFAULT nextval('ids'), price INT)",
+    )
+    for _ in range(2):
+        cluster.execute("UPDATE orders SET price = 1; INSERT INTO orders DEFAULT VALUES")
+    cluster.execute("UPDATE orders SET price = 2")
+    sql = "SELECT list(id ORDER BY id), currval('ids') FROM orders"
+    assert cluster.execute(sql) == [([1, 2], 2)]
 
 
 @pytest.mark.xfail(
-    strict=False, raises=WrongOutcomeError, reason="DuckDB writes to an evicted undo entry"
+    strict=True, raises=WrongOutcomeError, reason="the sequence's undo entry can be evicted"
 )
-def test_one_update_that_calls_the_sequence_crashes_nothing(start_cluster):
-    cluster = start_with_rates(start_cluster)
-    reply = try_sql(
-        cluster,
-        """UPDATE rates SET price = price + 1 WHERE id < 10000;
-        UPDATE rates SET price = nextval('audit_ids')""",
-    )
-    check_outcome(reply.get("reason") in (None, "invalid"), reply)
+def test_transaction_that_names_the_sequence_late_succeeds(rates_cluster):
+    create_other_sequences(rates_cluster)
+    with rates_cluster.connect_writer(autocommit=False) as connection:
+        try:
+            for sql in ["UPDATE events SET id = 2", INSERT, SMALL_UPDATE, LARGE_UPDATE, INSERT]:
+                execute(connection, sql)
+        except Error as error:
+            check_outcome(False, error)

@@ -23,10 +23,6 @@ STATEMENTS = {
 }
 
 
-# The time of the eviction, and the next use of the evicted memory, cannot be forced.
-@pytest.mark.xfail(
-    strict=False, raises=WrongOutcomeError, reason="DuckDB writes to an evicted undo entry"
-)
 @pytest.mark.parametrize("verb", STATEMENTS)
 def test_sequence_exceeds_the_stored_ids_after_a_failover(start_cluster, verb):
     cluster = start_cluster(*create_arguments(engine_memory="128MiB"))

@@ -1,15 +1,9 @@
 """A transaction of three rows can use a sequence while another session spills."""
 
-import pytest
-from adbc_driver_manager import ProgrammingError
-
 from tests.regressions.availability_support import create_arguments
 from tests.regressions.guard_support import execute
 
 
-@pytest.mark.xfail(
-    strict=True, raises=ProgrammingError, reason="the spilled undo data of all sessions counts"
-)
 def test_small_transaction_commits(start_cluster):
     cluster = start_cluster(
         *create_arguments("--transaction-idle-timeout=10m", engine_memory="64MiB")

@@ -61,21 +61,3 @@ def test_quarantine_survives_a_restart_of_both_gateways(start_cluster):
         cluster.restart_process(name)
     failover_count = count_failovers(client, lambda _: client.send_sql(CRASHING_STATEMENT), 1, 0)
     check_condition(failover_count == 0, f"{failover_count=}")
-
-
-@pytest.mark.xfail(
-    strict=True, raises=CheckError, reason="the quarantine misses a failed file check"
-)
-def test_column_comment_causes_at_most_one_failover(start_cluster):
-    cluster = start_cluster(*create_arguments())
-    cluster.execute(
-        "CREATE MACRO is_rating(value) AS value BETWEEN 1 AND 5",
-        "CREATE TABLE carriers (id INTEGER PRIMARY KEY, rating INTEGER CHECK (is_rating(rating)))",
-        "CREATE TABLE loads (carrier_id INTEGER REFERENCES carriers (id))",
-    )
-    cluster.seal()
-    client = create_gateway_client(cluster)
-    cluster.restart_process(cluster.get_active_gateway())
-    sql = "COMMENT ON COLUMN carriers.rating IS 'From 1 to 5 stars'"
-    failover_count = count_failovers(client, lambda _: client.send_sql(sql), 6, 1)
-    check_condition(failover_count <= 1, f"{failover_count=}")

@@ -1,9 +1,7 @@
 """A READ ONLY transaction accepts each statement that changes no stored object."""
 
-import pytest
-
 from tests.regressions.availability_support import create_arguments, create_gateway_client
-from tests.regressions.outcome_support import WrongOutcomeError, check_one_of
+from tests.regressions.outcome_support import check_one_of
 
 STATEMENTS = [
     "FROM query_table('events_' || '2026')",
@@ -11,9 +9,6 @@ STATEMENTS = [
 ]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=WrongOutcomeError, reason="a statement that may write counts as a write"
-)
 def test_reads_and_temporary_objects_are_accepted(start_cluster):
     client = create_gateway_client(start_cluster(*create_arguments()))
     client.execute("CREATE TABLE events_2026 AS SELECT 1 AS id")

@@ -1,14 +1,9 @@
 """`table restore` accepts the only table with TIMESTAMPTZ_NS in a file of storage version 1.5."""
 
-import pytest
-
 from tests.regressions.availability_support import create_arguments, import_database
-from tests.regressions.outcome_support import WrongOutcomeError, check_outcome
+from tests.regressions.outcome_support import check_outcome
 
 
-@pytest.mark.xfail(
-    strict=True, raises=WrongOutcomeError, reason="the restore drops the last column of the type"
-)
 def test_table_with_nanosecond_timestamps_is_restored(start_cluster):
     cluster = start_cluster(*create_arguments())
     import_database(

@@ -34,6 +34,11 @@ def test_only_calls_that_the_binder_evaluates_are_refused(start_cluster):
     for sql in [
         "FROM generate_series(1, next_id())",
         "FROM growing",
+        "FROM query('FROM growing')",
+        "FROM query_table('grow' || 'ing')",
+        "EXPLAIN FROM growing",
+        "DESCRIBE FROM range(next_id())",
+        "BEGIN; FROM range(nextval('ids')); COMMIT",
         "FROM repeat(1, nextval('ids'))",
         "INSERT INTO numbers VALUES (0); INSERT INTO numbers FROM range(next_id())",
     ]:

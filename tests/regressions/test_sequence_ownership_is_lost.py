@@ -5,6 +5,11 @@ import pytest
 from adbc_driver_manager import Error
 
 from harness import wait_until
+from tests.regressions.availability_support import (
+    create_arguments,
+    create_gateway_client,
+    import_database,
+)
 from tests.regressions.guard_support import (
     fail_over,
 )
@@ -57,3 +62,19 @@ def test_sequence_that_owns_itself_ends_no_other_session(start_cluster):
         except (Error, pagelayer.SessionLostError) as error:
             actual = error
     check_one_of(actual, 1)
+
+
+def test_ownership_is_refused_and_an_imported_one_is_gone(start_cluster):
+    cluster = start_cluster(*create_arguments())
+    sql = "ALTER SEQUENCE ids OWNED BY orders"
+    setup_sql = "CREATE SEQUENCE ids; CREATE TABLE orders (id BIGINT DEFAULT nextval('ids'))"
+    import_database(cluster, f"{setup_sql}; {sql}", "STORAGE_VERSION 'v2.0.0'")
+    client = create_gateway_client(cluster)
+    assert "does not store OWNED BY" in client.send_sql(sql).error
+    cluster.run_cli("table", "restore", "orders", "--from", cluster.seal())
+    client.execute("ALTER TABLE orders SET (partition_max_rows = 1)")
+    for _ in range(2):
+        client.execute("INSERT INTO orders DEFAULT VALUES")
+        cluster.seal()
+    client.execute("DROP TABLE orders")
+    assert client.execute("SELECT nextval('ids')").rows == [(3,)]

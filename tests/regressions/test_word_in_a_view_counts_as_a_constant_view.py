@@ -1,9 +1,7 @@
 """A limited token can use its own views and macros if a word in them equals another view's name."""
 
-import pytest
-
 from tests.regressions.guard_support import connect_gateway, create_limited_token
-from tests.regressions.outcome_support import WrongOutcomeError, check_one_of, try_sql
+from tests.regressions.outcome_support import check_one_of, try_sql
 
 SETUP = """
     CREATE VIEW calendar AS FROM range(3);
@@ -19,9 +17,6 @@ STATEMENTS = [
 ]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=WrongOutcomeError, reason="each word of a definition counts as a view"
-)
 def test_statements_that_do_not_read_the_view_are_accepted(cluster):
     cluster.execute(SETUP)
     token = create_limited_token(cluster, "job", "own.*")

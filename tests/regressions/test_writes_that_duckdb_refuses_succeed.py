@@ -57,3 +57,17 @@ def test_read_only_transaction_reads_and_ends_with_its_commit(events_cluster):
         BEGIN READ WRITE; DELETE FROM events WHERE id = 1; COMMIT"""
     )
     assert events_cluster.execute("FROM events") == [(2,)]
+
+
+def test_read_only_transaction_refuses_only_what_changes_the_database(events_cluster):
+    events_cluster.execute("CREATE SEQUENCE ids; CREATE VIEW next_id AS SELECT nextval('ids')")
+    events_cluster.execute("FROM next_id")
+    for sql in [
+        "FROM query_table('event' || 's')",
+        "SELECT currval('ids')",
+        "CREATE TEMPORARY SEQUENCE local_ids; SELECT nextval('local_ids')",
+        "CREATE TEMPORARY TABLE wide AS PIVOT events ON id; DROP TABLE IF EXISTS wide",
+    ]:
+        events_cluster.execute(f"BEGIN READ ONLY; {sql}; COMMIT")
+    for sql in ["FROM next_id", "SELECT setval('ids', 9)", "CREATE SCHEMA added"]:
+        assert "READ ONLY" in try_sql(events_cluster, f"BEGIN READ ONLY; {sql}; COMMIT")["error"]

@@ -1,7 +1,7 @@
 //! Approves and runs the statements of one DuckDB connection, for writers and for readers.
 
 mod commit;
-mod sequence_undo;
+mod macro_dependencies;
 
 use std::cell::{OnceCell, RefCell};
 use std::collections::VecDeque;
@@ -153,8 +153,7 @@ impl StatementExecutor {
         } else if analysis.writes_database || !analysis.written_tables.is_empty() {
             self.admit_write(&analysis.written_tables, analysis.writes_unknown_tables)?;
         }
-        let result =
-            self.run_with_sequences(analysis, |executor| executor.execute(approved, parameters))?;
+        let result = self.execute(approved, parameters)?;
         if let Some(ViewChange::Comment(_, Some(_)) | ViewChange::Rename(..)) =
             &approved.view_change
         {

@@ -269,10 +269,7 @@ impl Session {
             }
             Request::Append(table) => {
                 (self.executor).admit_write(std::slice::from_ref(&table), false)?;
-                self.executor.check_append(&table)?;
-                let row_count = self.append_rows(&table, require_rows(rows)?)?;
-                self.executor.check_append(&table)?;
-                Reply::RowCount(row_count)
+                Reply::RowCount(self.append_rows(&table, require_rows(rows)?)?)
             }
             Request::RewriteLastRows(table, row_count) => {
                 Reply::RowCount(self.executor.run_atomically(|| {

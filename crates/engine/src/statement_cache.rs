@@ -21,6 +21,11 @@ pub fn get_catalog_version() -> Option<u64> {
     (started_count == finished_count).then_some(started_count)
 }
 
+/// Counts also the changes that were rolled back, and those of temporary objects and settings.
+pub fn count_finished_changes() -> u64 {
+    CHANGE_COUNTS.lock().1
+}
+
 pub struct CatalogChange(());
 
 impl CatalogChange {

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 
 use pagelayer_engine_protocol::types::*;
 
-use super::sequence_undo::SequenceUndo;
+use super::macro_dependencies::restore_macro_dependencies;
 use crate::catalog::query_number;
 use crate::database::memory_limit::{MemoryLimit, ReserveKind};
 use crate::duckdb::Connection;
@@ -16,6 +16,7 @@ use crate::executor::StatementExecutor;
 use crate::guard::check_index_after_update;
 use crate::memory_ceiling::{Activity, run_activity, run_write};
 use crate::sql::TokenCursor;
+use crate::statement_cache::count_finished_changes;
 use crate::view_comments::{CommentedColumns, list_commented_columns};
 
 /// Up to this many rows in all, a connection's indexed temporary tables have the limit of stored tables.
@@ -32,12 +33,20 @@ pub struct TransactionWrites {
     /// The tables that it may have updated in place.
     updated_tables: BTreeSet<TableName>,
     commented_columns: CommentedColumns,
-    pub(super) sequence_undo: SequenceUndo,
+    /// [`count_finished_changes`] from before its snapshot.
+    initial_change_count: u64,
+    /// The tables in which it may have deleted rows.
+    modified_tables: BTreeSet<TableName>,
+    /// It may have replaced a key, and then made a definition whose conflict only COMMIT finds.
+    has_late_conflict: bool,
 }
 
 impl TransactionWrites {
     /// Call it after each statement that has succeeded in the transaction.
     pub fn record_statement(&mut self, analysis: &StatementAnalysis) {
+        if analysis.kind == StatementKind::Modify {
+            (self.modified_tables).extend(analysis.written_tables.iter().cloned());
+        }
         if analysis.updates_in_place {
             (self.updated_tables).extend(analysis.written_tables.iter().cloned());
         }
@@ -95,17 +104,30 @@ impl StatementExecutor {
     /// Call it before a definition. The commit checks the size of a temporary index that it builds.
     pub fn admit_definition(&self, sql: &str, analysis: &StatementAnalysis) -> EngineResult<()> {
         let (tables, mut writes) = (&analysis.written_tables, self.writes.borrow_mut());
-        let defines_index = (analysis.defined_objects.iter())
-            .any(|(object_type, _)| *object_type == ObjectType::Index);
-        if defines_index
+        let cursor = TokenCursor::new(&self.connection, sql)?;
+        let defines = |expected| {
+            (analysis.defined_objects.iter()).any(|(object_type, _)| *object_type == expected)
+        };
+        if defines(ObjectType::Index)
             && tables
                 .iter()
                 .any(|table| writes.updated_tables.contains(table))
         {
             check_index_after_update(&self.connection, sql)?;
         }
-        if tables.iter().any(TableName::is_temporary)
-            && !TokenCursor::new(&self.connection, sql)?.is_any_at(0, &["drop", "comment"])
+        // The other side of any other such conflict needs a checkpoint, which waits for this transaction.
+        let may_conflict_late = (defines(ObjectType::Schema) && cursor.is_at(0, &["drop"]))
+            || (defines(ObjectType::Trigger)
+                && cursor.is_at(0, &["create"])
+                && cursor.is_at(cursor.find_object_type(), &["trigger"]));
+        if may_conflict_late && !writes.modified_tables.is_empty() {
+            writes.has_late_conflict |= has_index(&self.connection, &writes.modified_tables)?;
+        }
+        if self.is_in_transaction && cursor.is_at(0, &["comment", "on", "column"]) {
+            (tables.iter())
+                .try_for_each(|table| restore_macro_dependencies(&self.connection, table))?;
+        }
+        if tables.iter().any(TableName::is_temporary) && !cursor.is_any_at(0, &["drop", "comment"])
         {
             (writes.tables).extend(tables.iter().filter(|table| table.is_temporary()).cloned());
         }
@@ -152,6 +174,9 @@ impl StatementExecutor {
     }
 
     pub fn begin(&self) -> EngineResult<()> {
+        if !self.is_in_transaction {
+            self.writes.borrow_mut().initial_change_count = count_finished_changes();
+        }
         match self.connection.run("BEGIN") {
             Err(error) if !error.is_fatal() && !self.is_in_transaction => {
                 self.rollback().and(Err(error))
@@ -167,6 +192,13 @@ impl StatementExecutor {
             if self.has_failed {
                 // COMMIT of an aborted transaction would roll it back and report success.
                 self.connection.run("SELECT 1")?;
+            }
+            // DuckDB invalidates the database if it must revert the commit of a replaced key.
+            if writes.has_late_conflict && writes.initial_change_count != count_finished_changes() {
+                return Err(EngineError::new(
+                    EngineErrorKind::Conflict,
+                    "the catalog has changed since this transaction began, so its DROP SCHEMA or CREATE TRIGGER may conflict: retry it, or run that statement before the transaction changes a table with a key or an index",
+                ));
             }
             let Some(limit) = self.get_memory_limit() else {
                 return Ok(None);

@@ -38,7 +38,7 @@ pub fn check_index_keys(connection: &Connection, node: &Value) -> EngineResult<(
     {
         return Ok(());
     }
-    if is_table_restore(connection)? {
+    if find_connection_function(keys).is_none() && is_table_restore(connection)? {
         return Ok(());
     }
     Err(EngineError::invalid(format!(

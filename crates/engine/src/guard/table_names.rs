@@ -86,7 +86,7 @@ impl References {
     }
 
     /// `name` no longer counts as a table or a view, but still as a schema.
-    pub fn demote_name(&mut self, name: &str) {
+    fn demote_name(&mut self, name: &str) {
         self.0.remove(&Reference::Name(name.to_owned()));
         self.0.extend(
             [Reference::Schema, Reference::Keyword].map(|variant| variant(name.to_owned())),
@@ -139,6 +139,17 @@ impl QuerySources {
                 return Ok(sources);
             }
         }
+    }
+
+    pub fn list_tables(&self) -> impl Iterator<Item = TableReference> {
+        self.paths.iter().filter_map(|path| {
+            let mut parts = path.iter().rev().cloned();
+            Some(TableReference {
+                name: parts.next()?,
+                schema: parts.next(),
+                catalog: parts.next(),
+            })
+        })
     }
 
     /// `scope` has the names of the common table expressions that `node` can read.

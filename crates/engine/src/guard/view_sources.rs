@@ -1,5 +1,7 @@
 //! Finds what the tables of a plan do not show of views, so that a token's limit covers it.
 
+use std::collections::BTreeMap;
+
 use pagelayer_engine_protocol::types::*;
 use serde_json::Value;
 
@@ -7,7 +9,7 @@ use super::Guard;
 use super::references::{Reference, References, normalize_name};
 use super::table_names::{QuerySources, find_table_references};
 use crate::catalog::entries::restore_view_statements;
-use crate::catalog::{resolve_view, serialize_query};
+use crate::catalog::{list_columns, resolve_view, serialize_query};
 use crate::duckdb::Connection;
 use crate::sql::TokenCursor;
 
@@ -18,7 +20,7 @@ impl Guard {
         })
     }
 
-    /// The views that the statement in `cursor` may read, and that hold rows themselves: they name no
+    /// The views that the statement in `cursor` reads, and that hold rows themselves: they name no
     /// table, or have a VALUES list. `references` are the statement's direct ones.
     pub(super) fn list_constant_views(
         &self,
@@ -27,52 +29,73 @@ impl Guard {
         references: &References,
     ) -> EngineResult<Vec<TableName>> {
         let reached = self.expand_shared(connection, references)?;
-        if !reached.has_view() {
+        let reads_no_rows = cursor.is_any_at(0, &["alter", "comment", "drop"])
+            || (cursor.is_at(0, &["create"])
+                && cursor.is_any_at(cursor.find_object_type(), &["view", "macro", "function"]));
+        if reads_no_rows || !reached.has_view() {
             return Ok(Vec::new());
         }
-        let references = references
-            .remove_other_words(connection, cursor, |name| reached.has_view_named(name))?;
-        let reached = self.expand_shared(connection, &references)?;
-        let sql = "SELECT database_name, schema_name, view_name, sql FROM system.main.duckdb_views() WHERE NOT internal AND NOT temporary";
-        let mut views = Vec::new();
+        let sql = "SELECT database_name, schema_name, view_name, sql FROM system.main.duckdb_views() WHERE NOT internal";
+        let mut candidates = BTreeMap::new();
         for [catalog, schema, name, mut sql] in connection.query_strings(sql, &[])? {
             let key = Reference::View(normalize_name(&schema), normalize_name(&name));
-            if !reached.has(&key) || sql.contains(PARTITION_INFIX) {
+            if reached.has(&key) && !sql.contains(PARTITION_INFIX) {
+                let view = TableName::new(&catalog, &schema, &name);
+                if sql.is_empty() {
+                    sql = restore_view_statements(connection)?
+                        .remove(&[schema, name])
+                        .unwrap_or_default();
+                }
+                candidates.insert(view, sql);
+            }
+        }
+        // Each has the view that names it, if one does.
+        let mut pending: Vec<(TableReference, Option<TableName>)> =
+            match self.list_sources(connection, cursor, references, &reached)? {
+                Some(tables) => tables.into_iter().map(|table| (table, None)).collect(),
+                None => candidates
+                    .keys()
+                    .map(|view| (view.to_reference(), None))
+                    .collect(),
+            };
+        let mut views = Vec::new();
+        while let Some((table, parent)) = pending.pop() {
+            if !(candidates.keys()).any(|view| view.name.eq_ignore_ascii_case(&table.name)) {
                 continue;
             }
-            let view = TableName::new(&catalog, &schema, &name);
-            if sql.is_empty() {
-                sql = restore_view_statements(connection)?
-                    .remove(&[schema, name])
-                    .unwrap_or_default();
-            }
+            let view = resolve_source(connection, &table, parent.as_ref())?;
+            let Some((view, sql)) = view.and_then(|view| candidates.remove_entry(&view)) else {
+                continue;
+            };
             let definition = TokenCursor::new(connection, &sql)?;
             let query = definition.get_suffix(definition.find_clause(0, &["as"]).unwrap_or(0) + 1);
             let sources = self.read_sources(
                 connection,
                 &serialize_query(connection, query)?.unwrap_or_default(),
             )?;
-            if (sources.paths.is_empty() || sources.has_values_list)
-                && self.may_read_view(connection, cursor, &references, &view)?
-            {
+            pending.extend(
+                sources
+                    .list_tables()
+                    .map(|table| (table, Some(view.clone()))),
+            );
+            if !view.is_temporary() && (sources.paths.is_empty() || sources.has_values_list) {
                 views.push(view);
             }
         }
         Ok(views)
     }
 
-    /// False if the statement's only uses of the name of `view` are other objects.
-    fn may_read_view(
+    /// The statement's references that may be views, also those in macros. `None` if they are unknown.
+    fn list_sources(
         &self,
         connection: &Connection,
         cursor: &TokenCursor,
         references: &References,
-        view: &TableName,
-    ) -> EngineResult<bool> {
-        let name = normalize_name(&view.name);
-        let Some(mut tables) = find_table_references(connection, cursor, references, &name)? else {
-            return Ok(true);
-        };
+        reached: &References,
+    ) -> EngineResult<Option<Vec<TableReference>>> {
+        if reached.has(&Reference::Description) || reached.has(&Reference::ComputedTable) {
+            return Ok(None);
+        }
         let query = cursor
             .find_source_query()
             .filter(|query| query.target.is_some());
@@ -80,27 +103,30 @@ impl Guard {
             connection,
             query.as_ref().map_or(cursor.sql, |query| &query.sql),
         )? {
-            let paths = self.read_sources(connection, &tree)?.paths;
-            let is_stored = paths
-                .iter()
-                .any(|path| matches!(&path[..], [other] if normalize_name(other) == name));
-            tables.retain(|table| table.schema.is_some() || is_stored);
+            return Ok(Some(
+                self.read_sources(connection, &tree)?
+                    .list_tables()
+                    .collect(),
+            ));
         }
-        let mut others = references.clone();
-        others.demote_name(&name);
-        for table in &tables {
-            match resolve_view(connection, table)? {
-                Some(other) if other == *view => return Ok(true),
-                // A view of this name in another schema may read `view`.
-                Some(other) => others
-                    .0
-                    .insert(Reference::View(normalize_name(&other.schema), name.clone())),
-                None => false,
-            };
+        let (mut tables, mut calls) = (Vec::new(), Vec::new());
+        for reference in &references.0 {
+            match reference {
+                Reference::Call(name) => calls.push(serde_json::json!({ "function_name": name })),
+                Reference::Name(name) if reached.has_view_named(name) => {
+                    match find_table_references(connection, cursor, references, name)? {
+                        Some(found) => tables.extend(found),
+                        None => return Ok(None),
+                    }
+                }
+                _ => {}
+            }
         }
-        let key = Reference::View(normalize_name(&view.schema), name.clone());
-        let reached = self.expand_shared(connection, &others)?;
-        Ok(reached.has(&key))
+        tables.extend(
+            self.read_sources(connection, &Value::Array(calls))?
+                .list_tables(),
+        );
+        Ok(Some(tables))
     }
 
     /// The tables that the names without a schema in a stored view can come to mean. DuckDB searches
@@ -134,4 +160,19 @@ impl Guard {
         }
         Ok(tables)
     }
+}
+
+/// The table or view that `table` means, in the view `parent` or in a statement.
+fn resolve_source(
+    connection: &Connection,
+    table: &TableReference,
+    parent: Option<&TableName>,
+) -> EngineResult<Option<TableName>> {
+    if let Some(parent) = parent.filter(|_| table.schema.is_none()) {
+        let neighbor = TableName::new(&parent.catalog, &parent.schema, &table.name);
+        if !list_columns(connection, &neighbor)?.is_empty() {
+            return Ok(Some(neighbor));
+        }
+    }
+    resolve_view(connection, table)
 }

@@ -3,6 +3,7 @@
 //! The queries run in the client's session, so that they see its transaction and its temporary tables.
 //! They name no view, such as those of `information_schema`: a client's view can shadow its name.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, RecordBatch, StringArray};
@@ -21,6 +22,8 @@ use pagelayer_engine_protocol::types::{
     PARTITION_INFIX, PROTECTED_SCHEMA, STAGING_PREFIX, TableName, quote_identifier,
 };
 
+/// In a table's schema, it marks a generated column.
+const READ_ONLY_KEY: &str = "ARROW:FLIGHT:SQL:IS_READ_ONLY";
 const TABLE_TYPES: [&str; 3] = ["LOCAL TEMPORARY", "TABLE", "VIEW"];
 
 /// The catalog, schema and name of a table. `None` matches any.
@@ -162,6 +165,10 @@ async fn list_tables(call: &Call, command: CommandGetTables) -> Result<RecordBat
         Some(STAGING_PREFIX.to_owned()),
     ];
     let mut builder = command.into_builder();
+    let generated_columns = match builder.include_schema() {
+        true => list_generated_columns(call).await?,
+        false => BTreeSet::new(),
+    };
     for [catalog, schema, table, table_type] in query_text(call, sql, &parameters).await? {
         let table_name = TableName::new(&catalog, &schema, &table);
         if !(call.backend).is_table_visible(&call.client.principal, &table_name) {
@@ -182,9 +189,31 @@ async fn list_tables(call: &Call, command: CommandGetTables) -> Result<RecordBat
                 Err(error) => return Err(error.into()),
             }
         }
+        let fields = table_schema.fields().iter().map(|field| {
+            let mut field = field.as_ref().clone();
+            if generated_columns.contains(&(table_name.clone(), field.name().clone())) {
+                (field.metadata_mut()).insert(READ_ONLY_KEY.to_owned(), "1".to_owned());
+            }
+            field
+        });
+        let table_schema =
+            Schema::new_with_metadata(Vec::from_iter(fields), table_schema.metadata().clone());
         builder.append(catalog, schema, table, table_type, &table_schema)?;
     }
     Ok(builder.build()?)
+}
+
+/// A partition's columns count as those of the view that names it.
+async fn list_generated_columns(call: &Call) -> Result<BTreeSet<(TableName, String)>, Status> {
+    let sql = r#"SELECT DISTINCT c.database_name, c.schema_name, coalesce(view_name, table_name), column_name
+        FROM system.main.duckdb_columns() c LEFT JOIN system.main.duckdb_views() v
+            ON v.schema_oid = c.schema_oid AND contains(table_name, $1)
+            AND contains(replace(replace(sql, '"', ''), '.', ' '), ' ' || replace(replace(table_name, '"', ''), '.', ' '))
+        WHERE is_generated"#;
+    let rows = query_text(call, sql, &[Some(PARTITION_INFIX.to_owned())]).await?;
+    Ok(BTreeSet::from_iter(rows.into_iter().map(
+        |[catalog, schema, table, column]| (TableName::new(&catalog, &schema, &table), column),
+    )))
 }
 
 async fn list_primary_keys(call: &Call, table: TableFilter) -> Result<RecordBatch, Status> {

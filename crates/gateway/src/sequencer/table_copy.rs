@@ -9,7 +9,7 @@ use crate::engine::{
     format_dependency_schemas_query, format_search_path_setting, quote_identifier, quote_string,
 };
 
-/// All of a table but its rows, its triggers and its ownership of sequences.
+/// All of a table but its rows and its triggers.
 pub struct TableCopy {
     /// As it was spelled at the table's creation.
     pub name: String,
@@ -162,10 +162,13 @@ impl TableCopy {
         index_prefix: &str,
     ) -> Vec<String> {
         let (table_sql, columns) = (table.to_sql(), &self.column_list);
-        let mut statements = vec![format!(
+        let source_setting = format!("{RESTORE_SOURCE_SETTING}{}", quote_string(source_sql));
+        let has_restricted_type = self.column_definitions.contains("TIMESTAMPTZ_NS");
+        let mut statements = Vec::from_iter(has_restricted_type.then(|| source_setting.clone()));
+        statements.push(format!(
             "CREATE TABLE {table_sql} {}",
             self.column_definitions
-        )];
+        ));
         let insert = format!("INSERT INTO {table_sql} ({columns})");
         match self.max_depth {
             None => statements.push(format!("{insert} FROM {source_sql}")),
@@ -183,10 +186,7 @@ impl TableCopy {
             statements.push(format_comment(object, text));
         }
         if (self.indexes.iter()).any(|index| index.expressions.matches('(').count() > 1) {
-            statements.push(format!(
-                "{RESTORE_SOURCE_SETTING}{}",
-                quote_string(source_sql)
-            ));
+            statements.push(source_setting);
         }
         for index in &self.indexes {
             let reference = TableReference {

@@ -1,7 +1,7 @@
 """What routing must know of the gateway's catalog."""
 
 import contextlib
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Iterable, Sequence
 from typing import Any, NamedTuple
 
 import duckdb
@@ -28,6 +28,14 @@ TABLE_QUERY = """
         UNION ALL SELECT database_name, schema_name, view_name FROM system.main.duckdb_views()
     ) WHERE lower(table_name) IN ({tables}) AND {condition}
 """
+SEARCH_PATH_QUERY = """
+    SELECT lower(current_database()), lower(unnest(list_append(current_schemas(false), 'main')))
+"""
+GENERATED_PARTITIONS_QUERY = """
+    SELECT 1 FROM system.main.duckdb_tables()
+    WHERE contains(table_name, '__pagelayer_partition_') AND contains(sql, ' GENERATED ALWAYS ')
+"""
+READ_ONLY_KEY = b"ARROW:FLIGHT:SQL:IS_READ_ONLY"
 GENERATED_COLUMNS_QUERY = """
     SELECT column_name, generation_expression FROM system.main.duckdb_columns()
     WHERE lower(table_name) = lower({table}) AND is_generated
@@ -123,14 +131,34 @@ class GatewayCatalog:
         if not self.is_readable():
             with self._instance.root.cursor() as cursor:
                 rows = import_table(cursor, query_catalog(f"FROM {table} LIMIT 0"))
-                return list(map(Column, rows.columns, map(str, rows.types)))
+                columns = list(map(Column, rows.columns, map(str, rows.types)))
+            names = self._list_generated_names(path)
+            return [column for column in columns if column.name not in names]
         sql = f"SELECT name, type, dflt_value FROM pragma_table_info({quote_literal(table)})"
         columns = [Column(*row) for row in list_rows(query_catalog(sql))]
         if any(column.default for column in columns):
             sql = GENERATED_COLUMNS_QUERY.format(table=quote_literal(path[-1]))
             generated = list_rows(query_catalog(sql))
             return [column for column in columns if (column.name, column.default) not in generated]
+        # A partitioned table is a view, which shows no generated column.
+        if list_rows(query_catalog(GENERATED_PARTITIONS_QUERY)):
+            names = self._list_generated_names(path)
+            return [column for column in columns if column.name not in names]
         return columns
+
+    def _list_generated_names(self, path: Sequence[str]) -> set[str]:
+        """Reads the driver's metadata, which a limited token may."""
+        rows = list_rows(self._session.query_catalog(SEARCH_PATH_QUERY))
+        locations = [("temp", "main"), *rows]
+        if len(path) > 1:
+            qualifier = path[-2].lower()
+            by_catalog = [location for location in locations if location[0] == qualifier]
+            locations = [("temp", qualifier), (rows[0][0], qualifier), *by_catalog]
+        if len(path) > 2:
+            locations = [(path[0].lower(), path[1].lower())]
+        schemas = self._session.fetch_table_schemas(path[-1])
+        fields: Iterable[Any] = next((schemas[key] for key in locations if key in schemas), [])
+        return {field.name for field in fields if READ_ONLY_KEY in (field.metadata or {})}
 
     def _has_table_where(self, name: str, condition: str) -> bool:
         return bool(self._query_rows(format_table_query([name], condition)))

@@ -20,7 +20,7 @@ from typing import Literal, TypeVar
 import adbc_driver_flightsql.dbapi as flight_sql
 import duckdb
 import pyarrow as pa
-from adbc_driver_manager import AdbcStatement
+from adbc_driver_manager import AdbcStatement, AdbcStatusCode
 from adbc_driver_manager._reader import AdbcRecordBatchReader
 
 from pagelayer.cancellation import CallCancelledError, get_cancellation, run_exclusively
@@ -203,6 +203,32 @@ class Session(Writer):
             return pa.Schema._import_from_c(handle.address)
 
         return self._call(fetch_schema, may_write=False)
+
+    def fetch_table_schemas(self, name: str) -> dict[tuple[str, str], pa.Schema]:
+        """Returns the schema of each table `name`, by its lowercase catalog and schema."""
+
+        def fetch_schemas(cursor: flight_sql.Cursor) -> dict[tuple[str, str], pa.Schema]:
+            connection, schemas = cursor.connection, {}
+            paths = [("temp", "main", name)] if self.has_state else []
+            # The driver's filters are case-sensitive, and it lists no temporary table.
+            paths += [
+                (catalog["catalog_name"], schema["db_schema_name"], table["table_name"])
+                for catalog in connection.adbc_get_objects(depth="tables").read_all().to_pylist()
+                for schema in catalog["catalog_db_schemas"]
+                for table in schema["db_schema_tables"]
+                if table["table_name"].lower() == name.lower()
+            ]
+            for catalog, schema, table in paths:
+                try:
+                    schemas[catalog.lower(), schema.lower()] = connection.adbc_get_table_schema(
+                        table, catalog_filter=catalog, db_schema_filter=schema
+                    )
+                except flight_sql.Error as error:
+                    if error.status_code != AdbcStatusCode.NOT_FOUND:
+                        raise
+            return schemas
+
+        return self._call(fetch_schemas, may_write=False)
 
     def interrupt(self) -> None:
         if (cancellation := self._running_call) is not None:

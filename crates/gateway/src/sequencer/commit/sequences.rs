@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
+use futures::FutureExt;
 use futures::future::join_all;
 use tokio::sync::Mutex;
 
@@ -115,6 +116,68 @@ impl Sequences {
         *logged = (counters, finished_setval_count);
         Ok(())
     }
+
+    /// Makes the open transaction of `connection` record its use of each of `names`, and returns those
+    /// that it has. That skips a value only beside a long statement that uses the same sequence.
+    pub async fn create_undo_entries(
+        &self,
+        connection: &mut dyn EngineConnection,
+        names: &[&TableName],
+    ) -> Result<Vec<TableName>> {
+        let (owner, mut created_names) = (self.locks.create_owner(), Vec::new());
+        for &name in names.iter().filter(|name| !name.is_temporary()) {
+            let acquire = |mode| self.locks.acquire(owner, mode, TableSet::from_name(name));
+            let (_lock, is_exclusive) =
+                match tokio::time::timeout(EXCLUSION_TIMEOUT, acquire(LockMode::Exclusive)).await {
+                    Ok(lock) => (lock, true),
+                    Err(_) => (acquire(LockMode::Insert).await, false),
+                };
+            let Some(counter) = read_settable_counters(connection).await?.remove(name) else {
+                continue;
+            };
+            let argument = quote_string(&name.to_sql());
+            let call = match is_exclusive {
+                true => format!("setval({argument}, {counter}, false)"),
+                false => format!("nextval({argument})"),
+            };
+            run_call(connection, &call).await?;
+            created_names.push(name.clone());
+        }
+        Ok(created_names)
+    }
+
+    /// As [`Self::create_undo_entries`], for at most `max_count` sequences that no statement uses.
+    pub async fn create_idle_undo_entries(
+        &self,
+        connection: &mut dyn EngineConnection,
+        max_count: usize,
+    ) -> Result<Vec<TableName>> {
+        let (owner, mut locks) = (self.locks.create_owner(), BTreeMap::new());
+        for name in read_settable_counters(connection)
+            .await?
+            .into_keys()
+            .take(max_count)
+        {
+            let lock = self
+                .locks
+                .acquire(owner, LockMode::Exclusive, TableSet::from_name(&name));
+            locks.extend(lock.now_or_never().map(|lock| (name, lock)));
+        }
+        if locks.is_empty() {
+            return Ok(Vec::new());
+        }
+        let mut counters = read_settable_counters(connection).await?;
+        counters.retain(|name, _| locks.contains_key(name));
+        let calls = counters.iter().map(|(name, counter)| {
+            format!(
+                ", system.main.setval({}, {counter}, false)",
+                quote_string(&name.to_sql())
+            )
+        });
+        let sql = format!("SELECT 1{}", String::from_iter(calls));
+        connection.execute_trusted(&sql, None).await?;
+        Ok(counters.into_keys().collect())
+    }
 }
 
 async fn run_call(connection: &mut dyn EngineConnection, call: &str) -> Result<()> {
@@ -134,4 +197,19 @@ async fn read_counters(connection: &mut dyn EngineConnection) -> Result<BTreeSet
         counters.insert((TableName::new(&catalog, &schema, &name), sql));
     }
     Ok(counters)
+}
+
+/// Omits exhausted sequences, for which `setval` would fail and abort the transaction.
+async fn read_settable_counters(
+    connection: &mut dyn EngineConnection,
+) -> Result<BTreeMap<TableName, i64>> {
+    let sql = "SELECT database_name, schema_name, sequence_name, sql, min_value::VARCHAR, max_value::VARCHAR FROM system.main.duckdb_sequences() WHERE NOT temporary";
+    let parse_row = |[catalog, schema, name, sql, min_value, max_value]: [String; 6]| {
+        let range = min_value.parse().ok()?..=max_value.parse().ok()?;
+        let counter = parse_counter(&sql).filter(|counter| range.contains(counter))?;
+        Some((TableName::new(&catalog, &schema, &name), counter))
+    };
+    Ok((connection.query_strings(sql).await?.into_iter())
+        .filter_map(parse_row)
+        .collect())
 }

@@ -98,7 +98,9 @@ impl Autocommit {
         expected.writes_database = operations.len() > 1 && matches!(request.claim, Ok(Some(_)));
         let is_statement = |operation| matches!(operation, &Operation::Statement(_));
         if operations.len() > 1 && operations.iter().any(is_statement) {
-            let prediction = self.predict_script(lease, operations, first_plan).await;
+            let prediction = self
+                .predict_script(lease, operations, first_plan, &mut expected.sequences)
+                .await;
             (expected.read, expected.needs_checkpoint) = prediction
                 .map_or((TableSet::all(), false), |footprint| {
                     (footprint.get_used(), footprint.needs_checkpoint)
@@ -113,11 +115,13 @@ impl Autocommit {
 
     /// What a script is likely to do, unless its own definitions may change its tables. A
     /// statement that uses another table conflicts, and the script starts again (I15).
+    /// Adds the sequences of the statements that it plans to `sequences`, even if it returns `None`.
     async fn predict_script(
         &self,
         lease: &mut ConnectionLease,
         operations: &[Operation],
         first_plan: &Plan,
+        sequences: &mut TableSet,
     ) -> Option<Footprint> {
         if operations.len() > MAX_PREDICTED_STATEMENT_COUNT {
             return None;
@@ -135,6 +139,7 @@ impl Autocommit {
             }
             plan = operation.plan(lease, &self.catalog).await.ok()?;
             footprint.extend(&plan.footprint);
+            sequences.extend(&plan.footprint.sequences);
         }
         Some(footprint)
     }

@@ -17,6 +17,7 @@ use super::admission::{
 };
 use super::commit_size::{CommitSize, StatementStart, measure_change_memory};
 use super::operation::{Operation, Plan};
+use super::sequence_undo::SequenceUndo;
 use crate::engine::EngineConnection;
 use crate::sequencer::activity::track_wait;
 use crate::sequencer::api::Outcome;
@@ -88,6 +89,7 @@ impl Transactions {
         };
         let mut transaction = track_wait(cancellation.run(admit)).await?;
         (transaction.checkpoint_lock, transaction._priority) = (checkpoint_lock, priority);
+        transaction.sequence_undo = SequenceUndo::new(expected);
         transaction.applied_tables = expected.get_used();
         transaction.readable_tables = expected.read.clone();
         transaction.readable_tables.extend(&expected.exclusive);
@@ -156,6 +158,7 @@ impl Transactions {
                 is_connection_disposable: false,
                 start_bytes: self.runtime.store.get_space().get_written_bytes(),
                 commit_size: CommitSize::default(),
+                sequence_undo: SequenceUndo::default(),
                 exclusive_locks,
                 ticket,
             };
@@ -187,6 +190,7 @@ pub struct Transaction {
     /// What the engine had written to the database file when it began.
     start_bytes: u64,
     commit_size: CommitSize,
+    sequence_undo: SequenceUndo,
     pub exclusive_locks: Vec<TableLock>,
     pub ticket: AdmissionTicket,
 }
@@ -307,9 +311,16 @@ impl Transaction {
                 )));
             }
         }
+        let sequences = &self.manager.log.sequences;
+        (self.sequence_undo)
+            .prepare_operation(connection, sequences, &plan.footprint)
+            .await?;
+        (self.sequence_undo)
+            .check_operation(connection, operation, plan)
+            .await?;
         let mut _sequence_use = None;
         if plan.footprint.uses_sequences {
-            _sequence_use = Some(self.manager.log.sequences.start_use(&plan.footprint).await);
+            _sequence_use = Some(sequences.start_use(&plan.footprint).await);
         }
         let start = StatementStart::measure(connection, &self.manager.runtime, plan).await?;
         let interrupter = connection.get_interrupter();
@@ -323,6 +334,9 @@ impl Transaction {
             result = cancellation.run_interruptibly(&interrupter, work) => result,
             never = self.abort_on_low_space(), if plan.footprint.writes_database => match never {},
         }?;
+        (self.sequence_undo)
+            .check_operation(connection, operation, plan)
+            .await?;
         if let Some(start) = start {
             (self.commit_size)
                 .record_statement(

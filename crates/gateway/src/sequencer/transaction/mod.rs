@@ -4,6 +4,7 @@ mod admission;
 mod commit_size;
 mod engine_transaction;
 mod operation;
+mod sequence_undo;
 mod write_request;
 
 pub use self::admission::{

@@ -159,9 +159,9 @@ impl Statement {
         let analysis = analyze_within_grant(connection, &self.grant, &self.sql)
             .await?
             .analysis;
-        if self.is_read_only && analysis.writes_database {
+        if self.is_read_only && self.changes_stored_objects(&analysis) {
             return Err(SequencerError::Invalid(
-                "a transaction that begins as READ ONLY cannot write to the database or use a sequence".to_owned(),
+                "a transaction that begins as READ ONLY cannot write to the database or advance a sequence".to_owned(),
             ));
         }
         Ok(Plan {
@@ -171,6 +171,22 @@ impl Statement {
             has_triggers: false,
             version,
         })
+    }
+
+    /// `analysis.writes_database` is also true for some statements that only read.
+    fn changes_stored_objects(&self, analysis: &StatementAnalysis) -> bool {
+        let is_stored = |name: &TableName| !name.is_temporary();
+        let defined_names = analysis.defined_objects.iter().map(|(_, name)| name);
+        let sql = self.sql.to_ascii_lowercase();
+        // A computed table name reaches the sequences of all views.
+        let advances_sequence = analysis.uses_sequences
+            && (analysis.used_sequences.as_ref()).is_none_or(|names| names.iter().any(is_stored))
+            && (analysis.sets_sequences
+                || sql.contains("nextval")
+                || !(analysis.reads_unknown_tables || sql.contains("currval")));
+        advances_sequence
+            || analysis.writes_unknown_tables
+            || (analysis.written_tables.iter().chain(defined_names)).any(is_stored)
     }
 
     /// Calls `before_reply` before the client receives the first rows of a streamed result.
