@@ -17,7 +17,7 @@ Arrow has no collations, and the package refuses only those of top-level columns
 
 ## Fix
 
-The probe tests each text value inside a STRUCT, TUPLE, LIST, ARRAY, MAP or UNION (`list_text_expressions` in dbapi/equivalence.py), and the statement is refused as for a top-level collation. Uploads already refused nested collations.
+The probe tests each text value inside a STRUCT, TUPLE, LIST, ARRAY, MAP or UNION (`list_text_leaves` in dbapi/equivalence.py), and the statement is refused as for a top-level collation. Uploads already refused nested collations.
 
 ## Cost
 

@@ -17,8 +17,8 @@ A stored column has `COLLATE NOCASE`, with the rows `a` and `A`. `connection.sql
 
 ## Fix
 
-`materialize()` runs the collation probe, and refuses such rows. SQL does not name a column's collation, so it cannot be restored. `sql()` keeps the rows of a PIVOT without an IN list, of a script and of RETURNING: those can still be fetched, and only a further operation on them is refused. For RETURNING the probe waits for that operation, because an error after the write would misreport it. `sql("TABLE t")` [is now lazy](relation-of-unpivot-keeps-old-rows.md).
+`materialize()` runs the collation probe, and refuses such rows. SQL does not name a column's collation, so it cannot be restored. `sql()` keeps the rows of a PIVOT without an IN list, of a script and of RETURNING: those can still be fetched, and only a further operation on them is refused. For RETURNING the target is probed before the write, because an error after it would misreport the write. A first version probed at that operation, and failed once the table had been dropped. `sql("TABLE t")` [is now lazy](relation-of-unpivot-keeps-old-rows.md).
 
 ## Cost
 
-One more request if the rows have text; not measured.
+One more request if the rows have text, and up to two for RETURNING in `sql()`; not measured.

@@ -72,9 +72,22 @@ def rewrite_catalog_reads(syntax: Syntax, copy_rows: AttachedRows | None) -> str
         if query:
             sources.append((reference, query))
     sql = replace_references(syntax, sources)
+    if paths := {item.path[-2:] for item, _ in sources if len(item.path) > 1 and not item.alias}:
+        sql = remove_schema_qualifiers(Tokens(sql), {".".join(path).lower() for path in paths})
     if copy_rows and syntax.verb in ("pragma", "show", "describe", *QUERY_WORDS):
         return rewrite_listing_statements(Tokens(sql) if sources else tokens, copy_rows)
     return sql
+
+
+def remove_schema_qualifiers(tokens: Tokens, view_names: set[str]) -> str:
+    """The subquery that replaces one of `view_names` has no schema to qualify its columns with."""
+    spans = []
+    for index in range(len(tokens)):
+        words = [tokens.get_word(index + offset).strip('"') for offset in range(4)]
+        if words[3] == "." and "".join(words[:3]) in view_names:
+            start = index - 2 * (tokens.get_word(index - 1) == ".")
+            spans.append((tokens.get_span(start, index + 2), " "))
+    return tokens.replace_spans(spans)
 
 
 def rewrite_listing_statements(tokens: Tokens, copy_rows: AttachedRows) -> str:
@@ -109,9 +122,9 @@ def copy_attached_rows(
     if not (rows := relation.project("COLUMNS(*)::VARCHAR").fetchall()):
         return None
     columns = ", ".join(
-        f"CAST(item[{index + 1}] AS {column_type})"
-        + f" + {LOCAL_OID_OFFSET}" * (name.endswith("_oid") or name == "seq")
-        + f" AS {quote_identifier(name)}"
+        f"CAST(item[{index + 1}]"
+        + f"::BIGINT + {LOCAL_OID_OFFSET}" * (name.endswith("_oid") or name == "seq")
+        + f" AS {column_type}) AS {quote_identifier(name)}"
         for index, (name, column_type) in enumerate(zip(names, relation.types, strict=True))
     )
     literal = quote_literal(json.dumps(rows, ensure_ascii=False))

@@ -14,7 +14,7 @@ import duckdb
 from duckdb import StatementType
 
 from pagelayer.cancellation import run_with_preemption
-from pagelayer.dbapi.equivalence import list_text_expressions, refuse_lost_collation
+from pagelayer.dbapi.equivalence import list_text_leaves
 from pagelayer.dbapi.errors import (
     ConnectionResultLostError,
     ConnectionSessionLostError,
@@ -30,7 +30,6 @@ from pagelayer.dbapi.results import ArrowResult, Result
 from pagelayer.dbapi.router import REFUSAL_ERRORS, Router
 from pagelayer.dbapi.session import Session
 from pagelayer.dbapi.syntax import QUERY_WORDS, WRITE_WORDS
-from pagelayer.dbapi.tokens import quote_identifier
 from pagelayer.dbapi.visibility import wait_for_snapshot
 from pagelayer.discovery import ClusterConfig, Gateway, list_gateways, load_config
 from pagelayer.failures import SessionLostError
@@ -189,7 +188,7 @@ class Connection:
     def sql(self, query: str, *, alias: str = "", params: Any = None) -> Relation | None:
         """A query gives a relation that runs when it is read. Any other statement runs now."""
         variables = get_caller_variables()
-        with self._lock, self._guard_call(checks_session=False) as executor:
+        with self._lock, self._guard_call(checks_session=False):
             statement, kept_rows = self._run_leading_statements(query, variables, is_queried=True)
             if statement is None:
                 return None
@@ -208,8 +207,7 @@ class Connection:
                 kept_rows = self._keep_query_rows(request, variables, is_queried=True)
                 relation = Relation.from_local(self, *kept_rows)
             else:
-                result = executor.run_statement(statement.type, request, variables)
-                returned_rows = self._keep_returned_rows(request, result)
+                returned_rows = self._keep_returned_rows(statement.type, request, variables, True)
                 relation = Relation.from_local(self, *(kept_rows or returned_rows))
         return relation.set_alias(alias) if alias else relation
 
@@ -390,9 +388,8 @@ class Connection:
                 if self._instance.analyze(request.sql).has_nested_write:
                     executor.effect_count += not self._session.is_in_user_transaction
             else:
-                result = executor.run_statement(statement.type, request, variables)
-                rows, check_collations = self._keep_returned_rows(request, result, not is_queried)
-                kept_rows = KeptRows(rows.materialize(), check_collations)
+                kept_rows = self._keep_returned_rows(statement.type, request, variables, is_queried)
+                kept_rows = kept_rows._replace(rows=kept_rows.rows.materialize())
             self._router.catalog.start_statement()
         return statements[-1] if statements else None, kept_rows
 
@@ -401,32 +398,31 @@ class Connection:
     ) -> KeptRows:
         request = self._executor.resolver.resolve_names(request, variables)
         rows = self._router.evaluate(request, may_lose_tags=not is_queried).materialize()
-        if is_queried and self._router.loses_collation(request, rows):
-            return KeptRows(rows, refuse_lost_collation)
-        return KeptRows(rows)
+        return KeptRows(rows, is_queried and self._router.loses_collation(request, rows))
 
     def _keep_returned_rows(
-        self, request: Request, result: Result, may_lose_tags: bool = False
+        self,
+        statement_type: StatementType,
+        request: Request,
+        variables: Variables,
+        is_queried: bool,
     ) -> KeptRows:
-        """A probe after a write could fail, so it waits until the rows are queried."""
         syntax = self._instance.analyze(request.sql)
-
-        def check_target_collations() -> None:
-            if not list_text_expressions(rows):
-                return
-            query = Request(f"FROM {quote_identifier(*syntax.target)} LIMIT 0")
-            columns = self._router.evaluate(query, may_lose_tags=True)
-            names = set(columns.columns) & set(rows.columns)
-            if names == set(rows.columns):
-                query = Request(f"SELECT {', '.join(map(quote_identifier, names))} {query.sql}")
-                columns = self._router.evaluate(query, may_lose_tags=True)
-            if self._router.loses_collation(query, columns):
-                refuse_lost_collation()
-
+        has_returning = syntax.tokens.find_word(0, "returning") < len(syntax.tokens)
+        collations = {}
+        # An error of a probe after the write would misreport it.
+        if is_queried and has_returning and syntax.verb in WRITE_WORDS:
+            self._executor.resolver.check_target(syntax)
+            collations = self._router.fetch_collations(syntax.target)
+        result = self._executor.run_statement(statement_type, request, variables)
         try:
-            rows = self._router.convert_to_relation(result, may_lose_tags)
-            is_write = syntax.verb in WRITE_WORDS
-            return KeptRows(rows, check_target_collations if is_write else None)
+            rows = self._router.convert_to_relation(result, may_lose_tags=not is_queried)
+            # A computed column may have the collation of any column.
+            has_lost_collation = any(
+                collations.get(name, any(collations.values())) and list_text_leaves("", column_type)
+                for name, column_type in zip(rows.columns, rows.types, strict=True)
+            )
+            return KeptRows(rows, has_lost_collation)
         except duckdb.NotImplementedException as error:
             raise ConnectionResultLostError(
                 f"the statement has taken effect, but its rows are lost: {error}"

@@ -97,44 +97,36 @@ def refuse_lost_collation() -> NoReturn:
     raise create_collation_error("the relation's rows")
 
 
-def list_text_expressions(rows: duckdb.DuckDBPyRelation) -> list[str]:
-    """Returns an expression for each VARCHAR in the columns of `rows`, at any depth."""
-
-    def list_leaves(expression: str, column_type: DuckDBPyType) -> list[str]:
-        if column_type.id not in ("list", "array", "map", "struct", "tuple", "union"):
-            return [expression] * (str(column_type) == "VARCHAR")
-        children: list[Any] = column_type.children
-        if column_type.id in ("list", "array"):
-            templates = ["{}[1]"]
-        elif column_type.id == "map":
-            templates = ["map_keys({})[1]", "map_values({})[1]"]
-        elif column_type.id == "union":
-            # Its first child is its tag.
-            return [
-                leaf
-                for name, child in children[1:]
-                for leaf in list_leaves(
-                    f"union_extract({expression}, {quote_literal(name)})", child
-                )
-            ]
-        else:
-            templates = [f"struct_extract_at({{}}, {i + 1})" for i in range(len(children))]
-        return [
-            leaf
-            for template, (_, child) in zip(templates, children, strict=False)
-            for leaf in list_leaves(template.format(expression), child)
-        ]
-
-    return [leaf for i, item in enumerate(rows.types) for leaf in list_leaves(f"#{i + 1}", item)]
+def list_text_leaves(expression: str, value_type: DuckDBPyType) -> list[str]:
+    """Returns an expression for each VARCHAR in the value of `expression`, at any depth."""
+    if value_type.id not in ("list", "array", "map", "struct", "tuple", "union"):
+        return [expression] * (str(value_type) == "VARCHAR")
+    children: list[Any] = value_type.children
+    if value_type.id in ("list", "array"):
+        items = [f"{expression}[1]"]
+    elif value_type.id == "map":
+        items = [f"map_keys({expression})[1]", f"map_values({expression})[1]"]
+    elif value_type.id == "union":
+        # Its first child is its tag.
+        children = children[1:]
+        items = [f"union_extract({expression}, {quote_literal(name)})" for name, _ in children]
+    else:
+        items = [f"struct_extract_at({expression}, {i + 1})" for i in range(len(children))]
+    pairs = zip(items, children, strict=False)
+    return [leaf for item, (_, child) in pairs for leaf in list_text_leaves(item, child)]
 
 
 def format_collation_probe(source: str, rows: duckdb.DuckDBPyRelation) -> str | None:
-    """Returns a query for whether any text in `source`, whose copy is `rows`, has a collation."""
+    """Returns a query for whether each column of `source`, copied as `rows`, has a collation."""
     tests = [
-        COLLATION_TEST.format(COLLATION_SAMPLE.format(expression))
-        for expression in list_text_expressions(rows)
+        " OR ".join(
+            COLLATION_TEST.format(COLLATION_SAMPLE.format(leaf))
+            for leaf in list_text_leaves(f"#{index + 1}", column_type)
+        )
+        for index, column_type in enumerate(rows.types)
     ]
-    return f"SELECT {' OR '.join(tests)} FROM (FROM {source} LIMIT 0)" if tests else None
+    columns = ", ".join(f"{test or 'false'} AS c{index}" for index, test in enumerate(tests))
+    return f"SELECT {columns} FROM (FROM {source} LIMIT 0)" if any(tests) else None
 
 
 def may_be_csv(request: Request, reference: Reference) -> bool:

@@ -35,8 +35,8 @@ class KeptRows(NamedTuple):
     """The result of a statement that does not run again."""
 
     rows: duckdb.DuckDBPyRelation
-    # Refuses a query of `rows` if they lack a collation of the statement's columns.
-    check_collations: Callable[[], None] | None = None
+    # If so, they can be fetched, but not queried.
+    has_lost_collation: bool = False
 
 
 class Relation(Query):
@@ -77,15 +77,14 @@ class Relation(Query):
         cls,
         connection: "Connection",
         relation: duckdb.DuckDBPyRelation,
-        check_collations: Callable[[], None] | None = None,
+        has_lost_collation: bool = False,
     ) -> "Relation":
         name = f"pagelayer_scan_{id(relation):x}"
         request = Request(f"FROM {name}", objects={name: relation})
 
         def resolve_query() -> Request:
-            if check_collations:
-                with connection._lock, connection._guard_call():
-                    check_collations()
+            if has_lost_collation:
+                refuse_lost_collation()
             return request
 
         types = list(map(str, relation.types))

@@ -539,7 +539,23 @@ class Router:
     def _has_collation(self, request: Request, text: str, rows: duckdb.DuckDBPyRelation) -> bool:
         if not (probe := equivalence.format_collation_probe(text, rows)):
             return False
-        return bool(self.run(request.replace_sql(probe), is_described=True).fetchall()[0][0])
+        return any(self.run(request.replace_sql(probe), is_described=True).fetchall()[0])
+
+    def fetch_collations(self, path: tuple[str, ...]) -> dict[str, bool]:
+        """Returns whether each column of a table has a collation. It takes no gateway snapshot."""
+
+        def query_table(sql: str) -> pa.Table:
+            if self.is_attached(path):
+                return self.run_locally(Request(sql)).to_arrow_table()
+            return self.session.query_catalog(sql)
+
+        table = quote_identifier(*path)
+        with self.open_cursor() as cursor:
+            rows = import_table(cursor, query_table(f"FROM {table} LIMIT 0"))
+            if not (probe := equivalence.format_collation_probe(table, rows)):
+                return {}
+            flags = [column[0].as_py() for column in query_table(probe).columns]
+            return dict(zip(rows.columns, flags, strict=True))
 
     def _upload_and_run(self, request: Request, uploads: Uploads) -> GatewayResult:
         source = self._get_source(request)

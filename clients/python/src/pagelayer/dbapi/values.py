@@ -149,7 +149,7 @@ def has_ambiguous_type(array: pa.Array) -> bool:
 
 
 def get_first_chunk(column: pa.ChunkedArray) -> pa.Array:
-    return column.chunk(0) if column.chunks else column.combine_chunks()
+    return column.chunk(0) if column.chunks else pa.nulls(0, column.type)
 
 
 def check_import_is_exact(table: pa.Table) -> None:
