@@ -3,10 +3,9 @@
 - Id: new
 - Section: clients
 - Rank: 3
-- Status: open
+- Status: fixed
 - Found by: a model that tested the fixes of the Python package
 - Test: `tests/regressions/test_attached_database_breaks_catalog_queries.py`
-- Known issue: With `connect`, `duckdb_functions()` fails while an attached database has a macro, and `information_schema.columns.column_name` while one has a table. Detach it, or give the view an alias.
 
 ## Symptom
 
@@ -18,8 +17,8 @@ After `CREATE MACRO scratch.add_one(number) AS number + 1` in an attached databa
 
 ## Fix
 
-Not attempted yet. Add the offset as a BIGINT, and cast the sum back. Remove the schema from the qualifiers of a replaced view's columns.
+An identifier is cast to BIGINT before its offset is added, and back to its column's type. The schema is removed from columns that are qualified with a replaced view, which also repairs `information_schema.tables.x`. A computed column without an alias is then named without that schema.
 
 ## Cost
 
-Not measured.
+None.

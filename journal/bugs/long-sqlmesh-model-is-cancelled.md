@@ -3,10 +3,9 @@
 - Id: new
 - Section: clients
 - Rank: 3
-- Status: open
+- Status: fixed
 - Found by: a model that tested the fixes of the Python package
 - Test: `tests/regressions/test_long_sqlmesh_model_is_cancelled.py`
-- Known issue: A SQLMesh model of the kind `INCREMENTAL_BY_TIME_RANGE` fails if other writers exceed `--wal-limit` while its query runs. Give the model a smaller `batch_size`, or raise the limit.
 
 ## Symptom
 
@@ -18,8 +17,8 @@ With `--wal-limit=64KiB` and a client that updates another table, the restatemen
 
 ## Fix
 
-Not attempted yet. Store the query's result in a helper table with autocommit, as SQLMesh does for a keyed model, and then run the DELETE and the INSERT in one transaction. A model that reads its own table must still see the DELETE.
+The adapter stores the query's rows in a helper table with autocommit. The transaction has only the DELETE and the INSERT from that table. A model that reads its own table must see the DELETE, so its query stays in the transaction, where the WAL limit can still cancel it.
 
 ## Cost
 
-Not measured.
+The rows are written twice. Not measured.

@@ -3,10 +3,9 @@
 - Id: new
 - Section: clients
 - Rank: 3
-- Status: open
+- Status: fixed
 - Found by: a model that tested the fixes of the Python package
 - Test: `tests/regressions/test_returned_rows_need_their_table.py`
-- Known issue: With `connect`, a filter or join of the relation that `sql` returns for `RETURNING` raises `CatalogException` after the table has been dropped or renamed. Fetch the rows instead.
 
 ## Symptom
 
@@ -18,8 +17,8 @@
 
 ## Fix
 
-Not attempted yet. Probe the target before the write.
+`sql()` probes the target's collations before the write, outside a transaction that has not reached the gateway yet. The relation needs the table no more.
 
 ## Cost
 
-Not measured.
+Up to two requests for a write with RETURNING in `sql()`; not measured.

@@ -23,4 +23,4 @@ The package's SQLMesh adapter (sqlmesh.py) begins a transaction at the DELETE of
 
 ## Cost
 
-The model's table is locked for other updates while a time-range model's query runs. Not measured.
+A time-range model's rows are [written twice](long-sqlmesh-model-is-cancelled.md). Not measured.

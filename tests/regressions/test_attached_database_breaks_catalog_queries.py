@@ -1,6 +1,5 @@
 """A catalog query that works without an attached database also works with one."""
 
-import duckdb
 import pytest
 
 from tests.clients.support import connect
@@ -11,11 +10,6 @@ QUERIES = [
 ]
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=duckdb.BinderException,
-    reason="the union with the attached database's rows does not bind",
-)
 @pytest.mark.parametrize("sql", QUERIES)
 def test_catalog_query_binds(shared_cluster, sql):
     with connect(shared_cluster) as connection:

@@ -2,17 +2,10 @@
 
 import subprocess
 
-import pytest
-
-from tests.regressions.outcome_support import WrongOutcomeError, check_outcome
+from tests.regressions.outcome_support import check_outcome
 from tests.regressions.test_sqlmesh_publishes_half_of_a_model_run import KINDS, build_model
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=WrongOutcomeError,
-    reason="the query runs in the transaction of the DELETE, which blocks checkpoints",
-)
 def test_restatement_succeeds_beside_other_writes(start_cluster, tmp_path):
     cluster = start_cluster(seal_interval="500ms", gateway_arg="--wal-limit=64KiB")
     command, options = build_model(cluster, tmp_path, KINDS[0])

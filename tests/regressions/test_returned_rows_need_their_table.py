@@ -1,16 +1,8 @@
 """The relation of a RETURNING clause can be queried after its table has been dropped."""
 
-import duckdb
-import pytest
-
 from tests.clients.support import connect
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=duckdb.CatalogException,
-    reason="the check for collations reads the table only when the relation is queried",
-)
 def test_rows_are_filtered_after_a_drop(shared_cluster, table_name):
     with connect(shared_cluster) as connection:
         connection.execute(f"CREATE TABLE {table_name} AS SELECT 1 AS id, 'a' AS code")

@@ -22,17 +22,20 @@ config = Config(gateways={{"cluster": GatewayConfig(connection=connection)}},
 # The query sleeps for as long as its source says, so the test can seal while it runs.
 MODEL = """
 MODEL (name marts.days, kind {kind}, start '2020-01-01', end '{end}');
-SELECT day::DATE AS day, sleep_ms(delay_milliseconds)::INTEGER AS delay FROM main.source
+SELECT day::DATE AS day, sleep_ms(delay_milliseconds)::INTEGER AS delay
+FROM main.source {clause}
 """
 KINDS = ["INCREMENTAL_BY_TIME_RANGE (time_column day)", "FULL"]
+# The query must see the DELETE, so it runs in the transaction.
+SELF_JOIN = "WHERE NOT EXISTS (SELECT 1 FROM marts.days)"
 MODEL_TABLES_QUERY = """SELECT schema_name || '.' || table_name FROM duckdb_tables()
     WHERE schema_name = 'sqlmesh__marts'"""
 
 
-def build_model(cluster, tmp_path, kind, end="2020-01-01"):
+def build_model(cluster, tmp_path, kind, end="2020-01-01", clause=""):
     """Returns the command that restates the model, and its options for `subprocess`."""
     (tmp_path / "models").mkdir()
-    (tmp_path / "models/days.sql").write_text(MODEL.format(kind=kind, end=end))
+    (tmp_path / "models/days.sql").write_text(MODEL.format(kind=kind, end=end, clause=clause))
     (tmp_path / "config.py").write_text(CONFIG.format(config_path=str(cluster.get_writer_config())))
     command = [sys.executable, "-c", PROGRAM, "plan", "--auto-apply", "--no-prompts"]
     variables = {**get_client_environment("sqlmesh"), "SQLMESH_HOME": str(tmp_path / "home")}
@@ -45,14 +48,21 @@ def build_model(cluster, tmp_path, kind, end="2020-01-01"):
 def wait_for_model(cluster):
     def is_model_running():
         statements = str(cluster.run_cli_json("statement", "list"))
-        return bool(re.search(r"(INSERT INTO|REPLACE TABLE) \S*marts__days", statements))
+        return bool(
+            re.search(
+                r"(INSERT INTO|TABLE( IF NOT EXISTS)?) \S*marts__days\S* .*(?i:sleep_ms)",
+                statements,
+            )
+        )
 
     wait_until(is_model_running, "the model's query runs", 120)
 
 
-@pytest.mark.parametrize("kind", KINDS)
-def test_snapshot_keeps_the_rows_during_a_restatement(cluster, tmp_path, kind):
-    command, options = build_model(cluster, tmp_path, kind)
+@pytest.mark.parametrize(
+    ("kind", "clause"), [*((kind, "") for kind in KINDS), (KINDS[0], SELF_JOIN)]
+)
+def test_snapshot_keeps_the_rows_during_a_restatement(cluster, tmp_path, kind, clause):
+    command, options = build_model(cluster, tmp_path, kind, clause=clause)
     cluster.execute("UPDATE source SET delay_milliseconds = 200_000")
     with subprocess.Popen(command, **options) as process:
         try:
@@ -63,8 +73,9 @@ def test_snapshot_keeps_the_rows_during_a_restatement(cluster, tmp_path, kind):
             process.kill()
 
 
-def test_restatement_is_repeated_after_a_failover(cluster, tmp_path):
-    command, options = build_model(cluster, tmp_path, KINDS[0])
+@pytest.mark.parametrize("clause", ["", SELF_JOIN])
+def test_restatement_is_repeated_after_a_failover(cluster, tmp_path, clause):
+    command, options = build_model(cluster, tmp_path, KINDS[0], clause=clause)
     cluster.execute("UPDATE source SET delay_milliseconds = 200_000")
     with subprocess.Popen(command, **options) as process:
         try:

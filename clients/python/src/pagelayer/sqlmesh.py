@@ -7,8 +7,10 @@ from collections.abc import Callable
 from typing import Any
 
 import duckdb
+from sqlglot import exp
 from sqlmesh.core.config import DuckDBConnectionConfig
 from sqlmesh.core.engine_adapter import DuckDBEngineAdapter
+from sqlmesh.core.engine_adapter.shared import SourceQuery
 
 from pagelayer.dbapi.connection import connect
 from pagelayer.dbapi.errors import FailoverError
@@ -31,8 +33,32 @@ class EngineAdapter(DuckDBEngineAdapter):  # type: ignore[misc]
     SQLMesh ignores, and Python models, which leave a transaction idle.
     """
 
-    def _insert_overwrite_by_condition(self, *arguments: Any, **options: Any) -> None:
-        self._replace_rows(super()._insert_overwrite_by_condition, *arguments, **options)
+    def _insert_overwrite_by_condition(
+        self,
+        table_name: Any,
+        source_queries: list[SourceQuery],
+        target_columns_to_types: Any = None,
+        where: Any = None,
+        *arguments: Any,
+        **options: Any,
+    ) -> None:
+        """The model's query runs before the transaction, in which it would block checkpoints."""
+        table, columns = exp.to_table(table_name), target_columns_to_types
+        columns = columns or self.columns(table)
+        with contextlib.ExitStack() as stack:
+            sources = []
+            for source in source_queries:
+                query = stack.enter_context(source)
+                # A model that reads its own table must see the DELETE.
+                if all(item.name != table.name for item in query.find_all(exp.Table)):
+                    helper_table = self._get_temp_table(table)
+                    stack.callback(self.drop_table, helper_table)
+                    query = self._order_projections_and_filter(query, columns, where=where)
+                    self._create_table(helper_table, query, track_rows_processed=False)
+                    query = self._select_columns(columns).from_(helper_table)
+                sources.append(SourceQuery(query.copy))
+            replace = super()._insert_overwrite_by_condition
+            self._replace_rows(replace, table_name, sources, columns, where, *arguments, **options)
 
     def _replace_by_key(self, *arguments: Any, **options: Any) -> None:
         self._replace_rows(super()._replace_by_key, *arguments, **options)
