@@ -3,10 +3,9 @@
 - Id: new
 - Section: writes
 - Rank: 2
-- Status: open
+- Status: fixed
 - Found by: a model that tested tables with many partitions
 - Test: `tests/regressions/test_macro_subquery_repeats_per_partition.py`
-- Known issue: If an UPDATE or DELETE of a partitioned table calls a macro with a volatile subquery, such as `(SELECT nextval('s'))`, each partition gets another value. Write the subquery in the statement.
 
 ## Symptom
 
@@ -19,7 +18,8 @@ if the statement has the subquery itself. A `DELETE` with such a macro in its fi
 
 ## Fix
 
-Not attempted yet. Suggested: set `has_source` from the plan, as `is_volatile` is.
+The guard lists the macros of the statement that may expand to a subquery, from their definitions, because a statement can have no plan. A call of one counts as a subquery,
+so the statement is [evaluated once](partitioned-merge-evaluates-its-source-twice.md). A macro that replaces an operator is not seen.
 
 ## Cost
 

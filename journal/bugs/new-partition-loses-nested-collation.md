@@ -3,10 +3,9 @@
 - Id: new
 - Section: writes
 - Rank: 2
-- Status: open
+- Status: fixed
 - Found by: a model that tested tables with many partitions
 - Test: `tests/regressions/test_new_partition_loses_nested_collation.py`
-- Known issue: If a partitioned table has a collation inside a struct or list, only its first partition keeps it, so a DELETE misses rows that a query finds. Write `COLLATE` in the filter.
 
 ## Symptom
 
@@ -20,8 +19,11 @@ Staged loads into a plain table avoid that SQL for this reason (`copy_columns` i
 
 ## Fix
 
-Not attempted yet. Suggested: refuse to partition such a table, or create its partitions as `copy_columns` does.
+Partitioning such a table is refused, and so is an `ALTER` that gives a partitioned table such a column (`has_nested_collation`). DuckDB has no syntax for the type.
+`CREATE TABLE AS` keeps it, but loses checks and generated columns, and the `ALTER` statements that would restore the defaults do not replay exactly.
+
+A table that an earlier version partitioned is not repaired. `unpartition` gives all of its rows the collation of the oldest partition.
 
 ## Cost
 
-Not measured.
+Such a table cannot be partitioned. Each `ALTER` of a partitioned table binds two more queries; not measured.

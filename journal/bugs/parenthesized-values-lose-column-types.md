@@ -3,10 +3,9 @@
 - Id: new
 - Section: writes
 - Rank: 2
-- Status: open
+- Status: fixed
 - Found by: a model that tested tables with many partitions
 - Test: `tests/regressions/test_parenthesized_values_lose_column_types.py`
-- Known issue: `INSERT INTO t (c) (VALUES ...)`, with the list in parentheses, converts its values to one type first if it reads its partitioned table or outlasts a seal, so `2` beside `1.50` is stored as '2.00'. Omit the parentheses.
 
 ## Symptom
 
@@ -20,8 +19,9 @@ DuckDB casts each value of an `INSERT`'s own list to its column's type. As a que
 
 ## Fix
 
-Not attempted yet. Suggested: skip opening parentheses in both checks.
+Both places call `is_values_list`, which looks through parentheses. A list that is an operand of a set operation is an ordinary query, as in DuckDB.
+The old check left `VALUES (...) UNION ALL FROM t` without the sort that keeps an insert from reading its own rows.
 
 ## Cost
 
-Not measured.
+A slow `INSERT` of such a list is not moved to a second engine, like one without parentheses. Not measured.

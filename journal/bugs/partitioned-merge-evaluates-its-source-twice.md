@@ -3,10 +3,9 @@
 - Id: new
 - Section: writes
 - Rank: 1
-- Status: open
+- Status: fixed
 - Found by: a model that tested tables with many partitions
 - Test: `tests/regressions/test_partitioned_merge_evaluates_its_source_twice.py`
-- Known issue: On a partitioned table, if a source or subquery has `any_value` or a LIMIT without a unique order, MERGE can insert duplicates, and UPDATE and DELETE can miss rows. Store the source rows in a temporary table first.
 
 ## Symptom
 
@@ -31,8 +30,15 @@ The guard refuses only volatile functions and samples. It takes any other query 
 
 ## Fix
 
-Not attempted yet. Suggested: store a `MERGE`'s source in a table once, and read that in both steps. For `UPDATE` and `DELETE`, do the same with each subquery, or refuse one that has a `LIMIT`, `DISTINCT ON`, a window or an aggregate that depends on order.
+No query is taken for repeatable any more. On a table with several partitions:
+
+- An `UPDATE` or `DELETE` with a source or a subquery runs as one query over all partitions (`partition/changes.rs`). It stores the row ids and the new values in a temporary table, and each partition is changed from that.
+- A `MERGE` stores each operand of its source that is not a table (`partition/sources.rs`). The search for rows ignores the conjuncts of `ON` that have a subquery, so it finds a superset.
+- Any other form copies all rows to the staging table, and runs once there: a lateral subquery, a join in parentheses, an `ASOF` join or a `PIVOT` as the source, a common table expression with several readers,
+  a subquery under `OR` in `ON`, and `SET (a, b) = (SELECT ...)`.
+
+The original script also accepted a refusal; the test does not. `tests/data/partition_statements.txt` has each form, and compares it with a plain table.
 
 ## Cost
 
-Not measured.
+The changes or the source take temporary memory or disk. The forms in the last item rewrite the whole table. An `UPDATE` that reads its table no longer moves rows. Speed was not measured.

@@ -1,39 +1,29 @@
-"""A volatile subquery in a macro has one value for an UPDATE of a partitioned table, or the UPDATE
-is refused.
-"""
+"""A volatile subquery in a macro has one value for all partitions of a table."""
 
 import pytest
 
-from tests.regressions.availability_support import (
-    CheckError,
-    check_condition,
-    create_arguments,
-    create_gateway_client,
-)
+from tests.regressions.availability_support import create_arguments, create_gateway_client
 
-SUBQUERY = "(SELECT nextval('batches'))"
+SETUP = """CREATE SEQUENCE batches; CREATE TABLE events (id INTEGER, batch BIGINT);
+    CREATE MACRO get_next_batch() AS (SELECT nextval('batches'));
+    CREATE MACRO get_nested_batch() AS get_next_batch() + 0"""
 
 
 @pytest.mark.parametrize(
-    "expression",
+    ("write", "expected_rows"),
     [
-        pytest.param(SUBQUERY, id="subquery"),
-        pytest.param(
-            "get_next_batch()",
-            marks=pytest.mark.xfail(
-                strict=True, raises=CheckError, reason="only the statement's text is searched"
-            ),
-            id="macro",
-        ),
+        ("UPDATE events SET batch = (SELECT nextval('batches'))", [(1, 10, 30)]),
+        ("UPDATE events SET batch = get_next_batch()", [(1, 10, 30)]),
+        ("UPDATE events SET batch = 1 WHERE id = get_nested_batch()", [(0, 9, 27), (1, 1, 3)]),
+        ("DELETE FROM events WHERE id = get_next_batch()", [(0, 9, 27)]),
     ],
 )
-def test_all_rows_get_one_value(start_cluster, expression):
+def test_all_rows_get_one_value(start_cluster, write, expected_rows):
     client = create_gateway_client(start_cluster(*create_arguments()))
-    client.execute(f"CREATE SEQUENCE batches; CREATE MACRO get_next_batch() AS {SUBQUERY}")
-    client.execute("CREATE TABLE events (id INTEGER, batch BIGINT)")
+    client.execute(SETUP)
     for _ in range(3):
         client.execute("INSERT INTO events SELECT range, 0 FROM range(10)")
         client.execute("ALTER TABLE events SET (partition_max_rows = 10)")
-    is_refused = client.send_sql(f"UPDATE events SET batch = {expression}").reason == "invalid"
-    rows = client.execute("SELECT DISTINCT batch FROM events ORDER BY batch").rows
-    check_condition(rows == [(0 if is_refused else 1,)], rows)
+    client.execute(write)
+    query = "SELECT batch, count(DISTINCT id), count(*) FROM events GROUP BY batch ORDER BY batch"
+    assert client.execute(query).rows == expected_rows

@@ -1,44 +1,45 @@
-"""A MERGE into a partitioned table evaluates its source once, or is refused. It never inserts a row
-whose key the table has, whichever rows the source's LIMIT chooses.
+"""A MERGE, UPDATE or DELETE of a partitioned table evaluates each source and subquery once,
+whichever rows a LIMIT chooses. So a MERGE never inserts a row whose key the table has.
 """
 
-import pytest
+from tests.regressions.availability_support import create_arguments, create_gateway_client
 
-from tests.regressions.availability_support import (
-    CheckError,
-    check_condition,
-    create_arguments,
-    create_gateway_client,
-)
-
-ROW_COUNT = 100
-SETUP = f"""
-    CREATE TABLE shipments AS SELECT range AS id, NULL::TEXT AS note FROM range({ROW_COUNT});
-    CREATE TABLE pending AS SELECT {ROW_COUNT} - 1 - range AS id FROM range({ROW_COUNT});
-    CREATE TABLE notes AS SELECT range AS id, 'a' AS head, 'b' AS tail FROM range({ROW_COUNT})"""
+SETUP = """
+    CREATE TABLE shipments (id BIGINT, note TEXT);
+    CREATE TABLE pending AS SELECT 99 - range AS id FROM range(100);
+    CREATE TABLE notes AS SELECT range AS id, 'a' AS head, 'b' AS tail FROM range(100);
+    CREATE VIEW batch AS FROM pending JOIN notes USING (id) LIMIT 10;
+    CREATE MACRO list_batch() AS TABLE FROM batch"""
 # A query for only the ids has the other build side, so its LIMIT chooses other rows.
-MERGE = """MERGE INTO shipments USING (FROM pending JOIN notes USING (id) LIMIT 10) AS source
-    ON shipments.id = source.id WHEN MATCHED THEN UPDATE SET note = head || tail
+QUERY = "(FROM pending JOIN notes USING (id) LIMIT 10)"
+ACTIONS = """WHEN MATCHED THEN UPDATE SET note = head || tail
     WHEN NOT MATCHED THEN INSERT VALUES (source.id, head || tail)"""
+SOURCES = [QUERY, "batch", "list_batch()", "query_table('batch')"]
+MATCH = "shipments.id = source.id"
+WRITES = [
+    *(f"MERGE INTO shipments USING {source} AS source ON {MATCH} {ACTIONS}" for source in SOURCES),
+    f"WITH source AS {QUERY} MERGE INTO shipments USING source USING (id) {ACTIONS}",
+    f"MERGE INTO shipments USING pending JOIN batch source USING (id) ON {MATCH} {ACTIONS}",
+    f"MERGE INTO shipments USING (batch source JOIN range(1) ON true) ON {MATCH} {ACTIONS}",
+    f"""MERGE INTO shipments USING batch source
+        ON {MATCH} AND source.id IN (SELECT id FROM pending) {ACTIONS}""",
+    *(
+        f"""UPDATE shipments SET note = head || tail FROM {source} AS source
+            WHERE {MATCH} AND source.id IN (SELECT id FROM shipments)"""
+        for source in SOURCES
+    ),
+]
 
 
-@pytest.mark.parametrize(
-    "is_partitioned",
-    [
-        False,
-        pytest.param(
-            True,
-            marks=pytest.mark.xfail(
-                strict=True, raises=CheckError, reason="the source is evaluated more than once"
-            ),
-        ),
-    ],
-)
-def test_merge_inserts_no_existing_key(start_cluster, is_partitioned):
+def test_write_changes_each_chosen_row_once(start_cluster):
     client = create_gateway_client(start_cluster(*create_arguments()))
     client.execute(SETUP)
-    if is_partitioned:
-        client.execute(f"ALTER TABLE shipments SET (partition_max_rows = {ROW_COUNT})")
-    is_refused = client.send_sql(MERGE).reason == "invalid" and is_partitioned
-    rows = client.execute("SELECT count(*), count(note) FROM shipments").rows
-    check_condition(rows == [(ROW_COUNT, 0 if is_refused else 10)], rows)
+    counts = {}
+    for write in WRITES:
+        client.execute("TRUNCATE shipments")
+        for start in (0, 50):
+            client.execute(f"INSERT INTO shipments (id) FROM range({start}, {start} + 50)")
+            client.execute("ALTER TABLE shipments SET (partition_max_rows = 50)")
+        client.execute(write)
+        counts[write] = client.execute("SELECT count(*), count(note) FROM shipments").rows
+    assert counts == {write: [(100, 10)] for write in WRITES}

@@ -240,6 +240,24 @@ impl Definitions {
 }
 
 impl super::Guard {
+    /// The tokens of `sql` that name a macro which may expand to a subquery.
+    pub(super) fn list_subquery_macros(
+        &self,
+        connection: &Connection,
+        sql: &str,
+    ) -> EngineResult<Vec<String>> {
+        let tokens = connection.tokenize(sql)?;
+        let calls = (tokens.windows(2)).filter(|pair| pair[1].is("("));
+        let mut texts = Vec::new();
+        for text in BTreeSet::from_iter(calls.map(|pair| pair[0].text)) {
+            let call = References([Reference::Call(normalize_name(text))].into());
+            if (self.expand_shared(connection, &call)?).has(&Reference::Subquery) {
+                texts.push(text.to_owned());
+            }
+        }
+        Ok(texts)
+    }
+
     /// Whether a macro that the statement in `cursor` calls may read `table`, also through a view.
     pub fn may_macros_read(
         &self,

@@ -489,6 +489,10 @@ impl Guard {
         let (connection, analysis) = (inspector.connection, &inspector.analysis);
         rewrite.set_read_tables(&analysis.read_tables, analysis.reads_unknown_tables);
         rewrite.is_volatile = inspector.is_volatile;
+        if matches!(rewrite.action, partition::Action::Modify(_)) {
+            rewrite.subquery_macros =
+                self.list_subquery_macros(connection, &rewrite.get_newest_sql())?;
+        }
         if let Some(sql) = rewrite.get_row_query().filter(|_| rewrite.is_volatile) {
             let cursor = TokenCursor::new(connection, &sql)?;
             let mut inspector = Inspector::new(connection, StatementKind::Query, None);

@@ -36,6 +36,8 @@ pub enum Reference {
     /// DESCRIBE, SHOW or SUMMARIZE, whose operand is not read as other table names are.
     Description,
     Call(String),
+    /// A query in parentheses.
+    Subquery,
     /// A write to this table, which fires its triggers.
     Write(String),
     /// The literal first argument of a sequence function, or an empty string if it is computed.
@@ -214,6 +216,9 @@ impl Scanner {
             {
                 check_name_is_plain(cursor, target.name_range)?;
                 references.insert(Reference::Write(normalize_name(&target.reference.name)));
+            }
+            if cursor.starts_subquery(index) {
+                references.insert(Reference::Subquery);
             }
             let name = normalize_name(token.text);
             let previous = cursor.get_text(index.saturating_sub(1)..index);

@@ -1,5 +1,7 @@
 //! Divides a statement on a partitioned table into the parts that run on each partition.
 
+use std::ops::Range;
+
 use pagelayer_engine_protocol::types::*;
 
 use crate::sql::{Target, TokenCursor, is_number, unquote};
@@ -16,6 +18,12 @@ pub struct Modification {
     pub has_alias: bool,
     /// Follows `FROM <partition> AS <alias>` in a query for the rows that it may change.
     pub row_filter: String,
+    /// The tokens after SET of an UPDATE. These ranges are adjacent, but for their keywords.
+    pub assignments: Range<usize>,
+    /// The tokens after FROM of an UPDATE, or after USING.
+    pub source: Range<usize>,
+    /// The tokens of the WHERE clause, or of the ON or USING clause of a MERGE, with its keyword.
+    pub condition: Range<usize>,
 }
 
 impl Modification {
@@ -30,40 +38,33 @@ impl Modification {
         let returning = find_clause(&["returning"]);
         let end = returning.unwrap_or(cursor.len());
         let is_merge = cursor[verb].is("merge");
-        let row_filter = if !is_merge {
-            let condition = find_clause(&["where"]).unwrap_or(end);
-            let keyword = if cursor[verb].is("update") {
-                "from"
-            } else {
-                "using"
-            };
-            let source = find_clause(&[keyword]).filter(|index| *index < condition);
-            let source = source.map(|index| format!(", {}", cursor.get_text(index + 1..condition)));
-            format!(
-                "{} {}",
-                source.unwrap_or_default(),
-                cursor.get_text(condition..end)
-            )
-        } else if find_clause(&["matched", "by", "source"]).is_some() {
-            String::new()
-        } else {
+        let (assignments, source, condition);
+        if is_merge {
             let join_end = find_clause(&["when"]).unwrap_or(end);
             // The source may be a join itself, so the last condition is the one of the MERGE.
             let is_condition =
                 |&index: &usize| index < join_end && cursor[index].is_any(&["on", "using"]);
-            let condition = cursor
-                .iterate_level(start)
-                .filter(is_condition)
-                .last()
-                .unwrap_or(join_end);
-            let (source, condition_sql) = (
-                cursor.get_text(start + 1..condition),
-                cursor.get_text(condition..join_end),
-            );
-            match find_clause(&["join"]).is_some_and(|index| index < condition) {
-                true => format!("JOIN ({source}) {condition_sql}"),
-                false => format!("JOIN {source} {condition_sql}"),
-            }
+            let indexes = cursor.iterate_level(start).filter(is_condition);
+            condition = indexes.last().unwrap_or(join_end)..join_end;
+            (assignments, source) = (start..start, start + 1..condition.start);
+        } else {
+            condition = find_clause(&["where"]).unwrap_or(end)..end;
+            let is_update = cursor[verb].is("update");
+            let keyword = find_clause(&[if is_update { "from" } else { "using" }]);
+            let keyword = keyword.filter(|index| *index < condition.start);
+            source = keyword.map_or(condition.start, |index| index + 1)..condition.start;
+            assignments = match is_update {
+                true => start + 1..keyword.unwrap_or(condition.start),
+                false => start..start,
+            };
+        }
+        let [source_sql, condition_sql] =
+            [&source, &condition].map(|range| cursor.get_text(range.clone()));
+        let row_filter = match is_merge {
+            true if find_clause(&["matched", "by", "source"]).is_some() => String::new(),
+            true => format_join(cursor, &source, source_sql, condition_sql),
+            false if source.is_empty() => condition_sql.to_owned(),
+            false => format!(", {source_sql} {condition_sql}"),
         };
         Self {
             is_merge,
@@ -75,12 +76,28 @@ impl Modification {
             alias: quote_identifier(&alias.map_or_else(|| target.reference.name.clone(), unquote)),
             has_alias: alias.is_some(),
             row_filter,
+            assignments,
+            source,
+            condition,
         }
     }
 
-    /// Whether `row_filter` may select a row several times.
-    pub fn has_join(&self) -> bool {
-        self.is_merge || self.row_filter.starts_with(',')
+    /// The tokens from the target's alias to the end of the condition.
+    pub fn get_expression_range(&self) -> Range<usize> {
+        self.assignments.start..self.condition.end
+    }
+}
+
+/// The join of a MERGE's target with `source_sql`, which stands for the tokens `source`.
+pub fn format_join(
+    cursor: &TokenCursor,
+    source: &Range<usize>,
+    source_sql: &str,
+    condition_sql: &str,
+) -> String {
+    match (cursor.find_clause(source.start, &["join"])).is_some_and(|index| index < source.end) {
+        true => format!("JOIN ({source_sql}) {condition_sql}"),
+        false => format!("JOIN {source_sql} {condition_sql}"),
     }
 }
 

@@ -6,13 +6,17 @@ use arrow::array::AsArray;
 use arrow::datatypes::Int64Type;
 use pagelayer_engine_protocol::types::*;
 
+use super::changes::StoredChanges;
 use super::clauses::Modification;
 use super::layout::*;
 use super::registry::{PartitionedTable, find_partitioned_table};
 use super::sizes::TableSizes;
+use super::sources::StoredSource;
 use super::statement::{Action, PartitionStatement, Rewrite};
+use crate::catalog::query_number;
 use crate::duckdb::{Connection, Parameters};
 use crate::output::Output;
+use crate::sql::TokenCursor;
 
 pub fn execute(
     connection: &Connection,
@@ -34,19 +38,21 @@ pub fn execute(
             .iter()
             .try_for_each(|parameters| output.run(&statement, parameters).map(drop))
     };
-    let bind = |modification, parameters| BoundModification {
-        connection,
-        rewrite,
-        modification,
-        parameters,
-    };
     match &rewrite.action {
         Action::Insert => run_on(table.get_newest_reference().name),
         Action::ApplyToEach => {
+            let newest = table.get_newest_reference().to_sql();
+            let had_nested_collation = has_nested_collation(connection, &newest)?;
             table
                 .numbers
                 .iter()
                 .try_for_each(|number| run_on(table.get_partition_name(number)))?;
+            if !had_nested_collation && has_nested_collation(connection, &newest)? {
+                return Err(EngineError::invalid(format!(
+                    "table {} is partitioned, and its new definition {NESTED_COLLATION_REASON}",
+                    table.name
+                )));
+            }
             store_layout(connection, table)
         }
         Action::Rename(name) => {
@@ -75,20 +81,26 @@ pub fn execute(
                 .map(drop)
         }
         Action::Replace => drop_table(connection, table).and_then(|()| run_on(table.name.clone())),
-        Action::Modify(modification)
-            if let [parameters] = parameter_rows
-                && modification.only_deletes
-                && !modification.has_join()
-                && !(rewrite.reads_table || rewrite.is_volatile) =>
-        {
-            bind(modification, parameters).delete_rows(output)
-        }
-        Action::Modify(modification) => {
+        Action::Modify(_) => {
+            let sql = rewrite.get_sql(table.get_partition_name("staging"));
+            let cursor = &TokenCursor::new(connection, &sql)?;
+            let target = cursor.find_target(cursor.find_verb(0));
+            let modification = &Modification::parse(cursor, &target.expect("it has a target"));
             let mut changed_numbers = BTreeSet::new();
+            let mut emptied_numbers = BTreeSet::new();
             for parameters in parameter_rows {
-                changed_numbers.extend(bind(modification, parameters).modify_rows(output)?);
+                let bound = BoundModification {
+                    connection,
+                    rewrite,
+                    cursor,
+                    modification,
+                    parameters,
+                    may_drop_partitions: modification.only_deletes && parameter_rows.len() == 1,
+                };
+                changed_numbers.extend(bound.modify_rows(output, &mut emptied_numbers)?);
             }
-            drop_empty_partitions(connection, table, changed_numbers)
+            emptied_numbers.extend(list_empty_partitions(connection, table, changed_numbers)?);
+            drop_partitions(connection, table, &emptied_numbers)
         }
     }
 }
@@ -122,8 +134,12 @@ fn configure_table(
 struct BoundModification<'a> {
     connection: &'a Connection,
     rewrite: &'a Rewrite,
+    /// The statement on the staging table. The ranges of `modification` refer to it.
+    cursor: &'a TokenCursor<'a>,
     modification: &'a Modification,
     parameters: &'a Parameters,
+    /// Whether an old partition that it empties is dropped without marking its rows.
+    may_drop_partitions: bool,
 }
 
 impl BoundModification<'_> {
@@ -135,8 +151,12 @@ impl BoundModification<'_> {
         output.run(&self.connection.parse_one(&sql)?, self.parameters)
     }
 
-    /// Runs a DELETE without marking the rows of the old partitions that it empties: it drops those.
-    fn delete_rows(&self, output: &mut Output) -> EngineResult<()> {
+    /// Runs a DELETE on all partitions but the old ones that it would empty.
+    fn delete_rows(
+        &self,
+        output: &mut Output,
+        emptied_numbers: &mut BTreeSet<u64>,
+    ) -> EngineResult<()> {
         let connection = self.connection;
         let Modification {
             with_clause,
@@ -144,7 +164,7 @@ impl BoundModification<'_> {
             row_filter,
             ..
         } = self.modification;
-        let (table, mut emptied_numbers) = (&self.rewrite.table, BTreeSet::new());
+        let table = &self.rewrite.table;
         for &number in &table.numbers {
             let partition = table.get_partition_sql(number);
             if number != table.get_newest_number() {
@@ -174,19 +194,45 @@ impl BoundModification<'_> {
             }
             self.run_on(number, output)?;
         }
-        drop_partitions(connection, table, &emptied_numbers)
+        Ok(())
     }
 
-    /// Returns the partitions that changed.
-    fn modify_rows(&self, output: &mut Output) -> EngineResult<Vec<u64>> {
-        let table = &self.rewrite.table;
+    /// Returns the partitions that changed. The caller must drop those in `emptied_numbers`.
+    fn modify_rows(
+        &self,
+        output: &mut Output,
+        emptied_numbers: &mut BTreeSet<u64>,
+    ) -> EngineResult<Vec<u64>> {
+        let (rewrite, modification) = (self.rewrite, self.modification);
+        let table = &rewrite.table;
         // A MERGE must see all rows at once. A second partition must not see the changes to the first,
-        // or other values of a volatile source.
-        let is_dependent = self.modification.is_merge
-            || self.rewrite.reads_table
-            || (self.rewrite.is_volatile && self.modification.has_source);
+        // or other rows of a source or a subquery.
+        let is_dependent = rewrite.reads_table
+            || !modification.source.is_empty()
+            || rewrite.has_subquery(self.cursor, 0..self.cursor.len());
         if is_dependent && table.numbers.len() > 1 {
+            if rewrite.has_volatile_filter && (modification.has_source || rewrite.reads_table) {
+                return Err(EngineError::invalid(format!(
+                    "table {} is partitioned, so a volatile function or a sample cannot choose its rows; store the source rows in a temporary table first",
+                    table.name
+                )));
+            }
+            if !modification.is_merge
+                && let Some(changes) = StoredChanges::create(
+                    self.connection,
+                    table,
+                    self.cursor,
+                    modification,
+                    self.parameters,
+                )?
+            {
+                return self.apply_changes(changes, output, emptied_numbers);
+            }
             return self.modify_staged_rows(output);
+        }
+        if self.may_drop_partitions && !is_dependent && !rewrite.is_volatile {
+            self.delete_rows(output, emptied_numbers)?;
+            return Ok(Vec::new());
         }
         let mut changed_numbers = Vec::new();
         for &number in &table.numbers {
@@ -197,21 +243,50 @@ impl BoundModification<'_> {
         Ok(changed_numbers)
     }
 
+    fn apply_changes(
+        &self,
+        changes: StoredChanges,
+        output: &mut Output,
+        emptied_numbers: &mut BTreeSet<u64>,
+    ) -> EngineResult<Vec<u64>> {
+        let (connection, table) = (self.connection, &self.rewrite.table);
+        let (mut row_counts, mut changed_numbers) = (changes.count_rows()?, Vec::new());
+        // A result without rows needs its schema too.
+        if row_counts.is_empty() {
+            row_counts.push([table.get_newest_number(), 0]);
+        }
+        for [number, row_count] in row_counts {
+            let partition = table.get_partition_sql(number);
+            let count_sql = format!("SELECT system.main.count(*) FROM {partition}");
+            if self.may_drop_partitions
+                && number != table.get_newest_number()
+                && row_count == query_number(connection, &count_sql)?
+            {
+                output.row_count += row_count;
+                emptied_numbers.insert(number);
+            } else {
+                let statement = connection.parse_one(&changes.get_sql(number))?;
+                output.run(&statement, self.parameters)?;
+                changed_numbers.push(number);
+            }
+        }
+        changes.drop_table()?;
+        Ok(changed_numbers)
+    }
+
     /// Copies the rows that the statement may change to a staging table, runs it once on that table
     /// while the partitions are unchanged, and then replaces those rows by the staging table's.
     fn modify_staged_rows(&self, output: &mut Output) -> EngineResult<Vec<u64>> {
         let connection = self.connection;
         let table = &self.rewrite.table;
-        let row_query = self
-            .rewrite
-            .get_row_query()
-            .expect("the action is a modification");
-        if self.rewrite.has_volatile_filter {
-            return Err(EngineError::invalid(format!(
-                "table {} is partitioned, so the choice of rows would evaluate a volatile function or a sample more than once; store the source rows in a temporary table first",
-                table.name
-            )));
-        }
+        let source = StoredSource::create(
+            connection,
+            self.rewrite,
+            self.cursor,
+            self.modification,
+            self.parameters,
+        )?;
+        let row_query = (self.rewrite).format_row_query(self.modification, &source.row_filter);
         let (row_ids, staging) = (
             table.get_partition_sql("row_ids"),
             table.get_partition_sql("staging"),
@@ -230,32 +305,25 @@ impl BoundModification<'_> {
             )
         };
 
-        if self.modification.only_deletes {
-            for number in &numbers {
-                output.run(
-                    &connection.parse_one(&format!("DELETE {}", select_rows(number)))?,
-                    &Parameters::default(),
-                )?;
-            }
-        } else {
-            let columns = get_column_list(connection, table)?;
-            create_empty_copy(connection, table, &staging)?;
-            for number in &numbers {
-                connection.run(&format!(
-                    "INSERT INTO {staging} ({columns}) SELECT {columns} {}",
-                    select_rows(number)
-                ))?;
-            }
-            self.run_on("staging", output)?;
-            for number in &numbers {
-                connection.run(&format!("DELETE {}", select_rows(number)))?;
-            }
-            let newest = table.get_newest_reference().to_sql();
+        let columns = get_column_list(connection, table)?;
+        create_empty_copy(connection, table, &staging)?;
+        for number in &numbers {
             connection.run(&format!(
-            "INSERT INTO {newest} ({columns}) SELECT {columns} FROM {staging}; DROP TABLE {staging}"
-        ))?;
+                "INSERT INTO {staging} ({columns}) SELECT {columns} {}",
+                select_rows(number)
+            ))?;
         }
-        connection.run(&format!("DROP TABLE {row_ids}"))?;
+        output.run(&connection.parse_one(&source.sql)?, self.parameters)?;
+        for number in &numbers {
+            connection.run(&format!("DELETE {}", select_rows(number)))?;
+        }
+        let newest = table.get_newest_reference().to_sql();
+        connection.run(&format!(
+            "INSERT INTO {newest} ({columns}) SELECT {columns} FROM {staging}"
+        ))?;
+        for name in source.tables.iter().chain([&staging, &row_ids]) {
+            connection.run(&format!("DROP TABLE {name}"))?;
+        }
         Ok(numbers)
     }
 }

@@ -7,10 +7,29 @@ use pagelayer_engine_protocol::types::*;
 use super::registry::{PartitionedTable, list_tables};
 use super::sizes::TableSizes;
 use crate::catalog::{
-    CATALOG_FILTER, copy_comments, query_catalog, read_column_definitions, read_definition,
+    CATALOG_FILTER, copy_comments, get_items, get_plan, list_columns, query_catalog,
+    read_column_definitions, read_definition, visit_nodes,
 };
 use crate::duckdb::Connection;
 use crate::sql::{TokenCursor, unquote};
+
+pub const NESTED_COLLATION_REASON: &str = "has a collation inside a struct, list or map, which a new partition would lack; cast that column to its type without the collation";
+
+/// Whether a column of the table `name_sql` has a collation inside a nested type. The table's SQL,
+/// from which each partition is created, omits it.
+pub fn has_nested_collation(connection: &Connection, name_sql: &str) -> EngineResult<bool> {
+    let plan = get_plan(connection, &format!("SELECT 1 FROM {name_sql}"))?.unwrap_or_default();
+    let mut has_collation = false;
+    visit_nodes(&plan, &mut |node| {
+        let column_types = get_items(&node["returned_types"]).iter();
+        for column_type in column_types.filter(|column_type| column_type["id"] != "VARCHAR") {
+            visit_nodes(column_type, &mut |info| {
+                has_collation |= info["collation"].is_string()
+            });
+        }
+    });
+    Ok(has_collation)
+}
 
 /// Makes a plain table the first partition. `path` is its catalog, schema and name.
 pub fn convert_table(
@@ -35,6 +54,10 @@ pub fn convert_table(
         ),
         (definition.has_indexes, "has an index"),
         (definition.has_triggers, "has a trigger"),
+        (
+            has_nested_collation(connection, &definition.name.to_sql())?,
+            NESTED_COLLATION_REASON,
+        ),
     ];
     let refuse = |reason: &str| {
         Err(EngineError::invalid(format!(
@@ -106,6 +129,18 @@ pub fn drop_table(connection: &Connection, table: &PartitionedTable) -> EngineRe
         connection.run(&format!("DROP TABLE {}", table.get_partition_sql(number)))?;
     }
     Ok(())
+}
+
+/// The names of all columns, including the generated ones.
+pub fn get_column_names(
+    connection: &Connection,
+    table: &PartitionedTable,
+) -> EngineResult<Vec<String>> {
+    let name = table.get_newest_reference().name;
+    list_columns(
+        connection,
+        &TableName::new(&table.catalog, &table.schema, &name),
+    )
 }
 
 /// The quoted names of the stored columns.
@@ -283,6 +318,19 @@ pub fn drop_empty_partitions(
     table: &PartitionedTable,
     numbers: impl IntoIterator<Item = u64>,
 ) -> EngineResult<()> {
+    drop_partitions(
+        connection,
+        table,
+        &list_empty_partitions(connection, table, numbers)?,
+    )
+}
+
+/// Those of `numbers` that are empty, except the newest partition.
+pub fn list_empty_partitions(
+    connection: &Connection,
+    table: &PartitionedTable,
+    numbers: impl IntoIterator<Item = u64>,
+) -> EngineResult<BTreeSet<u64>> {
     let mut empty_numbers = BTreeSet::new();
     for number in numbers
         .into_iter()
@@ -293,7 +341,7 @@ pub fn drop_empty_partitions(
             empty_numbers.insert(number);
         }
     }
-    drop_partitions(connection, table, &empty_numbers)
+    Ok(empty_numbers)
 }
 
 pub fn drop_partitions(

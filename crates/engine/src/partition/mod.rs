@@ -6,14 +6,17 @@
 //! - Writers insert only into the newest partition. It changes only while no writer's transaction is open
 //!   ([`roll_table`]), or in a transaction that makes the open inserts conflict. So dropping an older one
 //!   never loses a concurrent insert.
+//! - Each subquery and source of a statement is evaluated once.
 //! - A statement that cannot give the result that it has on a plain table is refused.
 
+mod changes;
 mod clauses;
 mod compaction;
 mod execution;
 mod layout;
 mod registry;
 mod sizes;
+mod sources;
 mod statement;
 
 pub use compaction::compact_partitions;

@@ -34,6 +34,8 @@ pub struct Rewrite {
     pub is_volatile: bool,
     /// Whether `get_row_query` is volatile.
     pub has_volatile_filter: bool,
+    /// For a modification, the tokens that name a macro which may expand to a subquery.
+    pub subquery_macros: Vec<String>,
 }
 
 pub enum Action {
@@ -79,23 +81,36 @@ impl Rewrite {
 
     /// For a modification, the query for the partition number and rowid of each row that it may change.
     pub fn get_row_query(&self) -> Option<String> {
-        let Action::Modify(Modification {
-            with_clause,
-            alias,
-            row_filter,
-            ..
-        }) = &self.action
-        else {
-            return None;
-        };
+        match &self.action {
+            Action::Modify(modification) => {
+                Some(self.format_row_query(modification, &modification.row_filter))
+            }
+            _ => None,
+        }
+    }
+
+    /// The query for the partition number and rowid of each row that `row_filter` selects.
+    pub fn format_row_query(&self, modification: &Modification, row_filter: &str) -> String {
+        let Modification {
+            with_clause, alias, ..
+        } = modification;
         let branches = self.table.numbers.iter().map(|number| {
             let partition = self.table.get_partition_sql(number);
             format!("SELECT {number} AS number, {alias}.rowid AS id FROM {partition} AS {alias} {row_filter}")
         });
-        Some(format!(
+        format!(
             "{with_clause} {}",
             Vec::from_iter(branches).join(" UNION ALL ")
-        ))
+        )
+    }
+
+    /// Whether the tokens `range` of the statement in `cursor` may have a subquery, also in a macro.
+    pub fn has_subquery(&self, cursor: &TokenCursor, mut range: std::ops::Range<usize>) -> bool {
+        range.any(|index| {
+            cursor.starts_subquery(index)
+                || (cursor.is_at(index + 1, &["("])
+                    && (self.subquery_macros.iter()).any(|name| name == cursor[index].text))
+        })
     }
 
     /// Takes what `get_newest_sql` reads.
@@ -290,7 +305,7 @@ fn create_rewrite(
         return create_rewrite(connection, &TokenCursor::new(connection, &sql)?, table);
     }
     let query_range = (cursor.find_query_range())
-        .filter(|range| matches!(action, Action::Insert) && !cursor[range.start].is("values"))
+        .filter(|range| matches!(action, Action::Insert) && !cursor.is_values_list(range.clone()))
         .map(|range| {
             let offset = cursor[name_end].range.start;
             cursor[range.start].range.start - offset..cursor[range.end - 1].range.end - offset
@@ -312,5 +327,6 @@ fn create_rewrite(
         reads_table: false,
         is_volatile: false,
         has_volatile_filter: false,
+        subquery_macros: Vec::new(),
     })
 }

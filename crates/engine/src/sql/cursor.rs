@@ -100,6 +100,18 @@ impl<'a> TokenCursor<'a> {
             .take_while(|&index| index < self.len() && !self[index].is_any(&[")", "]", "}"]))
     }
 
+    /// The non-empty items of the comma-separated list in `range`.
+    pub fn split_list(&self, range: Range<usize>) -> Vec<Range<usize>> {
+        let commas = (self.iterate_level(range.start))
+            .take_while(|&index| index < range.end)
+            .filter(|&index| self[index].is(","));
+        let mut start = range.start;
+        (commas.chain([range.end]))
+            .map(|end| std::mem::replace(&mut start, end + 1)..end)
+            .filter(|item| !item.is_empty())
+            .collect()
+    }
+
     /// The first `words` on the level of `start`, other than a field name, an alias or IS DISTINCT FROM.
     pub fn find_clause(&self, start: usize, words: &[&str]) -> Option<usize> {
         self.iterate_level(start).find(|&index| {

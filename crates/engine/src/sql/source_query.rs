@@ -20,6 +20,14 @@ const QUERY_KEYWORDS: &[&str] = &[
 ];
 
 impl TokenCursor<'_> {
+    /// Whether the token at `index` is the parenthesis before a query's first keyword.
+    pub fn starts_subquery(&self, index: usize) -> bool {
+        self.is_at(index, &["("])
+            && (self.is_any_at(index + 1, QUERY_KEYWORDS)
+                || self.is_any_at(index + 1, &["show", "desc"])
+                || self.is_at(index + 1, &["values", "("]))
+    }
+
     /// The tokens of the query, which may be a VALUES list.
     pub fn find_query_range(&self) -> Option<Range<usize>> {
         let target = self.find_target(self.find_verb(0))?;
@@ -46,11 +54,24 @@ impl TokenCursor<'_> {
         Some(start..end.unwrap_or(self.len())).filter(|range| !range.is_empty())
     }
 
+    /// Whether the query in `range` is an INSERT's own VALUES list, whose values DuckDB casts to the
+    /// columns' types one by one. As a query of its own, it would have one type for each column.
+    pub fn is_values_list(&self, range: Range<usize>) -> bool {
+        let has_set_operation = (self.iterate_level(range.start))
+            .take_while(|&index| index < range.end)
+            .any(|index| self[index].is_any(&["union", "except", "intersect"]));
+        match self.is_at(range.start, &["("]) {
+            _ if has_set_operation => false,
+            true => self.is_values_list(range.start + 1..range.end),
+            false => self.is_at(range.start, &["values"]),
+        }
+    }
+
     /// Reads only tokens. Bind the result before relying on it.
     pub fn find_source_query(&self) -> Option<SourceQuery> {
         let range = self
             .find_query_range()
-            .filter(|range| !self[range.start].is("values"))?;
+            .filter(|range| !self.is_values_list(range.clone()))?;
         let verb_index = self.find_verb(0);
         let name_range = self.find_target(verb_index)?.name_range;
         let prefixes: [&[&str]; 3] = [
