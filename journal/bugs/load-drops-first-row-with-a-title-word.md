@@ -3,10 +3,9 @@
 - Id: new
 - Section: clients
 - Rank: 2
-- Status: open
+- Status: fixed
 - Found by: a model that tested the clients and connectors
 - Test: `tests/regressions/test_load_drops_first_row_with_a_title_word.py`
-- Known issue: `load` silently skips a row of data above a CSV header if it starts with a word such as `Export` or `Report`, and no row below does. Keep the header above all rows of data.
 
 ## Symptom
 
@@ -19,8 +18,9 @@ The row `Export Ltd,5` above the header `customer,pieces` is dropped, and the lo
 
 ## Fix
 
-Not attempted yet. Report skipped rows in the load's `warning`, or refuse a row whose cells all fit their columns unless an empty line follows it.
+Directly above the header, a row that fits the columns is a title only if its first cell is a label, such as `Exported` or `Report year`, and has no other word.
+A row whose whole first cell is such a label, or that starts with a title word and is followed by an empty line, is still skipped unless the data has the like.
 
 ## Cost
 
-Not measured.
+A title such as `Report for Acme,2026` directly above the header needs `--header-line` if each of its cells fits its column.

@@ -3,10 +3,9 @@
 - Id: new
 - Section: clients
 - Rank: 3
-- Status: open
+- Status: fixed
 - Found by: a model that tested the clients and connectors
 - Test: `tests/regressions/test_title_word_in_data_refuses_a_title.py`
-- Known issue: `load` refuses a CSV title row such as `Generated,2026-01-05` if a row of data starts with a word such as `Export`, `Report` or `Date`. Set `--header-line`.
 
 ## Symptom
 
@@ -18,8 +17,8 @@ A daily file starts with `Generated,2026-01-05`, an empty line and the header `c
 
 ## Fix
 
-Not attempted yet. Disable only the word that the data has, and keep the rule for a row that an empty line separates from the header.
+Before an empty line, only the same first word in the data makes a title ambiguous. Directly above the header, only a cell that is a whole label of the same form does: `printed` for `created`, but not `Export` for `Generated`.
 
 ## Cost
 
-Not measured.
+None.

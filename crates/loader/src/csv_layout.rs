@@ -26,6 +26,31 @@ const TITLE_WORDS: [&str; 8] = [
     "printed",
     "report",
 ];
+/// The other words of labels such as `Report year` or `Generated on`.
+const LABEL_WORDS: [&str; 22] = [
+    "as",
+    "at",
+    "by",
+    "day",
+    "end",
+    "for",
+    "from",
+    "id",
+    "month",
+    "no",
+    "number",
+    "of",
+    "on",
+    "quarter",
+    "run",
+    "start",
+    "time",
+    "timestamp",
+    "to",
+    "version",
+    "week",
+    "year",
+];
 const DELIMITERS: [u8; 4] = *b",;\t|";
 
 pub struct Layout {
@@ -338,6 +363,15 @@ fn classify_cell(cell: &str) -> Option<CellKind> {
     }
 }
 
+/// The lowercase first word of `row` if it is a title word, and whether the cell is only a label.
+fn find_title_word(row: &Row) -> Option<(String, bool)> {
+    let cell = row.cells.first()?.to_ascii_lowercase();
+    let mut words = cell.split_whitespace();
+    let first_word = words.next().filter(|word| TITLE_WORDS.contains(word))?;
+    let is_label = words.all(|word| TITLE_WORDS.contains(&word) || LABEL_WORDS.contains(&word));
+    Some((first_word.to_owned(), is_label))
+}
+
 /// A row above the header that could stand below it, and so need not be a title.
 fn find_skipped_data<'a>(
     rows: &'a [Row],
@@ -384,15 +418,14 @@ fn find_skipped_data<'a>(
             rows[index + 1].count_filled_cells() == 0 || rows[index + 1].line > rows[index].line + 1
         })
     };
-    let starts_with_title_word = |row: &Row| {
-        let first_word = (row.cells.first()).and_then(|cell| cell.split_whitespace().next());
-        first_word.is_some_and(|first| {
-            TITLE_WORDS
-                .iter()
-                .any(|word| first.eq_ignore_ascii_case(word))
-        })
+    let data_words = Vec::from_iter(data_rows.iter().filter_map(|row| find_title_word(row)));
+    let is_title = |index: usize, row: &Row| match find_title_word(row) {
+        Some((word, _)) if is_separated(index) => data_words.iter().all(|other| other.0 != word),
+        // `created` may be a status if `printed` is one.
+        Some((word, true)) => !(data_words.iter())
+            .any(|(other, is_label)| *is_label && other.ends_with("ed") == word.ends_with("ed")),
+        _ => false,
     };
-    let has_title_words_in_data = data_rows.iter().any(|row| starts_with_title_word(row));
     let is_data = |(index, row): &(usize, &Row)| {
         let kinds = row
             .cells
@@ -405,7 +438,7 @@ fn find_skipped_data<'a>(
         });
         let is_label = row.cells[0].trim_end().ends_with(':')
             || row.cells[0].starts_with('#')
-            || (starts_with_title_word(row) && !has_title_words_in_data);
+            || is_title(*index, row);
         row.cells.len() >= header.count_filled_cells()
             && filled_count > 0
             && !is_label
