@@ -6,7 +6,7 @@
 - Status: open
 - Found by: a model that tested the gateway's commit and takeover path
 - Test: `tests/regressions/test_update_to_an_equal_interval_is_lost.py`
-- Known issue: As in DuckDB 2.0.1, an UPDATE, upsert or MERGE can keep the old INTERVAL if the new one compares equal, as `'30 days'` does to `'1 month'` and `'24 hours'` to `'1 day'`. Delete the row and insert it again.
+- Known issue: As in DuckDB 2.0.1, an update of a table that a foreign key references can keep the old INTERVAL if the new one compares equal, as `'30 days'` does to `'1 month'`. Set it to NULL or another value first.
 
 ## Symptom
 
@@ -24,8 +24,12 @@ The manual admits only the sign of a zero.
 
 ## Fix
 
-Not attempted yet. Run an update that sets an `INTERVAL`, also inside a struct, as a delete and an insert. That moves the row, and fails on a row that a foreign key references.
+A statement whose plan updates an `INTERVAL` in place, also inside a struct, runs with DuckDB's `debug_force_update_to_del_and_insert` (`Fault::EqualInterval` in `planner_faults.rs`). So does an update
+without a plan, if its table has an `INTERVAL`. The commit is still checkpointed.
+
+It stays open for a statement that writes to a table that a foreign key references: DuckDB refuses to delete a referenced row, so every such update would fail.
+The skip applies only to a vector without updates, but a preceding update would need the statement's rows, and so a second evaluation.
 
 ## Cost
 
-Not measured.
+The updated rows move to the end of their table or partition, and all of their columns are written. Not measured.

@@ -5,15 +5,21 @@ use std::collections::BTreeSet;
 
 use arrow::array::RecordBatch;
 use pagelayer_analysis::format_constant_expression;
+use pagelayer_engine_protocol::constraints::CONSTRAINTS_SQL;
 use pagelayer_engine_protocol::types::*;
 use serde_json::Value;
 
 use crate::catalog::{get_items, get_plan, get_type, query_number, visit_nodes};
 use crate::duckdb::Connection;
 use crate::parameters::format_constants;
+use crate::replay::updates_interval_in_place;
 
 /// The guard denies them to clients.
-pub const WORKAROUND_SETTINGS: [&str; 2] = ["enable_optimizer", "nested_loop_join_threshold"];
+pub const WORKAROUND_SETTINGS: [&str; 3] = [
+    "debug_force_update_to_del_and_insert",
+    "enable_optimizer",
+    "nested_loop_join_threshold",
+];
 /// Outside a transaction, the statement reads the clock later than its check.
 const CLOCK_MARGIN_MICROSECONDS: i64 = 60_000_000;
 const MAX_SUBSTITUTED_BYTES: usize = 16 << 20;
@@ -26,6 +32,8 @@ pub enum Fault {
     NanosecondPart,
     /// For `column::DATE <= day`, the scan skips what follows the day's 24th hour.
     LongDay,
+    /// An update in place skips an INTERVAL that equals the stored one, as '30 days' equals '1 month'.
+    EqualInterval,
 }
 
 impl Fault {
@@ -41,6 +49,7 @@ impl Fault {
             }
             // `disabled_optimizers` would apply to all connections.
             Self::LongDay => "SET SESSION enable_optimizer = false",
+            Self::EqualInterval => "SET SESSION debug_force_update_to_del_and_insert = true",
         }
     }
 
@@ -51,6 +60,7 @@ impl Fault {
                 "DROP MACRO IF EXISTS temp.main.datepart; DROP MACRO IF EXISTS temp.main.date_part"
             }
             Self::LongDay => "RESET SESSION enable_optimizer",
+            Self::EqualInterval => "RESET SESSION debug_force_update_to_del_and_insert",
         }
     }
 }
@@ -93,6 +103,7 @@ impl Workarounds {
                 (Fault::LongDay, Some(plan)) => {
                     has_node(plan, is_zoned_date_cast) && may_end_with_long_day(connection, plan)?
                 }
+                (Fault::EqualInterval, Some(plan)) => has_node(plan, updates_interval_in_place),
                 // Without the optimizer, a join in WHERE is a cross product.
                 (fault, None) => fault != Fault::LongDay,
             };
@@ -109,6 +120,32 @@ impl Workarounds {
     pub fn reset(&mut self, connection: &Connection) {
         (self.0).retain(|fault| connection.run(fault.get_reset_sql()).is_err());
     }
+}
+
+/// Whether the statement may update an INTERVAL in place, and could delete and insert its rows instead.
+/// A foreign key forbids that for the rows that it references.
+pub fn may_skip_equal_intervals(
+    connection: &Connection,
+    analysis: &StatementAnalysis,
+) -> EngineResult<bool> {
+    // Each update of an INTERVAL in place needs a checkpoint.
+    if !(analysis.updates_in_place && analysis.needs_checkpoint) {
+        return Ok(false);
+    }
+    let has_written_table = |sql: &str| {
+        let rows = connection.query_strings(sql, &[])?;
+        EngineResult::Ok(rows.iter().any(|[catalog, schema, name]| {
+            (analysis.written_tables).contains(&TableName::new(catalog, schema, name))
+        }))
+    };
+    let interval_sql =
+        "SELECT database_name, schema_name, table_name FROM system.main.duckdb_columns()
+        WHERE system.main.contains(data_type, 'INTERVAL')";
+    let referenced_sql = format!(
+        "SELECT database_name, schema_name, referenced_table FROM {CONSTRAINTS_SQL}
+            WHERE constraint_type = 'FOREIGN KEY'"
+    );
+    Ok(has_written_table(interval_sql)? && !has_written_table(&referenced_sql)?)
 }
 
 /// Has constants in place of a single row of `parameters`, if DuckDB can plan that.

@@ -182,18 +182,30 @@ pub fn list_updated_columns(node: &Value) -> impl Iterator<Item = &Value> {
         .flat_map(|update| get_items(&update["columns"]))
 }
 
+/// The columns that this operator updates in place, with their indexes among all columns.
+fn list_updated_definitions(node: &Value) -> Vec<(usize, &Value)> {
+    let stored_columns: Vec<_> = (get_items(&node["table_info"]["columns"]["columns"])
+        .iter()
+        .enumerate())
+    .filter(|(_, column)| column["category"] != "GENERATED")
+    .collect();
+    list_updated_columns(node)
+        .filter_map(|index| stored_columns.get(index.as_u64()? as usize).copied())
+        .collect()
+}
+
+pub fn updates_interval_in_place(node: &Value) -> bool {
+    (list_updated_definitions(node).iter())
+        .any(|(_, column)| column["type"].to_string().contains("INTERVAL"))
+}
+
 /// Whether the in-place updates of this `UPDATE` or `MERGE` operator replay exactly.
 pub fn updates_replay_exactly(connection: &Connection, node: &Value) -> EngineResult<bool> {
     let table = &node["table_info"];
     let constraints = get_items(&table["constraints"]);
-    let stored_columns: Vec<_> = (get_items(&table["columns"]["columns"]).iter().enumerate())
-        .filter(|(_, column)| column["category"] != "GENERATED")
-        .collect();
-    let updated_columns: Vec<_> = list_updated_columns(node)
-        .filter_map(|index| stored_columns.get(index.as_u64()? as usize))
-        .collect();
+    let updated_columns = list_updated_definitions(node);
     // A replay skips a value that equals the stored one, as '30 days' equals '1 month'.
-    if (updated_columns.iter()).any(|(_, column)| column["type"].to_string().contains("INTERVAL")) {
+    if updates_interval_in_place(node) {
         return Ok(false);
     }
     let updates_nullable_string = (updated_columns.iter()).any(|(index, column)| {

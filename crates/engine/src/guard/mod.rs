@@ -50,7 +50,7 @@ use crate::duckdb::{Connection, Signature, Statement};
 use crate::index_records::check_unique_indexes;
 use crate::new_views::ViewChange;
 use crate::partition::{self, PartitionStatement, Rewrite};
-use crate::planner_faults::{Fault, SuspectedFaults};
+use crate::planner_faults::{Fault, SuspectedFaults, may_skip_equal_intervals};
 use crate::sql::TokenCursor;
 
 const SERIALIZING_FUNCTIONS: &[&str] = &["json_serialize_sql", "json_serialize_plan"];
@@ -255,6 +255,13 @@ impl Guard {
         let reads_tables = analysis.reads_unknown_tables || !analysis.read_tables.is_empty();
         if analysis.kind != StatementKind::Definition && reads_tables {
             approved.suspected_faults = self.list_suspected_faults(planned.sql, &reached);
+        }
+        if may_skip_equal_intervals(connection, analysis)? {
+            let suspected = (approved.suspected_faults).get_or_insert_with(|| SuspectedFaults {
+                faults: Vec::new(),
+                sql: (!approved.names_sequence_function).then(|| planned.sql.to_owned()),
+            });
+            suspected.faults.push(Fault::EqualInterval);
         }
         // A second write is that of a WITH clause or of a trigger.
         let has_one_write = analysis.written_tables.len() == 1 && !analysis.repeats_write;
