@@ -465,7 +465,8 @@ class Session(Writer):
         ) as error:
             is_lost = self.phase is Phase.OPEN and is_transaction_lost(error)
             self.has_refused_statement = not is_lost
-            if is_lost:
+            # After a cancellation, the rollback below tells whether a session with state is lost.
+            if is_lost and not (cancellation.is_requested and self._has_state):
                 self._abandon_connection(str(error))
             if self.phase is Phase.AUTOCOMMIT:
                 self._remove_uploads()
