@@ -3,10 +3,9 @@
 - Id: new
 - Section: writes
 - Rank: 2
-- Status: open
+- Status: fixed
 - Found by: a model that tested the fixes of table restores
 - Test: `tests/regressions/test_discarded_script_is_a_duplicate_after_a_rename.py`
-- Known issue: If a keyed script fills a table that is later renamed, and `table restore` of the new name discards its rows, a retry succeeds as a duplicate. After a restore, repeat such scripts with new keys.
 
 ## Symptom
 
@@ -20,8 +19,8 @@ A regression of [table-restore-matches-keys-by-name](table-restore-matches-keys-
 
 ## Fix
 
-Not attempted yet. Store the position of the last rename with a restore, and apply the filter only to later writes.
+A restore stores the position of the last commit that may have renamed a table, or of its term's start. A script's filter of names counts only if the script is not older than that. Otherwise the duplicate is bound again, as in 0.3.0.
 
 ## Cost
 
-Not measured.
+None.

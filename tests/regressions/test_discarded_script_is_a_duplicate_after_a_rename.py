@@ -1,16 +1,11 @@
 """A script whose rows `table restore` discarded is not acknowledged, also after a rename."""
 
-import pytest
-
 from tests.regressions.nodes_support import SERVERS_ONLY
-from tests.regressions.outcome_support import WrongOutcomeError, check_outcome, try_sql
+from tests.regressions.outcome_support import check_outcome, try_sql
 
 SCRIPT = "CREATE TABLE orders_new (id INTEGER); INSERT INTO orders_new VALUES (7)"
 
 
-@pytest.mark.xfail(
-    strict=True, raises=WrongOutcomeError, reason="the key has only the names before the rename"
-)
 def test_retry_is_refused_after_the_restore_of_the_renamed_table(start_cluster):
     cluster = start_cluster(**SERVERS_ONLY)
     cluster.execute("CREATE TABLE orders AS SELECT 1 AS id")

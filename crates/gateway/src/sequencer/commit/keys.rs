@@ -157,6 +157,8 @@ struct KeyState {
 
 pub struct Keys {
     state: Mutex<KeyState>,
+    /// [`super::CommitLog`] maintains it.
+    pub(super) last_rename_position: Mutex<CommitSequence>,
     claim_released: Notify,
     started_at: Instant,
     start_clock_seconds: u64,
@@ -195,6 +197,7 @@ impl Keys {
                 unsequenced,
                 session_keys,
             }),
+            last_rename_position: Mutex::default(),
             claim_released: Notify::new(),
             started_at: Instant::now(),
             retention: options.idempotency_key_retention,
@@ -299,7 +302,7 @@ impl Keys {
         let state = self.state.lock();
         let find_detail = |hash, sequence| {
             let detail = state.committed.get(&compute_detail_hash(hash))?;
-            (detail.commit_sequence == sequence).then_some(detail.record.fingerprint)
+            (detail.commit_sequence == sequence).then_some(detail.record)
         };
         let name_filter =
             key.and_then(|key| find_detail(Checksum::compute(key.as_bytes()), sequence));
@@ -309,11 +312,18 @@ impl Keys {
             .filter(|(_, restore)| {
                 restore.record.row_count < sequence.0 && sequence < restore.commit_sequence
             })
-            .map(|(hash, restore)| RestoredTable {
-                name_hash: restore.record.fingerprint,
-                schema_hash: find_detail(*hash, restore.commit_sequence),
+            .filter_map(|(hash, restore)| {
+                let detail = find_detail(*hash, restore.commit_sequence);
+                let table = RestoredTable {
+                    name_hash: restore.record.fingerprint,
+                    schema_hash: detail.map(|detail| detail.fingerprint),
+                };
+                // A later rename may have given a written table the restored name.
+                let has_same_names = detail.is_some_and(|detail| detail.row_count <= sequence.0);
+                (name_filter.filter(|_| has_same_names))
+                    .is_none_or(|filter| table.may_be_in(filter.fingerprint))
+                    .then_some(table)
             })
-            .filter(|table| name_filter.is_none_or(|filter| table.may_be_in(filter)))
             .collect()
     }
 
@@ -510,7 +520,10 @@ impl KeyClaim {
         };
         vec![
             record,
-            self.create_detail_record(record.hash, hash_name(&table.schema)),
+            KeyRecord {
+                row_count: self.keys.last_rename_position.lock().0,
+                ..self.create_detail_record(record.hash, hash_name(&table.schema))
+            },
         ]
     }
 

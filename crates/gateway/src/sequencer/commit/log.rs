@@ -43,7 +43,6 @@ pub struct CommitLog {
     /// Client transactions that may be visible in the engine and are not yet in the log.
     unlogged_commit_count: AtomicUsize,
     last_commit_sequence: Mutex<CommitSequence>,
-    last_rename_position: Mutex<CommitSequence>,
 }
 
 impl CommitLog {
@@ -54,6 +53,7 @@ impl CommitLog {
         sequences: Sequences,
         last_commit_sequence: CommitSequence,
     ) -> Arc<Self> {
+        *keys.last_rename_position.lock() = CommitSequence(runtime.store.get_next_position().0 - 1);
         Arc::new(Self {
             runtime: runtime.clone(),
             table_locks: Default::default(),
@@ -64,7 +64,6 @@ impl CommitLog {
             capture_lock: Default::default(),
             unlogged_commit_count: Default::default(),
             last_commit_sequence: last_commit_sequence.into(),
-            last_rename_position: CommitSequence(runtime.store.get_next_position().0 - 1).into(),
         })
     }
 
@@ -75,13 +74,13 @@ impl CommitLog {
 
     /// Call it after a commit that may have renamed a table, before its table locks are released.
     pub fn record_rename(&self) {
-        let mut position = self.last_rename_position.lock();
+        let mut position = self.keys.last_rename_position.lock();
         *position = self.get_last_position();
     }
 
     /// No table was renamed after this position. The renames of earlier terms are unknown.
     pub fn get_last_rename_position(&self) -> CommitSequence {
-        *self.last_rename_position.lock()
+        *self.keys.last_rename_position.lock()
     }
 
     /// The highest commit sequence that this term has assigned or recovered.

@@ -2,8 +2,9 @@
 //! discarded its write.
 //!
 //! A *detail record* extends the key or restore record that commits with it. That of a restore record
-//! has the table's schema. That of a script that changes the catalog has a Bloom filter of the written
-//! names, because its duplicate may no longer bind. Without a detail record, any value is possible.
+//! has the table's schema, and as its row count the position of the last rename. That of a script that
+//! changes the catalog has a Bloom filter of the written names, because its duplicate may no longer
+//! bind. Without a detail record, any value is possible.
 
 use pagelayer_core::Checksum;
 
