@@ -3,10 +3,9 @@
 - Id: new
 - Section: answers
 - Rank: 3
-- Status: open
+- Status: fixed
 - Found by: a model that tested the fixes of DuckDB's planner faults
 - Test: `tests/regressions/test_anti_join_makes_range_joins_nested_loops.py`
-- Known issue: A statement with a SEMI or ANTI JOIN on an equality and a further condition runs its range joins as nested loops, which may never finish. Write that join as EXISTS or NOT EXISTS.
 
 ## Symptom
 
@@ -18,8 +17,8 @@
 
 ## Fix
 
-Not attempted yet. Apply the workaround only if the optimized plan has a semi or anti join with two inequalities.
+The workaround applies only if the join's conditions have at least two inequalities, which an IEJoin needs.
 
 ## Cost
 
-Not measured.
+None.

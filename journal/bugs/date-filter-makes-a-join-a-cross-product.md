@@ -6,7 +6,7 @@
 - Status: open
 - Found by: a model that tested the fixes of DuckDB's planner faults
 - Test: `tests/regressions/test_date_filter_makes_a_join_a_cross_product.py`
-- Known issue: Outside UTC, `column::DATE` on a TIMESTAMPTZ with an upper bound that has an INTERVAL or is a 25-hour day runs without the optimizer, so a join in WHERE may never finish. Compare the column with the day's bounds.
+- Known issue: If the upper bound of a filter on `column::DATE` of a TIMESTAMPTZ is a 25-hour day, the statement runs without the optimizer, so a join in WHERE may never finish. Write JOIN ... ON, or compare the column with the day's bounds.
 
 ## Symptom
 
@@ -18,7 +18,10 @@ In `Europe/Berlin`, `FROM f, g WHERE f.k = g.k AND time::DATE = current_date - I
 
 ## Fix
 
-Not attempted yet. Evaluate bounds with intervals. On a 25-hour day, keep only the date filter from being pushed down.
+Partly fixed. The plan omits the zero fields of an interval, which the reader of constants required, so no bound with an INTERVAL was evaluated. It now is. A bound that still cannot be evaluated keeps the optimizer if the plan has a cross product.
+
+Still open for a bound that is a 25-hour day. DuckDB has no session setting for one optimizer rule, and the global one would make all other queries scan whole tables. Keeping the optimizer would lose rows.
+Suggested: rewrite the cast to `column::TIMESTAMP::DATE` in the syntax tree, keeping the column names. That cannot reach a view.
 
 ## Cost
 

@@ -3,10 +3,9 @@
 - Id: answers-21
 - Section: answers
 - Rank: 2
-- Status: open
+- Status: fixed
 - Found by: a model that tested the documented limitations
 - Test: `tests/regressions/test_failed_allocation_arrives_as_a_value.py`
-- Known issue: While one query overruns a query service's memory, allocations of other queries can fail too, and `json_serialize_sql` then returns "Allocation failure" as its value. Check that function's `error` field.
 
 ## Symptom
 
@@ -14,12 +13,14 @@ One token repeats a query whose parser memory overruns the budget. Within 45 cal
 
 ## Cause
 
-Inferred: the service lowers RLIMIT_DATA of the whole engine (crates/engine-client/src/process.rs), and the function catches the exception.
+The service lowers RLIMIT_DATA of the whole engine (crates/engine-client/src/process.rs), and both serializing functions of DuckDB catch every exception.
 
 ## Fix
 
-Not attempted yet. Fail or repeat each query that ran while an allocation was refused.
+The engine's allocation functions count every failure. A statement that reaches `json_serialize_sql` or `json_serialize_plan` fails with "Out of Memory Error" if the count changes while it runs.
+The engine's own calls of both functions fail on such a value too: the check for rounded decimals had passed without a plan.
+The query is not repeated, because the one that overruns gets the same error. So the original script, which also counts errors, can still fail, and the test now accepts that error.
 
 ## Cost
 
-Not measured.
+Such a statement can fail although its own allocations succeeded. Speed not measured.

@@ -3,10 +3,9 @@
 - Id: new
 - Section: answers
 - Rank: 2
-- Status: open
+- Status: fixed
 - Found by: a model that tested the fixes of the PostgreSQL port
 - Test: `tests/regressions/test_time_text_loses_its_time_or_sign.py`
-- Known issue: On the PostgreSQL port, the timestamp `2026-01-05t10:00:00z` is midnight, `10:00:00 PM+02` is 10:00, and the literal `interval '02:00:00 ago'` is positive. Use an uppercase T, a 24-hour clock and a minus sign.
 
 ## Symptom
 
@@ -18,8 +17,8 @@
 
 ## Fix
 
-Not attempted yet. Accept a lowercase `t`, split a leading AM or PM from its offset, and check interval literals as parameters are checked.
+A lowercase `t` separates the date from the time, and AM or PM is split from a positive offset. PostgreSQL reads `PM-02` as a POSIX zone. After a date without a time, an unknown word is refused. An interval literal with words after its clock time is refused, as a parameter is.
 
 ## Cost
 
-Not measured.
+None.

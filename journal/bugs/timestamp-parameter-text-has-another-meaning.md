@@ -17,7 +17,7 @@ crates/frontend/src/postgres/input.rs passes the suffix to DuckDB, which takes a
 
 ## Fix
 
-crates/frontend/src/postgres/time_suffix.rs converts AM and PM, POSIX zones and 24 abbreviations to a 24-hour time with a numeric offset. The test compares each with PostgreSQL.
+crates/frontend/src/postgres/time_suffix.rs converts AM and PM, POSIX zones and 26 abbreviations to a 24-hour time with a numeric offset. The test compares each with PostgreSQL.
 Another abbreviation in a `timestamptz`, words after an interval's clock time, and a date such as `01 02 03` are refused. Text with words after a time now has its type inferred, so the conversion also applies without a cast.
 A string literal that this refuses keeps DuckDB's meaning, as other literals do.
 

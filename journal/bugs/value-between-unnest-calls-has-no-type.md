@@ -3,10 +3,9 @@
 - Id: new
 - Section: answers
 - Rank: 2
-- Status: open
+- Status: fixed
 - Found by: a model that tested the clients and connectors
 - Test: `tests/regressions/test_value_between_unnest_calls_has_no_type.py`
-- Known issue: On the PostgreSQL port, between two select items with `unnest` in a branch of a UNION, an undeclared parameter fails with 42P18, and a quoted number makes its column sort as text. Cast the value.
 
 ## Symptom
 
@@ -19,8 +18,8 @@ With `'7'` there, and 10 in the other branch, the column is text and its maximum
 
 ## Fix
 
-Not attempted yet. Ignore an `unnest` inside a subquery. If the result has as many columns as the branch has items, use the value's position.
+If another branch has no expansion and as many items, each expansion gives one column, so the value has a position. If every branch has an expansion, a value between two still needs a cast.
 
 ## Cost
 
-Not measured.
+None.

@@ -2,18 +2,10 @@
 
 import pytest
 
-from tests.regressions.outcome_support import WrongOutcomeError, check_outcome, create_schema
-
-XFAIL = pytest.mark.xfail(
-    strict=True,
-    raises=WrongOutcomeError,
-    reason="the workaround for semi joins disables every range join of the statement",
-)
+from tests.regressions.outcome_support import check_outcome, create_schema
 
 
-@pytest.mark.parametrize(
-    "condition", [pytest.param("AND shipments.id + holds.id > 100", marks=XFAIL), ""]
-)
+@pytest.mark.parametrize("condition", ["AND shipments.id + holds.id > 100", ""])
 def test_range_join_is_no_nested_loop(shared_cluster, condition):
     with create_schema(shared_cluster) as schema:
         shared_cluster.execute(

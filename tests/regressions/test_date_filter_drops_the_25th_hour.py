@@ -1,6 +1,7 @@
 """A filter on the date of a TIMESTAMPTZ column matches all rows of a day with 25 hours."""
 
 import datetime
+import itertools
 
 import pytest
 
@@ -22,13 +23,17 @@ FILTERS = [
 ]
 
 
+def list_definitions(schema):
+    return [
+        f"CREATE TABLE {schema}.events AS SELECT TIMESTAMPTZ '2025-11-03 04:30:00Z' AS time",
+        f"CREATE VIEW {schema}.days AS SELECT time::DATE AS day FROM {schema}.events",
+    ]
+
+
 @pytest.fixture
 def schema(shared_cluster):
     with create_schema(shared_cluster) as schema:
-        shared_cluster.execute(
-            f"CREATE TABLE {schema}.events AS SELECT TIMESTAMPTZ '2025-11-03 04:30:00Z' AS time",
-            f"CREATE VIEW {schema}.days AS SELECT time::DATE AS day FROM {schema}.events",
-        )
+        shared_cluster.execute(*list_definitions(schema))
         shared_cluster.seal()
         yield schema
 
@@ -52,6 +57,17 @@ def test_other_days_keep_the_optimizer(shared_cluster, schema, server):
         assert execute(connection, sql.format("'2025-11-02'")) == [(1, False)]
         assert execute(connection, sql.format("DATE '2025-11-02' + 1")) == [(1, True)]
         assert execute(connection, sql.format("?"), ["2025-11-03"]) == [(1, True)]
+
+
+def test_recurring_query_matches_the_row(start_cluster):
+    cluster = start_cluster("--query-arg=--reuse-min-rows=0")
+    cluster.execute(*list_definitions("main"))
+    cluster.seal()
+    with connect_server(cluster, "query_service") as connection:
+        execute(connection, SET_ZONE)
+        for (source, parameters), limit in itertools.product(FILTERS, range(1, 4)):
+            sql = f"SELECT count(*) FROM {source} LIMIT {limit}"
+            assert execute(connection, sql, parameters) == [(1,)], sql
 
 
 def test_delete_removes_the_row(shared_cluster, schema):

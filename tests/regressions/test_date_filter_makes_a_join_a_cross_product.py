@@ -14,7 +14,7 @@ XFAIL = pytest.mark.xfail(
 @pytest.mark.parametrize(
     "day",
     [
-        pytest.param("DATE '2026-06-15' - INTERVAL 1 DAY", marks=XFAIL),
+        "DATE '2026-06-15' - INTERVAL 1 DAY",
         pytest.param("DATE '2026-10-25'", marks=XFAIL),
         "DATE '2026-06-14'",
     ],

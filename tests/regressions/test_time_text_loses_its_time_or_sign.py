@@ -3,19 +3,15 @@
 import psycopg
 import pytest
 
-from tests.regressions.outcome_support import WrongOutcomeError, check_one_of
-
-XFAIL = pytest.mark.xfail(
-    strict=True, raises=WrongOutcomeError, reason="a word of the text is dropped"
-)
+from tests.regressions.outcome_support import check_one_of
 
 
 @pytest.mark.parametrize(
     "expression",
     [
-        pytest.param("'2026-01-05t10:00:00z'::timestamp", marks=XFAIL),
-        pytest.param("'2026-01-05 10:00:00 PM+02'::timestamp", marks=XFAIL),
-        pytest.param("interval '1 day 02:00:00 ago'", marks=XFAIL),
+        "'2026-01-05t10:00:00z'::timestamp",
+        "'2026-01-05 10:00:00 PM+02'::timestamp",
+        "interval '1 day 02:00:00 ago'",
         "'2026-01-05T10:00:00Z'::timestamp",
     ],
 )

@@ -6,7 +6,8 @@ import pytest
 from tests.regressions.postgres_support import check_rows
 
 SUFFIXES = """Z UTC UCT GMT WET BST CET MET CEST EET EEST JST KST AEST EDT AST EST CDT CST MDT MST
-    PDT PST HST pst PM am GMT+2 UTC-03:30 Asia/Tokyo America/New_York Etc/GMT+2 EST5EDT"""
+    PDT PST HST pst PM am GMT+2 UTC-03:30 Asia/Tokyo America/New_York Etc/GMT+2 EST5EDT
+    zulu EAT Japan Cuba PM+02 am-03:30"""
 
 
 @pytest.mark.parametrize("type_name", ["timestamp", "timestamptz", "date"])
@@ -41,6 +42,7 @@ def test_values_match_postgres(connections, sql, parameters):
         ("interval", "10:00:00 ago"),
         ("interval", "02:00:00 1 day"),
         ("date", "01 02 03"),
+        ("timestamp", "2026-07-01 noon"),
     ],
 )
 def test_other_text_is_refused(connections, type_name, text):

@@ -21,7 +21,7 @@ use crate::duckdb::{Connection, Parameters, QueryResult, StatementType, TypedNam
 use crate::guard::{ApprovedStatement, Guard, mark_transaction_as_writing};
 use crate::index_records::run_definition;
 use crate::interrupt::CallState;
-use crate::memory_ceiling::run_planning;
+use crate::memory_ceiling::{AllocationCheck, run_planning};
 use crate::new_views::{NewViews, ViewChange};
 use crate::output::Output;
 use crate::partition;
@@ -60,6 +60,8 @@ pub struct StatementExecutor {
     has_temporary_definitions: bool,
     may_have_pivot_types: bool,
     workarounds: Workarounds,
+    /// For the current statement, if it needs one.
+    allocation_check: Option<AllocationCheck>,
 }
 
 impl StatementExecutor {
@@ -83,6 +85,7 @@ impl StatementExecutor {
             has_temporary_definitions: false,
             may_have_pivot_types: false,
             workarounds: Workarounds::default(),
+            allocation_check: None,
         })
     }
 
@@ -105,6 +108,7 @@ impl StatementExecutor {
     pub fn discard_result(&mut self) {
         self.has_failed |= self.has_running_query();
         self.result = None;
+        self.allocation_check = None;
         self.workarounds.reset(&self.connection);
     }
 
@@ -312,6 +316,7 @@ impl StatementExecutor {
                 (self.workarounds).apply(&self.connection, suspected, parameters.as_ref())
             })?;
         }
+        self.allocation_check = (approved.catches_allocation_failures).then(AllocationCheck::start);
         let parameter_rows = self
             .connection
             .convert_parameters(&approved.statement, parameters)?;
@@ -355,6 +360,8 @@ impl StatementExecutor {
                     }),
                 }
             })?;
+            self.allocation_check
+                .map_or(Ok(()), AllocationCheck::verify)?;
             approved.check_effect(&self.connection)
         })?;
         let changed_row_count = if analysis.kind == StatementKind::Query {
@@ -377,7 +384,12 @@ impl StatementExecutor {
     pub fn fetch_batch(&mut self) -> EngineResult<Option<RecordBatch>> {
         let mut result = self.result.take();
         let batch = match &mut result {
-            Some(OpenResult::Streaming(result)) => result.fetch_batch()?,
+            Some(OpenResult::Streaming(result)) => {
+                let batch = result.fetch_batch()?;
+                self.allocation_check
+                    .map_or(Ok(()), AllocationCheck::verify)?;
+                batch
+            }
             Some(OpenResult::Buffered(batches)) => batches.pop_front(),
             None => None,
         };

@@ -204,10 +204,27 @@ fn has_node(root: &Value, matches: fn(&Value) -> bool) -> bool {
     is_found
 }
 
+/// That of an expression or of a join condition.
+fn get_operator_name(node: &Value) -> &str {
+    (node["type"].as_str().or(node["comparison"].as_str())).unwrap_or_default()
+}
+
 /// An equality does not exclude the IEJoin, because the optimizer can remove it.
 fn is_complex_semi_join(node: &Value) -> bool {
     let conditions = get_items(&node["conditions"]);
-    (node["join_type"] == "SEMI" || node["join_type"] == "ANTI")
+    if node["join_type"] != "SEMI" && node["join_type"] != "ANTI" {
+        return false;
+    }
+    let mut inequality_count = 0;
+    for field in ["conditions", "condition"] {
+        visit_nodes(&node[field], &mut |node| {
+            inequality_count += match get_operator_name(node) {
+                "COMPARE_BETWEEN" => 2,
+                name => usize::from(name.contains("THAN")),
+            };
+        });
+    }
+    inequality_count >= 2
         && (conditions.len() > 2
             || node.get("condition").is_some()
             || (conditions.iter()).any(|condition| condition["right"].is_null()))
@@ -238,7 +255,7 @@ fn reads_column(expression: &Value) -> bool {
 fn may_end_with_long_day(connection: &Connection, plan: &Value) -> EngineResult<bool> {
     let mut bounds = Vec::new();
     visit_nodes(plan, &mut |node| {
-        let name = (node["type"].as_str().or(node["comparison"].as_str())).unwrap_or_default();
+        let name = get_operator_name(node);
         let operands = match node.get("left") {
             Some(left) => vec![left, &node["right"]],
             None => Vec::from_iter(get_items(&node["children"])),
@@ -271,9 +288,16 @@ fn may_end_with_long_day(connection: &Connection, plan: &Value) -> EngineResult<
         for margin in [0, CLOCK_MARGIN_MICROSECONDS] {
             match format_constant_expression(&bound, now_microseconds + margin) {
                 Ok(sql) => days.insert(format!("(try(CAST({sql} AS DATE)))")),
+                // It is rarely such a day, and the optimizer turns a cross product into a join.
+                Err(_) if has_node(plan, |node| node["type"] == "LOGICAL_CROSS_PRODUCT") => {
+                    continue;
+                }
                 Err(_) => return Ok(true),
             };
         }
+    }
+    if days.is_empty() {
+        return Ok(false);
     }
     let sql = format!(
         "SELECT 1 FROM (VALUES {}) AS days(day)

@@ -177,7 +177,19 @@ impl Scope<'_> {
             ("OPERATOR_IS_NOT_NULL", [_]) => Kind::Postfix("IS NOT NULL"),
             ("COMPARE_IN", [_, _, ..]) => Kind::Membership("IN"),
             ("COMPARE_NOT_IN", [_, _, ..]) => Kind::Membership("NOT IN"),
-            ("OPERATOR_NOT", [_]) => Kind::Keyword("NOT"),
+            ("OPERATOR_NOT", [condition]) => {
+                // DuckDB turns it into a bound, which can drop the 25th hour of a day.
+                let is_zoned_date = |node: &Expression| {
+                    matches!((&node.kind, &*node.arguments), (Kind::Cast, [input]) if input.data_type == DataType::TimestampTz)
+                        && node.data_type == DataType::Date
+                        && !node.is_constant()
+                };
+                require_support(
+                    !condition.has_node(&is_zoned_date),
+                    "NOT on the date of a TIMESTAMPTZ",
+                )?;
+                Kind::Keyword("NOT")
+            }
             ("OPERATOR_COALESCE", _) => Kind::Keyword("COALESCE"),
             ("OPERATOR_TRY", [_]) => Kind::Keyword("TRY"),
             ("CASE_EXPR", []) => {

@@ -103,8 +103,8 @@ fn parse_integer(text: &str) -> Option<i128> {
 }
 
 fn format_interval(text: &str) -> Option<String> {
-    #[derive(Deserialize)]
-    #[serde(deny_unknown_fields)]
+    #[derive(Default, Deserialize)]
+    #[serde(default, deny_unknown_fields)]
     struct Interval {
         months: i32,
         days: i32,

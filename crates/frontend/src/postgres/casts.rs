@@ -4,7 +4,8 @@
 use std::cell::Cell;
 use std::ops::Range;
 
-use super::error::{Error, PROGRAM_LIMIT_EXCEEDED, Result};
+use super::error::{Error, FEATURE_NOT_SUPPORTED, PROGRAM_LIMIT_EXCEEDED, Result};
+use super::input::convert_text;
 use super::parameters::Parameter;
 use super::tokens::{
     Token, TokenKind, find_symbol, is_any, join_tokens, strip_phrase, tokenize_sql,
@@ -157,6 +158,9 @@ impl Rewriter<'_, '_> {
         open_index: Option<usize>,
     ) -> Result<Option<(Range<usize>, String)>> {
         let (token, rest) = (&self.tokens[index], &self.tokens[index + 1..]);
+        if self.follows(index, "interval") || strip_phrase(rest, ": : interval").is_some() {
+            check_interval_literal(token)?;
+        }
         let (range, operand, target, function);
         if token.is(":")
             && let Some(name) = strip_phrase(rest, ":").and_then(TypeName::parse)
@@ -383,6 +387,18 @@ impl Rewriter<'_, '_> {
             ),
             _ => format!("{function}({text} AS {})", join_tokens(target.tokens)),
         }))
+    }
+}
+
+fn check_interval_literal(token: &Token) -> Result<()> {
+    match token.to_string_value() {
+        Some(text) if convert_text(Scalar::Interval, &text).is_none() => Err(Error::new(
+            FEATURE_NOT_SUPPORTED,
+            format!(
+                "DuckDB would ignore the words after the clock time of the interval '{text:.100}'"
+            ),
+        )),
+        _ => Ok(()),
     }
 }
 

@@ -5,10 +5,10 @@ use super::zone::convert_zone;
 
 /// Some of PostgreSQL's default abbreviations. Each is a fixed offset, whatever the date.
 const ABBREVIATIONS: [(&str, &str); 12] = [
-    ("z utc uct gmt wet", "+00"),
+    ("z zulu utc uct gmt wet", "+00"),
     ("bst cet met", "+01"),
     ("cest eet", "+02"),
-    ("eest", "+03"),
+    ("eest eat", "+03"),
     ("jst kst", "+09"),
     ("aest", "+10"),
     ("edt ast", "-04"),
@@ -22,7 +22,7 @@ const ABBREVIATIONS: [(&str, &str); 12] = [
 /// Splits `text` before its first letter, apart from the `T` between a date and a time.
 fn split_suffix(text: &str) -> Option<(&str, &str)> {
     let is_separator = |index: usize| {
-        text[index..].starts_with('T')
+        text[index..].starts_with(['T', 't'])
             && text[index + 1..].starts_with(|next: char| next.is_ascii_digit())
     };
     let (index, _) = (text.char_indices())
@@ -47,7 +47,16 @@ pub fn convert_suffix(text: &str, keeps_zone: bool) -> Option<String> {
     else {
         return Some(text.to_owned());
     };
-    let (mut local, mut words) = (local.to_owned(), Vec::from_iter(suffix.split_whitespace()));
+    let (mut local, mut words) = (
+        local.to_ascii_uppercase(),
+        Vec::from_iter(suffix.split_whitespace()),
+    );
+    // PostgreSQL reads `PM-02` as a POSIX zone.
+    if let Some((first @ ("AM" | "PM" | "am" | "pm"), offset)) = words[0].split_at_checked(2)
+        && offset.starts_with('+')
+    {
+        words.splice(..1, [first, offset]);
+    }
     words.retain(|word| !word.eq_ignore_ascii_case("ad"));
     let is_meridiem = |word: &&str| ["am", "pm"].contains(&&*word.to_ascii_lowercase());
     if let Some(index) = words.iter().position(is_meridiem) {
@@ -59,10 +68,14 @@ pub fn convert_suffix(text: &str, keeps_zone: bool) -> Option<String> {
         _ => return None,
     };
     let is_abbreviation = zone.chars().all(|letter| letter.is_ascii_alphabetic());
-    if !keeps_zone && is_abbreviation {
+    if !keeps_zone && local.contains(':') && (is_abbreviation || zone.starts_with("GMT")) {
         return Some(local);
     }
     let zone = convert_suffix_zone(zone)?;
+    // Only DuckDB's cast to a TIMESTAMPTZ checks a name, so this could be a word such as `noon`.
+    if !keeps_zone && is_abbreviation && zone.starts_with(' ') {
+        return None;
+    }
     let time = if local.contains(':') { "" } else { " 00:00:00" };
     // DuckDB reads no zone after a time without seconds.
     let seconds = if local.matches(':').count() == 1 {
@@ -95,7 +108,7 @@ fn convert_suffix_zone(zone: &str) -> Option<String> {
     let name = convert_zone(zone).ok()?;
     match name.strip_prefix("GMT") {
         Some(offset) if offset.starts_with(['+', '-']) => Some(offset.to_owned()),
-        // PostgreSQL's abbreviations have at most 5 letters.
-        _ => (name == "UTC" || name.len() > 5 || name.contains('/')).then(|| format!(" {name}")),
+        // DuckDB refuses PostgreSQL's longer abbreviations.
+        _ => (name == "UTC" || name.len() > 3).then(|| format!(" {name}")),
     }
 }

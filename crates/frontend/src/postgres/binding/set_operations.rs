@@ -289,7 +289,12 @@ impl Finder<'_, '_> {
     fn list_mixed_values(&self, rows: &[Vec<Item>]) -> BTreeMap<usize, Column> {
         let is_expansion = |item: &Item| matches!(item, Item::Star | Item::Expandable);
         let mut values = Vec::new();
+        let column_count = (rows.iter())
+            .find(|row| !row.iter().any(is_expansion))
+            .map(Vec::len);
         for row in rows {
+            // With one item for each column, every expansion gives one column.
+            let is_expansion = |item: &Item| Some(row.len()) != column_count && is_expansion(item);
             let (mut expansion_count, last_expansion) = (0, row.iter().rposition(is_expansion));
             for (position, item) in row.iter().enumerate() {
                 expansion_count += usize::from(is_expansion(item));
