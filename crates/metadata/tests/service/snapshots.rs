@@ -20,13 +20,17 @@ async fn an_unpublished_snapshot_is_visible_only_to_watchers() {
     };
     let view = cluster.call(watch(None)).await.unwrap();
     assert_eq!((view.latest, view.staged.len()), (None, 1));
-    for selector in ["latest", "1", "2027-01-01T00:00:00Z"] {
+    for selector in ["latest", "1", "2999-01-01T00:00:00Z"] {
         assert!(matches!(
             find_snapshot(&cluster, selector).await,
             Err(MetadataError::NotFound(_))
         ));
     }
     assert!(list_snapshot_ids(&cluster).await.is_empty());
+    // A lookup of a past time waits for the publication.
+    let snapshot = find_snapshot(&cluster, "2027-01-01T00:00:00Z").await;
+    assert_eq!(snapshot.unwrap().record.id, SnapshotId(1));
+    assert_eq!(list_snapshot_ids(&cluster).await, [1]);
     let view = cluster.call(watch(Some(view.version))).await.unwrap();
     assert_eq!(
         (view.latest.unwrap().id, view.staged.len()),

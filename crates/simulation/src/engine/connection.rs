@@ -313,7 +313,13 @@ impl EngineConnection for ModelConnection {
     }
 
     async fn count_uncommitted_rows(&mut self, table: &TableName) -> EngineResult<u64> {
-        unreachable!("no simulated statement updates {table} in place")
+        self.database.begin_call().await?;
+        let changes = (self.transaction.iter()).flat_map(|transaction| &transaction.changes);
+        let row_counts = changes.map(|change| match change {
+            Change::Insert(name, rows) if *name == table.name => rows.len() as u64,
+            _ => 0,
+        });
+        Ok(row_counts.sum())
     }
 
     /// As in DuckDB, the rows end up behind those of any transaction that commits meanwhile.
