@@ -23,6 +23,9 @@ pub const PARTITION_INFIX: &str = "__pagelayer_partition_";
 /// The start of the name of a table that holds the rows of an unfinished load.
 pub const STAGING_PREFIX: &str = "__pagelayer_staging_";
 
+/// The temporary table that collects the rows of a load into a table with triggers.
+pub const LOAD_BUFFER_TABLE: &str = "pagelayer_load_buffer";
+
 /// The option of `ALTER TABLE ... SET` that partitions a table, and of `RESET` that reverts it.
 pub const PARTITION_OPTION: &str = "partition_max_rows";
 

@@ -424,6 +424,11 @@ impl Session {
 
     fn append_rows(&self, table: &TableName, rows: Rows) -> EngineResult<u64> {
         let batches = rows.batches.clone();
+        let describe = |connection: &crate::duckdb::Connection| {
+            tables::describe_table(connection, &self.executor.caster, &table.to_reference()).ok()?
+        };
+        // No other connection sees this table.
+        let buffer = (table.name == LOAD_BUFFER_TABLE).then(|| describe(&self.executor.connection));
         tables::append_rows(
             &self.executor.connection,
             &self.executor.caster,
@@ -434,12 +439,7 @@ impl Session {
             // DuckDB's error names no column, and it has aborted this connection's transaction.
             let find_invalid_value = || {
                 let connection = self.database.instance.connect().ok()?;
-                let (definition, _) = tables::describe_table(
-                    &connection,
-                    &self.executor.caster,
-                    &table.to_reference(),
-                )
-                .ok()??;
+                let (definition, _) = buffer.unwrap_or_else(|| describe(&connection))?;
                 let mut row_count = 0;
                 batches.iter().find_map(|batch| {
                     row_count += batch.num_rows();

@@ -21,8 +21,6 @@ use crate::sequencer::rows::{
 use crate::sequencer::runtime::Runtime;
 use crate::sequencer::session::ConnectionLease;
 
-/// The temporary table that collects the rows of a load into a table with triggers.
-const BUFFER_TABLE_NAME: &str = "pagelayer_load_buffer";
 const UNUSED_TABLE_NAME: &str = "__pagelayer_unused_name";
 
 #[derive(Clone)]
@@ -401,7 +399,7 @@ impl Load {
         let writer = &runtime.row_group_writer;
         // Each call of `writer` is a statement, and would fire the statement triggers.
         if plan.has_triggers && !is_one_call(self.rows.size_bytes()) {
-            let buffer = TableName::new("temp", "main", BUFFER_TABLE_NAME);
+            let buffer = TableName::new("temp", "main", crate::engine::LOAD_BUFFER_TABLE);
             let names = (schema.fields().iter()).map(|field| quote_identifier(field.name()));
             let names = Vec::from_iter(names).join(", ");
             let (target, source) = (table.to_sql(), buffer.to_sql());
