@@ -3,10 +3,9 @@
 - Id: new
 - Section: writes
 - Rank: 2
-- Status: open
+- Status: fixed
 - Found by: a model that tested the fixes of writes
 - Test: `tests/regressions/test_commit_key_ignores_the_read_schema.py`
-- Known issue: A transaction that reuses an idempotency key after `USE` of another schema is skipped as a duplicate if only the tables that it reads differ. Qualify table names, or put the schema into the key.
 
 ## Symptom
 
@@ -19,7 +18,7 @@ Release 0.3.0 does the same. This is a variant of [key-fingerprint-ignores-the-s
 
 ## Fix
 
-Not attempted yet. Cover the search path of each statement of the transaction, as for a statement in autocommit mode.
+A commit's fingerprint has the schemas of all tables that its writing statements use, also those that they only read. A macro, a sequence or a view without tables still does not count.
 
 ## Cost
 

@@ -20,6 +20,8 @@ Inferred: the fingerprint (crates/gateway/src/sequencer/commit/keys.rs) has the 
 In a session with a search path, `add_search_path` binds the write on the session's connection and on one without state. If the tables differ, the fingerprint includes the search path.
 If they are equal, or the write no longer binds, a retry matches with or without it. Statements after a script's own `USE` do not count. A commit's fingerprint includes the schemas that a session with state has written.
 
+[retry-is-refused-for-its-session-state](retry-is-refused-for-its-session-state.md) has since changed how those are compared.
+
 The first version broke `connect`, which fetches the outcome of a stored write in a new session. The package's generated keys now start with `random-`, and such keys are exempt, which also saves them the bindings.
 
 ## Cost

@@ -6,7 +6,7 @@
 - Status: open
 - Found by: a model that tested the fixes of writes
 - Test: `tests/regressions/test_key_of_an_earlier_release_is_refused.py`
-- Known issue: A key that 0.3.0 committed after `USE`, or for a transaction outside `main` after any `SET`, is refused on a retry after the upgrade, although its write is stored. Check the rows before you use a new key.
+- Known issue: A key that 0.3.0 committed after `USE`, or for a transaction outside `main` after any `SET`, has an unknown outcome on a retry after the upgrade, although its write is stored. Check the rows before you use a new key.
 
 ## Symptom
 
@@ -19,7 +19,10 @@ A transaction with qualified names is affected too, if its session has any state
 
 ## Fix
 
-Not attempted yet. Tell the keys of 0.3.0 from later ones, and accept the hash without a search path for those.
+Partly fixed. The refusal now has the outcome `unknown`, and says to check the tables before a new key is used, so following it repeats no write.
+
+The key is still not recognized. Its fingerprint equals that of the same statement without `USE`, which must be refused. Marking every new fingerprint would make 0.3.0 refuse all retries after a failback.
+Suggested: commit the sequence at which this release first served, and accept untagged keys below it.
 
 ## Cost
 

@@ -3,10 +3,9 @@
 - Id: new
 - Section: writes
 - Rank: 2
-- Status: open
+- Status: fixed
 - Found by: a model that tested the fixes of writes
 - Test: `tests/regressions/test_retry_is_refused_for_its_session_state.py`
-- Known issue: The retry of a stored write can be refused as a different request if its session has other settings, or if the write has created a table that hides one it read. Repeat each `SET` and `USE`, and check the rows before you use a new key.
 
 ## Symptom
 
@@ -22,8 +21,10 @@ In crates/gateway/src/sequencer/request/search_path.rs, `add_written_tables` tak
 
 ## Fix
 
-Not attempted yet. Store the search path beside the hash instead of mixing them, and refuse only if the paths differ and the write has an unqualified name.
+The low 21 bits of a fingerprint now carry a tag: a hash of the search path, and whether the write depended on it. So the gateway can tell the same request under another search path from a different request.
+It is a duplicate if the paths are equal, if neither attempt depends on its path, or if the retry names only tables outside `main` by qualified names. A commit's tag has the schemas that it has used, whatever its session's state.
+Otherwise it is refused. Unless both attempts depend on search paths, the outcome is `unknown`, and the error says to check the tables first.
 
 ## Cost
 
-Not measured.
+A reused key with other values is missed with a probability of about 2^-23 instead of 2^-44, and two search paths share a tag with 2^-20. After a failback, 0.3.0 refuses the retry of a tagged write.

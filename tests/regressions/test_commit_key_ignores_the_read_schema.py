@@ -1,15 +1,10 @@
 """A transaction that reuses a key, but reads another schema's table, is refused or stored."""
 
-import pytest
-
 from tests.regressions.availability_support import create_arguments
-from tests.regressions.outcome_support import WrongOutcomeError, check_one_of
+from tests.regressions.outcome_support import check_one_of
 from tests.regressions.search_path_support import retry_write, write_with_key
 
 
-@pytest.mark.xfail(
-    strict=True, raises=WrongOutcomeError, reason="the fingerprint has only the written schemas"
-)
 def test_acknowledged_transaction_is_stored(start_cluster):
     cluster = start_cluster(*create_arguments())
     cluster.execute("""

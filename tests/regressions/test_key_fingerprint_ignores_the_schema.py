@@ -3,6 +3,7 @@
 import pyarrow as pa
 import pytest
 from adbc_driver_manager import Error
+from pagelayer import OutcomeUnknownError
 
 from tests.regressions.guard_support import execute
 from tests.regressions.outcome_support import create_schema
@@ -62,7 +63,7 @@ def test_write_to_another_table_is_refused(
     first, second = schemas[first_index], schemas[second_index]
     for _ in range(2):
         write_in_schema(shared_cluster, first, kind, table_name, table_name)
-    with pytest.raises(Error, match="different request"):
+    with pytest.raises((Error, OutcomeUnknownError), match="different request"):
         write_in_schema(shared_cluster, second, kind, table_name, table_name)
     assert shared_cluster.execute(f"FROM {first}.{table_name}") == [(1,)]
     assert shared_cluster.execute(f"FROM {second}.{table_name}") == []

@@ -1,9 +1,7 @@
 """A retry is a duplicate if its session's state changes none of the tables that the write uses."""
 
-import pytest
-
 from tests.regressions.availability_support import create_arguments
-from tests.regressions.outcome_support import WrongOutcomeError, check_one_of
+from tests.regressions.outcome_support import check_one_of
 from tests.regressions.search_path_support import retry_write, write_with_key
 
 SETUP = """
@@ -18,9 +16,6 @@ WRITES = {
 }
 
 
-@pytest.mark.xfail(
-    strict=True, raises=WrongOutcomeError, reason="the attempts have different fingerprints"
-)
 def test_retry_is_a_duplicate(start_cluster):
     cluster = start_cluster(*create_arguments())
     cluster.execute(SETUP)

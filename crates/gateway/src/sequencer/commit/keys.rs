@@ -80,16 +80,45 @@ impl CommittedKey {
 /// Covers what a request writes.
 #[derive(Clone, Copy)]
 pub struct ValuesHash {
-    pub stored: u64,
-    /// What an earlier attempt of the same request may have stored instead.
-    pub alternative: Option<u64>,
+    pub values: u64,
+    /// Identifies the schemas in which its names resolve. 0 stands for `main` alone.
+    pub schemas_hash: u64,
+    /// It may use other tables than it would in a session without state.
+    pub may_depend_on_session: bool,
+    pub accepted_attempts: AcceptedAttempts,
+}
+
+/// The attempts with another `schemas_hash` that a request is a retry of.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum AcceptedAttempts {
+    None,
+    /// Those without `may_depend_on_session`, which include all of release 0.3.0.
+    Independent,
+    All,
+}
+
+impl ValuesHash {
+    /// The bits of a stored fingerprint that [`Self::get_tag`] inverts.
+    const TAG_BITS: u64 = (1 << 21) - 1;
+
+    fn get_tag(self) -> u64 {
+        (self.schemas_hash << 1 | u64::from(self.may_depend_on_session)) & Self::TAG_BITS
+    }
+
+    fn accepts_tag(self, tag: u64) -> bool {
+        tag >> 1 == self.get_tag() >> 1
+            || self.accepted_attempts == AcceptedAttempts::All
+            || (self.accepted_attempts == AcceptedAttempts::Independent && tag & 1 == 0)
+    }
 }
 
 impl From<u64> for ValuesHash {
-    fn from(stored: u64) -> Self {
+    fn from(values: u64) -> Self {
         Self {
-            stored,
-            alternative: None,
+            values,
+            schemas_hash: 0,
+            may_depend_on_session: false,
+            accepted_attempts: AcceptedAttempts::Independent,
         }
     }
 }
@@ -391,19 +420,29 @@ impl Keys {
         let hash = Checksum::compute(key.as_bytes());
         let fingerprint = Fingerprint {
             file_hash,
-            ..Fingerprint::new(request, values_hash.map(|hash| hash.stored))
+            ..Fingerprint::new(request, values_hash.map(|hash| hash.values))
         };
-        let alternative = (values_hash.and_then(|hash| hash.alternative)).map(|hash| Fingerprint {
-            file_hash,
-            ..Fingerprint::new(request, Some(hash))
-        });
         loop {
             let claim_released = self.claim_released.notified();
             {
                 let mut state = self.state.lock();
                 if let Some(committed) = state.committed.get(&hash) {
-                    let mut accepted = alternative.iter().chain([&fingerprint]);
-                    if !accepted.any(|accepted| accepted.matches(committed.record.fingerprint)) {
+                    let tag = committed.record.fingerprint ^ fingerprint.to_stored();
+                    let is_same_text = file_hash.is_none() && tag <= ValuesHash::TAG_BITS;
+                    let is_duplicate = match values_hash.filter(|_| is_same_text) {
+                        Some(hash) if hash.accepts_tag(tag) => true,
+                        // Each of the two depends on a search path of its own.
+                        Some(hash) if hash.may_depend_on_session && tag & 1 == 1 => false,
+                        Some(_) => {
+                            return Err(SequencerError::KeyReused(format!(
+                                "idempotency key {key:?} was used for a different request, or for this one with another search path (commit sequence {}): check the tables, and only if the write is missing, use a new key",
+                                committed.commit_sequence
+                            ))
+                            .with_unknown_outcome());
+                        }
+                        None => fingerprint.matches(committed.record.fingerprint),
+                    };
+                    if !is_duplicate {
                         return Err(SequencerError::KeyReused(format!(
                             "idempotency key {key:?} was used for a different request (commit sequence {}): use a new key for each write",
                             committed.commit_sequence
@@ -423,7 +462,8 @@ impl Keys {
                     return Ok(KeyCheck::New(Some(KeyClaim {
                         keys,
                         hash,
-                        fingerprint: fingerprint.to_stored(),
+                        fingerprint: fingerprint.to_stored()
+                            ^ values_hash.map_or(0, ValuesHash::get_tag),
                         restore: None,
                     })));
                 }

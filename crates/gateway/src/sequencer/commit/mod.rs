@@ -11,7 +11,8 @@ mod snapshot_keys;
 mod table_locks;
 
 pub use self::keys::{
-    CommittedKey, FACT_REQUEST, KeyCheck, KeyClaim, KeyRecord, Keys, UNKNOWN_SEQUENCE, ValuesHash,
+    AcceptedAttempts, CommittedKey, FACT_REQUEST, KeyCheck, KeyClaim, KeyRecord, Keys,
+    UNKNOWN_SEQUENCE, ValuesHash,
 };
 pub use self::log::CommitLog;
 pub use self::order::CommitGuard;

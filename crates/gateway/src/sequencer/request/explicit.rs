@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use super::memory_retry::plan_until_cancelled;
-use super::search_path::add_written_tables;
+use super::search_path::add_used_tables;
 use super::writer::Writer;
 use crate::engine::TableName;
 use crate::sequencer::api::{KeyLifetime, Outcome, TransactionId};
@@ -41,6 +41,8 @@ struct Entry {
     values_hash: Option<u64>,
     /// The session of its last request.
     session: Option<WeakSession>,
+    /// The tables that its operations other than queries have used in the engine.
+    used_tables: TableSet,
     /// Whether that session had state after the request.
     has_state: bool,
     last_used_at: Instant,
@@ -58,7 +60,7 @@ impl Entry {
         }
     }
 
-    fn get_written_tables(&self) -> TableSet {
+    fn get_used_tables(&self) -> TableSet {
         match &self.phase {
             Phase::Deferred(loads) => {
                 let names = Vec::from_iter(loads.iter().filter_map(|Load { table, .. }| {
@@ -70,7 +72,7 @@ impl Entry {
                 }));
                 TableSet::new(&names, false)
             }
-            Phase::Open(open) => open.0.footprint.get_written(),
+            Phase::Open(_) => self.used_tables.clone(),
             Phase::Failed(_) => TableSet::default(),
         }
     }
@@ -97,7 +99,7 @@ struct Registration {
 pub struct ExplicitTransactions {
     runtime: Arc<Runtime>,
     catalog: Arc<Catalog>,
-    log: Arc<CommitLog>,
+    pub(super) log: Arc<CommitLog>,
     sessions: Arc<Sessions>,
     transactions: Arc<Transactions>,
     writer: Arc<Writer>,
@@ -172,6 +174,7 @@ impl ExplicitTransactions {
             row_count: 0,
             values_hash: None,
             session: None,
+            used_tables: TableSet::default(),
             has_state: false,
             last_used_at: Instant::now(),
         };
@@ -329,6 +332,9 @@ impl ExplicitTransactions {
             Phase::Deferred(_) => unreachable!("the caller opens the transaction"),
         };
         let plan = transaction.plan(lease, operation, None).await?;
+        if plan.footprint.writes_database {
+            entry.used_tables.extend(&plan.footprint.get_used());
+        }
         if plan.footprint.changes_session {
             self.sessions.bind_connection(lease)?;
             lease.mark_in_transaction();
@@ -395,9 +401,8 @@ impl ExplicitTransactions {
         let (mut values_hash, mut table_names) = (None, None);
         if let (Some(key), Ok((entry, _))) = (key, self.get_entry(id)) {
             let entry = cancellation.run(entry.lock()).await?;
-            values_hash = (entry.values_hash.filter(|_| entry.holds_resources())).map(|hash| {
-                add_written_tables(key, hash, &entry.get_written_tables(), entry.has_state)
-            });
+            values_hash = (entry.values_hash.filter(|_| entry.holds_resources()))
+                .map(|hash| add_used_tables(key, hash, &entry.get_used_tables(), entry.has_state));
             table_names = entry.list_written_names();
         }
         let claim = match cancellation

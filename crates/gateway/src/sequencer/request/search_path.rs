@@ -1,14 +1,14 @@
 //! Makes a key's fingerprint cover the session's search path, if that decides which tables a write uses.
 //!
 //! A retry may come from another session, or may no longer bind. So each attempt binds the write
-//! with and without the session's state, and accepts every fingerprint that it cannot rule out.
+//! with and without the session's state, and records whether that makes a difference.
 
 use std::collections::BTreeSet;
 
 use super::explicit::ExplicitTransactions;
 use crate::engine::{ObjectType, TableName};
 use crate::sequencer::catalog::TableSet;
-use crate::sequencer::commit::ValuesHash;
+use crate::sequencer::commit::{AcceptedAttempts, ValuesHash};
 use crate::sequencer::error::{Result, SequencerError};
 use crate::sequencer::rows::combine_hashes;
 use crate::sequencer::session::{ConnectionLease, Session};
@@ -31,20 +31,22 @@ pub async fn add_search_path(
     values_hash: u64,
 ) -> Result<ValuesHash> {
     let plain = ValuesHash::from(values_hash);
-    if !session.has_state() || key.starts_with(RANDOM_KEY_PREFIX) {
+    // A script's later statements may not have bound in its first attempt.
+    let is_repeated_script = operations.len() > 1 && explicit.log.keys.is_committed(key);
+    if !(session.has_state() || is_repeated_script) || key.starts_with(RANDOM_KEY_PREFIX) {
         return Ok(plain);
     }
     let bind_in_session = async |lease: &mut ConnectionLease| {
         let mut schemas = lease.query_strings::<1>(SEARCH_PATH_SQL).await?.concat();
         // It ends every search path.
         schemas.pop_if(|schema| schema.eq_ignore_ascii_case("main"));
-        let objects = match schemas.is_empty() {
+        let objects = match schemas.is_empty() && !is_repeated_script {
             true => Vec::new(),
             false => list_objects(lease, operations).await?,
         };
-        Ok((format!("{schemas:?}").to_ascii_lowercase(), objects))
+        Ok((schemas, objects))
     };
-    let (search_path, objects) = explicit
+    let (schemas, objects) = explicit
         .use_connection(None, session, bind_in_session)
         .await?;
     if objects.is_empty() {
@@ -54,39 +56,55 @@ pub async fn add_search_path(
     let default_objects = explicit
         .use_connection(None, &Session::default(), bind)
         .await?;
-    let with_path = combine_hashes(&search_path, [values_hash]);
-    let (stored, alternative) = if objects != default_objects {
-        (with_path, None)
-    } else if objects.contains(&None) {
-        (with_path, Some(values_hash))
-    } else {
-        (values_hash, Some(with_path))
+    let is_equal = objects == default_objects;
+    let is_qualified = |objects: &Objects| {
+        objects.as_ref().is_some_and(|(read, written, defined)| {
+            let mut names = (read.names.iter().chain(&written.names))
+                .chain(defined.iter().map(|(_, name)| name));
+            !read.is_all && !written.is_all && names.all(|name| name.schema != "main")
+        })
     };
     Ok(ValuesHash {
-        stored,
-        alternative,
+        values: values_hash,
+        schemas_hash: hash_schemas(&schemas),
+        may_depend_on_session: !schemas.is_empty() && (!is_equal || objects.contains(&None)),
+        accepted_attempts: if is_equal && objects.iter().all(is_qualified) {
+            AcceptedAttempts::All
+        } else if is_equal || schemas.is_empty() {
+            AcceptedAttempts::Independent
+        } else {
+            AcceptedAttempts::None
+        },
     })
 }
 
-/// The hash of an explicit transaction, which has written `tables` in a session with or without state.
-pub fn add_written_tables(
+/// The hash of an explicit transaction, whose writes have used `tables` in a session with or without state.
+pub fn add_used_tables(
     key: &str,
     values_hash: u64,
     tables: &TableSet,
     has_state: bool,
 ) -> ValuesHash {
-    if key.starts_with(RANDOM_KEY_PREFIX) || tables.names.iter().all(|table| table.schema == "main")
-    {
+    let schemas = tables.names.iter().map(|table| table.schema.clone());
+    let schemas = BTreeSet::from_iter(schemas.filter(|schema| schema != "main"));
+    if key.starts_with(RANDOM_KEY_PREFIX) || schemas.is_empty() {
         return values_hash.into();
     }
-    let schemas = BTreeSet::from_iter(tables.names.iter().map(|table| &table.schema));
-    let with_schemas = combine_hashes(&format!("{schemas:?}"), [values_hash]);
-    match has_state {
-        true => with_schemas.into(),
-        false => ValuesHash {
-            stored: values_hash,
-            alternative: Some(with_schemas),
+    ValuesHash {
+        values: values_hash,
+        schemas_hash: hash_schemas(&Vec::from_iter(schemas)),
+        may_depend_on_session: has_state,
+        accepted_attempts: match has_state {
+            true => AcceptedAttempts::None,
+            false => AcceptedAttempts::Independent,
         },
+    }
+}
+
+fn hash_schemas(schemas: &[String]) -> u64 {
+    match schemas {
+        [] => 0,
+        _ => combine_hashes(&format!("{schemas:?}").to_ascii_lowercase(), []),
     }
 }
 
