@@ -1,5 +1,7 @@
 //! The operator's settings for the write path.
 
+mod vacuum_backoff;
+
 use std::time::Duration;
 
 use bytesize::ByteSize;
@@ -53,7 +55,7 @@ pub struct Options {
     pub max_idempotency_keys: usize,
     /// Shared by all terms of the process.
     #[arg(skip)]
-    pub vacuum_backoff: super::seal::VacuumBackoff,
+    pub vacuum_backoff: vacuum_backoff::VacuumBackoff,
 }
 
 impl Default for Options {

@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use super::memory_retry::plan_until_cancelled;
-use super::search_path::add_used_tables;
+use super::used_schemas::add_used_tables;
 use super::writer::Writer;
 use crate::engine::TableName;
 use crate::sequencer::api::{KeyLifetime, Outcome, TransactionId};

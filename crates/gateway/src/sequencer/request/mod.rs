@@ -13,6 +13,7 @@ mod search_path;
 mod session_scope;
 mod settings;
 mod table_restore;
+mod used_schemas;
 mod write_path;
 mod writer;
 

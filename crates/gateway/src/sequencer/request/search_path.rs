@@ -3,19 +3,15 @@
 //! A retry may come from another session, or may no longer bind. So each attempt binds the write
 //! with and without the session's state, and records whether that makes a difference.
 
-use std::collections::BTreeSet;
-
 use super::explicit::ExplicitTransactions;
+use super::used_schemas::{RANDOM_KEY_PREFIX, hash_schemas};
 use crate::engine::{ObjectType, TableName};
 use crate::sequencer::catalog::TableSet;
 use crate::sequencer::commit::{AcceptedAttempts, ValuesHash};
 use crate::sequencer::error::{Result, SequencerError};
-use crate::sequencer::rows::combine_hashes;
 use crate::sequencer::session::{ConnectionLease, Session};
 use crate::sequencer::transaction::{Operation, Plan};
 
-/// A key with this prefix is never chosen for a second write, so any session can fetch its outcome.
-const RANDOM_KEY_PREFIX: &str = "random-";
 const SEARCH_PATH_SQL: &str = "SELECT unnest(system.main.current_schemas(false))";
 
 /// The tables that an operation reads and writes, and its other objects. `None` if it does not bind.
@@ -76,36 +72,6 @@ pub async fn add_search_path(
             AcceptedAttempts::None
         },
     })
-}
-
-/// The hash of an explicit transaction, whose writes have used `tables` in a session with or without state.
-pub fn add_used_tables(
-    key: &str,
-    values_hash: u64,
-    tables: &TableSet,
-    has_state: bool,
-) -> ValuesHash {
-    let schemas = tables.names.iter().map(|table| table.schema.clone());
-    let schemas = BTreeSet::from_iter(schemas.filter(|schema| schema != "main"));
-    if key.starts_with(RANDOM_KEY_PREFIX) || schemas.is_empty() {
-        return values_hash.into();
-    }
-    ValuesHash {
-        values: values_hash,
-        schemas_hash: hash_schemas(&Vec::from_iter(schemas)),
-        may_depend_on_session: has_state,
-        accepted_attempts: match has_state {
-            true => AcceptedAttempts::None,
-            false => AcceptedAttempts::Independent,
-        },
-    }
-}
-
-fn hash_schemas(schemas: &[String]) -> u64 {
-    match schemas {
-        [] => 0,
-        _ => combine_hashes(&format!("{schemas:?}").to_ascii_lowercase(), []),
-    }
 }
 
 async fn list_objects(

@@ -12,11 +12,9 @@ mod stage;
 #[cfg(test)]
 mod stage_tests;
 mod step_timer;
-mod vacuum_backoff;
 
 pub use self::cut::SealContext;
 pub use self::data_age::UnpublishedWrites;
 pub use self::partitions::Partitions;
 pub use self::progress::Seals;
 pub use self::sealer::Sealer;
-pub use self::vacuum_backoff::VacuumBackoff;

@@ -13,11 +13,11 @@ const FIRST_DELAY: Duration = Duration::from_secs(3600);
 pub struct VacuumBackoff(Arc<Mutex<Option<(Instant, Duration)>>>);
 
 impl VacuumBackoff {
-    pub(super) fn is_active(&self) -> bool {
+    pub fn is_active(&self) -> bool {
         (self.0.lock()).is_some_and(|(failed_at, delay)| failed_at.elapsed() < delay)
     }
 
-    pub(super) fn record_failure(&self) {
+    pub fn record_failure(&self) {
         let mut state = self.0.lock();
         let delay = state.map_or(FIRST_DELAY, |(_, delay)| delay.saturating_mul(2));
         *state = Some((Instant::now(), delay));
