@@ -15,7 +15,7 @@ accepts the statement, DuckDB's tokens delimit its top-level clauses, only the t
 binds the result again. The bound plan says whether the statement reads its own table or is volatile.
 
 Running a statement on each partition in turn is wrong when it reads the table, because the second run sees the first one's
-changes. Such a statement, and every `MERGE`, runs once on a staging copy of the rows that it may change.
+changes. Such a statement [is evaluated once](bugs/partitioned-merge-evaluates-its-source-twice.md) over all partitions, and a `MERGE` runs on a staging copy of the rows that it may change.
 
 A `DELETE` first marked every row and then dropped the empty partitions. Now it counts the matches of each old partition,
 and drops one whose rows all match.

@@ -6,7 +6,7 @@
 - Status: open
 - Found by: a model that tested tables with many partitions
 - Test: `tests/regressions/test_partitioned_merge_checks_old_rows_again.py`
-- Known issue: If a partitioned table has a CHECK that depends on the time, such as `ts > now() - INTERVAL 1 DAY`, a MERGE that matches an older row fails, even to delete it. Use DELETE.
+- Known issue: If old rows of a partitioned table no longer pass a CHECK such as `ts > now() - INTERVAL 1 DAY`, a MERGE that matches and keeps one fails, as may `unpartition` and the merging of partitions. Use UPDATE, or delete those rows.
 
 ## Symptom
 
@@ -18,7 +18,10 @@ A table had `CHECK (ts > now() - INTERVAL 3 SECOND)`. After that time, `MERGE ..
 
 ## Fix
 
-Not attempted yet. Suggested: refuse to partition a table whose CHECK is not constant for a row.
+The staging table has no CHECK any more, so a `MERGE` can delete such a row, or update it to values that pass.
+
+It stays open for a row that remains: it moves to the newest partition, and DuckDB checks each insert. Refusing to partition the table would also refuse `CHECK (ts <= now())`, which old rows always pass.
+A cure must update the rows in their own partitions, and merging partitions has none.
 
 ## Cost
 

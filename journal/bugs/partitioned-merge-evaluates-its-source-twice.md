@@ -41,4 +41,6 @@ The original script also accepted a refusal; the test does not. `tests/data/part
 
 ## Cost
 
-The changes or the source take temporary memory or disk. The forms in the last item rewrite the whole table. An `UPDATE` that reads its table no longer moves rows. Speed was not measured.
+The changes or the source take temporary memory or disk. The forms in the last item rewrite the whole table. An `UPDATE` that reads its table no longer moves rows.
+In one run on a loaded machine, with 12 million rows in four partitions, a `DELETE` of 7 million by a subquery took 0.78 s (0.3.0: 0.27 s), and an `UPDATE` of the other 5 million 1.61 s (0.61 s).
+Statements that change 1,000 rows took at most 0.2 s on both.

@@ -306,7 +306,8 @@ impl BoundModification<'_> {
         };
 
         let columns = get_column_list(connection, table)?;
-        create_empty_copy(connection, table, &staging)?;
+        // The newest partition checks the rows that remain.
+        create_unchecked_copy(connection, table, &staging)?;
         for number in &numbers {
             connection.run(&format!(
                 "INSERT INTO {staging} ({columns}) SELECT {columns} {}",

@@ -161,6 +161,23 @@ pub fn create_empty_copy(
         .map(drop)
 }
 
+/// Like [`create_empty_copy`], without the CHECK constraints. A stored row may no longer pass one that
+/// depends on the time.
+pub fn create_unchecked_copy(
+    connection: &Connection,
+    table: &PartitionedTable,
+    name_sql: &str,
+) -> EngineResult<()> {
+    let columns = read_copy_columns(connection, &table.get_newest_path())?;
+    let cursor = TokenCursor::new(connection, &columns)?;
+    let mut items = cursor.split_list(1..cursor.skip_group(0) - 1);
+    items.retain(|item| !cursor.is_at(item.start, &["check", "("]));
+    let columns = Vec::from_iter(items.into_iter().map(|item| cursor.get_text(item))).join(", ");
+    connection
+        .run(&format!("CREATE TABLE {name_sql} ({columns})"))
+        .map(drop)
+}
+
 fn read_copy_columns(connection: &Connection, path: &[String]) -> EngineResult<String> {
     let columns = read_column_definitions(connection, path)?;
     let columns = remove_qualifiers(connection, &columns, &path[2])?;
