@@ -256,7 +256,9 @@ impl Guard {
         if analysis.kind != StatementKind::Definition && reads_tables {
             approved.suspected_faults = self.list_suspected_faults(planned.sql, &reached);
         }
-        if may_skip_equal_intervals(connection, analysis)? {
+        // Each action would delete and insert a row that several source rows match.
+        if may_skip_equal_intervals(connection, analysis)? && !planned.has_several_matched_actions()
+        {
             let suspected = (approved.suspected_faults).get_or_insert_with(|| SuspectedFaults {
                 faults: Vec::new(),
                 sql: (!approved.names_sequence_function).then(|| planned.sql.to_owned()),

@@ -161,9 +161,16 @@ impl<'a> StoredChanges<'a> {
     }
 }
 
-/// Whether `COLUMNS(...)` or `#1` outside a subquery would also find the number and the row id.
+/// Whether `alias.*`, or `COLUMNS(...)` or `#1` outside a subquery, would also find the number and the row id.
 fn expands_columns(cursor: &TokenCursor, modification: &Modification) -> bool {
     let range = modification.get_expression_range();
+    let is_star = |index: usize| {
+        cursor.is_at(index + 1, &[".", "*"])
+            && quote_identifier(&unquote(&cursor[index])).eq_ignore_ascii_case(&modification.alias)
+    };
+    if range.clone().any(is_star) {
+        return true;
+    }
     let get_next = |&index: &usize| match cursor.starts_subquery(index) {
         true => Some(cursor.skip_group(index)),
         false => Some(index + 1),
@@ -181,12 +188,12 @@ fn parse_assignments<'a>(
     let mut assignments = Vec::new();
     for item in cursor.split_list(range) {
         let column_end = cursor.skip_group(item.start);
-        let value = column_end + 1..item.end;
+        let (column, value) = (item.start..column_end, column_end + 1..item.end);
         let list_start = cursor.skip(value.start, &["row"]);
         let is_group =
             cursor.is_at(list_start, &["("]) && cursor.skip_group(list_start) == item.end;
         let (columns, values) = match cursor[item.start].is("(") {
-            false => (vec![item.start..column_end], vec![value]),
+            false => (vec![column], vec![value]),
             true => (
                 cursor.split_list(item.start + 1..column_end - 1),
                 match is_group && !cursor.starts_subquery(list_start) {
@@ -199,8 +206,10 @@ fn parse_assignments<'a>(
             return None;
         }
         for (column, value) in columns.into_iter().zip(values) {
+            let mut tokens =
+                (cursor[value.clone()].iter()).filter(|token| !token.is_any(&["(", ")"]));
             let is_default =
-                (cursor[value.clone()].iter()).all(|token| token.is_any(&["(", "default", ")"]));
+                tokens.next().is_some_and(|token| token.is("default")) && tokens.next().is_none();
             assignments.push(Assignment {
                 column: cursor.get_text(column),
                 expression: (!is_default).then(|| cursor.get_text(value)),

@@ -17,6 +17,17 @@ const JOIN_KEYWORDS: &[&str] = &[
     "join", "on", "using", "inner", "left", "right", "full", "cross", "natural", "semi", "anti",
 ];
 
+/// Their arguments decide their rows. A copy would lack their virtual columns and column aliases.
+const REPEATABLE_FUNCTIONS: &[&str] = &[
+    "generate_series",
+    "json_each",
+    "json_tree",
+    "range",
+    "repeat",
+    "repeat_row",
+    "unnest",
+];
+
 pub struct StoredSource {
     /// The statement, which reads `tables`.
     pub sql: String,
@@ -150,7 +161,19 @@ fn list_unrepeatable_operands(
         }
         let is_reader = names_table_expression(range.clone());
         reader_count += usize::from(is_reader);
-        if is_reader || !is_table(connection, cursor, start)? {
+        let is_function = (cursor
+            .iterate_level(start)
+            .take_while(|&index| index < range.end))
+        .find(|&index| cursor[index].is("("))
+        .is_some_and(|index| {
+            cursor.is_any_at(index - 1, REPEATABLE_FUNCTIONS)
+                && (index - 1 == start || cursor.is_any_at(index - 2, &[".", ":"]))
+        });
+        if is_function {
+            if rewrite.has_subquery(cursor, range.clone()) {
+                return Ok(None);
+            }
+        } else if is_reader || !is_table(connection, cursor, start)? {
             // The alias of the stored rows has no schema.
             let has_schema = |index: usize| {
                 cursor.is_at(index - 1, &["."])
@@ -163,11 +186,10 @@ fn list_unrepeatable_operands(
             // A later operand may be lateral. It then has no plan of its own.
             let query = cursor.get_text(range.clone());
             let query = format!("{} SELECT * FROM {query}", modification.with_clause);
-            if start == source.start || get_plan(connection, &query)?.is_some() {
-                operands.push(operand);
-            } else if !cursor[start].is("unnest") || rewrite.has_subquery(cursor, range) {
+            if start != source.start && get_plan(connection, &query)?.is_none() {
                 return Ok(None);
             }
+            operands.push(operand);
         }
         match join {
             Some(index) => start = index + 1,

@@ -102,6 +102,12 @@ impl TokenCursor<'_> {
         })
     }
 
+    /// Whether a MERGE has several actions for the rows of its target that match.
+    pub fn has_several_matched_actions(&self) -> bool {
+        let is_action = |&index: &usize| self.is_at(index, &["when", "matched"]);
+        (0..self.len()).filter(is_action).count() > 1
+    }
+
     pub fn find_returning_clause(&self) -> Option<usize> {
         let verb_index = Some(self.find_verb(0)).filter(|&index| self.is_write_verb(index))?;
         self.find_clause(verb_index, &["returning"])
