@@ -3,10 +3,9 @@
 - Id: new
 - Section: writes
 - Rank: 1
-- Status: open
+- Status: fixed
 - Found by: a model that tested the fixes of writes
 - Test: `tests/regressions/test_interval_merge_repeats_rows.py`
-- Known issue: A MERGE that sets an INTERVAL can duplicate a row or keep a deleted one, if two source rows match it and take different `WHEN MATCHED` actions. Keep one source row for each key.
 
 ## Symptom
 
@@ -19,8 +18,8 @@ With `debug_force_update_to_del_and_insert` (`Fault::EqualInterval` in crates/en
 
 ## Fix
 
-Not attempted yet. Do not use the setting for a MERGE that has several actions for matched rows.
+A statement with several `WHEN MATCHED` actions updates in place again, so it [can skip an equal interval](update-to-an-equal-interval-is-lost.md).
 
 ## Cost
 
-Not measured.
+None.

@@ -3,10 +3,9 @@
 - Id: new
 - Section: writes
 - Rank: 3
-- Status: open
+- Status: fixed
 - Found by: a model that tested the fixes of writes
 - Test: `tests/regressions/test_partitioned_merge_loses_function_columns.py`
-- Known issue: A MERGE into a partitioned table fails with a Binder Error if its source is `range(...) AS r` or `unnest(...) AS r` and it names `r.range` or `r.unnest`. Name the column in the alias: `AS r(id)`.
 
 ## Symptom
 
@@ -19,8 +18,8 @@ All work in release 0.3.0. This is a regression of [partitioned-merge-evaluates-
 
 ## Fix
 
-Not attempted yet. Use the copy only if the statement binds with it.
+A built-in table function whose arguments decide its rows is not stored (`REPEATABLE_FUNCTIONS` in `partition/sources.rs`).
 
 ## Cost
 
-Not measured.
+If its arguments have a subquery, the `MERGE` rewrites the whole table. Not measured.

@@ -3,10 +3,9 @@
 - Id: new
 - Section: writes
 - Rank: 2
-- Status: open
+- Status: fixed
 - Found by: a model that tested the fixes of writes
 - Test: `tests/regressions/test_partitioned_update_sees_internal_columns.py`
-- Known issue: In a subquery of an UPDATE or DELETE of a partitioned table, `table.*` has two extra columns, so the statement stores other values or fails. List the columns.
 
 ## Symptom
 
@@ -19,8 +18,8 @@ Both work in release 0.3.0. This is a regression of [partitioned-merge-evaluates
 
 ## Fix
 
-Not attempted yet. Use the staging table if the statement has the table's alias before `.*`.
+A statement with `alias.*` in its expressions runs on the staging table, which has no internal column. `SET c = ()` is no longer read as `DEFAULT`.
 
 ## Cost
 
-Not measured.
+Such a statement rewrites the whole table. Not measured.

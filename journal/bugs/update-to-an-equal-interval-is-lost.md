@@ -6,7 +6,7 @@
 - Status: open
 - Found by: a model that tested the gateway's commit and takeover path
 - Test: `tests/regressions/test_update_to_an_equal_interval_is_lost.py`
-- Known issue: As in DuckDB 2.0.1, an update of a table that a foreign key references can keep the old INTERVAL if the new one compares equal, as `'30 days'` does to `'1 month'`. Set it to NULL or another value first.
+- Known issue: As in DuckDB 2.0.1, an update of a table that a foreign key references, or a MERGE with several WHEN MATCHED, can keep an INTERVAL that equals the new one, as `'1 month'` equals `'30 days'`. Set another value first.
 
 ## Symptom
 
@@ -28,6 +28,7 @@ A statement whose plan updates an `INTERVAL` in place, also inside a struct, run
 without a plan, if its table has an `INTERVAL`. The commit is still checkpointed.
 
 It stays open for a statement that writes to a table that a foreign key references: DuckDB refuses to delete a referenced row, so every such update would fail.
+It also stays open for a `MERGE` with several `WHEN MATCHED` actions, which [would repeat rows](interval-merge-repeats-rows.md).
 The skip applies only to a vector without updates, but a preceding update would need the statement's rows, and so a second evaluation.
 
 ## Cost

@@ -4,12 +4,9 @@ import duckdb
 import pytest
 
 from tests.regressions.availability_support import EMBEDDED_CONFIG
-from tests.regressions.outcome_support import WrongOutcomeError, check_one_of
+from tests.regressions.outcome_support import check_one_of
 
 
-@pytest.mark.xfail(
-    strict=True, raises=WrongOutcomeError, reason="each action deletes and inserts the row"
-)
 @pytest.mark.parametrize("second_action", ["DELETE", "UPDATE SET stop_count = 5"])
 def test_result_matches_embedded_duckdb(shared_cluster, table_name, second_action):
     sql = f"""CREATE TABLE {table_name} (id BIGINT, delay INTERVAL, stop_count INTEGER);

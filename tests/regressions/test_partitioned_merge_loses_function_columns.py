@@ -3,13 +3,9 @@
 import pytest
 
 from tests.regressions.availability_support import create_arguments
-from tests.regressions.outcome_support import WrongOutcomeError
 from tests.regressions.partition_write_support import check_write_matches_plain_table
 
 
-@pytest.mark.xfail(
-    strict=True, raises=WrongOutcomeError, reason="the stored source has other column names"
-)
 @pytest.mark.parametrize(
     "source",
     [

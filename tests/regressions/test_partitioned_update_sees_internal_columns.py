@@ -1,15 +1,9 @@
 """In a subquery of a write to a partitioned table, `table.*` has only that table's columns."""
 
-import pytest
-
 from tests.regressions.availability_support import create_arguments
-from tests.regressions.outcome_support import WrongOutcomeError
 from tests.regressions.partition_write_support import check_write_matches_plain_table
 
 
-@pytest.mark.xfail(
-    strict=True, raises=WrongOutcomeError, reason="the star finds the partition's number and row id"
-)
 def test_star_in_a_subquery(start_cluster):
     sql = "UPDATE shipments SET note = (SELECT to_json(stored) FROM (SELECT shipments.*) AS stored)"
     check_write_matches_plain_table(start_cluster(*create_arguments()), sql)

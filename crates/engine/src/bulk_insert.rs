@@ -17,7 +17,6 @@ use crate::catalog::{CATALOG_FILTER, read_definition};
 use crate::duckdb::map_extensions::{has_map, restore_map_extensions};
 use crate::duckdb::{Connection, Input, Token};
 use crate::guard::{ApprovedStatement, Guard};
-use crate::planner_faults::Fault;
 use crate::sql::{TokenCursor, unquote};
 
 /// For fewer rows, reading the table's definition takes longer than inserting them one by one.
@@ -55,8 +54,6 @@ impl BulkInsert {
             || analysis.returns_rows
             || analysis.writes_unknown_tables
             || approved.partition_statement.is_some()
-            || (approved.suspected_faults.as_ref())
-                .is_some_and(|suspected| suspected.faults.contains(&Fault::EqualInterval))
         {
             return Ok(None);
         }

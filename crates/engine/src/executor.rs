@@ -302,6 +302,11 @@ impl StatementExecutor {
             approved.statement.get_type()? == StatementType::DUCKDB_V2_STATEMENT_TYPE_MULTI;
         let restore_types = |batch| restore_parameter_types(&self.caster, approved, batch);
         let parameters = parameters.map(restore_types).transpose()?;
+        if let Some(suspected) = &approved.suspected_faults {
+            run_planning(|| {
+                (self.workarounds).apply(&self.connection, suspected, parameters.as_ref())
+            })?;
+        }
         if let Some(batch) = &parameters
             && let Some(insert) =
                 BulkInsert::prepare(&self.connection, self.get_guard(), approved, batch)?
@@ -310,11 +315,6 @@ impl StatementExecutor {
                 self.run_atomically(|| insert.run(&self.connection, batch))?,
                 None,
             ));
-        }
-        if let Some(suspected) = &approved.suspected_faults {
-            run_planning(|| {
-                (self.workarounds).apply(&self.connection, suspected, parameters.as_ref())
-            })?;
         }
         self.allocation_check = (approved.catches_allocation_failures).then(AllocationCheck::start);
         let parameter_rows = self
