@@ -17,7 +17,7 @@ Recurring aggregations failed with a limit of 2 GiB on 20 partitions with an ENU
 
 ## Fix
 
-The engine refuses to serialize a plan for reuse if the column types of the tables that the query reaches exceed 4 MiB as SQL (crates/engine/src/reader/plan_size.rs). It measures one partition of each table, once.
+The engine refuses to serialize a plan for reuse if the column types of the tables that the query reaches exceed 4 MiB when serialized (crates/engine/src/reader/plan_size.rs). It measures one partition of each table, once.
 The guard still serializes the plan of a limited token's query, and so does the check for rounded decimals.
 
 A query that runs out of memory before its first rows, beside at least eight others, waits until they have ended, for at most 10 s. It then runs again, one at a time (crates/query/src/sharing/memory_retry.rs).

@@ -3,9 +3,10 @@
 - Id: answers-21
 - Section: answers
 - Rank: 2
-- Status: fixed
+- Status: open
 - Found by: a model that tested the documented limitations
 - Test: `tests/regressions/test_failed_allocation_arrives_as_a_value.py`
+- Known issue: While other queries fill a query service's memory, `json_serialize_sql` and `json_serialize_plan` can return "out of memory" as their value instead of failing. Check the value's `error` field.
 
 ## Symptom
 
@@ -17,9 +18,12 @@ The service lowers RLIMIT_DATA of the whole engine (crates/engine-client/src/pro
 
 ## Fix
 
-The engine's allocation functions count every failure. A statement that reaches `json_serialize_sql` or `json_serialize_plan` fails with "Out of Memory Error" if the count changes while it runs.
+Partly fixed. The engine's allocation functions count every failure. A statement that reaches `json_serialize_sql` or `json_serialize_plan` fails with "Out of Memory Error" if the count changes while it runs.
 The engine's own calls of both functions fail on such a value too: the check for rounded decimals had passed without a plan.
-The query is not repeated, because the one that overruns gets the same error. So the original script, which also counts errors, can still fail, and the test now accepts that error.
+The query is not repeated, because the one that overruns gets the same error. So the original script, which also counts errors, would reject a complete fix, and the test now accepts that error.
+
+Still open: DuckDB's own memory limit refuses an allocation without calling those functions, and that error still arrives as a value, in 2 of 2 runs of the test.
+Suggested: shadow both functions with temporary macros that raise an error for such a value, as crates/engine/src/planner_faults.rs does for `date_part`.
 
 ## Cost
 

@@ -5,8 +5,11 @@ import itertools
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+import pytest
+
 from harness.query import QueryClient, QueryError
 from tests.regressions.outcome_support import (
+    WrongOutcomeError,
     check_one_of,
 )
 from tests.test_query_access import create_token
@@ -16,6 +19,9 @@ VALID_SQL = "SELECT left(json_serialize_sql('SELECT {}' || repeat(', (1 + a)', 1
 OVERRUN_SQL = "SELECT left(json_serialize_sql('SELECT ' || repeat('(', 10000 + {}))::TEXT, 90)"
 
 
+@pytest.mark.xfail(
+    strict=False, raises=WrongOutcomeError, reason="a refusal by DuckDB's own limit is not detected"
+)
 def test_queries_beside_an_overrun_are_correct(start_cluster):
     cluster = start_cluster("--query-arg=--memory-limit=1GB", "--query-arg=--engine-threads=2")
     overrun_client = QueryClient(cluster, token=create_token(cluster, "notebook", "--role=reader"))

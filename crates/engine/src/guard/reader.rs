@@ -95,6 +95,7 @@ impl Guard {
                     | Reference::Schema(_)
                     | Reference::View(..)
                     | Reference::Description
+                    | Reference::Subquery
                     | Reference::Call(_)
                     | Reference::ImplicitCall
             )
@@ -157,6 +158,7 @@ impl Guard {
             | Reference::Schema(_)
             | Reference::View(..)
             | Reference::Description
+            | Reference::Subquery
             | Reference::ImplicitCall => Determinism::Deterministic,
             _ => Determinism::Volatile,
         };

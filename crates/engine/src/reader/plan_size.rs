@@ -9,6 +9,7 @@ use std::sync::OnceLock;
 use pagelayer_engine_protocol::types::*;
 use parking_lot::Mutex;
 
+use crate::catalog::query_number;
 use crate::duckdb::Connection;
 use crate::guard::{Guard, normalize_name};
 
@@ -17,7 +18,7 @@ const MAX_TYPE_BYTES: usize = 4 << 20;
 
 /// By normalized name. The process has one database, which never changes.
 static TABLES: OnceLock<BTreeMap<String, Vec<TableName>>> = OnceLock::new();
-/// The length of a table's column types as SQL, by its schema and its name without a partition number.
+/// The serialized size of a table's scan, which has all of its column types, by its schema and its name without a partition number.
 static TYPE_BYTES: Mutex<BTreeMap<(String, String), usize>> = Mutex::new(BTreeMap::new());
 
 pub fn has_oversized_plan(guard: &Guard, connection: &Connection, sql: &str) -> EngineResult<bool> {
@@ -49,15 +50,11 @@ fn measure_types(connection: &Connection, table: &TableName) -> EngineResult<usi
     if let Some(size_bytes) = TYPE_BYTES.lock().get(&key) {
         return Ok(*size_bytes);
     }
-    let statement = connection.parse_one(&format!("FROM {}", table.to_sql()))?;
-    let size_bytes = match connection.bind(&statement) {
-        Ok(signature) => (signature.iter().flat_map(|signature| &signature.columns))
-            .map(|column| column.duckdb_type.len())
-            .sum(),
-        // A generated column does not bind. The query may not read this table.
-        Err(error) if error.kind == EngineErrorKind::Invalid => 0,
-        Err(error) => return Err(error),
-    };
+    let scan_sql = quote_string(&format!("SELECT 1 FROM {}", table.to_sql()));
+    let sql = format!(
+        "SELECT system.main.strlen(system.main.json_serialize_plan({scan_sql}, optimize := false))"
+    );
+    let size_bytes = query_number(connection, &sql)? as usize;
     TYPE_BYTES.lock().insert(key, size_bytes);
     Ok(size_bytes)
 }
