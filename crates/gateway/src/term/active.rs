@@ -75,7 +75,7 @@ impl Gateway {
             let result = tokio::select! {
                 biased;
                 result = start => result,
-                reason = watchdog::watch_start(&*context.host, start_timeout) => return Err(reason),
+                reason = watchdog::watch_start(|| context.host.get_engine_cpu_time(), start_timeout) => return Err(reason),
             };
             result
                 .ok_or("the gateway is shutting down")?

@@ -44,7 +44,7 @@ pub(super) async fn renew_lease(
 /// Returns once the start has made no progress for `idle_timeout`. An engine that computes is replaying
 /// the WAL, which a new start would repeat from its beginning.
 pub(super) async fn watch_start(
-    host: &dyn super::host::EngineHost,
+    get_engine_cpu_time: impl Fn() -> Option<Duration>,
     idle_timeout: Duration,
 ) -> String {
     let (started_at, mut busy_at) = (Instant::now(), Instant::now());
@@ -54,10 +54,7 @@ pub(super) async fn watch_start(
         sleep(CHECK_INTERVAL.min(idle_timeout.saturating_sub(busy_at.elapsed()))).await;
         // Idle threads use a little CPU time too.
         let min_cpu_time = cpu_time + idle_timeout / BUSY_CPU_DIVISOR;
-        if let Some(time) = host
-            .get_engine_cpu_time()
-            .filter(|time| *time >= min_cpu_time)
-        {
+        if let Some(time) = get_engine_cpu_time().filter(|time| *time >= min_cpu_time) {
             (cpu_time, busy_at) = (time, Instant::now());
         }
     }
