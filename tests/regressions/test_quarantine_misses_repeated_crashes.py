@@ -16,7 +16,6 @@ from tests.regressions.availability_support import (
 )
 
 
-@pytest.mark.xfail(strict=True, raises=CheckError, reason="the quarantine does not track ingests")
 def test_crashing_ingest_is_refused(start_cluster):
     cluster = start_cluster(*create_arguments())
     import_crashing_value(cluster)

@@ -414,6 +414,7 @@ impl Load {
             connection.execute(&sql, None).await?;
             (connection.execute_trusted(&format!("DROP TABLE {source}"), None)).await?;
         } else {
+            connection.start_ingest(table, self.rows.get_hash())?;
             writer.append(connection, table, 0, chunks.boxed()).await?;
         }
         Ok(Outcome {
