@@ -33,14 +33,12 @@ Each comes from reading, or from one run. None has a test.
 
 **Nodes and the log**
 
-- An interrupted `node add` of a metadata node leaves a learner, which `status` shows as a follower. A `node remove` then leaves two voters that look like three.
-- A page without any valid copy keeps its nodes repairing, which blocks every placement move, also after the runbook's `restore`.
-- A compacting node that is cut off only from the other storage nodes is never replaced (`select_compactor`).
 - `FailureHistory` survives another gateway's working term at the same recovery point, so `recover` could save appends that the table already has.
-- After `log_lost`, `recover` can use the commit sequences of lost writes again.
 - One seal while the gateway's clock is behind makes `at/TIME` name that later snapshot for earlier times (`find_by_time`; seen once).
 - A query service aborts if it cannot start a thread in `Drop` (`query/src/engines/instance.rs`; seen once, on a machine without free process ids).
-- Metadata nodes on each other's addresses, `statement cancel` at a reused address, a retired directory after its name is reused, and `table restore` or `import` near the space reserve.
+- `statement cancel` at a reused address, `node add` of a member at a new address, `node remove` during a halt, and `table restore` or `import` near the space reserve.
+- A lost index chunk stops all collection, `recover` may fail if an unsealed WAL page is lost, and an unsettled page whose only holder is lost stays missing for 12 hours. With a lost page, `status` may advise `recover`, which cannot cure it.
+- `plan_move` always picks the first target, also a full one. Not run: two hung disks, and a restarted node that closes a log during a failover.
 - A `Writer`, a stock client or a load balancer names no database, so it follows a reused address.
 
 **Commits and restores**
@@ -53,7 +51,15 @@ Each comes from reading, or from one run. None has a test.
 - An unexplained "Conflict on tuple deletion" after a DELETE that ran out of memory (seen once).
 - `recover` with two rejected tables, session records after `recover`, and an imported WAL with volatile defaults.
 - `backup restore` without `--backup` should start again whenever a newer backup has appeared. An abandoned import holds its pages for 12 hours.
-- `table restore s.d --as s.d_before` creates a table named "s.d_before" (seen once). Not run: a stored type of over 100 levels.
+- No command removes the session records of vanished clients, so at `--max-idempotency-keys` new transactions stay refused.
+- Three crashing commits would quarantine the template of their transaction's last statement, for all jobs.
+- After `recover`, a CYCLE sequence takes its highest logged counter, not its last (seen once). `load --wait` may lack the check for dropped writes.
+- The binding of a keyed request's search path has no timeout. A skipped `CREATE IF NOT EXISTS` may confuse names that differ in the case of a non-ASCII letter.
+- Concurrent transactions that insert a child and delete its parent both commit, as seen twice. `table restore` of the orphan was not run, nor was a stored type of over 100 levels.
+- A time-dependent CHECK should also block the merging of partitions, and `unpartition`.
+- The engine's partition test lost a column comment after `unpartition` and a kill, at seed 12. Its fixture may skip the gateway's checkpoint.
+- Restoring a table from a snapshot with an index on `levenshtein` failed as a retryable conflict (seen once).
+- Backups read back the packs that they reuse: not run with an archive storage class, or without the right to read them.
 - A suspended client may understate `idempotency-key-age`.
 - A crash between the insert of a lineage's marker and its seal; `backup restore` and `recover` with the marker; clock skew in `table restore`'s rule of `sealed_at`.
 - Clones and backups that hold the record of a dropped index, and a forged record in an imported file. A gateway of 0.3.0 ignores the record's refusal.
@@ -62,7 +68,8 @@ Each comes from reading, or from one run. None has a test.
 
 **Queries**
 
-- Over HTTP, a long JSON integer beside a quoted literal (`? > '9'`) compares as text, as in 0.3.0. `lag` with a struct default rounds without a refusal. Each was seen once.
+- `lag` with a struct default rounds without a refusal, and `system.main.date_part` of a TIMESTAMP_NS column matched no row. Each was seen once.
+- While the metadata leader runs 0.3.0, a query service assumes a `lease_duration` of 60 s for its tokens.
 - `RESET snapshot` after a temporary table or `setseed` in a script fails, and leaves the connection on the old snapshot, as in 0.3.0.
 - `contain_panic` has never caught a panic on the real system, and `normalize.rs` and `values/export.rs` do not use it.
 - A suspended portal across `SET snapshot`, implicit transactions during a drain, and macros that expand to several columns of a set operation.
@@ -75,10 +82,9 @@ Each comes from reading, or from one run. None has a test.
 **Clients**
 
 - `narrow_integers` (`flight/jdbc.rs`) turns JDBC's `setLong` values into INTEGER, which may overflow `? * ?`.
-- `INSERT INTO attached.t ... ON CONFLICT` with a stored source and a stored subquery may read two snapshots (`_open_snapshot`).
 - A pipe inside an attached view or macro, and a new reader over an exhausted generator, are not detected.
-- After a spool fails to write, a connection's next local statements raise `ResourceInUseException` (seen once).
-- An open `connect` keeps its old `ca.pem`, and fails after a change of authority. The manual does not say to restart jobs (seen once).
+- After a change of authority, an open `connect` takes 120 s to raise `OutcomeUnknownError`, although no handshake has succeeded (seen once).
+- A really full `TMPDIR`, dbt's Python and microbatch models at a lost commit, and dlt after an outage of over 120 s.
 - In SQLAlchemy's pool, one checkout's `USE` now reaches later checkouts across seals.
 - A second Ctrl-C during a commit, gevent, Python 3.12 and later, SQLMesh's unique-key and SCD models, and a mount's restart with two DuckDB 1.5 instances.
 - A load's 409 on a partitioned table. A gateway of 0.3.0 answers the retry of a newer gateway's load with `key_reused`.
@@ -87,65 +93,47 @@ Each comes from reading, or from one run. None has a test.
 
 - With 2 GiB or more of usable space, a slow small write appears, from the code, to be charged the engine's whole memory for changes.
 - Concurrent large commits that each fit, small appends to a keyed table near the reserve, and a slow view after a failover.
-- The fix of `commit-binds-generated-columns` was read, but only its own test has run against it.
 
 **Not tested**
 
 - JDBC writes: the Flight SQL driver was in no reachable registry.
 - Mounts that are not root: the machine had no `fusermount3`, and `/dev/fuse` was root's.
-- Upgrades with TLS or systemd, the alert rules in Prometheus, S3 errors and lost replies, and gateway clock jumps under a history checker.
+- Upgrades under systemd or with faults, the alert rules in Prometheus, and a kill at `intermediate.after_checkpoint` under a history checker.
 
 ## Open bugs
 
 | Rank | Id | Bug |
 | --- | --- | --- |
-| 1 | new | [A MERGE into a partitioned table inserts duplicates if its source can choose among rows](partitioned-merge-evaluates-its-source-twice.md) |
-| 2 | new | [A volatile subquery in a macro runs once for each partition](macro-subquery-repeats-per-partition.md) |
-| 2 | new | [A new partition loses the collation inside a struct or list, so a DELETE misses rows](new-partition-loses-nested-collation.md) |
+| 2 | new | [After an upgrade, the retry of a write that 0.3.0 committed is refused as a different request](key-of-an-earlier-release-is-refused.md) |
 | 2 | writes-30 | [`nextval` around a large UPDATE stores wrong values, repeats ids or crashes the engine](nextval-around-a-large-update.md) |
-| 2 | new | [One large MERGE or UPDATE that calls `nextval` repeats ids or crashes the engine](one-statement-evicts-its-sequence.md) |
-| 2 | new | [A VALUES list in parentheses stores other values if the gateway rewrites its INSERT](parenthesized-values-lose-column-types.md) |
 | 2 | writes-38 | [A proxy that retries applies an HTTP write without a key twice](proxy-repeats-http-write.md) |
-| 2 | new | [`recover` drops the unsealed fences, so an attempt commits although `unused` was answered](recover-forgets-fences.md) |
-| 2 | new | [After `recover`, a sequence repeats the ids that the saved appends hold](sequence-repeats-after-recover.md) |
+| 2 | new | [`recover` rewinds a sequence that a checkpointed commit has advanced](recover-rewinds-a-checkpointed-sequence.md) |
 | 2 | new | [An acknowledged update from `'1 month'` to `'30 days'` is not stored](update-to-an-equal-interval-is-lost.md) |
 | 2 | new | [`timestamptz::DATE = day` drops the rows of a day's 25th hour](date-filter-drops-the-25th-hour.md) |
-| 2 | new | [`/v1/snapshot` names a snapshot for a write that `recover` has dropped](dropped-write-is-reported-as-visible.md) |
+| 2 | new | [A filter on the date of a TIMESTAMPTZ column makes a join in WHERE a cross product](date-filter-makes-a-join-a-cross-product.md) |
 | 2 | new | [`extract(year FROM x) = 2020` matches no row of a TIMESTAMP_NS column](extract-from-nanoseconds-matches-no-row.md) |
 | 2 | answers-21 | [Another token's failed allocation arrives as a value](failed-allocation-arrives-as-a-value.md) |
 | 2 | new | [A JSON number of over 15 digits compares with a quoted literal as text](long-json-number-compares-as-text.md) |
 | 2 | answers-22 | [POSITIONAL JOIN of a partitioned table pairs the wrong rows](positional-join-of-partitions-pairs-wrong-rows.md) |
 | 2 | new | [A semi join on inequalities turns NULLs into other values](semi-join-on-inequalities-loses-nulls.md) |
 | 2 | answers-25 | [Snapshots of two databases share size and mtime](two-databases-share-an-mtime.md) |
-| 2 | new | [A value between two `unnest` calls in a set operation is refused, or makes its column text](value-between-unnest-calls-has-no-type.md) |
-| 2 | new | [A load skips a row of data above the header if it alone starts with a word such as `Export`](load-drops-first-row-with-a-title-word.md) |
 | 2 | clients-27 | [A load guesses numbers and separators](load-guesses-numbers-and-separators.md) |
 | 2 | clients-28 | [A load takes a row for the header, or a total for a row](load-mistakes-headers-and-totals.md) |
 | 2 | clients-22 | [The Python package of 0.2.0 reports a stored write as failed](old-package-denies-a-stored-write.md) |
 | 2 | availability-12 | [Clients take a query service's process far above its memory limit](clients-exceed-the-services-memory-limit.md) |
-| 2 | new | [A commit that conflicts on a definition causes a failover if its transaction has replaced a key](commit-conflict-after-key-replacement-fails-over.md) |
 | 2 | new | [A commit that loads more index pages than its memory reserve causes a failover](commit-that-loads-a-large-index-fails-over.md) |
 | 2 | availability-7 | [A vacuum that runs out of memory causes a failover](failing-vacuum-causes-failovers.md) |
-| 2 | new | [After an interrupted `node add`, a metadata node without a vote looks like a follower](interrupted-node-add-leaves-a-hidden-learner.md) |
-| 2 | availability-4 | [A failover beside a long transaction stops writes for over a minute](large-wal-stops-writes-after-failover.md) |
+| 2 | availability-4 | [A failover beside a long transaction stops writes until the whole WAL is replayed](large-wal-stops-writes-after-failover.md) |
 | 2 | availability-6 | [One statement's memory fails other clients' commits and connections](memory-of-one-statement-fails-others.md) |
 | 2 | availability-11 | [One query passes an engine's memory ceiling](one-query-exceeds-the-memory-ceiling.md) |
 | 2 | availability-8 | [A crash of the gateway's engine repeats, because the quarantine misses it](quarantine-misses-repeated-crashes.md) |
-| 2 | new | [`restore` of an intact snapshot hangs if the gateway needs a page without a valid copy](restore-hangs-if-the-gateway-needs-a-lost-page.md) |
-| 2 | availability-13 | [An engine cannot spill again after its disk was full](spilling-stays-broken-after-a-full-disk.md) |
-| 3 | new | [A small transaction cannot use a sequence after another session has spilled](other-sessions-spill-refuses-a-sequence.md) |
 | 3 | new | [A MERGE on a partitioned table fails if an old row no longer passes a CHECK](partitioned-merge-checks-old-rows-again.md) |
-| 3 | new | [A READ ONLY transaction refuses statements that change no stored object](read-only-script-refuses-reads.md) |
-| 3 | new | [After `log_lost`, `recover` gives new writes the commit sequences of lost ones](recover-reuses-commit-sequences.md) |
 | 3 | new | [An explicit decimal cast in a macro, a lambda or a reused alias is refused as an implicit one](explicit-decimal-cast-is-refused.md) |
 | 3 | new | [The check for rounded decimals refuses queries whose results were exact](rounding-check-refuses-exact-results.md) |
-| 3 | new | [A limited token cannot use its own view if a word in it equals a constant view's name](word-in-a-view-counts-as-a-constant-view.md) |
-| 3 | new | [A limited token cannot `COPY` a file into a table with a generated column](limited-token-cannot-copy-into-generated-columns.md) |
 | 3 | clients-33 | [A load refuses ordinary files](load-refuses-ordinary-files.md) |
-| 3 | new | [A title row is refused as data if any row below the header starts with a word such as `Export`](title-word-in-data-refuses-a-title.md) |
 | 3 | new | [Each stock DuckDB connection counts as three refreshes](connection-counts-as-three-refreshes.md) |
-| 3 | new | [A compacting node that cannot reach the other storage nodes is never replaced](cut-off-compactor-is-never-replaced.md) |
 | 3 | availability-35 | [Full or failing disks fail queries on the gateway, or are reported as `invalid`](disk-faults-fail-gateway-requests.md) |
+| 3 | new | [A temporary table stays at the limit of temporary indexes after `DROP INDEX`](dropped-temporary-index-keeps-its-memory.md) |
 | 3 | availability-27 | [An innocent statement is refused for 10 minutes](innocent-statement-is-quarantined.md) |
 | 3 | new | [A page without a valid copy blocks `node add`, also after the runbook's `restore`](lost-page-blocks-membership-changes.md) |
 | 3 | availability-41 | [Many concurrent scans exceed a mount's memory bound](many-scans-exceed-the-mounts-memory.md) |
@@ -156,11 +144,8 @@ Each comes from reading, or from one run. None has a test.
 | 3 | new | [Pins does not name a client that keeps an old snapshot with autocommit queries](pins-omit-autocommit-client.md) |
 | 3 | availability-40 | [Reconnecting does not cure a lost lease](reconnect-stays-stale.md) |
 | 3 | availability-33 | [With two of three metadata nodes up, a restarted one does not vote](restarted-metadata-node-does-not-vote.md) |
-| 3 | new | [`table restore` refuses the only table with TIMESTAMPTZ_NS](restore-refuses-nanosecond-timestamps.md) |
 | 3 | new | [One slow call raises the reported latency quantiles for a minute](slow-call-distorts-latency-quantiles.md) |
 | 3 | availability-39 | [A mount's takeover drops live files, or keeps its old address](takeover-drops-files-or-keeps-old-address.md) |
-| 3 | new | [A timeout during a slow binding drops the temporary tables of its session](timeout-in-a-binding-ends-the-session.md) |
-| 3 | new | [A storage node that sends heartbeats but accepts no connection causes no problem in `status`](unreachable-storage-node-is-no-problem.md) |
 | 3 | availability-23 | [An unrelated transaction fails or stalls a write to another table](unrelated-transaction-fails-a-write.md) |
 
 ## Fixed bugs
@@ -176,9 +161,11 @@ Each comes from reading, or from one run. None has a test.
 | 1 | writes-17 | [After `backup restore` or `import`, old commit sequences make retries hang or lie](imported-keys-name-foreign-sequences.md) |
 | 1 | writes-12 | [An imported view without SQL text hid its tables from the guard](imported-view-without-text-hides-tables.md) |
 | 1 | writes-8 | [Index keys that bound differently later halted the database or crashed the engine](index-keys-bind-differently.md) |
+| 1 | new | [A MERGE that sets an INTERVAL stores a row twice, or keeps a deleted one](interval-merge-repeats-rows.md) |
 | 1 | writes-22 | [`/ready` and the count of missing pages allow the next step of a disk roll too early](nodes-report-safety-too-early.md) |
 | 1 | new | [Before storage version 2.0, a keyed table's new rows have other rows' STRUCT values](old-format-shifts-structs-of-keyed-table.md) |
 | 1 | writes-7 | [The comments that the gateway copies to a new partition cannot be replayed, and halt the database](partition-comments-halt-failover.md) |
+| 1 | new | [A MERGE into a partitioned table inserts duplicates if its source can choose among rows](partitioned-merge-evaluates-its-source-twice.md) |
 | 1 | writes-21 | [A removed or replaced storage node rejoins when systemd restarts it](removed-storage-node-rejoins.md) |
 | 1 | writes-16 | [A replaced gateway acknowledges a discarded write as a duplicate](replaced-gateway-acknowledges-a-duplicate.md) |
 | 1 | new | [Replaced storage nodes take their names back while their successors restart, and acknowledged rows are lost](replaced-node-returns-while-its-successor-restarts.md) |
@@ -227,9 +214,11 @@ Each comes from reading, or from one run. None has a test.
 | 1 | availability-2 | [One failed statement fills the storage disks for good](large-write-fills-disks-for-good.md) |
 | 1 | availability-1 | [Restarted metadata nodes refuse the tokens that are newer than their Raft snapshot](metadata-restart-refuses-new-tokens.md) |
 | 2 | writes-26 | [A backup succeeds but cannot be restored, also after `--full`](backup-reuses-a-corrupt-pack.md) |
+| 2 | new | [A transaction that reuses a key and reads another schema's table is acknowledged, and not stored](commit-key-ignores-the-read-schema.md) |
 | 2 | new | [Storage nodes that were moved by copying their directories return with the originals, and acknowledged rows are lost](copied-storage-directory-returns.md) |
 | 2 | new | [A backup that is delayed before it has a name counts as the newest, so a prune deletes newer data](delayed-backup-counts-as-newest.md) |
 | 2 | writes-31 | [A dense union whose type ids are not its members' indexes is stored as NULL](dense-union-values-become-null.md) |
+| 2 | new | [After a rename and a `table restore`, a discarded script is acknowledged as a duplicate](discarded-script-is-a-duplicate-after-a-rename.md) |
 | 2 | writes-34 | [`executemany` of an upsert differs from running it row by row](executemany-differs-from-row-by-row.md) |
 | 2 | new | [A UNIQUE index is lost if its rebuild at an engine's start fails](failed-index-rebuild-admits-duplicates.md) |
 | 2 | writes-32 | [A failover drops a UNIQUE index that names a temporary type](failover-drops-unique-index.md) |
@@ -237,21 +226,31 @@ Each comes from reading, or from one run. None has a test.
 | 2 | writes-28 | [A key's fingerprint ignores the session's schema, so a write to another table is skipped](key-fingerprint-ignores-the-schema.md) |
 | 2 | writes-35 | [A large ingest fires a statement trigger several times](large-ingest-fires-statement-trigger-twice.md) |
 | 2 | new | [A lost session can go unnoticed beyond 262,144 records](lost-session-is-unnoticed-beyond-the-record-limit.md) |
+| 2 | new | [A volatile subquery in a macro runs once for each partition](macro-subquery-repeats-per-partition.md) |
+| 2 | new | [A new partition loses the collation inside a struct or list, so a DELETE misses rows](new-partition-loses-nested-collation.md) |
 | 2 | new | [`node remove` takes the metadata node of an ambiguous name, and can leave one voter without a warning](node-remove-weakens-the-metadata-quorum.md) |
+| 2 | new | [One large MERGE or UPDATE that calls `nextval` repeats ids or crashes the engine](one-statement-evicts-its-sequence.md) |
+| 2 | new | [A VALUES list in parentheses stores other values if the gateway rewrites its INSERT](parenthesized-values-lose-column-types.md) |
+| 2 | new | [A `table.*` in a subquery of a partitioned write has two internal columns](partitioned-update-sees-internal-columns.md) |
 | 2 | new | [A prune inside the copy of a manifest leaves a listed backup that cannot be restored](prune-leaves-a-damaged-backup-listed.md) |
+| 2 | new | [`recover` drops the unsealed fences, so an attempt commits although `unused` was answered](recover-forgets-fences.md) |
 | 2 | writes-27 | [A backup that a prune restarts counts as the newest, so the next prune deletes newer data](restarted-backup-counts-as-newest.md) |
+| 2 | new | [A true retry is refused as a different request, although the search path does not change its tables](retry-is-refused-for-its-session-state.md) |
 | 2 | new | [The runbook's steps after `recover` replay the dropped writes out of order, and lose rows](runbook-replays-saved-writes-out-of-order.md) |
 | 2 | writes-37 | [`range(nextval('s'))` stores other rows than DuckDB](sequence-advances-in-each-binding.md) |
 | 2 | writes-33 | [A failover or reopen loses `OWNED BY`, and a sequence that owns itself crashes the seal](sequence-ownership-is-lost.md) |
+| 2 | new | [After `recover`, a sequence repeats the ids that the saved appends hold](sequence-repeats-after-recover.md) |
 | 2 | writes-24 | [`table restore` across a `restore` repeats or drops keyed writes](table-restore-across-a-restore.md) |
 | 2 | new | [`table restore` from a snapshot that records a dropped UNIQUE index loses the constraint](table-restore-loses-dropped-unique-index.md) |
 | 2 | writes-25 | [`table restore` matches idempotency keys to tables by name](table-restore-matches-keys-by-name.md) |
 | 2 | new | [`table restore` after an undone `restore` of an old snapshot repeats and drops keyed writes](table-restore-takes-recent-keys-for-expired.md) |
 | 2 | writes-23 | [A torn block of `raft.log` destroys committed entries](torn-raft-block-loses-commits.md) |
+| 2 | new | [A storage node deletes the pages that it could not read at its start](transient-read-error-deletes-pages.md) |
 | 2 | writes-36 | [Three writes that DuckDB refuses succeed, and change stored tables](writes-that-duckdb-refuses-succeed.md) |
 | 2 | answers-26 | [An error shows another token's SQL](checkpoint-error-shows-other-tokens-sql.md) |
 | 2 | answers-32 | [A cut-off query service accepts a revoked token without end](cut-off-service-accepts-a-revoked-token.md) |
 | 2 | new | [A decimal sum over joins was 100 times too large](decimal-sum-over-joins-loses-scale.md) |
+| 2 | new | [`/v1/snapshot` names a snapshot for a write that `recover` has dropped](dropped-write-is-reported-as-visible.md) |
 | 2 | answers-23 | [`latest` over HTTP stays old under DuckDB's metadata cache](http-metadata-cache-keeps-old-latest.md) |
 | 2 | answers-28 | [A limited token's ingest probes a forbidden table's keys](limited-ingest-probes-a-foreign-key.md) |
 | 2 | answers-27 | [A limited token drops an administrator's trigger](limited-token-drops-a-trigger.md) |
@@ -265,9 +264,11 @@ Each comes from reading, or from one run. None has a test.
 | 2 | answers-20 | [Reuse answers where DuckDB fails](reuse-answers-where-duckdb-fails.md) |
 | 2 | answers-19 | [Reuse changed the result type of `equi_width_bins`](reuse-changes-result-type.md) |
 | 2 | answers-18 | [ROLLBACK does not undo SET on the PostgreSQL port](rollback-keeps-postgres-setting.md) |
+| 2 | new | [The PostgreSQL port drops the time after a lowercase `t`, a `PM` before an offset, and the `ago` of an interval literal](time-text-loses-its-time-or-sign.md) |
 | 2 | answers-16 | [Timestamp parameters with PM or a zone abbreviation become other times](timestamp-parameter-text-has-another-meaning.md) |
 | 2 | answers-17 | [`to_timestamp` after a comparison inverts AT TIME ZONE](to-timestamp-after-comparison-inverts-time-zone.md) |
 | 2 | new | [A value after `max(COLUMNS(...))` or `unnest` in a set operation gets another column's type](value-after-expanded-columns-gets-wrong-type.md) |
+| 2 | new | [A value between two `unnest` calls in a set operation is refused, or makes its column text](value-between-unnest-calls-has-no-type.md) |
 | 2 | new | [A transaction's reads of an attached database have no snapshot, so a concurrent update is lost](attached-read-is-outside-the-transaction.md) |
 | 2 | new | [In a transaction, `now()` in an attached view is the time of an earlier transaction](attached-view-reads-an-earlier-transactions-time.md) |
 | 2 | new | [`close()` and the exit of a process wait for the statement of another thread](close-waits-for-another-threads-statement.md) |
@@ -282,6 +283,7 @@ Each comes from reading, or from one run. None has a test.
 | 2 | clients-19 | [`SET GLOBAL TimeZone` misses open cursors](global-time-zone-misses-open-cursors.md) |
 | 2 | clients-20 | [The key `0` is ignored, and a key that is not ASCII never loads](idempotency-key-is-ignored-or-unsendable.md) |
 | 2 | clients-15 | [`LIMIT?` becomes an alias, so a DELETE of one batch deletes every row](limit-marker-becomes-an-alias.md) |
+| 2 | new | [A load skips a row of data above the header if it alone starts with a word such as `Export`](load-drops-first-row-with-a-title-word.md) |
 | 2 | new | [A load skips rows of data above the header if their first word is one of a title](load-drops-rows-with-title-words.md) |
 | 2 | clients-29 | [A load garbles text](load-garbles-text.md) |
 | 2 | clients-31 | [A load's key repeats a file, or refuses its own retry](load-key-repeats-or-refuses-a-file.md) |
@@ -310,6 +312,8 @@ Each comes from reading, or from one run. None has a test.
 | 2 | clients-21 | [An unpickled `SessionLostError` says that the call had no effect](unpickled-error-says-no-effect.md) |
 | 2 | new | [In a transaction, a Python variable hides the stored table if `USE` spells the schema in another case](variable-hides-table-in-transaction.md) |
 | 2 | new | [`Writer.execute` drops the offset of a time, and the time of day in a list that starts with a date](writer-changes-parameter-values.md) |
+| 2 | new | [A comment on a column of a referenced table that calls a macro causes a failover](column-comment-breaks-the-checkpoint.md) |
+| 2 | new | [A commit that conflicts on a definition causes a failover if its transaction has replaced a key](commit-conflict-after-key-replacement-fails-over.md) |
 | 2 | availability-5 | [A gateway that is cut off from the cluster keeps its term, and its clients hang](cut-off-gateway-hangs-its-clients.md) |
 | 2 | availability-19 | [One damaged backup object stops all backups, or aborts a restore](damaged-backup-object-stops-backups.md) |
 | 2 | new | [The gateway's engine exits if it cannot start a thread](engine-exits-at-the-thread-limit.md) |
@@ -320,17 +324,25 @@ Each comes from reading, or from one run. None has a test.
 | 2 | new | [An index that is created after an uncommitted STRUCT update makes a DELETE cause a failover](index-after-struct-update-causes-failover.md) |
 | 2 | new | [An index on `age(t)` is accepted, and a DELETE from its table causes a failover](index-on-age-causes-failover.md) |
 | 2 | availability-21 | [One ingest locks DuckDB 1.5 readers out of their database](ingest-locks-out-old-readers.md) |
+| 2 | new | [After an interrupted `node add`, a metadata node without a vote looks like a follower](interrupted-node-add-leaves-a-hidden-learner.md) |
 | 2 | availability-18 | [Without a metadata leader, opens of `latest` hang for minutes](latest-hangs-without-a-leader.md) |
 | 2 | availability-17 | [A storage node is "catching up" for ever after transient read errors](node-catches-up-for-ever-after-read-errors.md) |
 | 2 | availability-16 | [`node remove` of a dead storage node hangs beside an idle clone](node-remove-hangs-beside-an-idle-clone.md) |
 | 2 | availability-20 | [A pinned or retained snapshot is deleted early](pinned-or-retained-snapshot-is-deleted-early.md) |
 | 2 | new | [A renamed child table leaves a stale foreign key, and a DELETE from its parent causes a failover](renamed-child-table-causes-failover.md) |
+| 2 | new | [`restore` of an intact snapshot hangs if the gateway needs a page without a valid copy](restore-hangs-if-the-gateway-needs-a-lost-page.md) |
 | 2 | new | [An ALTER TABLE blocks the gateway while a slow view of its table is bound](slow-view-blocks-alter-checkpoint.md) |
+| 2 | availability-13 | [An engine cannot spill again after its disk was full](spilling-stays-broken-after-a-full-disk.md) |
 | 2 | new | [`table restore` fails for a table with an index on a VARIANT value or a cast to JSON](table-restore-refuses-existing-index.md) |
 | 2 | new | [One session's temporary table with a key stops all writes to indexed tables until the session ends](temporary-index-blocks-keyed-writes.md) |
 | 2 | availability-9 | [Valid values panic in the engine's conversions to and from Arrow](valid-values-panic-in-conversions.md) |
 | 2 | availability-10 | [A view that has lost a commented column causes a failover](view-comment-causes-failover.md) |
 | 3 | new | [An INSERT with RETURNING is refused because it qualifies a column with its table](column-qualifier-counts-as-late-scan.md) |
+| 3 | new | [A small transaction cannot use a sequence after another session has spilled](other-sessions-spill-refuses-a-sequence.md) |
+| 3 | new | [A MERGE into a partitioned table cannot bind some columns of a table function](partitioned-merge-loses-function-columns.md) |
+| 3 | new | [A READ ONLY transaction refuses statements that change no stored object](read-only-script-refuses-reads.md) |
+| 3 | new | [After `log_lost`, `recover` gives new writes the commit sequences of lost ones](recover-reuses-commit-sequences.md) |
+| 3 | new | [A semi or anti join with a residual condition makes the statement's range joins nested loops](anti-join-makes-range-joins-nested-loops.md) |
 | 3 | answers-38 | [The PostgreSQL catalog drops a partitioned table's constraints](catalog-drops-constraints-of-partitioned-table.md) |
 | 3 | new | [A column's name counts as a view or table of `main`, and gets a limited token refused](column-name-counts-as-view-or-table.md) |
 | 3 | answers-39 | [`current_user` is 'duckdb' in a query that reads a table](current-user-is-duckdb-beside-a-table.md) |
@@ -346,7 +358,9 @@ Each comes from reading, or from one run. None has a test.
 | 3 | new | [An array of decimal-looking strings took seconds on each snapshot](string-literals-exhaust-type-inference.md) |
 | 3 | answers-41 | [`table list` prints control characters](table-list-prints-control-characters.md) |
 | 3 | new | [A text parameter after a `*` in a set operation is refused](text-parameter-after-star-is-refused.md) |
+| 3 | new | [A limited token cannot use its own view if a word in it equals a constant view's name](word-in-a-view-counts-as-a-constant-view.md) |
 | 3 | new | [Stock ADBC fails after about 200 keyed writes on one cursor](adbc-cursor-exceeds-the-header-limit.md) |
+| 3 | new | [With an attached database, `duckdb_functions()` and a schema-qualified catalog column raise `BinderException`](attached-database-breaks-catalog-queries.md) |
 | 3 | clients-38 | [A busy transaction is rolled back as idle](busy-transaction-is-rolled-back-as-idle.md) |
 | 3 | clients-37 | [With Polars installed, Ctrl-C does not stop dbt](dbt-ignores-sigint-beside-polars.md) |
 | 3 | new | [After a failover or an idle hour, every later run of a dlt pipeline fails](dlt-pipeline-never-recovers-its-session.md) |
@@ -355,15 +369,20 @@ Each comes from reading, or from one run. None has a test.
 | 3 | new | [After `from_arrow` of a dataset or a stream, a connection refuses all concurrent calls](from-arrow-refuses-later-concurrent-calls.md) |
 | 3 | new | [`Writer.ingest` fails for DataFrames that 0.3.0 stored exactly](ingest-refuses-exact-dataframes.md) |
 | 3 | new | [`Writer.ingest` raises OverflowError for a zoned time of the year 9999 in a list or a struct](ingest-refuses-nested-times-of-the-year-9999.md) |
+| 3 | new | [An interrupt inside a transaction loses the connection's session state](interrupt-in-a-transaction-loses-the-session.md) |
 | 3 | new | [`Writer.ingest` of over 4 MiB with a union or list view column always fails](large-union-ingest-has-an-unknown-outcome.md) |
+| 3 | new | [A limited token cannot `COPY` a file into a table with a generated column](limited-token-cannot-copy-into-generated-columns.md) |
 | 3 | new | [A key that is reused with a corrected option reports success and keeps the old values](load-key-ignores-corrected-options.md) |
 | 3 | new | [A header such as `Origin,Destination` is refused for a new table of only text](load-refuses-ordinary-text-headers.md) |
 | 3 | new | [A title row is refused as data if a row of the file is sparse](load-refuses-title-rows.md) |
 | 3 | new | [A last row of data is refused as a total because of one column](load-takes-a-row-number-for-a-total.md) |
 | 3 | new | [A last row of data is refused as a total if it is half the sum of the others](load-takes-half-a-sum-for-a-total.md) |
+| 3 | new | [The WAL limit cancels a long time-range model of SQLMesh](long-sqlmesh-model-is-cancelled.md) |
 | 3 | new | [`connect` refuses a pipe that 0.3.0 loaded exactly](pipe-with-explicit-columns-is-refused.md) |
+| 3 | new | [The relation of a `RETURNING` clause cannot be queried after its table has been dropped or renamed](returned-rows-need-their-table.md) |
 | 3 | clients-36 | [`pagelayer sql` refuses a script for a key that nobody gave](sql-command-blames-a-key-never-given.md) |
 | 3 | new | [A stored table with a UUID, JSON, BIT, BIGNUM or TIMETZ column cannot be read by a local statement](table-with-uuid-cannot-be-downloaded.md) |
+| 3 | new | [A title row is refused as data if any row below the header starts with a word such as `Export`](title-word-in-data-refuses-a-title.md) |
 | 3 | clients-40 | [A UHUGEINT, or dlt's Arrow dataset, cannot be fetched](uhugeint-and-dlt-arrow-cannot-be-fetched.md) |
 | 3 | clients-34 | [Valid multipart loads are refused](valid-multipart-load-is-refused.md) |
 | 3 | clients-39 | [An autocommit write with a Python function is not retried](write-with-python-function-is-not-retried.md) |
@@ -373,15 +392,18 @@ Each comes from reading, or from one run. None has a test.
 | 3 | availability-37 | [A clone keeps its parent's later pages for ever](clone-keeps-later-pages.md) |
 | 3 | new | [Two updates of one table fail at their commit if the session cannot bind a generated column](commit-binds-generated-columns.md) |
 | 3 | availability-24 | [A `CREATE TABLE IF NOT EXISTS` without effect fails other jobs](create-if-not-exists-fails-other-jobs.md) |
+| 3 | new | [A compacting node that cannot reach the other storage nodes is never replaced](cut-off-compactor-is-never-replaced.md) |
 | 3 | availability-36 | [A storage node or mount does not start on a damaged or full disk](damaged-or-full-disk-prevents-a-start.md) |
 | 3 | availability-31 | [A dead client's query goes on](dead-clients-query-keeps-running.md) |
 | 3 | availability-32 | [A dictionary is spooled again for each batch](dictionary-is-spooled-for-each-batch.md) |
 | 3 | new | [The record of a dropped UNIQUE index outlives its table, and refuses a new table of that name](dropped-index-record-outlives-its-table.md) |
 | 3 | new | [`import` refuses a valid file with a small block size](import-refuses-a-small-block-size.md) |
 | 3 | new | [After `node remove`, `pagelayer up` no longer starts on its directory](local-cluster-fails-after-node-remove.md) |
+| 3 | new | [A storage node that closes an idle clone's log is reported as a gateway that is down](log-repair-is-reported-as-a-gateway.md) |
 | 3 | new | [The default memory limits ignore systemd's `MemoryMax`](memory-limit-ignores-the-units-cgroup.md) |
 | 3 | availability-42 | [A partitioned table never rolls, or is unreadable in a clone](partitioned-table-keeps-qualified-names.md) |
 | 3 | availability-26 | [A commit that is refused for its key keeps the transaction's locks](refused-commit-keeps-its-locks.md) |
+| 3 | new | [`table restore` refuses the only table with TIMESTAMPTZ_NS](restore-refuses-nanosecond-timestamps.md) |
 | 3 | new | [A script with a temporary table fails with `session_lost` after a conflict, although it has no session](script-with-temporary-table-is-not-retried.md) |
 | 3 | new | [A staged load into a partitioned table makes other jobs' valid statements on that table fail as `invalid`](staged-load-fails-statements-on-partitioned-table.md) |
 | 3 | new | [The indexes of stored tables block writes to small temporary tables with a key while a transaction is open](stored-index-blocks-temporary-writes.md) |
@@ -390,5 +412,7 @@ Each comes from reading, or from one run. None has a test.
 | 3 | new | [`DROP INDEX` on a temporary table is refused once indexes take three quarters of the memory limit](temporary-index-cannot-be-dropped.md) |
 | 3 | new | [Another session's temporary table makes a commit fail with "disks are nearly full"](temporary-table-counts-as-commit-size.md) |
 | 3 | availability-29 | [A temporary view blocks other limited tokens](temporary-view-blocks-other-tokens.md) |
+| 3 | new | [A timeout during a slow binding drops the temporary tables of its session](timeout-in-a-binding-ends-the-session.md) |
 | 3 | availability-25 | [Timeouts and cancellations are ignored in a queue, or while binding](timeout-is-ignored-in-queue-or-binding.md) |
 | 3 | new | [With five or more storage nodes, two that are down stop the statements that write pages, and make the gateways fail over in a loop](two-storage-nodes-down-stop-writes.md) |
+| 3 | new | [A storage node that sends heartbeats but accepts no connection causes no problem in `status`](unreachable-storage-node-is-no-problem.md) |
