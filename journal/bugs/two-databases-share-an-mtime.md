@@ -18,7 +18,8 @@ The mtime's second is the snapshot's id plus a hash of the database, modulo 60.
 
 ## Fix
 
-Not attempted yet. Widen the modulus, or derive the second from a counter of the whole cluster.
+No code was changed. Within the manual's promise that `mtime` is at most a minute before the seal, no complete fix exists: the files of one minute have fewer than 120 seconds to share, and any number of databases can seal files of one size in it.
+A counter of the whole cluster would keep up to 60 files a minute apart, but needs a field in the stored snapshot record; that is still to try. A wider modulus would put `mtime` days before the seal, which misleads `rsync -u` and `find -newer`.
 
 ## Cost
 
