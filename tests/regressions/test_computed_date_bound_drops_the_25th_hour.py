@@ -1,4 +1,4 @@
-"""A filter on the date of a TIMESTAMPTZ matches a day's 25th hour, however its bound is computed."""
+"""A filter on the date of a TIMESTAMPTZ matches the 25th hour of a day that is computed."""
 
 import pytest
 
