@@ -52,6 +52,8 @@ Each comes from reading, or from one run. None has a test.
 - `recover` with two rejected tables, session records after `recover`, and an imported WAL with volatile defaults.
 - `backup restore` without `--backup` should start again whenever a newer backup has appeared. An abandoned import holds its pages for 12 hours.
 - No command removes the session records of vanished clients, so at `--max-idempotency-keys` new transactions stay refused.
+- A keyed transaction that uses both of two schemas is taken for a duplicate if its key is reused after another `USE`.
+- No test covers the quarantine of a commit whose file check fails, since its only known trigger is fixed.
 - Three crashing commits would quarantine the template of their transaction's last statement, for all jobs.
 - After `recover`, a CYCLE sequence takes its highest logged counter, not its last (seen once). `load --wait` may lack the check for dropped writes.
 - The binding of a keyed request's search path has no timeout. A skipped `CREATE IF NOT EXISTS` may confuse names that differ in the case of a non-ASCII letter.
@@ -69,6 +71,7 @@ Each comes from reading, or from one run. None has a test.
 **Queries**
 
 - `lag` with a struct default rounds without a refusal, and `system.main.date_part` of a TIMESTAMP_NS column matched no row. Each was seen once.
+- Any view that calls `nextval` makes a query service refuse `histogram(...)` as a write, as in 0.3.0. On a gateway, such a query skips the workarounds for DuckDB's planner.
 - While the metadata leader runs 0.3.0, a query service assumes a `lease_duration` of 60 s for its tokens.
 - `RESET snapshot` after a temporary table or `setseed` in a script fails, and leaves the connection on the old snapshot, as in 0.3.0.
 - `contain_panic` has never caught a panic on the real system, and `normalize.rs` and `values/export.rs` do not use it.
@@ -76,6 +79,7 @@ Each comes from reading, or from one run. None has a test.
 
 **Loads**
 
+- `Export,5` directly above the header is still skipped as a title, and `Period ending,2026-01-01` is refused.
 - `Total,30` above a footer `Rows,2` is stored. A file loads twice through `**/*/*.csv` with a `latest` link, through a link to the file itself, or in a keyed rerun after a new link that sorts earlier. Each was seen once, and 0.3.0 does the same.
 - Unlike 0.3.0, `-2.5` with a later file's `+3` gives VARCHAR, the title `Week,12` is refused for an existing table, and so is a later JSON file with the list `[1,"a"]`.
 
@@ -84,6 +88,7 @@ Each comes from reading, or from one run. None has a test.
 - `narrow_integers` (`flight/jdbc.rs`) turns JDBC's `setLong` values into INTEGER, which may overflow `? * ?`.
 - A pipe inside an attached view or macro, and a new reader over an exhausted generator, are not detected.
 - After a change of authority, an open `connect` takes 120 s to raise `OutcomeUnknownError`, although no handshake has succeeded (seen once).
+- A script `INSERT; BEGIN; ...; COMMIT` that loses its gateway says to run it again, although its first INSERT is stored.
 - A really full `TMPDIR`, dbt's Python and microbatch models at a lost commit, and dlt after an outage of over 120 s.
 - In SQLAlchemy's pool, one checkout's `USE` now reaches later checkouts across seals.
 - A second Ctrl-C during a commit, gevent, Python 3.12 and later, SQLMesh's unique-key and SCD models, and a mount's restart with two DuckDB 1.5 instances.
@@ -109,6 +114,7 @@ Each comes from reading, or from one run. None has a test.
 | 2 | writes-38 | [A proxy that retries applies an HTTP write without a key twice](proxy-repeats-http-write.md) |
 | 2 | new | [`recover` rewinds a sequence that a checkpointed commit has advanced](recover-rewinds-a-checkpointed-sequence.md) |
 | 2 | new | [An acknowledged update from `'1 month'` to `'30 days'` is not stored](update-to-an-equal-interval-is-lost.md) |
+| 2 | new | [A date filter whose bound comes from a list or a struct still drops the rows of a day's 25th hour](computed-date-bound-drops-the-25th-hour.md) |
 | 2 | new | [`timestamptz::DATE = day` drops the rows of a day's 25th hour](date-filter-drops-the-25th-hour.md) |
 | 2 | new | [A filter on the date of a TIMESTAMPTZ column makes a join in WHERE a cross product](date-filter-makes-a-join-a-cross-product.md) |
 | 2 | new | [`extract(year FROM x) = 2020` matches no row of a TIMESTAMP_NS column](extract-from-nanoseconds-matches-no-row.md) |
@@ -231,10 +237,12 @@ Each comes from reading, or from one run. None has a test.
 | 2 | new | [`node remove` takes the metadata node of an ambiguous name, and can leave one voter without a warning](node-remove-weakens-the-metadata-quorum.md) |
 | 2 | new | [One large MERGE or UPDATE that calls `nextval` repeats ids or crashes the engine](one-statement-evicts-its-sequence.md) |
 | 2 | new | [A VALUES list in parentheses stores other values if the gateway rewrites its INSERT](parenthesized-values-lose-column-types.md) |
+| 2 | new | [A MERGE into a partitioned table evaluates a source function's arguments twice, and inserts a matching row again](partitioned-merge-repeats-function-arguments.md) |
 | 2 | new | [A `table.*` in a subquery of a partitioned write has two internal columns](partitioned-update-sees-internal-columns.md) |
 | 2 | new | [A prune inside the copy of a manifest leaves a listed backup that cannot be restored](prune-leaves-a-damaged-backup-listed.md) |
 | 2 | new | [`recover` drops the unsealed fences, so an attempt commits although `unused` was answered](recover-forgets-fences.md) |
 | 2 | writes-27 | [A backup that a prune restarts counts as the newest, so the next prune deletes newer data](restarted-backup-counts-as-newest.md) |
+| 2 | new | [The retry of a committed transaction is told to use a new key once a view reads another schema](retry-is-refused-after-a-view-change.md) |
 | 2 | new | [A true retry is refused as a different request, although the search path does not change its tables](retry-is-refused-for-its-session-state.md) |
 | 2 | new | [The runbook's steps after `recover` replay the dropped writes out of order, and lose rows](runbook-replays-saved-writes-out-of-order.md) |
 | 2 | writes-37 | [`range(nextval('s'))` stores other rows than DuckDB](sequence-advances-in-each-binding.md) |

@@ -3,10 +3,9 @@
 - Id: new
 - Section: writes
 - Rank: 2
-- Status: open
+- Status: fixed
 - Found by: a model that tested the fixes of writes to partitioned tables
 - Test: `tests/regressions/test_partitioned_merge_repeats_function_arguments.py`
-- Known issue: A MERGE into a partitioned table can miss a matching row and insert it again, if its source is a call such as `unnest([nextval('s')])` or `range(...)` with a volatile argument. Store the source in a temporary table first.
 
 ## Symptom
 
@@ -20,8 +19,8 @@ and the query for the staged rows gets other values than the `MERGE`.
 
 ## Fix
 
-Not attempted yet. Suggested: if the arguments call a function, store the operand or stage all rows, as for a subquery.
+A table function is left in the statement only if its arguments have no parenthesis. Otherwise the MERGE takes the path that evaluates the whole statement once.
 
 ## Cost
 
-Not measured.
+Such a MERGE rewrites the whole table, also for a harmless call in the arguments. Not measured.

@@ -3,10 +3,9 @@
 - Id: new
 - Section: writes
 - Rank: 2
-- Status: open
+- Status: fixed
 - Found by: a model that tested the fixes of a key's search path
 - Test: `tests/regressions/test_retry_is_refused_after_a_view_change.py`
-- Known issue: After any `SET`, the retry of a keyed transaction is refused as "a different request" if a view that it reads now uses another schema, although its write is stored. Check the rows before you use a new key.
 
 ## Symptom
 
@@ -23,8 +22,8 @@ A retry of a transaction with `DROP SCHEMA IF EXISTS ... CASCADE` is refused too
 
 ## Fix
 
-Not attempted yet. Suggested: count only a search path as state, or give this refusal the outcome `unknown` too.
+A request with the same text and values but other schemas always gets `key_reused` with an unknown outcome, and the advice to check the tables. The case that called it a different request is removed.
 
 ## Cost
 
-Not measured.
+A key that is reused in another schema is refused with an unknown outcome, although that attempt had no effect.

@@ -3,18 +3,15 @@
 import pytest
 
 from tests.regressions.availability_support import create_arguments
-from tests.regressions.outcome_support import WrongOutcomeError, check_one_of, try_sql
+from tests.regressions.outcome_support import check_one_of, try_sql
 
 SETUP = """CREATE SEQUENCE ids;
     CREATE TABLE shipments AS SELECT range AS id, 'old' AS note FROM range(50)"""
 MERGE = """MERGE INTO shipments USING unnest([nextval('ids')]) AS source(id) USING (id)
     WHEN MATCHED THEN UPDATE SET note = 'new' WHEN NOT MATCHED THEN INSERT VALUES (id, 'new')"""
-REPEATED_CALL_FAILURE = pytest.mark.xfail(
-    strict=True, raises=WrongOutcomeError, reason="each binding evaluates the arguments again"
-)
 
 
-@pytest.mark.parametrize("is_partitioned", [False, pytest.param(True, marks=REPEATED_CALL_FAILURE)])
+@pytest.mark.parametrize("is_partitioned", [False, True])
 def test_matching_row_is_not_inserted_again(start_cluster, is_partitioned):
     """Each value of the sequence matches a row. A refusal is accepted for a partitioned table."""
     cluster = start_cluster(*create_arguments())

@@ -4,21 +4,16 @@ import pytest
 from adbc_driver_manager import Error
 
 from tests.regressions.availability_support import create_arguments
-from tests.regressions.outcome_support import WrongOutcomeError, check_outcome
+from tests.regressions.outcome_support import check_outcome
 from tests.regressions.search_path_support import write_with_key
 
 SETUP = """
     CREATE SCHEMA blue; CREATE TABLE blue.rates AS SELECT 1 AS id;
     CREATE SCHEMA green; CREATE TABLE green.rates AS SELECT 1 AS id;
     CREATE VIEW rates AS FROM blue.rates; CREATE TABLE totals (id BIGINT)"""
-CHANGED_SCHEMA_FAILURE = pytest.mark.xfail(
-    strict=True, raises=WrongOutcomeError, reason="the fingerprint has the schemas behind the view"
-)
 
 
-@pytest.mark.parametrize(
-    "session_sql", [None, pytest.param("SET TimeZone = 'UTC'", marks=CHANGED_SCHEMA_FAILURE)]
-)
+@pytest.mark.parametrize("session_sql", [None, "SET TimeZone = 'UTC'"])
 def test_retry_is_a_duplicate_or_has_an_unknown_outcome(start_cluster, session_sql):
     cluster = start_cluster(*create_arguments())
     cluster.execute(SETUP)

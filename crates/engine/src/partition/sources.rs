@@ -170,7 +170,12 @@ fn list_unrepeatable_operands(
                 && (index - 1 == start || cursor.is_any_at(index - 2, &[".", ":"]))
         });
         if is_function {
-            if rewrite.has_subquery(cursor, range.clone()) {
+            // Each binding evaluates a call in the arguments again, and the plan hides a volatile one.
+            let has_nested_call = (cursor.iterate_level(start))
+                .take_while(|&index| index < range.end)
+                .filter(|&index| cursor[index].is("("))
+                .any(|open| (open + 1..cursor.skip_group(open)).any(|index| cursor[index].is("(")));
+            if has_nested_call || rewrite.has_subquery(cursor, range.clone()) {
                 return Ok(None);
             }
         } else if is_reader || !is_table(connection, cursor, start)? {

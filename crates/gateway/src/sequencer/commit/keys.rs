@@ -431,8 +431,7 @@ impl Keys {
                     let is_same_text = file_hash.is_none() && tag <= ValuesHash::TAG_BITS;
                     let is_duplicate = match values_hash.filter(|_| is_same_text) {
                         Some(hash) if hash.accepts_tag(tag) => true,
-                        // Each of the two depends on a search path of its own.
-                        Some(hash) if hash.may_depend_on_session && tag & 1 == 1 => false,
+                        // A changed view also changes the schemas that a true retry uses.
                         Some(_) => {
                             return Err(SequencerError::KeyReused(format!(
                                 "idempotency key {key:?} was used for a different request, or for this one with another search path (commit sequence {}): check the tables, and only if the write is missing, use a new key",
