@@ -1,0 +1,25 @@
+# A load stores a row of totals if the subtotals above it have unknown labels
+
+- Id: new
+- Section: clients
+- Rank: 3
+- Status: open
+- Found by: a model that tested the fixes of file loads
+- Test: `tests/regressions/test_load_stores_a_total_below_named_subtotals.py`
+- Known issue: A load stores subtotals and their total as data if the labels of the subtotals have no word such as `Total` or `Summe`, as in `Nord Ergebnis` or `North`. Remove those rows first.
+
+## Symptom
+
+A file with the subtotals `Nord Ergebnis` and `Sued Ergebnis` and the total `Gesamtergebnis` loads, so the sum of its column is three times too large. So does one with `North` and `South` above their rows, and `Total`. 0.3.0 did the same.
+
+## Cause
+
+Since the [fix for half a sum](load-takes-half-a-sum-for-a-total.md), `find_total` (crates/loader/src/totals.rs:128) allows for subtotals only if another label is empty or contains one of `LABELS`.
+
+## Fix
+
+Not attempted yet. Suggested: count a row as a subtotal if its value is the sum of adjacent rows, whatever its label is.
+
+## Cost
+
+Not measured.

@@ -1,0 +1,25 @@
+# A name that contains `sum` makes a load refuse a last row of data as a total
+
+- Id: new
+- Section: clients
+- Rank: 3
+- Status: open
+- Found by: a model that tested the fixes of file loads
+- Test: `tests/regressions/test_load_takes_a_name_for_a_subtotal.py`
+- Known issue: A load refuses a last row named `Total` that is half the sum of the others, if another name contains `sum` or `total`, such as `Consumers`. Move the row up.
+
+## Symptom
+
+A regression: 0.3.0 loaded `Consumers Coop,1.79`, `BP,1.82`, `Total,1.80`. The error now says that 1.80 is the sum of the values above it. `TotalEnergies` has the same effect.
+
+## Cause
+
+`has_label_word` (crates/loader/src/totals.rs:56), from the [fix for half a sum](load-takes-half-a-sum-for-a-total.md), matches substrings.
+
+## Fix
+
+Not attempted yet. Suggested: count a row as a subtotal only if its value is the sum of adjacent rows.
+
+## Cost
+
+Not measured.
