@@ -21,6 +21,7 @@ The service lowers RLIMIT_DATA of the whole engine (crates/engine-client/src/pro
 Partly fixed. The engine's allocation functions count every failure. A statement that reaches `json_serialize_sql` or `json_serialize_plan` fails with "Out of Memory Error" if the count changes while it runs.
 The engine's own calls of both functions fail on such a value too: the check for rounded decimals had passed without a plan.
 The query is not repeated, because the one that overruns gets the same error. So the original script, which also counts errors, would reject a complete fix, and the test now accepts that error.
+`test_memory_that_duckdb_does_not_count_fails_only_its_own_query` had asserted the value, and now requires the error.
 
 Still open: DuckDB's own memory limit refuses an allocation without calling those functions, and that error still arrives as a value, in 2 of 2 runs of the test.
 Suggested: shadow both functions with temporary macros that raise an error for such a value, as crates/engine/src/planner_faults.rs does for `date_part`.

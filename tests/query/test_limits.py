@@ -87,9 +87,9 @@ def test_memory_that_duckdb_does_not_count_fails_only_its_own_query(start_cluste
     def wait_for_free_memory():
         wait_until(lambda: get_metric(cluster, "engine_memory_bytes") < 300e6, "the memory is free")
 
-    # Each would take gigabytes. The first reports a failed allocation in its result.
+    # Each would take gigabytes. The first function catches its failed allocation.
     sql = "SELECT json_serialize_sql('SELECT ' || repeat('(', 10000))->>'error'"
-    assert client.query_value(sql) == "true"
+    assert "an allocation failed in the engine" in get_error(client, sql)
     wait_for_free_memory()
     sql = """SELECT json_transform('1', '"DECIMAL' || repeat('(', 10000) || '"')"""
     assert "DECIMAL((" in get_error(client, sql)

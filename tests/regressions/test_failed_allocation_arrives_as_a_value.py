@@ -26,6 +26,7 @@ def test_queries_beside_an_overrun_are_correct(start_cluster):
     cluster = start_cluster("--query-arg=--memory-limit=1GB", "--query-arg=--engine-threads=2")
     overrun_client = QueryClient(cluster, token=create_token(cluster, "notebook", "--role=reader"))
     deadline, indexes, wrong_results = time.monotonic() + DURATION_SECONDS, itertools.count(), []
+    correct_results = []
 
     def should_continue():
         return time.monotonic() < deadline and not wrong_results
@@ -40,6 +41,8 @@ def test_queries_beside_an_overrun_are_correct(start_cluster):
                 value = str(error)
             if '"error":false' not in value:
                 wrong_results.append(value)
+            else:
+                correct_results.append(value)
 
     with ThreadPoolExecutor(THREAD_COUNT) as pool:
         futures = [pool.submit(run_valid_queries) for _ in range(THREAD_COUNT)]
@@ -49,4 +52,5 @@ def test_queries_beside_an_overrun_are_correct(start_cluster):
             time.sleep(0.3)
         for future in futures:
             future.result()
+    assert correct_results or wrong_results, "every query has failed"
     check_one_of(wrong_results, [])

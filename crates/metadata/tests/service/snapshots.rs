@@ -28,10 +28,13 @@ async fn an_unpublished_snapshot_is_visible_only_to_watchers() {
     }
     assert!(list_snapshot_ids(&cluster).await.is_empty());
     // A lookup of a past time waits for the publication.
-    let snapshot = find_snapshot(&cluster, "2027-01-01T00:00:00Z").await;
-    assert_eq!(snapshot.unwrap().record.id, SnapshotId(1));
-    assert_eq!(list_snapshot_ids(&cluster).await, [1]);
-    let view = cluster.call(watch(Some(view.version))).await.unwrap();
+    let look_up_time = async {
+        let snapshot = find_snapshot(&cluster, "2001-01-01T00:00:00Z").await;
+        assert_eq!(snapshot.unwrap().record.id, SnapshotId(1));
+        assert_eq!(list_snapshot_ids(&cluster).await, [1]);
+    };
+    let (view, ()) = tokio::join!(cluster.call(watch(Some(view.version))), look_up_time);
+    let view = view.unwrap();
     assert_eq!(
         (view.latest.unwrap().id, view.staged.len()),
         (SnapshotId(1), 0)
