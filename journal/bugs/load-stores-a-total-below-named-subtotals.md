@@ -3,10 +3,9 @@
 - Id: new
 - Section: clients
 - Rank: 3
-- Status: open
+- Status: fixed
 - Found by: a model that tested the fixes of file loads
 - Test: `tests/regressions/test_load_stores_a_total_below_named_subtotals.py`
-- Known issue: A load stores subtotals and their total as data if the labels of the subtotals have no word such as `Total` or `Summe`, as in `Nord Ergebnis` or `North`. Remove those rows first.
 
 ## Symptom
 
@@ -18,7 +17,7 @@ Since the [fix for half a sum](load-takes-half-a-sum-for-a-total.md), `find_tota
 
 ## Fix
 
-Not attempted yet. Suggested: count a row as a subtotal if its value is the sum of adjacent rows, whatever its label is.
+A number that is the sum of the two or more numbers since the last such number also counts as a subtotal, whatever its label.
 
 ## Cost
 

@@ -3,10 +3,9 @@
 - Id: new
 - Section: clients
 - Rank: 3
-- Status: open
+- Status: fixed
 - Found by: a model that tested the fixes of file loads
 - Test: `tests/regressions/test_load_takes_a_name_for_a_subtotal.py`
-- Known issue: A load refuses a last row named `Total` that is half the sum of the others, if another name contains `sum` or `total`, such as `Consumers`. Move the row up.
 
 ## Symptom
 
@@ -18,8 +17,8 @@ A regression: 0.3.0 loaded `Consumers Coop,1.79`, `BP,1.82`, `Total,1.80`. The e
 
 ## Fix
 
-Not attempted yet. Suggested: count a row as a subtotal only if its value is the sum of adjacent rows.
+A label counts as a subtotal's only if a whole word is a total's, or ends in `summe`.
 
 ## Cost
 
-Not measured.
+None.

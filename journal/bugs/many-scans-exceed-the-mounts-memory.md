@@ -12,6 +12,7 @@
 
 With 300 threads that read a snapshot of 1.3 GB with direct I/O, a mount with a cache of 512 MiB stayed over 30% above it.
 The test later stayed within the bound in a full CI run, with no fix of the mount's memory. So its expected failure is not strict.
+An attempt to force it paused all storage nodes for 0.5 s of every 1.5 s. Against a bound of 589 MiB, the peaks on a nearly idle machine were 602 and 1,306 MiB with the pauses, and 583 and 561 MiB without. On an overloaded one, with an earlier build, they were 830 and 847, and 1,259 and 1,196 MiB. A margin of 13 MiB is too small for a strict mark.
 
 ## Cause
 

@@ -21,7 +21,7 @@ The quarantine tracks only statements, by their exact text, in the gateways' mem
 A client's ingest is tracked by its table and rows; acknowledged appends still are not. A write whose template DuckDB has blamed three times is refused with any values. The comment [is handled on its own](column-comment-breaks-the-checkpoint.md).
 Two existing tests needed a failover for each of several statements, and now vary an alias instead of a literal. A model that tested the fix found them equivalent.
 
-Open: the records are still only in the gateways' memory. Storing them was not attempted.
+Open: the records are still only in the gateways' memory. Storing them was not attempted. From reading, a gateway that takes over before it has stood by also misses the last record, so the tests wait for the standby before each crash.
 
 ## Cost
 

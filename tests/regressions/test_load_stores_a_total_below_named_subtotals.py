@@ -4,12 +4,8 @@ import pytest
 
 from tests.regressions.load_support import Loader, Refusal
 
-LABEL_FAILURE = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a subtotal needs a known word in its label"
-)
 
-
-@pytest.mark.parametrize("suffix", ["Summe", pytest.param("Ergebnis", marks=LABEL_FAILURE)])
+@pytest.mark.parametrize("suffix", ["Summe", "Ergebnis"])
 def test_total_below_subtotals_is_refused(shared_cluster, tmp_path, suffix):
     contents = (
         f"region,amount\nKiel,10\nBremen,21\nNord {suffix},31\n"

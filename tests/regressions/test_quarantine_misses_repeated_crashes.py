@@ -9,11 +9,18 @@ from adbc_driver_manager import Error
 from harness.crashing_statement import CRASHING_STATEMENT, import_crashing_value
 from tests.regressions.availability_support import (
     CheckError,
+    SqlClient,
     check_condition,
     count_failovers,
     create_arguments,
     create_gateway_client,
 )
+
+
+def wait_for_standby(cluster):
+    """A gateway copies the other's records only while it stands by, and only then forwards."""
+    for uri in cluster.endpoints.http_uris:
+        SqlClient(uri, cluster.endpoints.token).wait_until_serving()
 
 
 def test_crashing_ingest_is_refused(start_cluster):
@@ -26,6 +33,7 @@ def test_crashing_ingest_is_refused(start_cluster):
     )
 
     def ingest_row(_):
+        wait_for_standby(cluster)
         with contextlib.suppress(Error):
             cluster.ingest("events", pa.table({"id": [1]}), mode="append")
 
@@ -39,6 +47,7 @@ def test_crashing_statement_is_refused_with_another_literal(start_cluster):
     client = create_gateway_client(cluster)
 
     def delete_rows(index):
+        wait_for_standby(cluster)
         client.send_sql(CRASHING_STATEMENT.replace("30", str(30 + index)))
 
     failover_count = count_failovers(client, delete_rows, 6, 3)

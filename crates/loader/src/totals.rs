@@ -39,6 +39,10 @@ struct Summary {
     last_number: Option<f64>,
     /// Whether a number is not the previous one plus 1, as it is in a column of row numbers.
     has_gap: bool,
+    /// The sum and the count of the numbers since the last subtotal.
+    group: (f64, usize),
+    /// Whether a number is the sum of its group.
+    has_subtotal: bool,
 }
 
 fn is_label(text: &str) -> bool {
@@ -55,7 +59,8 @@ fn is_label(text: &str) -> bool {
 /// Also true of a subtotal's label, such as `North America Total` or `Zwischensumme`.
 fn has_label_word(text: &str) -> bool {
     let text = text.to_lowercase();
-    LABELS.iter().any(|label| text.contains(label))
+    (text.split(|character: char| !character.is_alphabetic()))
+        .any(|word| LABELS.contains(&word) || word.ends_with("summe"))
 }
 
 /// Returns the number, and its count of decimal places.
@@ -113,6 +118,14 @@ pub fn find_total(
                 summary.sum += number;
                 summary.nonzero_count += usize::from(number != 0.0);
                 summary.scale = summary.scale.max(scale);
+                let (group_sum, group_count) = summary.group;
+                let is_subtotal = group_count >= MIN_LABELED_ROW_COUNT
+                    && (group_sum - number).abs() <= number.abs() * 1e-6;
+                summary.has_subtotal |= is_subtotal;
+                summary.group = match is_subtotal {
+                    true => (0.0, 0),
+                    false => (group_sum + number, group_count + 1),
+                };
                 let previous = summary.last_number.replace(number);
                 summary.has_gap |= previous.is_some_and(|previous| previous + 1.0 != number);
             }
@@ -125,11 +138,12 @@ pub fn find_total(
     };
     let is_total = |((number_index, total), summary): &(&(usize, f64), &Summary)| {
         // Subtotals add the values once more.
-        let factors: &[f64] = if label_count > 1 || (has_label && empty_label_count > 1) {
-            &[2.0, 3.0]
-        } else {
-            &[2.0]
-        };
+        let factors: &[f64] =
+            if label_count > 1 || (has_label && (empty_label_count > 1 || summary.has_subtotal)) {
+                &[2.0, 3.0]
+            } else {
+                &[2.0]
+            };
         let is_row_number = !summary.has_gap
             && (totals.len() > 1 || Some(number_columns[*number_index].0) < label_index);
         // A spreadsheet sums the values before it rounds each to the last decimal place.

@@ -397,6 +397,11 @@ impl Load {
             (self.rows.row_count() == 0).then(|| Ok(vec![RecordBatch::new_empty(schema.clone())]));
         let chunks = self.rows.read_chunks().chain(stream::iter(empty_chunk));
         let writer = &runtime.row_group_writer;
+        // The quarantine must not take rows without a hash for those of another ingest.
+        let rows_hash = match self.rows.get_hash() {
+            0 => runtime.environment.random_u64(),
+            hash => hash,
+        };
         // Each call of `writer` is a statement, and would fire the statement triggers.
         if plan.has_triggers && !is_one_call(self.rows.size_bytes()) {
             let buffer = TableName::new("temp", "main", crate::engine::LOAD_BUFFER_TABLE);
@@ -410,11 +415,11 @@ impl Load {
                 .append(connection, &buffer, 0, chunks.boxed())
                 .await?;
             // Unlike a trusted statement, it is refused if the table's indexes exceed the memory.
-            let sql = format!("INSERT INTO {target} ({names}) FROM {source}");
+            let sql = format!("INSERT INTO {target} ({names}) FROM {source} /* {rows_hash} */");
             connection.execute(&sql, None).await?;
             (connection.execute_trusted(&format!("DROP TABLE {source}"), None)).await?;
         } else {
-            connection.start_ingest(table, self.rows.get_hash())?;
+            connection.start_ingest(table, rows_hash)?;
             writer.append(connection, table, 0, chunks.boxed()).await?;
         }
         Ok(Outcome {
