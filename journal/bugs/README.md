@@ -137,6 +137,7 @@ Each comes from reading, or from one run. None has a test.
 | 3 | new | [An explicit decimal cast in a macro, a lambda or a reused alias is refused as an implicit one](explicit-decimal-cast-is-refused.md) |
 | 3 | new | [The check for rounded decimals refuses queries whose results were exact](rounding-check-refuses-exact-results.md) |
 | 3 | clients-33 | [A load refuses ordinary files](load-refuses-ordinary-files.md) |
+| 3 | new | [A load stores a row of totals if the subtotals above it have unknown labels](load-stores-a-total-below-named-subtotals.md) |
 | 3 | new | [`--mode replace` makes a TIMESTAMPTZ column text if a later file has only `infinity`](replace-makes-infinite-timestamps-text.md) |
 | 3 | new | [Each stock DuckDB connection counts as three refreshes](connection-counts-as-three-refreshes.md) |
 | 3 | new | [One crashing ingest gets ingests of other rows into its table refused](crashing-ingest-blocks-other-rows.md) |
@@ -385,7 +386,6 @@ Each comes from reading, or from one run. None has a test.
 | 3 | new | [A key that is reused with a corrected option reports success and keeps the old values](load-key-ignores-corrected-options.md) |
 | 3 | new | [A header such as `Origin,Destination` is refused for a new table of only text](load-refuses-ordinary-text-headers.md) |
 | 3 | new | [A title row is refused as data if a row of the file is sparse](load-refuses-title-rows.md) |
-| 3 | new | [A load stores a row of totals if the subtotals above it have unknown labels](load-stores-a-total-below-named-subtotals.md) |
 | 3 | new | [A name that contains `sum` makes a load refuse a last row of data as a total](load-takes-a-name-for-a-subtotal.md) |
 | 3 | new | [A last row of data is refused as a total because of one column](load-takes-a-row-number-for-a-total.md) |
 | 3 | new | [A last row of data is refused as a total if it is half the sum of the others](load-takes-half-a-sum-for-a-total.md) |

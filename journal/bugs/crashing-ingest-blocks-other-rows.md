@@ -6,7 +6,7 @@
 - Status: open
 - Found by: a model that tested the fixes of the quarantine
 - Test: `tests/regressions/test_crashing_ingest_blocks_other_rows.py`
-- Known issue: After an ingest without an idempotency key has crashed the engine three times, its table refuses all ingests for 10 minutes if it has a key or a trigger. Give ingests a key, as `Writer` and `load` do, or use INSERT.
+- Known issue: After one ingest has crashed the engine, a table with a trigger or a primary key can refuse ingests of any rows for 10 minutes. Send ingests below 32 MiB, with an idempotency key.
 
 ## Symptom
 
@@ -21,9 +21,9 @@ From 32 MiB, an ingest into a table with a trigger runs as an `INSERT` from a bu
 
 ## Fix
 
-Partly fixed. Rows without a hash get a random identity, so one crash no longer refuses other rows. The INSERT of a large ingest into a table with a trigger has the identity in a comment; that case has no test.
-Open: three attempts of the same rows then count as three different ingests, which refuses the table's template. Suggested: hash the spool in `Load::run` if it has no hash.
+Partly fixed. The INSERT of a large ingest into a table with a trigger has the rows' hash in a comment, so with a key it no longer refuses other rows. A model that checked the change ran that once; it has no test.
+A random identity for rows without a hash was tried and undone: an ingest that crashed the engine by a signal, beside other statements, was then never refused. Suggested: hash the spool in `Load::run` if it has no hash.
 
 ## Cost
 
-An ingest without a key causes three failovers before it is refused, not one.
+Not measured.

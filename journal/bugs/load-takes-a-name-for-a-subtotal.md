@@ -17,7 +17,7 @@ A regression: 0.3.0 loaded `Consumers Coop,1.79`, `BP,1.82`, `Total,1.80`. The e
 
 ## Fix
 
-A label counts as a subtotal's only if a whole word is a total's, or ends in `summe`.
+A label counts as a subtotal's only if a word is `sum`, or ends with another word of a total, as `Subtotale` does. A first version demanded the whole word, and stored the total below such subtotals. `Dim Sum House` still counts.
 
 ## Cost
 

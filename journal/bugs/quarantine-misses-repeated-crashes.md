@@ -6,7 +6,7 @@
 - Status: open
 - Found by: models that reproduced the admitted limits and tested DuckDB's reported bugs
 - Test: `tests/regressions/test_quarantine_misses_repeated_crashes.py`
-- Known issue: After a restart of both gateways, a request that has crashed the engine causes one more failover before it is refused again. Stop the job that repeats it.
+- Known issue: After a restart of both gateways, or a takeover by one that has not stood by yet, a request that has crashed the engine causes one more failover before it is refused again. Stop the job that repeats it.
 
 ## Symptom
 

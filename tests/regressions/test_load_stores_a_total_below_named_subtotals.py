@@ -12,3 +12,28 @@ def test_total_below_subtotals_is_refused(shared_cluster, tmp_path, suffix):
         f"Ulm,5\nPassau,7\nSued {suffix},12\nGesamtergebnis,43\n"
     )
     Loader(shared_cluster, tmp_path).check(None, contents, Refusal("is the sum of the values"))
+
+
+def test_subtotal_of_one_row_is_recognized_by_the_end_of_its_label(shared_cluster, tmp_path):
+    contents = "name,amount\nRoma,10\nSubtotale,10\nMilano,7\nComo,5\nSubtotale,12\nTotale,22\n"
+    Loader(shared_cluster, tmp_path).check(None, contents, Refusal("is the sum of the values"))
+
+
+def test_zeros_are_no_subtotal(shared_cluster, tmp_path):
+    contents = "name,amount\nAral,0\nEsso,0\nJet,0\nShell,4\nBP,6\nTotal,5\n"
+    Loader(shared_cluster, tmp_path).check(None, contents, [("6",)], columns="count(*)")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the subtotals are not recognized")
+@pytest.mark.parametrize(
+    "rows",
+    [
+        "Kiel,10;Nord Ergebnis,10;Ulm,7;Passau,5;Sued Ergebnis,12;Gesamtergebnis,22",
+        "a,10;b,21;N Total,31;c,7;d,5;S Total,12;EU Total,43;"
+        "e,3;f,6;W Total,9;US Total,9;Grand Total,52",
+    ],
+    ids=["group of one row", "two levels"],
+)
+def test_total_below_other_subtotals_is_refused(shared_cluster, tmp_path, rows):
+    contents = "name,amount\n" + rows.replace(";", "\n") + "\n"
+    Loader(shared_cluster, tmp_path).check(None, contents, Refusal("is the sum of the values"))

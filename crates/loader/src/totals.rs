@@ -59,8 +59,12 @@ fn is_label(text: &str) -> bool {
 /// Also true of a subtotal's label, such as `North America Total` or `Zwischensumme`.
 fn has_label_word(text: &str) -> bool {
     let text = text.to_lowercase();
-    (text.split(|character: char| !character.is_alphabetic()))
-        .any(|word| LABELS.contains(&word) || word.ends_with("summe"))
+    (text.split(|character: char| !character.is_alphabetic())).any(|word| {
+        word == "sum"
+            || LABELS
+                .iter()
+                .any(|label| *label != "sum" && word.ends_with(label))
+    })
 }
 
 /// Returns the number, and its count of decimal places.
@@ -120,6 +124,7 @@ pub fn find_total(
                 summary.scale = summary.scale.max(scale);
                 let (group_sum, group_count) = summary.group;
                 let is_subtotal = group_count >= MIN_LABELED_ROW_COUNT
+                    && number != 0.0
                     && (group_sum - number).abs() <= number.abs() * 1e-6;
                 summary.has_subtotal |= is_subtotal;
                 summary.group = match is_subtotal {

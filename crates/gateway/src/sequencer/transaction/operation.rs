@@ -397,11 +397,7 @@ impl Load {
             (self.rows.row_count() == 0).then(|| Ok(vec![RecordBatch::new_empty(schema.clone())]));
         let chunks = self.rows.read_chunks().chain(stream::iter(empty_chunk));
         let writer = &runtime.row_group_writer;
-        // The quarantine must not take rows without a hash for those of another ingest.
-        let rows_hash = match self.rows.get_hash() {
-            0 => runtime.environment.random_u64(),
-            hash => hash,
-        };
+        let rows_hash = self.rows.get_hash();
         // Each call of `writer` is a statement, and would fire the statement triggers.
         if plan.has_triggers && !is_one_call(self.rows.size_bytes()) {
             let buffer = TableName::new("temp", "main", crate::engine::LOAD_BUFFER_TABLE);
