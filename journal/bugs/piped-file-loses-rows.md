@@ -21,7 +21,7 @@ Before any bind that is not also the execution, the router evaluates the first a
 `COPY table FROM` and a purely local `execute` bind once, and still work. The test also checks that an Arrow stream is read once.
 
 Copying the pipe to a temporary file was rejected: it changes `filename`, and a relation or a view would have to own the copy.
-Not covered: a pipe named inside a view or a macro of an attached database.
+A pipe inside a view or a macro of an attached database was [a separate bug](pipe-in-an-attached-view-loses-rows.md).
 
 ## Cost
 

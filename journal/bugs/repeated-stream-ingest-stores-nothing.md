@@ -19,7 +19,7 @@ The spool was deleted when the first call ended, so the repeat sent the exhauste
 
 A `RecordBatchReader` keeps its spool until an ingest of it succeeds, on any writer. A reader that was stored or only partly read is refused.
 For other objects, such as a new reader of an exhausted generator, a writer refuses a repeat whose row count differs from that of the key's uncertain ingest.
-A new reader with a new key, or in a new writer, cannot be told from an empty source.
+A new reader with a new key, or in a new writer, was [a separate bug](exhausted-generator-empties-a-table.md).
 
 ## Cost
 

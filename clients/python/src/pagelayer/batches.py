@@ -8,7 +8,7 @@ import os
 import tempfile
 import threading
 import weakref
-from collections.abc import Callable, Iterable, Iterator, Sized
+from collections.abc import Callable, Hashable, Iterable, Iterator, Sized
 from typing import Any, NamedTuple
 
 import pyarrow as pa
@@ -202,10 +202,29 @@ def spool_stream(data: Any) -> Spool:
     return spool
 
 
-def ingest_replayable(data: Any, ingest: Callable[[Replayable, int], None]) -> None:
+def get_spool(data: Any) -> Spool:
+    """Returns the spool that a failed ingest of the stream `data` has left, or else a new one."""
+    if not isinstance(data, pa.RecordBatchReader):
+        return spool_stream(data)
+    if data not in _spools_by_reader:
+        _spools_by_reader[data] = None
+        _spools_by_reader[data] = spool_stream(data)
+    if (spool := _spools_by_reader[data]) is None:
+        raise ValueError("an earlier ingest has consumed this RecordBatchReader: open a new one")
+    return spool
+
+
+# The targets whose last ingest has failed, and may have consumed rows of a stream.
+_failed_targets: set[Hashable] = set()
+
+
+def ingest_replayable(
+    data: Any, target: Hashable, ingest: Callable[[Replayable, int], None], checks_row_count: bool
+) -> None:
     """Calls `ingest` with all rows of `data` and their count, also if an earlier call has failed.
 
-    Data without a length is a stream, which may be readable only once.
+    Data without a length is a stream, which may be readable only once. `target` names the table.
+    `checks_row_count` means that `ingest` refuses an exhausted source itself.
     """
     if not hasattr(data, "__arrow_c_stream__") or isinstance(data, Sized):
         table = convert_to_table(data)
@@ -216,17 +235,21 @@ def ingest_replayable(data: Any, ingest: Callable[[Replayable, int], None]) -> N
             list(create_messages(table.to_reader())),
         )
         ingest(Replayable(open_stream, lambda: table.nbytes), table.num_rows)
-        return
-    is_reader = isinstance(data, pa.RecordBatchReader)
-    if not is_reader:
-        spool = spool_stream(data)
-    elif data not in _spools_by_reader:
-        _spools_by_reader[data] = None
-        spool = _spools_by_reader[data] = spool_stream(data)
-    elif (kept_spool := _spools_by_reader[data]) is not None:
-        spool = kept_spool
     else:
-        raise ValueError("an earlier ingest has consumed this RecordBatchReader: open a new one")
-    ingest(Replayable(spool.open_stream, spool.estimate_size_bytes), spool.row_count)
-    if is_reader:
-        _spools_by_reader[data] = None
+        spool = None
+        try:
+            spool = get_spool(data)
+            if spool.row_count == 0 and target in _failed_targets and not checks_row_count:
+                raise ValueError(
+                    "data has no rows, and its source may be exhausted, because the last ingest of "
+                    "a stream into this table has failed: repeat that with the same reader or a "
+                    "new source, or pass an empty table"
+                )
+            ingest(Replayable(spool.open_stream, spool.estimate_size_bytes), spool.row_count)
+        except BaseException:
+            if spool is None or spool.row_count:
+                _failed_targets.add(target)
+            raise
+        if isinstance(data, pa.RecordBatchReader):
+            _spools_by_reader[data] = None
+    _failed_targets.discard(target)

@@ -11,6 +11,7 @@ import sqlalchemy
 from duckdb_engine import ConnectionWrapper
 
 import pagelayer
+from pagelayer.dbapi.tokens import quote_literal
 from pagelayer.reader import Reader, Snapshot
 from pagelayer.shared_reader import SharedReader, SnapshotConnection
 
@@ -19,6 +20,17 @@ class ReaderConnection(ConnectionWrapper):
     def __init__(self, reader: Reader | SnapshotConnection) -> None:
         super().__init__(reader.connection)
         self.reader = reader
+        self._initial_search_path: str | None = None
+
+    def reset_search_path(self) -> None:
+        """Restores the path of the first call, which follows the pool's `connect` listeners."""
+        connection = self.reader.connection
+        query = "SELECT system.main.current_setting('search_path')"
+        [(search_path,)] = connection.execute(query).fetchall()
+        if self._initial_search_path is None:
+            self._initial_search_path = search_path
+        elif search_path != self._initial_search_path:
+            connection.execute(f"SET search_path = {quote_literal(self._initial_search_path)}")
 
     def close(self) -> None:
         super().close()
@@ -45,6 +57,7 @@ def create_engine(
 
     @sqlalchemy.event.listens_for(engine, "checkout")
     def refresh_snapshot(connection: ReaderConnection, *_: object) -> None:
+        connection.reset_search_path()
         cast(Reader, connection.reader).refresh(snapshot)
 
     return engine

@@ -37,6 +37,7 @@ from pagelayer.names import parse_table_name
 from pagelayer.retry import RETRYABLE_REASONS, Action, Failure, Outcome, Reason, RetryState
 from pagelayer.watchdog import watch_call
 
+AUTHORIZATION_OPTION = "adbc.flight.sql.authorization_header"
 IDEMPOTENCY_KEY_OPTION = "adbc.flight.sql.rpc.call_header.idempotency-key"
 # A gateway of another database, which may have taken an address, refuses each request.
 DATABASE_OPTION = f"adbc.flight.sql.rpc.call_header.{DATABASE_HEADER}"
@@ -166,7 +167,7 @@ class Writer:
             Writer, token=token, ca_file=ca_file
         )
         self._options = {
-            "adbc.flight.sql.authorization_header": f"Bearer {token}",
+            AUTHORIZATION_OPTION: f"Bearer {token}",
             "adbc.flight.sql.client_option.with_max_msg_size": str(MAXIMUM_MESSAGE_BYTES),
             f"{TIMEOUT_OPTION_PREFIX}connect": str(CONNECT_TIMEOUT_SECONDS),
         }
@@ -246,7 +247,8 @@ class Writer:
                 if key not in self._uncertain_writes:
                     self._uncertain_row_counts.pop(key, None)
 
-        ingest_replayable(data, ingest_rows)
+        target = self._options[AUTHORIZATION_OPTION], catalog, schema, table
+        ingest_replayable(data, target, ingest_rows, key in self._uncertain_row_counts)
 
     def execute(
         self,

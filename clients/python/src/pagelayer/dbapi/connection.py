@@ -16,8 +16,11 @@ from duckdb import StatementType
 from pagelayer.cancellation import run_with_preemption
 from pagelayer.dbapi.equivalence import list_text_leaves
 from pagelayer.dbapi.errors import (
+    ConnectionOutcomeUnknownError,
     ConnectionResultLostError,
     ConnectionSessionLostError,
+    FailoverError,
+    InterruptOutcomeUnknownError,
     create_unsupported_error,
     is_engine_error,
 )
@@ -32,9 +35,10 @@ from pagelayer.dbapi.session import Session
 from pagelayer.dbapi.syntax import QUERY_WORDS, WRITE_WORDS
 from pagelayer.dbapi.visibility import wait_for_snapshot
 from pagelayer.discovery import ClusterConfig, Gateway, list_gateways, load_config
-from pagelayer.failures import SessionLostError
+from pagelayer.failures import OutcomeUnknownError, SessionLostError
 from pagelayer.forks import check_not_forked
 from pagelayer.frames import is_in_memory
+from pagelayer.retry import Reason
 
 FETCH_METHODS = {
     *("df", "fetch_df", "fetch_df_chunk", "fetchall", "fetchdf", "fetchmany", "fetchnumpy"),
@@ -478,10 +482,25 @@ class Connection:
                 and is_engine_error(error)
                 and (self._session.has_refused_statement or not has_parameters)
             )
-            if isinstance(error, SessionLostError) and self._executor.effect_count > effect_count:
-                cause = f"only its first statements or rows are known to be stored: {error.cause}"
-                raise ConnectionSessionLostError(cause, is_outcome_unknown=True) from error
+            if self._executor.effect_count > effect_count:
+                raise_partial_outcome(error)
             raise
+
+
+def raise_partial_outcome(error: BaseException) -> None:
+    """Replaces an `error` that invites a repeat of a call whose first part is stored."""
+    effect = "only its first statements or rows are known to be stored"
+    if isinstance(error, SessionLostError):
+        cause = f"{effect}: {error.cause}"
+        raise ConnectionSessionLostError(cause, is_outcome_unknown=True) from error
+    if isinstance(error, FailoverError):
+        raise ConnectionOutcomeUnknownError(
+            f"the call has lost a transaction with its gateway, and {effect}: "
+            "repeat only the statements from that transaction on"
+        ) from error
+    if isinstance(error, duckdb.InterruptException) and not isinstance(error, OutcomeUnknownError):
+        message = f"INTERRUPT Error: Interrupted! The call has ended, and {effect}"
+        raise InterruptOutcomeUnknownError(message, reason=Reason.CANCELLED) from error
 
 
 def get_caller_variables() -> Variables:

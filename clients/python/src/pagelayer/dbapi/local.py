@@ -95,8 +95,10 @@ class LocalInstance:
         self._scalar_macros: dict[str, list[Macro]] = {}
         # The attached views and macros that may read the clock. None until they are requested.
         self._clock_readers: set[str] | None = None
-        # The name and the words of each attached view or macro that a statement has defined.
-        self._created_definitions: list[tuple[str, set[str]]] = []
+        # The name, the words and the SQL of each attached view and macro, or None likewise.
+        self._attached_definitions: list[tuple[str, set[str], str]] | None = None
+        # The name and the SQL of each attached view or macro that a statement has defined.
+        self._created_definitions: list[tuple[str, str]] = []
         # Those of `database_names` that a stored schema has too. None until they are requested.
         self.ambiguous_names: set[str] | None = None
 
@@ -113,7 +115,7 @@ class LocalInstance:
             "SELECT lower(database_name) FROM duckdb_databases() "
             "WHERE NOT internal AND database_name <> 'memory'"
         ) - {self.gateway_database}
-        self._builtins = self._clock_readers = None
+        self._builtins = self._clock_readers = self._attached_definitions = None
         self.ambiguous_names = None
         self.has_source.cache_clear()
 
@@ -145,19 +147,36 @@ class LocalInstance:
     def add_attached_definition(self, name: str, sql: str) -> None:
         """Call it before a view or macro is defined, which other cursors see only at its commit."""
         with self._lock:
-            if (definition := (name.lower(), list_words(sql))) not in self._created_definitions:
+            if (definition := (name.lower(), sql)) not in self._created_definitions:
                 self._created_definitions.append(definition)
-                self._clock_readers = None
+                self._clock_readers = self._attached_definitions = None
 
     def find_clock_readers(self) -> set[str]:
         """Returns the names of the attached views and macros that may read the clock."""
         with self._lock:
             if (readers := self._clock_readers) is None:
-                rows = self._parser.execute(ATTACHED_DEFINITIONS_QUERY).fetchall()
-                definitions = [(name.lower(), list_words(sql or "")) for name, sql in rows]
-                readers = find_dependents(CLOCK_FUNCTIONS, definitions + self._created_definitions)
-                self._clock_readers = readers
+                definitions = [(name, words) for name, words, _ in self._load_definitions()]
+                self._clock_readers = readers = find_dependents(CLOCK_FUNCTIONS, definitions)
             return readers
+
+    def list_attached_definitions(self, names: set[str]) -> list[str]:
+        """Returns the SQL of the attached views and macros that `names` may use at any depth."""
+        with self._lock:
+            definitions = self._load_definitions()
+        used_names: set[str] = set()
+        while names := names - used_names:
+            used_names |= names
+            names = {word for name, words, _ in definitions if name in names for word in words}
+        return [sql for name, _, sql in definitions if name in used_names]
+
+    def _load_definitions(self) -> list[tuple[str, set[str], str]]:
+        if (definitions := self._attached_definitions) is None:
+            rows = self._parser.execute(ATTACHED_DEFINITIONS_QUERY).fetchall()
+            self._attached_definitions = definitions = [
+                (name.lower(), list_words(sql or ""), sql or "")
+                for name, sql in rows + self._created_definitions
+            ]
+        return definitions
 
     def find_gateway_names(self, names: set[str]) -> set[str]:
         """The functions and types among `names` that are not known to be equal on both sides."""
@@ -175,6 +194,9 @@ class LocalInstance:
 
     def has_table_function(self, path: tuple[str, ...]) -> bool:
         name = path[-1].lower()
+        # To bind an attached macro would read its files.
+        if len(path) > 1 and path[0].lower() in self.database_names:
+            return True
         if name in self.gateway_macros:
             return False
         if name in GATEWAY_TABLE_FUNCTIONS or name.startswith(("duckdb_", "pragma_")):

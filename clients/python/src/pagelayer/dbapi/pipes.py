@@ -67,10 +67,12 @@ def may_read_during_bind(call: str, paths: Any) -> bool:
     path, index = tokens.read_name(0)
     name, options = path[-1].lower(), dict[str, str]()
     while tokens.get_word(index := tokens.find_word(index + 1, ",")) == ",":
-        option = tokens.read_name(index + 1)[0][0].lower()
-        if tokens.get_word(index + 2) not in ("=", ":=", "=>"):
+        # The SQL of a view has each option in parentheses.
+        start = index + 1 + (tokens.get_word(index + 1) == "(")
+        if tokens.get_word(start + 1) not in ("=", ":=", "=>"):
             return True
-        options[option] = tokens.get_text(index + 3, tokens.find_word(index + 1, ","))
+        option = tokens.read_name(start)[0][0].lower()
+        options[option] = tokens.get_text(start + 2, tokens.find_word(start, ","))
     values = {option: text.lower().strip("'") for option, text in options.items()}
     if values.keys() & {"union_by_name", "geojson"} or ".geojson" in str(paths).lower():
         return True
@@ -90,6 +92,26 @@ def may_read_during_bind(call: str, paths: Any) -> bool:
     records = values.get("records", "true" if has_several_columns else "auto")
     is_detected = values.get("auto_detect", "false") not in FALSE_LITERALS
     return is_detected or records not in ("true", "false")
+
+
+def list_possible_paths(sql: str, is_executed_once: bool) -> tuple[list[str], bool]:
+    """Returns the strings and quoted names in `sql`, and whether it calls a file reader.
+
+    With `is_executed_once`, it omits the readers that read nothing while they are bound.
+    """
+    tokens, texts, has_reader, index = Tokens(sql), [], False, 0
+    while index < len(tokens):
+        word, end = tokens.get_word(index), index + 1
+        if word.strip('"').startswith("read_") and tokens.get_word(end) == "(":
+            call = tokens.get_text(index, call_end := tokens.skip_group(end))
+            if is_executed_once and not may_read_during_bind(call, call):
+                end = call_end
+            else:
+                has_reader = True
+        elif word.startswith(("'", '"')):
+            texts.append(tokens.read_name(index)[0][0])
+        index = end
+    return texts, has_reader
 
 
 def get_first_argument(call: str) -> str:

@@ -69,6 +69,7 @@ STATELESS_VERBS = {
     *("create", "alter", "drop", "comment", "analyze", "vacuum"),
     *("call", "desc", "describe", "explain", "show", "summarize"),
 }
+VARIABLES_QUERY = "SELECT value FROM duckdb_variables()"
 # The statement itself is wrong, and had no effect.
 REFUSAL_ERRORS = (duckdb.ProgrammingError, duckdb.DataError, duckdb.IntegrityError)
 
@@ -324,6 +325,22 @@ class Router:
                 argument = self.evaluate_constant(request, pipes.get_first_argument(call))
                 if not is_executed_once or pipes.may_read_during_bind(call, argument):
                     self.instance.pipes.check_has_no_pipe(argument)
+        if names := self._list_attached_reads(request):
+            for definition in self.instance.list_attached_definitions(names):
+                self._check_definition_reads_no_pipe(request, definition, is_executed_once)
+
+    def _check_definition_reads_no_pipe(
+        self, request: Request, definition: str, is_executed_once: bool
+    ) -> None:
+        """An attached view or macro may get its path from `request` or from a variable."""
+        paths: list[Any]
+        paths, has_reader = pipes.list_possible_paths(definition, is_executed_once)
+        if has_reader:
+            paths += pipes.list_possible_paths(request.sql, is_executed_once)[0]
+            paths += request.values.values()
+            paths += [row[0] for row in self.local.sql(VARIABLES_QUERY).fetchall()]
+        for path in paths:
+            self.instance.pipes.check_has_no_pipe(path)
 
     def evaluate_constant(self, request: Request, argument: str) -> Any:
         """Returns None unless the expression `argument` of `request` is a constant."""
