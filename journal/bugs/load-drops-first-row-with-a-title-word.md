@@ -19,8 +19,9 @@ The row `Export Ltd,5` above the header `customer,pieces` is dropped, and the lo
 ## Fix
 
 Directly above the header, a row that fits the columns is a title only if its first cell is a label, such as `Exported` or `Report year`, and has no other word.
-A row whose whole first cell is such a label, or that starts with a title word and is followed by an empty line, is still skipped unless the data has the like.
+That still skipped `Export,5`. Directly above `customer,pieces`, that row has the same bytes as data and as a title, and so have `Week,12` and `Report year,2026`: skipping is a silent loss for one reading, and storing a wrong row for the other. So a row that fits the columns and is as full as the usual row is now refused there, whatever its words are.
+A row with a title's label that is sparser than the usual row, or is followed by an empty line, is still skipped unless the data has the like.
 
 ## Cost
 
-A title such as `Report for Acme,2026` directly above the header needs `--header-line` if each of its cells fits its column.
+A title such as `Report for Acme,2026` directly above the header needs `--header-line` if each of its cells fits its column. In a file of two columns, so does `Generated,2026-01-05`, which 0.3.0 skipped.

@@ -6,7 +6,7 @@
 - Status: open
 - Found by: a model that tested file loads
 - Test: `tests/regressions/test_load_guesses_numbers_and_separators.py`
-- Known issue: In a comma-separated file, `load` reads `1.234` as a fraction even if the point groups digits, and a new column of versions such as `1.10` and `2.11` becomes DOUBLE. Set `--decimal`, or create the table first.
+- Known issue: `load` makes a new column of versions that all have two digits after the point, such as `1.10` and `2.11`, DOUBLE, which prints `1.10` as 1.1. Create the table first.
 
 ## Symptom
 
@@ -20,8 +20,10 @@ Ties between delimiters went to the comma, a possible list decided the decimal s
 
 Fixed: a tie asks for `delimiter`, a possible list asks for `decimal`, numeric dates take no commas, and spreadsheet errors count as one outlier.
 
-Open: the last two cases have the same bytes as ordinary weights with three decimals and prices with two. The only fix is to refuse those, which existing tests and the manual promise to load. Inferring DECIMAL would keep `1.10`, but would change the types of existing jobs and refuse a later file with more decimals. Neither was applied.
+`1.234` between commas asks for `decimal` too, unless a value of the file decides it. The file `1.234`, `12.567` has the same bytes whether it holds fractions or grouped integers, so any reading is wrong by a factor of 1,000 for one of them.
+
+Open: the versions `1.10`, `1.11` and `2.10` have the same bytes as prices, so no rule can tell them apart. DOUBLE stays, because it stores no wrong value for either: at a fixed scale, distinct versions stay distinct and in order, and `printf('%.2f')` restores their text. With mixed scales that fails, and the file is refused. Refusing this form too would refuse most small price lists. Inferring DECIMAL would keep `1.10`, but would change the types of existing jobs and refuse a later file with more decimals.
 
 ## Cost
 
-Not measured.
+A comma-separated file in which every fraction has three decimals and lies between 1 and 1,000 needs `--decimal point`.

@@ -20,7 +20,7 @@ The first row was the header unless it had a typed value. Nothing looked for tot
 
 Fixed: a last row that sums those above it, with a label or with only numbers, is refused. The warning ignores the columns of directories.
 
-Open: a first row of only text is still the header, with the warning. A rule that it must stand out from the other rows [refused ordinary headers](load-refuses-ordinary-text-headers.md), and was removed. Only demanding `header_line` for every file of text would end that, and the manual promises that such files load.
+Open: a first row of only text is still the header, with the warning. A rule that it must stand out from the other rows [refused ordinary headers](load-refuses-ordinary-text-headers.md), and was removed. No rule can exist: `Hamburg,Germany` above `Antwerp,Belgium` is a row of data in one file, and the names of two columns in another with the same bytes. Only demanding `header_line` for every file of text would end the loss. That was not chosen, because the manual promises that such files load, and the present choice is not silent: the reply has the warning, and the row's values are the column names.
 
 ## Cost
 

@@ -3,10 +3,9 @@
 - Id: clients-33
 - Section: clients
 - Rank: 3
-- Status: open
+- Status: fixed
 - Found by: a model that tested file loads
 - Test: `tests/regressions/test_load_refuses_ordinary_files.py`
-- Known issue: For a new table, `load` refuses a CSV column of prices such as `3.5` and `12.50`, because they could be versions. Set `--decimal point`, or create the table first.
 
 ## Symptom
 
@@ -20,7 +19,9 @@ Existing and new tables had different rules; any text that starts with a year sk
 
 Fixed: both kinds of table share the JSON conversion and the name `column0`. Only plain ISO spellings skip the rewriting. A file with multi-line values is split on one thread. Skippable frames are recognized. More than 10,000 nested keys are refused with the advice to create a MAP column.
 
-Open: 3.5 beside 12.50 has the same shape as the versions 1.9 and 1.10, which the manual promises to refuse. No fix can serve both. gzip with trailing zero padding is still refused.
+Zeros after a gzip member are skipped.
+
+The prices 3.5 and 12.50 stay refused on purpose, with the advice `--decimal point`. The file `3.5`, `12.50` has the same bytes whether it holds prices or versions. As DOUBLE, the versions 12.50 and 12.5 would be equal; as text, the price 3.5 would exceed 12.50. Every type is silently wrong for one of the two, so only the refusal is right for both.
 
 ## Cost
 

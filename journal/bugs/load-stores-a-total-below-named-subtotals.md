@@ -3,10 +3,9 @@
 - Id: new
 - Section: clients
 - Rank: 3
-- Status: open
+- Status: fixed
 - Found by: a model that tested the fixes of file loads
 - Test: `tests/regressions/test_load_stores_a_total_below_named_subtotals.py`
-- Known issue: `load` can store a row of totals as data if the subtotals above it have two levels, or lack a word such as `Total` and are rounded, above their rows or after a single row. Remove subtotals and totals from the file.
 
 ## Symptom
 
@@ -18,8 +17,9 @@ Since the [fix for half a sum](load-takes-half-a-sum-for-a-total.md), `find_tota
 
 ## Fix
 
-Partly fixed. A number that is the sum of the two or more numbers since the last such number also counts as a subtotal, whatever its label.
-Open: a first group with one row or a rounded sum hides all later subtotals, subtotals above their rows are missed, and two levels would need the factor 4.
+A labeled row is a total if the rows above it sum to one to four times its value, with at least two rows for each multiple. That needs no label or position of the subtotals, and rows of similar size, such as prices, never meet it.
+A number that is the sum of those since the last such number counts as a subtotal too, which covers files in which only some groups have one.
+A first attempt had only that second rule, and missed groups of one row, rounded sums, subtotals above their rows and two levels.
 
 ## Cost
 

@@ -3,10 +3,9 @@
 - Id: new
 - Section: clients
 - Rank: 3
-- Status: open
+- Status: fixed
 - Found by: a model that tested the fixes of file loads
 - Test: `tests/regressions/test_replace_makes_infinite_timestamps_text.py`
-- Known issue: `load --mode replace` of several text files makes a TIMESTAMPTZ column VARCHAR if a later file has only `infinity` in it. Create the table first, and append.
 
 ## Symptom
 
@@ -18,7 +17,8 @@ A regression: a first file with `2027-01-08 10:30:00+02` and a second with only 
 
 ## Fix
 
-Not attempted yet. Suggested: widen only if a later value is a time of day without an offset.
+The profile of a column goes on past `infinity`, and a later file whose values are all infinite, dates or times with an offset does not widen the type.
+The same cause hid a wrong value: `infinity` beside one local time counted as an outlier, so that time was read as UTC. It now makes the column text.
 
 ## Cost
 

@@ -5,7 +5,9 @@ import pytest
 from tests.regressions.load_support import Loader, Refusal
 
 
-@pytest.mark.parametrize("name", ["Other Ltd", "Export Ltd", "Report Systems", "Date & Fig Co"])
+@pytest.mark.parametrize(
+    "name", ["Other Ltd", "Export Ltd", "Report Systems", "Date & Fig Co", "Export", "Report year"]
+)
 def test_row_above_the_header_is_refused(shared_cluster, tmp_path, name):
     contents = f"{name},5\ncustomer,pieces\nAcme,6\nBeta,7\n"
     Loader(shared_cluster, tmp_path).check(

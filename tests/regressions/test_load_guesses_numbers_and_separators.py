@@ -37,7 +37,6 @@ def test_several_spreadsheet_errors_do_not_make_numbers_text(loader):
     loader.check(None, text, Refusal("row 2: '#DIV/0!'"))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="between commas, 1.234 is a fraction")
 def test_a_point_that_may_group_digits_is_refused(loader):
     loader.check("id INT, weight DOUBLE", "id,weight\n1,1.234\n2,12.567\n", Refusal("`decimal`"))
 

@@ -1,5 +1,6 @@
 """Files as common programs write them are loaded."""
 
+import gzip
 import random
 import struct
 
@@ -65,6 +66,21 @@ def test_an_object_with_thousands_of_keys_asks_for_a_map(loader):
     loader.check("prices MAP(VARCHAR, DOUBLE)", text, [("12000",)], columns="count(*)")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="12.50 beside 3.5 may be a version")
-def test_prices_of_different_scales(loader):
-    loader.check(None, "id,price\n1,3.5\n2,12.50\n", [("2",)], columns="count(*)")
+def test_prices_that_may_be_versions_need_an_option(loader):
+    text = "id,price\n1,3.5\n2,12.50\n"
+    loader.check(None, text, Refusal("`decimal`"))
+    loader.check(None, text, [("3.5",), ("12.5",)], "--decimal", "point", columns="price")
+
+
+@pytest.mark.parametrize(
+    ("suffix", "expected"),
+    [
+        (bytes(3 << 20), [("1",)]),
+        (bytes(7) + gzip.compress(b"2\n") + bytes(1), [("1",), ("2",)]),
+        (bytes(7) + b"2\n", Refusal("cannot read the file")),
+        (gzip.compress(b"2\n")[:-1], Refusal("cannot read the file")),
+    ],
+    ids=["padding", "padded members", "other bytes", "truncated member"],
+)
+def test_gzip_with_zero_padding(loader, suffix, expected):
+    loader.check(None, gzip.compress(b"id\n1\n") + suffix, expected)

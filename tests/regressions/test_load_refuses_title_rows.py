@@ -18,7 +18,10 @@ from tests.regressions.load_support import Loader
             "name VARCHAR, day DATE, pieces INTEGER",
             "Exported,2026-01-05,\nname,day,pieces\nAcme,2026-01-01,1\nOrion,2026-01-01,\n",
         ),
-        ("name VARCHAR, pieces INTEGER", "Report year,2026\nname,pieces\nAcme,1\nOrion,2\n"),
+        (
+            "name VARCHAR, pieces INTEGER, pallets INTEGER",
+            "Report year,2026,\nname,pieces,pallets\nAcme,1,3\nOrion,2,4\n",
+        ),
         (None, "Shipments,,\nname,pieces,pallets\nAcme,,\nOrion,,\n"),
     ],
     ids=["new_table", "existing_table", "above_empty_row", "date", "number", "sparse_rows"],

@@ -24,16 +24,26 @@ def test_zeros_are_no_subtotal(shared_cluster, tmp_path):
     Loader(shared_cluster, tmp_path).check(None, contents, [("6",)], columns="count(*)")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the subtotals are not recognized")
 @pytest.mark.parametrize(
     "rows",
     [
         "Kiel,10;Nord Ergebnis,10;Ulm,7;Passau,5;Sued Ergebnis,12;Gesamtergebnis,22",
         "a,10;b,21;N Total,31;c,7;d,5;S Total,12;EU Total,43;"
         "e,3;f,6;W Total,9;US Total,9;Grand Total,52",
+        "North,31;a,10;b,21;South,12;c,7;d,5;Total,43",
+        "a,10.33;b,20.33;North,30.67;c,7.33;d,5.33;South,12.67;Total,43.33",
+        "a,10;b,21;North,31;c,5;Total,36",
     ],
-    ids=["group of one row", "two levels"],
+    ids=["group of one row", "two levels", "above their rows", "rounded", "only some groups"],
 )
 def test_total_below_other_subtotals_is_refused(shared_cluster, tmp_path, rows):
     contents = "name,amount\n" + rows.replace(";", "\n") + "\n"
     Loader(shared_cluster, tmp_path).check(None, contents, Refusal("is the sum of the values"))
+
+
+@pytest.mark.parametrize("row_count", range(2, 9))
+def test_name_below_equal_values_is_data(shared_cluster, tmp_path, row_count):
+    rows = "".join(f"Station {'ABCDEFGH'[index]},1.80\n" for index in range(row_count))
+    contents = f"name,price\n{rows}Total,1.80\n"
+    expected = [(str(row_count + 1),)]
+    Loader(shared_cluster, tmp_path).check(None, contents, expected, columns="count(*)")

@@ -1,18 +1,25 @@
-"""A later file whose timestamps are all `infinity` keeps the first file's TIMESTAMPTZ."""
+"""`infinity` in a later file keeps the first file's TIMESTAMPTZ, and hides no local time."""
 
 import pytest
 
 from tests.regressions.load_support import Loader
 
-TEXT_FAILURE = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the column is widened to VARCHAR"
+ZONED_TYPE = "TIMESTAMP WITH TIME ZONE"
+
+
+@pytest.mark.parametrize(
+    ("values", "expected"),
+    [
+        (["2027-01-09"], ZONED_TYPE),
+        (["infinity"], ZONED_TYPE),
+        (["-infinity", "2027-01-09 10:00:00+02", "2027-01-10 10:00:00+02"], ZONED_TYPE),
+        (["2027-01-09", "2027-01-10", "infinity"], ZONED_TYPE),
+        (["infinity", "2027-01-09 10:00:00"], "VARCHAR"),
+    ],
 )
-
-
-@pytest.mark.parametrize("value", ["2027-01-09", pytest.param("infinity", marks=TEXT_FAILURE)])
-def test_later_file_keeps_the_timestamp_type(shared_cluster, tmp_path, value):
-    files = ["id,valid_to\n1,2027-01-08 10:30:00+02\n", f"id,valid_to\n2,{value}\n"]
-    expected = [("TIMESTAMP WITH TIME ZONE",)] * 2
+def test_later_file_decides_the_timestamp_type(shared_cluster, tmp_path, values, expected):
+    later_rows = "".join(f"2,{value}\n" for value in values)
+    files = ["id,valid_to\n1,2027-01-08 10:30:00+02\n", f"id,valid_to\n{later_rows}"]
     Loader(shared_cluster, tmp_path).check(
-        None, files, expected, "--mode", "replace", columns="typeof(valid_to)"
+        None, files, [(expected,)], "--mode", "replace", columns="DISTINCT typeof(valid_to)"
     )

@@ -1,14 +1,15 @@
 //! Expands file patterns as a shell does. The walker of the crate `glob` skips or panics at names
 //! that are not UTF-8, and lists a directory under `**` again for each symbolic link to it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 
 /// Returns the files that match `pattern`, in the order of their paths. `*` skips hidden names.
-pub fn expand_pattern(pattern: &Path) -> anyhow::Result<Vec<PathBuf>> {
+/// With `needs_stable_paths`, `**` fails where a new link could change the path of a file.
+pub fn expand_pattern(pattern: &Path, needs_stable_paths: bool) -> anyhow::Result<Vec<PathBuf>> {
     let match_options = glob::MatchOptions {
         require_literal_leading_dot: true,
         ..glob::MatchOptions::new()
@@ -28,7 +29,7 @@ pub fn expand_pattern(pattern: &Path) -> anyhow::Result<Vec<PathBuf>> {
         })?;
         let directories = std::mem::take(&mut paths);
         if text == "**" {
-            paths = list_directories(directories)?;
+            paths = list_directories(directories, needs_stable_paths)?;
             continue;
         }
         for directory in directories {
@@ -47,9 +48,13 @@ pub fn expand_pattern(pattern: &Path) -> anyhow::Result<Vec<PathBuf>> {
 
 /// Returns `pending` and the directories below them that are not hidden. It follows a symbolic
 /// link last, and only to a directory that it has not listed and that does not contain the link.
-fn list_directories(mut pending: Vec<PathBuf>) -> anyhow::Result<Vec<PathBuf>> {
+fn list_directories(
+    mut pending: Vec<PathBuf>,
+    needs_stable_paths: bool,
+) -> anyhow::Result<Vec<PathBuf>> {
     let (mut directories, mut links) = (Vec::new(), BTreeSet::new());
     let (mut visited, mut is_below_link) = (BTreeSet::new(), false);
+    let mut linked_paths = BTreeMap::<PathBuf, PathBuf>::new();
     let resolve_path = |path: &Path| Path::new(".").join(path).canonicalize();
     while let Some(directory) = pending.pop().or_else(|| {
         is_below_link = true;
@@ -61,7 +66,18 @@ fn list_directories(mut pending: Vec<PathBuf>) -> anyhow::Result<Vec<PathBuf>> {
         }
         let real_path = resolve_path(&directory)?;
         if !visited.insert(real_path.clone()) && is_below_link {
+            if let Some(other) = linked_paths.get(&real_path).filter(|_| needs_stable_paths) {
+                ensure!(
+                    directory.starts_with(other),
+                    "{} and {} are the same directory, and --idempotency-key covers a file under one path: use patterns that match only the one that earlier commands have loaded",
+                    other.display(),
+                    directory.display()
+                );
+            }
             continue;
+        }
+        if is_below_link {
+            linked_paths.insert(real_path.clone(), directory.clone());
         }
         for entry in entries {
             let path = directory.join(entry.file_name());

@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use pagelayer_engine_protocol::types::quote_identifier;
+use pagelayer_engine_protocol::types::{EngineError, quote_identifier};
 
 use super::precision::Category;
 
@@ -34,6 +34,10 @@ pub struct InferredColumn {
     pub has_string_type: bool,
     /// Whether one value alone makes it text.
     pub has_outlier: bool,
+    /// Whether each value is infinite, a date, or a time with an offset.
+    pub has_no_local_time: bool,
+    /// The error for JSON values of several types, unless another file decides the type.
+    pub type_error: Option<EngineError>,
 }
 
 /// The offsets of the characters of `text` that are outside quotes and parentheses.

@@ -126,7 +126,14 @@ fn list_file_types(
             let index = find_column(table, &inferred.name)
                 .and_then(|found| table.columns.element_offset(found))
                 .ok_or_else(|| explain(create_unknown_column_error(table, &inferred.name)))?;
-            if let Some(duckdb_type) = &inferred.duckdb_type
+            if let Some(error) = inferred.type_error {
+                let is_decided = (types[index].first()).is_some_and(|first: &FileType| {
+                    !first.column_type.list_leaves().contains(&NULL_TYPE)
+                });
+                if !is_decided {
+                    return Err(explain(error));
+                }
+            } else if let Some(duckdb_type) = &inferred.duckdb_type
                 && (types[index].is_empty() || !inferred.has_outlier)
             {
                 types[index].push(FileType {
@@ -151,6 +158,7 @@ fn needs_wider_type(first: &ColumnType, later: &FileType) -> bool {
             // It would read a time of day without an offset as UTC.
             _ if first.is_leaf(ZONED_TYPE) => {
                 later.inferred.is_from_text
+                    && !later.inferred.has_no_local_time
                     && ![ZONED_TYPE, "DATE", NULL_TYPE]
                         .iter()
                         .any(|name| later_type.is_leaf(name))

@@ -146,6 +146,8 @@ impl Contents {
                     is_from_text: false,
                     has_string_type: true,
                     has_outlier: false,
+                    has_no_local_time: false,
+                    type_error: None,
                 }))
             }
         };

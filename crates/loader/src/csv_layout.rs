@@ -421,6 +421,8 @@ fn find_skipped_data<'a>(
     let data_words = Vec::from_iter(data_rows.iter().filter_map(|row| find_title_word(row)));
     let is_title = |index: usize, row: &Row| match find_title_word(row) {
         Some((word, _)) if is_separated(index) => data_words.iter().all(|other| other.0 != word),
+        // Nothing tells a title that is as full as the rows from one of them.
+        _ if !data_rows.is_empty() && row.count_filled_cells() >= median_filled_count => false,
         // `created` may be a status if `printed` is one.
         Some((word, true)) => !(data_words.iter())
             .any(|(other, is_label)| *is_label && other.ends_with("ed") == word.ends_with("ed")),

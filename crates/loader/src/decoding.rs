@@ -5,6 +5,7 @@ use std::io::{self, BufRead, BufReader, Read};
 use std::path::{Path, PathBuf};
 
 use encoding_rs::{Decoder, DecoderResult, Encoding};
+use flate2::bufread::GzDecoder;
 use pagelayer_engine_protocol::files::MAX_FILE_BYTES;
 use pagelayer_engine_protocol::types::{EngineError, EngineResult};
 
@@ -13,13 +14,38 @@ use super::{convert_io_error, read_prefix};
 pub fn decompress_file(path: &Path) -> EngineResult<PathBuf> {
     match read_prefix(path, 4)?[..] {
         [0x1f, 0x8b, ..] => convert_file(path, "decompressed", |file| {
-            Ok(flate2::bufread::MultiGzDecoder::new(file))
+            Ok(GzipMembers(Some(GzDecoder::new(file))))
         }),
         // A data frame, or a skippable one.
         [0x28, 0xb5, 0x2f, 0xfd] | [0x50..=0x5f, 0x2a, 0x4d, 0x18] => {
             convert_file(path, "decompressed", zstd::Decoder::with_buffer)
         }
         _ => Ok(path.to_owned()),
+    }
+}
+
+/// Unlike `MultiGzDecoder`, it skips the zeros with which a block device or `tar` pads a member.
+struct GzipMembers(Option<GzDecoder<BufReader<File>>>);
+
+impl Read for GzipMembers {
+    fn read(&mut self, output: &mut [u8]) -> io::Result<usize> {
+        while let Some(mut member) = self.0.take() {
+            if let length @ 1.. = member.read(output)? {
+                self.0 = Some(member);
+                return Ok(length);
+            }
+            let mut input = member.into_inner();
+            while let length @ 1.. = (input.fill_buf()?.iter())
+                .take_while(|byte| **byte == 0)
+                .count()
+            {
+                input.consume(length);
+            }
+            if !input.fill_buf()?.is_empty() {
+                self.0 = Some(GzDecoder::new(input));
+            }
+        }
+        Ok(0)
     }
 }
 

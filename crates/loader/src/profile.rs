@@ -52,6 +52,8 @@ pub fn is_typed_value(text: &str) -> bool {
 pub struct Profile {
     pub is_number: bool,
     pub is_date: bool,
+    /// Unlike `is_date`, it allows `infinity`.
+    fits_timestamp: bool,
     is_time: bool,
     is_boolean: bool,
     /// The type is given, so a value that does not parse is reported later and ends nothing here.
@@ -97,6 +99,7 @@ impl Profile {
         Self {
             is_number,
             is_date,
+            fits_timestamp: is_date,
             is_time: is_number && !has_fixed_type,
             is_boolean: is_number && !has_fixed_type,
             has_fixed_type,
@@ -128,7 +131,7 @@ impl Profile {
     /// Whether more values can change anything.
     pub fn is_open(&self) -> bool {
         self.is_number
-            || self.is_date
+            || self.fits_timestamp
             || self.is_time
             || self.is_boolean
             || self.non_numbers.len() == 1
@@ -158,7 +161,10 @@ impl Profile {
         if self.is_number || self.non_numbers.len() == 1 {
             self.is_number &= self.add_number(text, row_number) || self.has_fixed_type;
         }
-        self.is_date = self.is_date && (self.add_date(text, row_number) || self.has_fixed_type);
+        if self.fits_timestamp && !(self.add_date(text, row_number) || self.has_fixed_type) {
+            self.is_date = false;
+            self.fits_timestamp = is_non_finite(text);
+        }
     }
 
     fn add_number(&mut self, text: &str, row_number: usize) -> bool {
@@ -324,7 +330,12 @@ impl Profile {
 
     /// Whether exactly one value is neither a number nor of another type.
     pub fn has_outlier(&self) -> bool {
-        self.non_numbers.len() == 1 && !self.is_date && !self.is_time && !self.is_boolean
+        self.non_numbers.len() == 1 && !self.fits_timestamp && !self.is_time && !self.is_boolean
+    }
+
+    /// Whether each value of a new column is infinite, a date, or a time with an offset.
+    pub fn has_no_local_time(&self) -> bool {
+        self.fits_timestamp && !self.has_fixed_type && !(self.has_time && self.has_local_value)
     }
 
     /// The type for one of several files. `None` if it has no value.

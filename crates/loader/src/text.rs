@@ -22,7 +22,7 @@ use super::precision::{Category, InvalidValue, fits_float};
 use super::profile::{Profile, is_null_marker, is_spreadsheet_error};
 use super::stray_quotes::find_merged_rows;
 use super::text_sources::{SourceColumn, TextSource};
-use super::totals::find_total;
+use super::totals::{NumberedRow, find_total};
 use super::typed_precision::find_changed_value;
 use super::{
     Batches, FileRows, NumberedBatch, create_column, create_input_table, group_batches,
@@ -37,9 +37,6 @@ const GROUP_BYTES: usize = 32 << 20;
 /// The most rows at the end of a file that may be a total and its footer.
 const LAST_ROW_COUNT: usize = 10;
 
-/// A batch of one row, and the number of that row.
-type NumberedRow = (RecordBatch, usize);
-
 struct Column {
     source_index: usize,
     /// Its type is empty until it is inferred.
@@ -49,6 +46,8 @@ struct Column {
     /// Whether only the writer's engine casts it: Arrow cannot carry a NULL union.
     has_union: bool,
     json_leaves: JsonLeaves,
+    /// Why the JSON values of a new column decide no type.
+    type_error: Option<EngineError>,
     profile: Profile,
     separator: DecimalSeparator,
     date_order: DateOrder,
@@ -86,6 +85,7 @@ impl Column {
             target,
             is_text,
             json_leaves: JsonLeaves::new(source.inferred_type.as_deref().unwrap_or_default()),
+            type_error: None,
             profile,
             separator: DecimalSeparator::Point,
             date_order: DateOrder::Ymd,
@@ -301,6 +301,8 @@ pub fn infer_columns(
             is_from_text: true,
             has_string_type: source.delimiter.is_none(),
             has_outlier: column.profile.has_outlier(),
+            has_no_local_time: column.profile.has_no_local_time(),
+            type_error: column.type_error,
         }
     };
     Ok(columns.into_iter().map(describe_column).collect())
@@ -319,26 +321,19 @@ fn check_totals(
             .iter()
             .map(|column| (column.source_index, column.separator)),
     );
-    let has_number = |(row, _): &NumberedRow| {
-        number_columns.iter().any(|(index, _)| {
-            let mut texts = row.column(*index).as_string::<i32>().iter().flatten();
-            texts.any(|text| !is_null_marker(text.trim()))
-        })
-    };
-    let Some((last_row, row_number)) = last_rows.into_iter().rfind(has_number) else {
-        return Ok(());
-    };
-    let Some(index) = find_total(&last_row, &number_columns, || read_source(instance, source))?
+    let Some(((row, row_number), index)) = find_total(&last_rows, &number_columns, || {
+        read_source(instance, source)
+    })?
     else {
         return Ok(());
     };
-    let text = last_row
+    let text = row
         .column(columns[index].source_index)
         .as_string::<i32>()
         .value(0);
     Err(columns[index].create_error(
         text,
-        row_number,
+        *row_number,
         "is the sum of the values above it: remove the row of totals, or move it up if it is data",
     ))
 }
@@ -477,12 +472,13 @@ fn profile_columns(
             }) {
                 return Err(column.create_error(text, row_number, "is in quotes, but its lines look like rows: set the option `quote` to none if they are, or to double"));
             }
-            for (batch, _) in &group {
-                (column.json_leaves.add_values(batch.column(index))).map_err(|problem| {
-                    let name = quote_identifier(&column.target.name);
-                    EngineError::invalid(format!("column {name}: {problem}"))
+            column.type_error = column.type_error.take().or_else(|| {
+                let problem = (group.iter()).find_map(|(batch, _)| {
+                    column.json_leaves.add_values(batch.column(index)).err()
                 })?;
-            }
+                let name = quote_identifier(&column.target.name);
+                Some(EngineError::invalid(format!("column {name}: {problem}")))
+            });
             if is_new_table
                 && column.target.duckdb_type == "DOUBLE"
                 && get_values(&group, index).any(|(text, _)| !fits_float(text, true))
@@ -532,6 +528,9 @@ fn settle_columns(
     }
 
     for column in columns {
+        if let Some(error) = column.type_error.take() {
+            return Err(error);
+        }
         let profile = &column.profile;
         if let Some(Example { text, row_number }) = profile.get_only_non_number() {
             return Err(column.create_error(
@@ -583,15 +582,12 @@ fn settle_columns(
             _ if file_has_comma && !file_has_point && delimiter != Some(b',') => {
                 DecimalSeparator::Comma
             }
-            // Where commas separate fields, 1.234 is a fraction and 1,234 is an integer, if the
-            // column's type and its other values agree.
+            // Where commas separate fields, 1,234 in an integer column has a group of digits.
             (None, Some(example))
                 if !file_has_comma
                     && delimiter == Some(b',')
-                    && match example.text.contains('.') {
-                        true => !is_integer && !profile.suggests_digit_groups(),
-                        false => is_integer,
-                    } =>
+                    && is_integer
+                    && !example.text.contains('.') =>
             {
                 DecimalSeparator::Point
             }

@@ -1,4 +1,6 @@
-//! Detects that the last row with numbers in a CSV file holds the sums of the rows above it.
+//! Detects that one of the last rows of a CSV file holds the sums of the rows above it.
+
+use std::collections::BTreeMap;
 
 use arrow::array::{AsArray, RecordBatch};
 use pagelayer_engine_protocol::files::DecimalSeparator;
@@ -6,6 +8,7 @@ use pagelayer_engine_protocol::types::EngineResult;
 
 use super::Batches;
 use super::numbers::parse_number;
+use super::profile::is_null_marker;
 
 const LABELS: [&str; 14] = [
     "total",
@@ -28,6 +31,13 @@ const MIN_LABELED_ROW_COUNT: usize = 2;
 const MIN_UNLABELED_ROW_COUNT: usize = 3;
 /// The most that the rounding of the summands may change a total, relative to it.
 const MAX_ROUNDING_ERROR: f64 = 0.01;
+/// The values, and three levels of subtotals.
+const MAX_LEVEL_COUNT: usize = 4;
+
+/// A batch of one row, and the number of that row.
+pub type NumberedRow = (RecordBatch, usize);
+/// A column's index in the batches, and its separator.
+type NumberColumn = (usize, DecimalSeparator);
 
 /// The numbers of a column, with the possible total.
 #[derive(Clone, Default)]
@@ -41,8 +51,8 @@ struct Summary {
     has_gap: bool,
     /// The sum and the count of the numbers since the last subtotal.
     group: (f64, usize),
-    /// Whether a number is the sum of its group.
-    has_subtotal: bool,
+    /// The sum of the numbers that are the sum of their group, if there is one.
+    subtotal_sum: Option<f64>,
 }
 
 fn is_label(text: &str) -> bool {
@@ -74,83 +84,111 @@ fn parse_float(text: &str, separator: DecimalSeparator) -> Option<(f64, usize)> 
     Some((output.parse().ok()?, number.fraction.map_or(0, str::len)))
 }
 
-/// Returns the index in `number_columns` of a column whose value in `last_row` is a total.
-/// `number_columns` are the indexes in the batches, with their separators.
-pub fn find_total(
-    last_row: &RecordBatch,
-    number_columns: &[(usize, DecimalSeparator)],
-    read_batches: impl FnOnce() -> EngineResult<Batches>,
-) -> EngineResult<Option<usize>> {
-    let cells =
-        (last_row.columns().iter()).map(|array| array.as_string::<i32>().iter().next().flatten());
-    let cells = Vec::from_iter(cells.map(|cell| cell.unwrap_or_default().trim()));
-    let totals =
-        number_columns
-            .iter()
-            .enumerate()
-            .filter_map(|(number_index, &(index, separator))| {
-                Some((number_index, parse_float(cells[index], separator)?.0))
-            });
-    let totals = Vec::from_iter(totals);
-    let label_index = cells.iter().position(|cell| is_label(cell));
-    let has_label = label_index.is_some();
-    let has_only_numbers =
-        cells[0].is_empty() && cells.iter().filter(|cell| !cell.is_empty()).count() == totals.len();
-    if totals.is_empty() || !(has_label || has_only_numbers) {
-        return Ok(None);
+impl Summary {
+    fn add_number(&mut self, number: f64, scale: usize) {
+        self.sum += number;
+        self.nonzero_count += usize::from(number != 0.0);
+        self.scale = self.scale.max(scale);
+        let (group_sum, group_count) = self.group;
+        let is_subtotal = group_count >= MIN_LABELED_ROW_COUNT
+            && number != 0.0
+            && (group_sum - number).abs() <= number.abs() * 1e-6;
+        self.group = match is_subtotal {
+            true => (0.0, 0),
+            false => (group_sum + number, group_count + 1),
+        };
+        if is_subtotal {
+            *self.subtotal_sum.get_or_insert(0.0) += number;
+        }
+        let previous = self.last_number.replace(number);
+        self.has_gap |= previous.is_some_and(|previous| previous + 1.0 != number);
     }
-    let (mut sums, mut empty_label_count) = (vec![Summary::default(); totals.len()], 0);
-    let mut label_count = 0;
-    for batch in read_batches()? {
-        let batch = batch?;
-        if let Some(index) = label_index {
-            let labels = batch.column(index).as_string::<i32>().iter();
-            label_count += labels
+}
+
+/// A row that has the form of a total.
+struct Candidate {
+    /// Each number, after the index of its column in `number_columns`.
+    totals: Vec<(usize, f64)>,
+    label_index: Option<usize>,
+}
+
+impl Candidate {
+    /// Only the last row with numbers may lack a label.
+    fn from_row(
+        (row, _): &NumberedRow,
+        number_columns: &[NumberColumn],
+        is_last: bool,
+    ) -> Option<Self> {
+        let cells =
+            (row.columns().iter()).map(|array| array.as_string::<i32>().iter().next().flatten());
+        let cells = Vec::from_iter(cells.map(|cell| cell.unwrap_or_default().trim()));
+        let totals = (number_columns.iter().enumerate()).filter_map(
+            |(number_index, &(index, separator))| {
+                Some((number_index, parse_float(cells[index], separator)?.0))
+            },
+        );
+        let totals = Vec::from_iter(totals);
+        let label_index = cells.iter().position(|cell| is_label(cell));
+        let has_only_numbers = cells[0].is_empty()
+            && cells.iter().filter(|cell| !cell.is_empty()).count() == totals.len();
+        (!totals.is_empty() && (label_index.is_some() || (is_last && has_only_numbers))).then_some(
+            Self {
+                totals,
+                label_index,
+            },
+        )
+    }
+}
+
+/// What the rows up to a candidate hold, including its own.
+struct Sums<'a> {
+    number_columns: &'a [NumberColumn],
+    /// By the index in `number_columns`.
+    summaries: BTreeMap<usize, Summary>,
+    /// By column index, the number of cells that are empty or have the word of a total.
+    label_counts: BTreeMap<usize, usize>,
+    /// In the first column.
+    empty_label_count: usize,
+}
+
+impl Sums<'_> {
+    fn add_rows(&mut self, batch: &RecordBatch) {
+        for (index, label_count) in &mut self.label_counts {
+            let labels = batch.column(*index).as_string::<i32>().iter();
+            *label_count += labels
                 .filter(|label| {
                     label.is_none_or(|label| label.trim().is_empty() || has_label_word(label))
                 })
                 .count();
         }
         let labels = batch.column(0).as_string::<i32>().iter();
-        empty_label_count += labels
+        self.empty_label_count += labels
             .filter(|label| label.is_none_or(|label| label.trim().is_empty()))
             .count();
-        for ((number_index, _), summary) in totals.iter().zip(&mut sums) {
-            let (index, separator) = number_columns[*number_index];
+        for (number_index, summary) in &mut self.summaries {
+            let (index, separator) = self.number_columns[*number_index];
             let texts = batch.column(index).as_string::<i32>().iter().flatten();
             for (number, scale) in texts.filter_map(|text| parse_float(text, separator)) {
-                summary.sum += number;
-                summary.nonzero_count += usize::from(number != 0.0);
-                summary.scale = summary.scale.max(scale);
-                let (group_sum, group_count) = summary.group;
-                let is_subtotal = group_count >= MIN_LABELED_ROW_COUNT
-                    && number != 0.0
-                    && (group_sum - number).abs() <= number.abs() * 1e-6;
-                summary.has_subtotal |= is_subtotal;
-                summary.group = match is_subtotal {
-                    true => (0.0, 0),
-                    false => (group_sum + number, group_count + 1),
-                };
-                let previous = summary.last_number.replace(number);
-                summary.has_gap |= previous.is_some_and(|previous| previous + 1.0 != number);
+                summary.add_number(number, scale);
             }
         }
     }
-    let min_row_count = if has_label {
-        MIN_LABELED_ROW_COUNT
-    } else {
-        MIN_UNLABELED_ROW_COUNT
-    };
-    let is_total = |((number_index, total), summary): &(&(usize, f64), &Summary)| {
-        // Subtotals add the values once more.
-        let factors: &[f64] =
-            if label_count > 1 || (has_label && (empty_label_count > 1 || summary.has_subtotal)) {
-                &[2.0, 3.0]
-            } else {
-                &[2.0]
-            };
+
+    fn is_total(&self, candidate: &Candidate, (number_index, total): (usize, f64)) -> bool {
+        let (summary, has_label) = (
+            &self.summaries[&number_index],
+            candidate.label_index.is_some(),
+        );
         let is_row_number = !summary.has_gap
-            && (totals.len() > 1 || Some(number_columns[*number_index].0) < label_index);
+            && (candidate.totals.len() > 1
+                || Some(self.number_columns[number_index].0) < candidate.label_index);
+        let min_row_count = match has_label {
+            true => MIN_LABELED_ROW_COUNT,
+            false => MIN_UNLABELED_ROW_COUNT,
+        };
+        if summary.nonzero_count <= min_row_count || total == 0.0 || is_row_number {
+            return false;
+        }
         // A spreadsheet sums the values before it rounds each to the last decimal place.
         let rounding_error = match has_label && summary.scale > 0 {
             true => summary.nonzero_count as f64 * 0.5 * 0.1_f64.powi(summary.scale as i32),
@@ -158,16 +196,80 @@ pub fn find_total(
         };
         let tolerance =
             (rounding_error.min(total.abs() * MAX_ROUNDING_ERROR)).max(total.abs() * 1e-6);
-        summary.nonzero_count > min_row_count
-            && *total != 0.0
-            && !is_row_number
-            && (factors.iter()).any(|factor| (summary.sum - factor * total).abs() <= tolerance)
+        let is_multiple =
+            |sum: f64, factor: usize| (sum - factor as f64 * total).abs() <= tolerance;
+        let Some(label_index) = candidate.label_index else {
+            return is_multiple(summary.sum - total, 1);
+        };
+        // The values and each level of subtotals sum to the total, and need two rows each.
+        let has_subtotals = self.label_counts[&label_index] > 1
+            || self.empty_label_count > 1
+            || summary.subtotal_sum.is_some();
+        let level_count = ((summary.nonzero_count - 1) / MIN_LABELED_ROW_COUNT)
+            .clamp(1 + usize::from(has_subtotals), MAX_LEVEL_COUNT);
+        (1..=level_count).any(|factor| is_multiple(summary.sum - total, factor))
+            // Only some groups may have a subtotal.
+            || (summary.subtotal_sum).is_some_and(|sum| is_multiple(summary.sum - sum - total, 1))
+    }
+
+    /// Returns the index in `number_columns` of a total in `candidate`.
+    fn find_total(&self, candidate: &Candidate) -> Option<usize> {
+        let mut totals = candidate.totals.iter().copied();
+        let is_total = |total| self.is_total(candidate, total);
+        if candidate.label_index.is_none()
+            && !(self.empty_label_count == 1 && totals.clone().all(is_total))
+        {
+            return None;
+        }
+        Some(totals.find(|total| is_total(*total))?.0)
+    }
+}
+
+/// Returns the last of `last_rows` that has a total, and that column's index in `number_columns`.
+pub fn find_total<'a>(
+    last_rows: &'a [NumberedRow],
+    number_columns: &[NumberColumn],
+    read_batches: impl FnOnce() -> EngineResult<Batches>,
+) -> EngineResult<Option<(&'a NumberedRow, usize)>> {
+    let has_number = |(row, _): &NumberedRow| {
+        number_columns.iter().any(|(index, _)| {
+            let mut texts = row.column(*index).as_string::<i32>().iter().flatten();
+            texts.any(|text| !is_null_marker(text.trim()))
+        })
     };
-    let mut candidates = totals.iter().zip(&sums);
-    let is_unlabeled_total =
-        empty_label_count == 1 && candidates.clone().all(|candidate| is_total(&candidate));
-    let total = candidates
-        .find(is_total)
-        .filter(|_| has_label || is_unlabeled_total);
-    Ok(total.map(|((number_index, _), _)| *number_index))
+    let last_index = last_rows.iter().rposition(has_number);
+    let candidates = Vec::from_iter(last_rows.iter().enumerate().filter_map(|(index, row)| {
+        let candidate = Candidate::from_row(row, number_columns, Some(index) == last_index)?;
+        Some((row, candidate))
+    }));
+    if candidates.is_empty() {
+        return Ok(None);
+    }
+    let mut sums = Sums {
+        number_columns,
+        summaries: (candidates.iter())
+            .flat_map(|(_, candidate)| &candidate.totals)
+            .map(|(number_index, _)| (*number_index, Summary::default()))
+            .collect(),
+        label_counts: (candidates.iter())
+            .filter_map(|(_, candidate)| Some((candidate.label_index?, 0)))
+            .collect(),
+        empty_label_count: 0,
+    };
+    let (mut candidates, mut row_count) = (candidates.into_iter().peekable(), 0);
+    let mut total = None;
+    for batch in read_batches()? {
+        let mut batch = batch?;
+        while let Some((row, candidate)) =
+            candidates.next_if(|((_, row_number), _)| *row_number <= row_count + batch.num_rows())
+        {
+            let length = row.1 - row_count;
+            sums.add_rows(&batch.slice(0, length));
+            (batch, row_count) = (batch.slice(length, batch.num_rows() - length), row.1);
+            total = (sums.find_total(&candidate).map(|index| (row, index))).or(total);
+        }
+        sums.add_rows(&batch);
+        row_count += batch.num_rows();
+    }
+    Ok(total)
 }

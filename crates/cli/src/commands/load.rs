@@ -116,12 +116,13 @@ struct Report {
 
 pub async fn run(context: &CommandContext, options: Options) -> anyhow::Result<()> {
     let inputs = tokio::task::block_in_place(|| {
-        let paths = expand_patterns(&options.files)?;
+        let paths = expand_patterns(&options.files, options.idempotency_key.is_some())?;
         paths
             .into_iter()
             .map(open_input)
             .collect::<anyhow::Result<Vec<_>>>()
     })?;
+    tokio::task::block_in_place(|| check_has_no_aliases(&inputs))?;
     let command_key = (options.idempotency_key.clone()).unwrap_or_else(generate_idempotency_key);
     let mut report = load_inputs(context, &options, &inputs, &command_key).await?;
     if let Some(commit_sequence) = report.commit_sequence.filter(|_| options.wait) {
@@ -151,18 +152,43 @@ fn describe_output_failure(file_count: usize, command_key: &str) -> String {
     )
 }
 
-fn expand_patterns(patterns: &[PathBuf]) -> anyhow::Result<Vec<PathBuf>> {
+fn expand_patterns(patterns: &[PathBuf], has_key: bool) -> anyhow::Result<Vec<PathBuf>> {
     let mut paths = Vec::new();
     for pattern in patterns {
         if pattern == Path::new("-") || pattern.exists() {
             paths.push(pattern.clone());
             continue;
         }
-        let matches = expand_pattern(pattern)?;
+        let matches = expand_pattern(pattern, has_key)?;
         ensure!(!matches.is_empty(), "no file matches {}", pattern.display());
         paths.extend(matches);
     }
     Ok(paths)
+}
+
+fn normalize_path(path: &Path) -> PathBuf {
+    (path.components())
+        .filter(|component| *component != Component::CurDir)
+        .collect()
+}
+
+/// A link such as `latest` may be an alias, or stand for other rows with the same contents.
+fn check_has_no_aliases(inputs: &[Input]) -> anyhow::Result<()> {
+    let mut paths = BTreeMap::new();
+    for Input { path, .. } in inputs.iter().filter(|input| input.copy.is_none()) {
+        // A deleted file has no real path, but `/dev/fd` can name it.
+        let Ok(real_path) = path.canonicalize() else {
+            continue;
+        };
+        let first_path = *paths.entry(real_path).or_insert(path);
+        ensure!(
+            normalize_path(first_path) == normalize_path(path),
+            "{} and {} are the same file: use paths or patterns that match only one of them, or a separate command to load it twice",
+            first_path.display(),
+            path.display()
+        );
+    }
+    Ok(())
 }
 
 fn open_input(path: PathBuf) -> anyhow::Result<Input> {
@@ -227,12 +253,7 @@ async fn load_inputs(
             serde_urlencoded::to_string(&options.text)?
         );
         // The key depends on the path, not on `index`: a pattern may match more files next time.
-        let key_path = PathBuf::from_iter(
-            input
-                .path
-                .components()
-                .filter(|component| *component != Component::CurDir),
-        );
+        let key_path = normalize_path(&input.path);
         let has_other_spelling = key_path.as_os_str() != input.path.as_os_str();
         let file_key = create_file_key(command_key, key_path, &mut occurrence_counts);
         // Committed keys of release 0.3.0 hash the path as it is written.
