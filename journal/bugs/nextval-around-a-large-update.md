@@ -3,10 +3,9 @@
 - Id: writes-30
 - Section: writes
 - Rank: 2
-- Status: open
+- Status: fixed
 - Found by: a model that tried DuckDB's reported bugs on the cluster
 - Test: `tests/regressions/test_nextval_around_a_large_update.py`
-- Known issue: A transaction that first uses a busy sequence, or one of over 48, after an UPDATE or DELETE can be refused, or crash the engine, once changes exceed the engine's memory. Call `nextval` before the first change.
 
 ## Symptom
 
@@ -19,17 +18,28 @@ The first 4 KiB of undo data are a tiny buffer, which is never evicted.
 
 ## Fix
 
-Partly fixed (`crates/gateway/src/sequencer/transaction/sequence_undo.rs`). Before a transaction first changes a row, the gateway creates the undo entry of each sequence that the transaction has named or that its script is expected to,
-so the entry lies in the tiny buffer. It calls `setval` with the current counter under the sequence's exclusive lock, which skips no value. If a long statement holds that lock, it calls `nextval`.
-If later statements are unknown, as with autocommit off, it does the same for up to 48 other sequences that no statement is using at that moment.
+`crates/gateway/src/sequencer/transaction/sequence_undo.rs` lets no call follow an eviction.
 
-For any other sequence, the gateway compares DuckDB's spilled undo data before and after each operation that uses it. It fails the transaction once half of the undo data that was in memory at the first use has been spilled.
-A script is then retried with that sequence expected, and succeeds. With autocommit off the transaction is refused, also if another one has caused the spill: a one-row UPDATE already fills an evictable block.
+Before a transaction's first operation that may fill the tiny buffer, the gateway creates the undo entry of each sequence that the transaction has named or that its script is expected to.
+It calls `setval` with the current counter under the sequence's exclusive lock, which skips no value. If a long statement holds that lock, it calls `nextval`.
+If later statements are unknown, as with autocommit off, it does the same for other sequences that no statement is using at that moment, up to 48 entries in all.
 
-Still open: that refusal, and one such operation that both calls the sequence and spills. It stores nothing, but DuckDB has by then written through the stale pointer, which can crash the engine or damage another cached block. The threshold is an estimate, because DuckDB reports one total.
+An operation that may call any other sequence runs with `max_temp_directory_size = 0` (`crates/engine/src/spill_limit.rs`). DuckDB then fails an allocation before it evicts an undo block.
+The limit is exact only while nothing is spilled, because DuckDB reuses the holes of its files, so the operation is refused otherwise. Between operations the engine may spill: the spill directory's modification time shows that, and the next such operation is refused.
+If another client's call has to spill meanwhile, the operation is interrupted and refused, so that the call's retry succeeds. A refused script is retried with that sequence expected.
 
-The first attempt had only the comparison, and took a sequence for safe if the first statement named it. A tester showed that one MERGE or UPDATE whose first call comes late still repeated ids or crashed.
+One estimate remains: that seven `CREATE` or `DROP` statements without `CASCADE` or a foreign key leave space for the entries. They would have to change over 110 objects and dependencies, beside 48 sequences.
+
+Earlier attempts:
+
+- A comparison of DuckDB's spilled undo bytes before and after each operation. It was an estimate, and came too late for one statement that both calls the sequence and spills.
+- Taking a sequence for safe if the first statement named it. A tester showed that one MERGE or UPDATE whose first call comes late still repeated ids or crashed.
+- The second version took an `ALTER` for small although it can update every row, and a sequence that was replaced in the transaction for the old one.
+
+Rejected from reading DuckDB's source: no SQL pins an undo block or enlarges the tiny buffer. Refusing every late use would break each script that creates a sequence after its first few statements.
+A function that shadows `nextval` and runs on another connection would not see such a sequence.
 
 ## Cost
 
-A transaction that changes rows makes two more engine calls for each such sequence, including those of the defaults of an updated table, and may wait 100 ms for its lock. With unknown later statements it makes up to three more. Not measured.
+A transaction that changes rows or alters a table makes two more engine calls for each such sequence, including those of the defaults of an updated table, and may wait 100 ms for its lock. With unknown later statements it makes up to three more.
+A late use takes two more calls, and is refused whenever the engine has spilled, whoever caused that. Another client's statement with autocommit off fails once if it has to spill during such an operation. Not measured.

@@ -1,11 +1,13 @@
 """`nextval` around an UPDATE whose undo data is evicted causes no crash and no wrong value."""
 
+from concurrent.futures import ThreadPoolExecutor
+
 import pytest
 from adbc_driver_manager import Error
 
+from harness import wait_until
 from tests.regressions.guard_support import execute, fail_over
 from tests.regressions.nodes_support import SERVERS_ONLY
-from tests.regressions.outcome_support import WrongOutcomeError, check_outcome
 
 SMALL_UPDATE = "UPDATE rates SET price = price + 1 WHERE id < 10000"
 LARGE_UPDATE = "UPDATE rates SET price = price + 1 WHERE id >= 10000"
@@ -91,14 +93,44 @@ def test_update_skips_no_value_of_its_tables_sequence(start_cluster):
     assert cluster.execute(sql) == [([1, 2], 2)]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=WrongOutcomeError, reason="the sequence's undo entry can be evicted"
-)
-def test_transaction_that_names_the_sequence_late_succeeds(rates_cluster):
+def test_statement_that_names_the_sequence_late_cannot_spill(rates_cluster):
     create_other_sequences(rates_cluster)
+    active_gateway = rates_cluster.get_active_gateway()
     with rates_cluster.connect_writer(autocommit=False) as connection:
-        try:
-            for sql in ["UPDATE events SET id = 2", INSERT, SMALL_UPDATE, LARGE_UPDATE, INSERT]:
-                execute(connection, sql)
-        except Error as error:
-            check_outcome(False, error)
+        execute(connection, "UPDATE events SET id = 2")
+        with pytest.raises(Error, match="call nextval before that statement"):
+            execute(connection, NUMBERING)
+        connection.rollback()
+    # It has ended before its undo data could be evicted. A complete run takes 39,799 values.
+    assert rates_cluster.execute("SELECT currval('ids') < 39799") == [(True,)]
+    rates_cluster.execute(NUMBERING)
+    assert rates_cluster.get_active_gateway() == active_gateway
+    check_state_after_failover(rates_cluster)
+
+
+def test_new_sequence_of_the_same_name_is_late(rates_cluster):
+    rates_cluster.execute("CREATE SEQUENCE tickets")
+    insert = INSERT.replace("ids", "tickets")
+    with rates_cluster.connect_writer(autocommit=False) as connection:
+        for sql in ["UPDATE events SET id = 2", "CREATE OR REPLACE SEQUENCE tickets", insert]:
+            execute(connection, sql)
+        execute(connection, LARGE_UPDATE)
+        with pytest.raises(Error, match="create the sequence in an earlier transaction"):
+            execute(connection, insert)
+
+
+def test_late_sequence_fails_no_query_that_has_to_spill(rates_cluster):
+    create_other_sequences(rates_cluster)
+    long_query = "SELECT max(nextval('ids')) FROM range(4000000000)"
+    sort = """SELECT max(position)
+        FROM (SELECT row_number() OVER (ORDER BY hash(id), price) AS position FROM rates)"""
+    with rates_cluster.connect_writer(autocommit=False) as connection, ThreadPoolExecutor() as pool:
+        execute(connection, "UPDATE events SET id = 2")
+        query = pool.submit(execute, connection, long_query)
+        is_running = (
+            "SELECT last_value IS NOT NULL FROM duckdb_sequences() WHERE sequence_name = 'ids'"
+        )
+        wait_until(lambda: rates_cluster.execute(is_running) == [(True,)], "the query runs")
+        assert rates_cluster.execute(sort) == [(4_000_000,)]
+        with pytest.raises(Error, match="call nextval before that statement"):
+            query.result()

@@ -303,6 +303,20 @@ impl EngineConnection for ProcessConnection {
         Ok(())
     }
 
+    async fn suspend_spilling(&mut self) -> EngineResult<Option<u64>> {
+        match self.call(Request::SuspendSpilling, &[]).await?.0 {
+            Reply::SpillGeneration(generation) => Ok(generation),
+            reply => Err(create_reply_error(reply)),
+        }
+    }
+
+    async fn resume_spilling(&mut self) -> EngineResult<bool> {
+        match self.call(Request::ResumeSpilling, &[]).await?.0 {
+            Reply::SpillingResumed { has_failed_call } => Ok(has_failed_call),
+            reply => Err(create_reply_error(reply)),
+        }
+    }
+
     async fn fetch_batch(&mut self) -> EngineResult<Option<RecordBatch>> {
         Ok(self
             .call_for_batches(Request::FetchBatch, None)

@@ -196,6 +196,18 @@ pub trait EngineConnection: Send + 'static {
         Ok(())
     }
 
+    /// Keeps the whole engine from spilling until `resume_spilling`, `commit` or `rollback`. Any call
+    /// that has to spill meanwhile fails, and interrupts this connection. Returns a number that changes
+    /// with each spill. Returns `None`, without an effect, if anything is spilled.
+    async fn suspend_spilling(&mut self) -> EngineResult<Option<u64>> {
+        Ok(Some(0))
+    }
+
+    /// Returns whether any call has had to spill since `suspend_spilling`.
+    async fn resume_spilling(&mut self) -> EngineResult<bool> {
+        Ok(false)
+    }
+
     /// The next rows of the last `execute`, or `None` at the end.
     async fn fetch_batch(&mut self) -> EngineResult<Option<RecordBatch>>;
 

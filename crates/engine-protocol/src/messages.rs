@@ -104,6 +104,8 @@ pub enum Request {
     Reader(ReaderRequest),
     /// Multiplies a writer's memory limit by [`SEAL_MEMORY_FACTOR`] until this connection closes.
     RaiseMemoryLimit,
+    SuspendSpilling,
+    ResumeSpilling,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -139,4 +141,8 @@ pub enum Reply {
         header_line: Option<u64>,
     },
     Reader(ReaderReply),
+    SpillGeneration(Option<u64>),
+    SpillingResumed {
+        has_failed_call: bool,
+    },
 }

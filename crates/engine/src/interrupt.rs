@@ -64,6 +64,13 @@ impl CallState {
         Ok(())
     }
 
+    pub fn interrupt_running_call(self: &Arc<Self>) {
+        let running_call = self.0.lock().running_call;
+        if let Some(call_number) = running_call {
+            self.clone().interrupt(call_number);
+        }
+    }
+
     pub fn interrupt(self: Arc<Self>, call_number: u64) {
         let mut state = self.0.lock();
         state.last_interrupted_call = state.last_interrupted_call.max(call_number);

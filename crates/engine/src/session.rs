@@ -17,6 +17,7 @@ use crate::memory_ceiling::run_planning;
 use crate::new_views::NewViews;
 use crate::output::Output;
 use crate::reopen::DatabaseUse;
+use crate::spill_limit::SpillSuspension;
 use crate::sql::TokenCursor;
 use crate::statement_cache::get_catalog_version;
 use crate::{catalog, partition, staging, tables};
@@ -28,6 +29,8 @@ pub struct Session {
     database: &'static Database,
     /// Whether it may have created an index that keeps a pointer to its connection.
     is_table_restore: bool,
+    /// Follows `executor`, so that it outlives the running statement.
+    spill_suspension: Option<SpillSuspension<'static>>,
     /// The last field, so that it outlives the connection's transaction.
     database_use: Option<DatabaseUse<'static>>,
 }
@@ -60,6 +63,7 @@ impl Session {
             executor: StatementExecutor::new(database, calls)?,
             database,
             is_table_restore: false,
+            spill_suspension: None,
             database_use: None,
         })
     }
@@ -105,6 +109,8 @@ impl Session {
             | Request::CastBatch(..)
             | Request::ListTables
             | Request::CheckFile
+            | Request::SuspendSpilling
+            | Request::ResumeSpilling
             | Request::Checkpoint(_) => None,
             // Their statements decide.
             Request::Execute(_) | Request::ExecuteTrusted(_) => None,
@@ -179,6 +185,9 @@ impl Session {
     ) -> EngineResult<(Reply, Vec<Rows>)> {
         if !matches!(request, Request::FetchBatch) {
             self.executor.discard_result();
+        }
+        if matches!(request, Request::Commit | Request::Rollback) {
+            self.spill_suspension = None;
         }
         // These precede each client's statement. BEGIN does too, so that no rollback restores a type.
         if matches!(
@@ -259,6 +268,18 @@ impl Session {
                 }
                 Reply::Done
             }
+            Request::SuspendSpilling => {
+                let database = self.database;
+                self.spill_suspension = None;
+                self.spill_suspension =
+                    (database.spill_limit).suspend(&database.instance, &self.executor.calls)?;
+                let suspension = self.spill_suspension.as_ref();
+                Reply::SpillGeneration(suspension.map(|suspension| suspension.generation))
+            }
+            Request::ResumeSpilling => Reply::SpillingResumed {
+                has_failed_call: (self.spill_suspension.take())
+                    .is_some_and(|suspension| suspension.has_failed_call()),
+            },
             Request::Begin => self.executor.begin().map(|()| Reply::Done)?,
             Request::Commit => self.executor.commit().map(|()| Reply::Done)?,
             Request::Rollback => self.executor.rollback().map(|()| Reply::Done)?,

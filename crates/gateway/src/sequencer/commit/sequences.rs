@@ -122,10 +122,10 @@ impl Sequences {
     pub async fn create_undo_entries(
         &self,
         connection: &mut dyn EngineConnection,
-        names: &[&TableName],
-    ) -> Result<Vec<TableName>> {
-        let (owner, mut created_names) = (self.locks.create_owner(), Vec::new());
-        for &name in names.iter().filter(|name| !name.is_temporary()) {
+        names: &[TableName],
+    ) -> Result<BTreeSet<TableName>> {
+        let (owner, mut created_names) = (self.locks.create_owner(), BTreeSet::new());
+        for name in names {
             let acquire = |mode| self.locks.acquire(owner, mode, TableSet::from_name(name));
             let (_lock, is_exclusive) =
                 match tokio::time::timeout(EXCLUSION_TIMEOUT, acquire(LockMode::Exclusive)).await {
@@ -141,7 +141,7 @@ impl Sequences {
                 false => format!("nextval({argument})"),
             };
             run_call(connection, &call).await?;
-            created_names.push(name.clone());
+            created_names.insert(name.clone());
         }
         Ok(created_names)
     }
@@ -150,12 +150,14 @@ impl Sequences {
     pub async fn create_idle_undo_entries(
         &self,
         connection: &mut dyn EngineConnection,
+        excluded_names: &BTreeSet<TableName>,
         max_count: usize,
     ) -> Result<Vec<TableName>> {
         let (owner, mut locks) = (self.locks.create_owner(), BTreeMap::new());
         for name in read_settable_counters(connection)
             .await?
             .into_keys()
+            .filter(|name| !excluded_names.contains(name))
             .take(max_count)
         {
             let lock = self

@@ -313,29 +313,29 @@ impl Transaction {
         }
         let sequences = &self.manager.log.sequences;
         (self.sequence_undo)
-            .prepare_operation(connection, sequences, &plan.footprint)
-            .await?;
-        (self.sequence_undo)
-            .check_operation(connection, operation, plan)
+            .prepare_operation(connection, sequences, operation, plan)
             .await?;
         let mut _sequence_use = None;
         if plan.footprint.uses_sequences {
             _sequence_use = Some(sequences.start_use(&plan.footprint).await);
         }
         let start = StatementStart::measure(connection, &self.manager.runtime, plan).await?;
+        (self.sequence_undo)
+            .start_operation(connection, operation, plan)
+            .await?;
         let interrupter = connection.get_interrupter();
         let work = operation.run(plan, connection, &self.manager.runtime, &self.ticket);
         let work = self
             .ticket
             .cancellation
             .run_interruptibly(&interrupter, work);
-        let outcome = tokio::select! {
+        let result = tokio::select! {
             biased;
             result = cancellation.run_interruptibly(&interrupter, work) => result,
             never = self.abort_on_low_space(), if plan.footprint.writes_database => match never {},
-        }?;
-        (self.sequence_undo)
-            .check_operation(connection, operation, plan)
+        };
+        let outcome = (self.sequence_undo)
+            .finish_operation(connection, plan, result)
             .await?;
         if let Some(start) = start {
             (self.commit_size)
