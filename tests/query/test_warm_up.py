@@ -84,3 +84,18 @@ def test_overloaded_service_is_not_awaited(cluster):
             sql = f"SELECT sum(hash(range)) AS total_{index} FROM range(1000000000000)"
             stack.callback(client.start_request(sql).close)
         wait_until(lambda: not is_warm_up_awaited(cluster), "the service is not awaited")
+
+
+def test_warm_up_time_also_limits_the_wait_for_a_blocked_open(start_cluster):
+    cluster = start_cluster("--readiness-timeout=10s", "--query-arg=--warm-up-time=4s", mounts=2)
+    publish_version(cluster, "t", 1)
+    assert QueryClient(cluster).query_value("FROM t") == 1
+    wait_until(lambda: is_warm_up_awaited(cluster), "the service is awaited")
+    previous_seconds = get_metric(cluster, "warm_up_seconds_sum")
+    cluster.pause_process("mount-0")
+    try:
+        assert is_warm_up_awaited(cluster)
+    finally:
+        cluster.resume_process("mount-0")
+    # Only a timer ends this wait. The margin is for its wake-up on a busy host.
+    assert 4 <= get_metric(cluster, "warm_up_seconds_sum") - previous_seconds < 6.9

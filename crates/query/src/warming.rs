@@ -1,16 +1,16 @@
 //! Runs the host's frequent queries on a new snapshot (journal/publication-readiness.md).
 //!
-//! The publication waits for at most `--warm-up-time`, and up to three quarters more while the engine
-//! is opening. The remaining queries then run on fewer cores, and are cancelled after a fixed time.
+//! The publication waits for at most `--warm-up-time`. The remaining queries then run on fewer
+//! cores, and are cancelled after a fixed time.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use futures::future::join_all;
 use pagelayer_core::SnapshotId;
 use pagelayer_frontend::{RequestError, Result};
 use parking_lot::Mutex;
-use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
@@ -33,7 +33,7 @@ pub struct Warmer {
     planner: Arc<Planner>,
     warm_up_time: Duration,
     /// The last warm-up's engine has not answered yet, for example because the mount is paused.
-    is_opening: watch::Sender<bool>,
+    is_opening: AtomicBool,
     task: Mutex<Option<AbortOnDropHandle<()>>>,
 }
 
@@ -42,7 +42,7 @@ impl Warmer {
         Arc::new(Self {
             planner,
             warm_up_time,
-            is_opening: watch::Sender::new(false),
+            is_opening: AtomicBool::new(false),
             task: Mutex::default(),
         })
     }
@@ -50,7 +50,7 @@ impl Warmer {
     /// Replaces the running warm-up. Returns once the publication need not wait for the new one.
     pub async fn prepare_snapshot(self: &Arc<Self>, snapshot_id: SnapshotId) {
         let (warmer, started_at) = (self.clone(), Instant::now());
-        let was_stalled = self.is_opening.send_replace(true);
+        let was_stalled = self.is_opening.swap(true, Ordering::Relaxed);
         let readiness = CancellationToken::new();
         let (_guard, task_readiness) = (readiness.drop_guard_ref(), readiness.clone());
         *self.task.lock() = Some(AbortOnDropHandle::new(tokio::spawn(async move {
@@ -64,14 +64,6 @@ impl Warmer {
             return;
         }
         let _ = timeout(self.warm_up_time, readiness.cancelled()).await;
-        // Every query would wait for the open, which takes most of a second for thousands of tables.
-        let mut is_opening = self.is_opening.subscribe();
-        let open = async { is_opening.wait_for(|is_opening| !is_opening).await.is_ok() };
-        let _ = timeout(
-            self.warm_up_time / 4 * 3,
-            readiness.run_until_cancelled(open),
-        )
-        .await;
         metrics::histogram!("pagelayer_query_warm_up_seconds").record(started_at.elapsed());
     }
 
@@ -108,7 +100,7 @@ impl Warmer {
         let query = Query::new("SELECT 1".into(), Arc::default(), None, Default::default())?;
         let open = planner.try_answer(snapshot, &query, &Requester::WarmUp);
         drop(tokio::join!(open, snapshot.get_catalog()).0?);
-        self.is_opening.send_replace(false);
+        self.is_opening.store(false, Ordering::Relaxed);
         if self.warm_up_time.is_zero() || planner.executor.admission.is_overloaded() {
             return Ok(());
         }

@@ -41,7 +41,7 @@ pub enum Command {
         #[arg(long)]
         allow_single_metadata_node: bool,
     },
-    /// Stop reporting a mount or gateway that is gone for good as down.
+    /// Stop reporting a mount, gateway or query service that is gone for good as down.
     Forget {
         /// The process's name in `status`.
         name: String,

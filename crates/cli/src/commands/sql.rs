@@ -27,10 +27,12 @@ use crate::retry::Refusal;
 
 #[derive(clap::Args)]
 pub struct Options {
-    /// The SQL, or `-` to read it from standard input. Several statements run as one transaction.
+    /// The SQL, or `-` to read it from standard input. Several statements run as one transaction,
+    /// unless they have their own BEGIN and COMMIT.
     #[arg(allow_hyphen_values = true)]
     statement: String,
-    /// Apply the statement only once for this key, however often the command runs.
+    /// Apply the statement only once for this key, however often the command runs within the
+    /// gateway's --idempotency-key-retention.
     #[arg(long, value_name = "KEY")]
     idempotency_key: Option<String>,
     /// Cancel the statement after this time, such as 30s [default: the token's timeout].
