@@ -3,10 +3,9 @@
 - Id: availability-38
 - Section: availability
 - Rank: 3
-- Status: open
+- Status: fixed
 - Found by: a model that tested the mounts
 - Test: `tests/regressions/test_open_file_blocks_without_a_leader.py`
-- Known issue: Without a metadata leader, a connection that was opened several seals ago can block on pages that its mount has not read yet, until a leader returns. Reconnect regularly.
 
 ## Symptom
 
@@ -18,8 +17,9 @@ A `SnapshotReader` keeps the manifest of its opening, and asks the leader for a 
 
 ## Fix
 
-Not attempted yet. Suggested: pass each watched view's manifest to the pool's pinned readers.
+The mount offers each watched manifest to the readers of pinned snapshots, and a watch now also returns after a compaction. A reader adopts the offer only when its own manifest fails.
+Adopting it at once was not chosen: a reader whose chunks are all cached would then need the storage nodes again after each compaction.
 
 ## Cost
 
-Not measured.
+One more reply to each mount and query service for each compaction. A leader of 0.3.0 sends that manifest up to 10 s later.

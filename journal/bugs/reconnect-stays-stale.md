@@ -3,10 +3,9 @@
 - Id: availability-40
 - Section: availability
 - Rank: 3
-- Status: open
+- Status: fixed
 - Found by: a model that tested the mounts
 - Test: `tests/regressions/test_reconnect_stays_stale.py`
-- Known issue: After a mount has lost its lease, new connections to an unchanged tag or `latest` fail with ESTALE while the process has an old connection to it. Close all old connections first.
 
 ## Symptom
 
@@ -18,8 +17,9 @@ The link gives the same path under the new lease, so DuckDB returns its cached i
 
 ## Fix
 
-Not attempted yet. Suggested: give links an alias for each later lease.
+If a lease ends, or cannot be resumed, while a file of a snapshot is open, links name that snapshot `<id>~<lease id>` from then on. All callers get that name, so they share an instance again, and the check for shared spill directories treats it like the plain one.
+Other snapshots keep their plain names. A path with `snapshots/<id>` passes no link, and a mount that was stopped remembers nothing, so those cases still need the old connections closed.
 
 ## Cost
 
-Not measured.
+One entry in the mount's memory for each such snapshot.

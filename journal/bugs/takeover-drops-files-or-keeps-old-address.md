@@ -3,10 +3,9 @@
 - Id: availability-39
 - Section: availability
 - Rank: 3
-- Status: open
+- Status: fixed
 - Found by: a model that tested the mounts
 - Test: `tests/regressions/test_takeover_drops_files_or_keeps_old_address.py`
-- Known issue: A killed mount loses its open files if it restarts during a metadata outage of over 30 s, or later than `lease_duration` in its own file. On another port it stops sharing pages; give `--listen` a fixed port.
 
 ## Symptom
 
@@ -18,8 +17,10 @@ Reads of open files failed after a takeover, although their lease had minutes le
 
 ## Fix
 
-Not attempted yet. Suggested: retry until the leader refuses the lease, use the granted duration, and send the address when a lease is resumed.
+The resume table stores the duration that the leader granted. A takeover with open files retries each step for that long, and the supervisor waits for that long.
+The holder of a resumed lease sends its address every 5 s, and the leader lists it instead of the stored one. A Raft command was not chosen, because a follower of 0.3.0 could not apply it.
 
 ## Cost
 
-Not measured.
+Without a metadata leader, all requests to a mount that takes over open files wait for up to the lease duration, instead of 30 s.
+Protocol: the method `set_peer_address`. Format: a new record in the resume table, so a mount of 0.3.0 cannot take over from a newer one.

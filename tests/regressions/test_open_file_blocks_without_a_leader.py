@@ -6,11 +6,9 @@ import time
 from concurrent.futures import ThreadPoolExecutor, wait
 
 import duckdb
-import pytest
 
 from tests.regressions.availability_support import (
     EMBEDDED_CONFIG,
-    CheckError,
     check_condition,
     create_arguments,
     pause_metadata_quorum,
@@ -19,9 +17,6 @@ from tests.regressions.availability_support import (
 CHECKSUM_QUERY = "SELECT bit_xor(value) FROM events"
 
 
-@pytest.mark.xfail(
-    strict=True, raises=CheckError, reason="an open reader keeps the manifest of its opening"
-)
 def test_read_after_a_compaction(start_cluster):
     cluster = start_cluster(*create_arguments(mounts=1), lease_duration="10m")
     # A leaf of the file's index covers 128 MiB.

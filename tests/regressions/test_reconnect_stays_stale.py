@@ -4,22 +4,15 @@ import contextlib
 import os
 
 import duckdb
-import pytest
 
 from harness import wait_until
 from tests.regressions.availability_support import (
     EMBEDDED_CONFIG,
-    CheckError,
     check_condition,
     create_arguments,
 )
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=CheckError,
-    reason="the link keeps its target, so DuckDB reuses the instance",
-)
 def test_new_connection_to_a_tag_reads(start_cluster):
     cluster = start_cluster(*create_arguments(mounts=1), lease_duration="4s")
     cluster.execute("CREATE TABLE events AS SELECT hash(i) AS value FROM range(1000000) t(i)")

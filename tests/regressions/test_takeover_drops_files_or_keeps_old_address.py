@@ -9,12 +9,10 @@ from pathlib import Path
 
 import duckdb
 import numpy as np
-import pytest
 
 from harness.membership import reserve_address
 from tests.regressions.availability_support import (
     EMBEDDED_CONFIG,
-    CheckError,
     check_condition,
     create_arguments,
     get_peak_memory,
@@ -45,9 +43,6 @@ def check_file_is_readable(descriptor):
     check_condition(result == b"DUCK", result)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=CheckError, reason="a takeover tries each lease once, for 30 s"
-)
 def test_takeover_during_a_metadata_outage(start_cluster):
     cluster = start_cluster(*create_arguments(mounts=1), lease_duration="5m")
     with open_latest(cluster) as descriptor:
@@ -59,9 +54,6 @@ def test_takeover_during_a_metadata_outage(start_cluster):
         check_file_is_readable(descriptor)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=CheckError, reason="the supervisor uses the reader's lease_duration"
-)
 def test_takeover_within_the_granted_lease(start_cluster):
     cluster = start_cluster(*create_arguments(mounts=1), lease_duration="5m")
     path = Path(cluster.description["config"]).with_name("reader.toml")
@@ -81,9 +73,6 @@ def test_takeover_within_the_granted_lease(start_cluster):
         check_file_is_readable(descriptor)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=CheckError, reason="a resumed lease keeps the dead process's peer address"
-)
 def test_mounts_share_pages_after_a_takeover_on_another_port(start_cluster):
     cluster = start_cluster(*create_arguments(mounts=6))
     names = cluster.get_process_names("mount")

@@ -13,8 +13,8 @@ use std::time::Duration;
 
 use pagelayer_core::{DatabaseId, LeaseId, SnapshotId, SnapshotSelector, Timestamp};
 use pagelayer_rpc::protocol::metadata::{
-    CreateLease, GetSnapshot, LeasePins, MetadataError, ReleaseLease, RenewLease, SnapshotView,
-    UpdateLease,
+    CreateLease, GetSnapshot, LeasePins, MetadataError, ReleaseLease, RenewLease, SetPeerAddress,
+    SnapshotView, UpdateLease,
 };
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -27,6 +27,8 @@ use crate::{ClientError, Cluster, Result};
 const RETRY_DELAY: Duration = Duration::from_millis(50);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 const RELEASE_TIMEOUT: Duration = Duration::from_secs(1);
+/// A new metadata leader lists a resumed lease's first address for up to this long.
+const PEER_ADDRESS_INTERVAL: Duration = Duration::from_secs(5);
 /// How long an unused pin stays listed. DuckDB opens a file three times for each connection.
 const UNPIN_DELAY: Duration = Duration::from_millis(250);
 /// Tokio's timers do not count suspend, so the deadline is polled at least this often.
@@ -82,6 +84,7 @@ impl LeaseState {
 struct LeaseClient {
     cluster: Cluster,
     credentials: LeaseCredentials,
+    duration: Duration,
     state: Mutex<LeaseState>,
     changed: Notify,
     ended: CancellationToken,
@@ -190,6 +193,7 @@ impl Lease {
             client: Arc::new(LeaseClient {
                 cluster: cluster.clone(),
                 credentials,
+                duration,
                 state: Mutex::new(state),
                 changed: Notify::new(),
                 ended,
@@ -207,6 +211,30 @@ impl Lease {
 
     pub fn credentials(&self) -> LeaseCredentials {
         self.client.credentials
+    }
+
+    /// The duration that the metadata leader has granted.
+    pub fn duration(&self) -> Duration {
+        self.client.duration
+    }
+
+    /// Replaces the address that the lease was created with, for as long as the lease lives.
+    pub fn announce_peer_address(&self, peer_address: Option<String>) {
+        let client = self.client.clone();
+        let LeaseCredentials { lease_id, secret } = client.credentials;
+        let request = SetPeerAddress {
+            lease_id,
+            secret,
+            peer_address,
+        };
+        tokio::spawn(client.ended.clone().run_until_cancelled_owned(async move {
+            loop {
+                if let Err(error) = client.cluster.call(request.clone()).await {
+                    tracing::debug!(%lease_id, %error, "cannot set the peer address");
+                }
+                sleep(PEER_ADDRESS_INTERVAL).await;
+            }
+        }));
     }
 
     /// Returns the time until the local deadline, or `LeaseEnded`. Never waits.

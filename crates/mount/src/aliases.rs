@@ -4,15 +4,21 @@
 //! but opens the one before. If the link changes in between, snapshot N would be cached under the
 //! path of N+1. So when the answer changes for a thread that has not opened a file since its last
 //! answer, it gets an alias, `<id>~<nonce>`, which no other caller will ever resolve.
+//!
+//! DuckDB also returns its cached instance if that one's file has become stale. So after a lease has
+//! ended with a snapshot open, the links name that snapshot `<id>~<lease id>` for every caller.
 
 use std::fmt;
 use std::time::Duration;
 
-use pagelayer_core::{SnapshotId, SnapshotSelector};
+use pagelayer_core::{LeaseId, SnapshotId, SnapshotSelector};
+use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
 use crate::process::UNKNOWN_THREAD_ID;
 
+/// Set in the nonce of one caller's alias, so that it is not shared.
+const UNIQUE_NONCE_BIT: u64 = 1 << 63;
 /// A `connect()` resolves one link; older links of the same thread are forgotten.
 const MAX_LINKS_PER_THREAD: usize = 16;
 /// After a failure, the thread's remaining resolutions of the same `connect()` fail too. If a later
@@ -27,6 +33,16 @@ pub struct DirectoryName {
 }
 
 impl DirectoryName {
+    fn create_alias(snapshot_id: SnapshotId, random_number: u64) -> Self {
+        let nonce = Some(random_number | UNIQUE_NONCE_BIT);
+        Self { snapshot_id, nonce }
+    }
+
+    /// Whether a link may give this name to several callers.
+    pub fn is_shared(self) -> bool {
+        self.nonce.is_none_or(|nonce| nonce <= u32::MAX.into())
+    }
+
     /// Accepts only the canonical spelling.
     pub fn parse(text: &str) -> Option<Self> {
         let (id, nonce) = match text.split_once('~') {
@@ -47,11 +63,28 @@ impl fmt::Display for DirectoryName {
     }
 }
 
+/// The last lease that has ended with a file of each snapshot id open, in any database.
+#[derive(Default)]
+pub struct StaleSnapshots(Mutex<FxHashMap<SnapshotId, LeaseId>>);
+
+impl StaleSnapshots {
+    pub fn record_stale_file(&self, snapshot_id: SnapshotId, lease_id: LeaseId) {
+        self.0.lock().insert(snapshot_id, lease_id);
+    }
+
+    /// Returns the snapshot's shared directory, which no stale file was opened in.
+    pub fn get_directory(&self, snapshot_id: SnapshotId) -> DirectoryName {
+        let lease_id = self.0.lock().get(&snapshot_id).copied();
+        let nonce = lease_id.map(|lease_id| u64::from(lease_id.0 as u32));
+        DirectoryName { snapshot_id, nonce }
+    }
+}
+
 #[derive(Default)]
 struct ThreadState {
-    /// The answers since the thread last opened a file, oldest first.
-    answers: Vec<(SnapshotSelector, DirectoryName)>,
-    /// The plain directory that the last alias replaced.
+    /// Each link's shared directory and answer since the thread last opened a file, oldest first.
+    answers: Vec<(SnapshotSelector, (DirectoryName, DirectoryName))>,
+    /// The shared directory that the last alias replaced.
     replaced_snapshot_id: Option<SnapshotId>,
     failing_until: Duration,
 }
@@ -73,12 +106,11 @@ impl AliasTable {
         &mut self,
         thread_id: u32,
         link: &SnapshotSelector,
-        snapshot_id: SnapshotId,
+        target: DirectoryName,
         generate_nonce: impl FnOnce() -> u64,
     ) -> DirectoryName {
         if thread_id == UNKNOWN_THREAD_ID {
-            let nonce = Some(generate_nonce());
-            return DirectoryName { snapshot_id, nonce };
+            return DirectoryName::create_alias(target.snapshot_id, generate_nonce());
         }
         let thread = self.threads.entry(thread_id).or_default();
         let index = thread.answers.iter().position(|answer| answer.0 == *link);
@@ -90,23 +122,18 @@ impl AliasTable {
             nonce: None,
         });
         let previous = index.map(|index| thread.answers.remove(index).1);
-        let answer = match previous.or(inherited) {
-            None => DirectoryName {
-                snapshot_id,
-                nonce: None,
-            },
-            Some(previous) if previous.snapshot_id == snapshot_id => previous,
-            Some(previous) => {
-                thread.replaced_snapshot_id =
-                    previous.nonce.is_none().then_some(previous.snapshot_id);
-                let nonce = Some(generate_nonce());
-                DirectoryName { snapshot_id, nonce }
+        let answer = match previous.or(inherited.zip(inherited)) {
+            None => target,
+            Some((previous_target, previous)) if previous_target == target => previous,
+            Some((_, previous)) => {
+                thread.replaced_snapshot_id = previous.is_shared().then_some(previous.snapshot_id);
+                DirectoryName::create_alias(target.snapshot_id, generate_nonce())
             }
         };
         if thread.answers.len() == MAX_LINKS_PER_THREAD {
             thread.answers.remove(0);
         }
-        thread.answers.push((link.clone(), answer));
+        thread.answers.push((link.clone(), (target, answer)));
         answer
     }
 
@@ -140,10 +167,9 @@ mod tests {
     use super::*;
 
     fn resolve_latest(table: &mut AliasTable, thread_id: u32, id: u64, nonce: u64) -> String {
-        let name = table.resolve(thread_id, &SnapshotSelector::Latest, SnapshotId(id), || {
-            nonce
-        });
-        name.to_string()
+        let target = StaleSnapshots::default().get_directory(SnapshotId(id));
+        let name = table.resolve(thread_id, &SnapshotSelector::Latest, target, || nonce);
+        name.to_string().replace("800000000000000", "")
     }
 
     #[test]
@@ -156,6 +182,20 @@ mod tests {
         assert!(table.record_open(7, SnapshotId(1)));
         assert!(!table.record_open(8, SnapshotId(2)));
         assert_eq!(resolve_latest(table, 7, 3, 0xe), "3");
+    }
+
+    #[test]
+    fn stale_file_changes_the_answer_of_every_thread() {
+        let (mut table, stale_snapshots) = (AliasTable::default(), StaleSnapshots::default());
+        let mut resolve_link = |thread_id| {
+            let target = stale_snapshots.get_directory(SnapshotId(1));
+            table.resolve(thread_id, &SnapshotSelector::Latest, target, || 0xa)
+        };
+        assert_eq!(resolve_link(7).to_string(), "1");
+        stale_snapshots.record_stale_file(SnapshotId(1), LeaseId(5));
+        assert!(!resolve_link(7).is_shared());
+        assert!(resolve_link(8).is_shared());
+        assert_eq!(resolve_link(9).to_string(), "1~5");
     }
 
     #[test]

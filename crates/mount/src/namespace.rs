@@ -212,7 +212,7 @@ impl Namespace {
         user_id: u32,
     ) -> Result<PathBuf, Errno> {
         let process = ProcessId::from_thread_id(thread_id);
-        let is_shared = directory.nonce.is_none()
+        let is_shared = directory.is_shared()
             && process.is_none_or(|process| {
                 let key = (database_id, directory.snapshot_id, process);
                 let open_files = self.open_files.read();

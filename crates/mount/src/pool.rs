@@ -13,7 +13,7 @@ use pagelayer_client::{Lease, Result, SnapshotReader};
 use pagelayer_core::{
     Checksum, DatabaseId, FileId, SnapshotId, SnapshotRecord, SnapshotSelector, Timestamp,
 };
-use pagelayer_rpc::protocol::metadata::GetSnapshot;
+use pagelayer_rpc::protocol::metadata::{DatabaseView, GetSnapshot};
 use parking_lot::{Mutex, RwLock};
 use rustc_hash::FxHashMap;
 
@@ -93,6 +93,17 @@ impl InodePool {
         let snapshot = entry.or_insert(LoadedSnapshot { reader, used_at });
         snapshot.used_at = used_at;
         snapshot.reader.clone()
+    }
+
+    /// Lets the readers of pinned snapshots survive a compaction without the metadata leader.
+    pub fn offer_manifest(&self, view: &DatabaseView) {
+        let manifest = Arc::new(view.manifest.clone());
+        for (snapshot_id, snapshot) in self.snapshots.lock().iter() {
+            // A snapshot that is retained now was retained when the view was read (I3).
+            if self.lease.is_pinned(*snapshot_id) && self.lease.get_remaining_time().is_ok() {
+                (snapshot.reader).offer_manifest(view.raft_index, manifest.clone());
+            }
+        }
     }
 
     /// Returns the inode of a file of a snapshot, and counts one lookup of it.
@@ -185,6 +196,9 @@ impl InodePool {
     pub fn retire_all(&self) {
         let inodes = std::mem::take(&mut *self.inodes.lock());
         for (inode, _) in inodes.into_values() {
+            if inode.is_open() {
+                (self.services.stale_snapshots).record_stale_file(inode.record.id, self.lease.id());
+            }
             self.directory.write().remove(&inode.number);
             self.services.invalidate_attributes(inode.number);
             if !inode.resident_pages.lock().is_empty() {

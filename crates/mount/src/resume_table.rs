@@ -8,6 +8,7 @@ use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
+use std::time::Duration;
 
 use pagelayer_client::LeaseCredentials;
 use pagelayer_core::encoding::{self, StoredFormat};
@@ -45,10 +46,12 @@ pub struct HandleRecord {
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub enum Record {
-    Lease(DatabaseId, LeaseCredentials),
+    /// Written by releases up to 0.3.0.
+    LeaseWithoutDuration(DatabaseId, LeaseCredentials),
     Handle(HandleRecord),
     /// The highest snapshot that `latest` has named.
     Latest(DatabaseId, SnapshotId),
+    Lease(DatabaseId, LeaseCredentials, Duration),
 }
 
 pub type StoredRecords = Vec<(Record, RecordSlot)>;
@@ -87,6 +90,23 @@ fn remove_padding(padded: &[u8]) -> &[u8] {
         .unwrap_or_default()
 }
 
+fn read_table(file: &File) -> io::Result<Vec<u8>> {
+    let mut bytes = vec![0; (file.metadata()?.len() as usize).max(HEADER_BYTES)];
+    file.read_exact_at(&mut bytes, 0)?;
+    Ok(bytes)
+}
+
+/// Returns the longest duration of the leases in the table `file`, and leaves it unchanged.
+pub fn read_max_lease_duration(file: &File) -> Option<Duration> {
+    let bytes = read_table(file).ok()?;
+    let slots = bytes[HEADER_BYTES..].chunks(RECORD_BYTES);
+    let durations = slots.filter_map(|slot| match encoding::decode(remove_padding(slot)) {
+        Ok(Record::Lease(.., duration)) => Some(duration),
+        _ => None,
+    });
+    durations.max()
+}
+
 impl ResumeTable {
     pub fn create() -> io::Result<Self> {
         let file = memfd_create("pagelayer-mount", MemfdFlags::CLOEXEC)?.into();
@@ -95,8 +115,7 @@ impl ResumeTable {
     }
 
     pub fn open(file: File) -> anyhow::Result<(Self, MountHeader, StoredRecords)> {
-        let mut bytes = vec![0; (file.metadata()?.len() as usize).max(HEADER_BYTES)];
-        file.read_exact_at(&mut bytes, 0)?;
+        let bytes = read_table(&file)?;
         let (header, slots) = bytes.split_at(HEADER_BYTES);
         let header = FORMAT.decode(remove_padding(header))?;
         let mut allocator = SlotAllocator::default();

@@ -11,6 +11,7 @@ use pagelayer_rpc::protocol::metadata::MetadataError;
 use tokio::sync::Semaphore;
 
 use crate::Options;
+use crate::aliases::StaleSnapshots;
 use crate::pages::PageSource;
 use crate::resume_table::ResumeTable;
 
@@ -23,6 +24,7 @@ pub struct Services {
     pub pages: Arc<PageSource>,
     pub resume_table: ResumeTable,
     pub read_ahead_permits: Semaphore,
+    pub stale_snapshots: StaleSnapshots,
     /// Set before the first request is served.
     pub notifier: OnceLock<Notifier>,
     next_inode_number: AtomicU64,
@@ -43,6 +45,7 @@ impl Services {
             pages,
             resume_table,
             read_ahead_permits: Semaphore::new(MAX_CONCURRENT_FETCH_COUNT),
+            stale_snapshots: StaleSnapshots::default(),
             notifier: OnceLock::new(),
             next_inode_number: AtomicU64::new(first_inode_number),
         }

@@ -2,7 +2,8 @@
 //! process is dead. Requests wait in the kernel until the same command is run again.
 //!
 //! The supervisor serves nothing and renews nothing. It exits when the mount process tells it to,
-//! when the file system is unmounted, or when no process has taken over within the timeout; then it
+//! when the file system is unmounted, or when no process has taken over within the timeout or the
+//! duration of the mount's leases, whichever is longer; then it
 //! unmounts. It listens on an abstract socket named after the user and the mount point, so a
 //! takeover does not depend on the data directory.
 //!
@@ -29,6 +30,8 @@ use rustix::net::{
     SendAncillaryMessage, SendFlags, recvmsg, sendmsg, sockopt,
 };
 use rustix::process::geteuid;
+
+use crate::resume_table::read_max_lease_duration;
 
 /// The hidden subcommand of `pagelayer` that calls [`run_supervisor`].
 pub const SUPERVISOR_SUBCOMMAND: &str = "mount-supervisor";
@@ -197,7 +200,9 @@ pub fn run_supervisor(options: &SupervisorOptions) -> anyhow::Result<()> {
                     return Ok(());
                 }
                 attached = None;
-                deadline = environment.boot_time() + Duration::from_secs(options.timeout_seconds);
+                let lease_duration = read_max_lease_duration(&resume_table).unwrap_or_default();
+                let timeout = lease_duration.max(Duration::from_secs(options.timeout_seconds));
+                deadline = environment.boot_time() + timeout;
             }
             None if is_watched_ready => return Ok(()),
             _ if has_connection => {

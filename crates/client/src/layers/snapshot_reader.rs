@@ -13,7 +13,7 @@ use pagelayer_core::{
 };
 use pagelayer_rpc::protocol::metadata::{GetSnapshot, SnapshotView};
 use pagelayer_rpc::protocol::storage::ReadPriority;
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use tokio::time::{Instant, sleep};
 
 use crate::{ClientError, Cluster, PageTableStream, Result, VersionScan};
@@ -30,6 +30,8 @@ struct OpenSnapshot {
     database_id: DatabaseId,
     record: SnapshotRecord,
     manifest: RwLock<(RaftIndex, Arc<Manifest>)>,
+    /// Replaces `manifest` once that fails. Until then, its cached chunks need no storage node.
+    offered_manifest: Mutex<Option<(RaftIndex, Arc<Manifest>)>>,
     /// When the last successful refresh started. The lock makes concurrent refreshes share a call.
     refreshed_at: tokio::sync::Mutex<Option<Instant>>,
 }
@@ -41,6 +43,7 @@ impl SnapshotReader {
             database_id,
             record: view.record,
             manifest: RwLock::new((view.raft_index, Arc::new(view.manifest))),
+            offered_manifest: Mutex::default(),
             refreshed_at: tokio::sync::Mutex::default(),
         }))
     }
@@ -82,6 +85,12 @@ impl SnapshotReader {
         if raft_index > current.0 {
             *current = (raft_index, Arc::new(manifest.clone()));
         }
+    }
+
+    /// Saves the next refresh its call to the metadata leader. The snapshot must have been retained
+    /// at `raft_index`, unless that is before the reader's own manifest.
+    pub fn offer_manifest(&self, raft_index: RaftIndex, manifest: Arc<Manifest>) {
+        *self.0.offered_manifest.lock() = Some((raft_index, manifest));
     }
 
     /// Like [`Self::lookup`], without I/O and on any thread. Returns `None` on a chunk cache miss.
@@ -175,6 +184,13 @@ impl SnapshotReader {
             let mut used_layers = used_manifest.layers.iter();
             used_layers.any(|layer| !current.layers.contains(layer))
         };
+        let offered_manifest = self.0.offered_manifest.lock().take();
+        if let Some((raft_index, manifest)) = offered_manifest {
+            self.update_manifest(raft_index, &manifest);
+        }
+        if is_replaced() {
+            return Ok(true);
+        }
         let requested_at = Instant::now();
         let mut refreshed_at = self.0.refreshed_at.lock().await;
         if !is_replaced() && *refreshed_at <= Some(requested_at) {

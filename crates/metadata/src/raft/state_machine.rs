@@ -4,6 +4,7 @@
 //! - The snapshot file only moves forward, and is durable before the log that it covers is purged.
 //! - The authenticator knows every token of the applied state.
 
+use std::hash::{DefaultHasher, Hash, Hasher};
 use std::io;
 use std::sync::Arc;
 
@@ -79,7 +80,7 @@ pub struct StateMachine(Arc<StateMachineStore>);
 struct StateMachineStore {
     applied: RwLock<AppliedState>,
     cluster_version: watch::Sender<u64>,
-    /// The sum of the versions of all databases.
+    /// A hash of the versions and layers of all databases.
     database_versions: watch::Sender<u64>,
     snapshot: Mutex<Option<Snapshot>>,
     /// Held while the snapshot file is written.
@@ -127,7 +128,7 @@ impl StateMachine {
         self.0.cluster_version.subscribe()
     }
 
-    /// Signals each snapshot that is staged or published.
+    /// Signals each snapshot that is staged or published, and each compaction.
     pub fn watch_databases(&self) -> watch::Receiver<u64> {
         self.0.database_versions.subscribe()
     }
@@ -140,8 +141,12 @@ impl StateMachine {
         if send_version(&self.0.cluster_version, state.cluster.view.version) {
             (self.0.authenticator).insert_tokens(&state.cluster.view.tokens);
         }
-        let versions = state.databases.values().map(|database| database.version);
-        send_version(&self.0.database_versions, versions.sum());
+        let mut hasher = DefaultHasher::new();
+        for database in state.databases.values() {
+            database.version.hash(&mut hasher);
+            (database.manifest.layers.iter()).for_each(|layer| layer.root.id.hash(&mut hasher));
+        }
+        send_version(&self.0.database_versions, hasher.finish());
     }
 
     async fn save_snapshot(&self, snapshot: Snapshot) {

@@ -5,16 +5,24 @@
 
 use std::time::Duration;
 
-use pagelayer_core::LeaseId;
+use pagelayer_core::{Checksum, LeaseId};
 use pagelayer_rpc::Principal;
 use pagelayer_rpc::protocol::metadata::*;
 
 use super::Service;
-use crate::state::Command;
+use super::timers::Timers;
+use crate::state::{Command, Lease};
 
 /// Covers a holder's clock that runs up to 1.5% slower than the leader's.
 fn add_drift_margin(duration: Duration) -> Duration {
     duration + duration / 64
+}
+
+impl Timers {
+    fn get_peer_address<'a>(&'a self, lease_id: LeaseId, lease: &'a Lease) -> Option<&'a String> {
+        let address = self.peer_addresses.get(&lease_id);
+        address.unwrap_or(&lease.peer_address).as_ref()
+    }
 }
 
 impl Service {
@@ -47,6 +55,16 @@ impl Service {
         .await
     }
 
+    pub(super) async fn set_peer_address(&self, request: SetPeerAddress) -> MetadataResult<()> {
+        Lease::check_label(request.peer_address.as_deref().unwrap_or_default())?;
+        self.read_with_timers(|state, timers| {
+            state.get_valid_lease(request.lease_id, request.secret)?;
+            (timers.peer_addresses).insert(request.lease_id, request.peer_address);
+            Ok(())
+        })
+        .await
+    }
+
     pub(super) async fn list_leases(&self, request: ListLeases) -> MetadataResult<Vec<LeaseInfo>> {
         self.read_with_timers(|state, timers| {
             state.get_database(request.database_id)?;
@@ -55,7 +73,7 @@ impl Service {
                 .map(|(lease_id, lease)| LeaseInfo {
                     lease_id: *lease_id,
                     holder: lease.holder.clone(),
-                    peer_address: lease.peer_address.clone(),
+                    peer_address: timers.get_peer_address(*lease_id, lease).cloned(),
                     created_at: lease.created_at,
                     pins: lease.pins.clone(),
                     is_revoked: lease.is_revoked,
@@ -78,13 +96,14 @@ impl Service {
             let peers = (applied.state.leases.iter())
                 .filter(|(id, _)| timers.lease_tokens.get(id) == Some(&caller.token_name))
                 .filter(|(_, lease)| lease.database_id == request.database_id)
-                .filter_map(|(id, lease)| Some((*id, lease.peer_address.as_ref()?)));
+                .filter_map(|(id, lease)| Some((*id, timers.get_peer_address(*id, lease)?)));
             let version =
-                (peers.clone()).fold(PeerListVersion::default(), |(sum, count), (id, _)| {
-                    (
-                        LeaseId(sum.0.wrapping_add(id.0.wrapping_mul(id.0))),
-                        count + 1,
-                    )
+                (peers.clone()).fold(PeerListVersion::default(), |(sum, count), (id, address)| {
+                    let mut term = id.0.wrapping_mul(id.0);
+                    if timers.peer_addresses.contains_key(&id) {
+                        term ^= u128::from_le_bytes(Checksum::compute(address.as_bytes()).0) as u64;
+                    }
+                    (LeaseId(sum.0.wrapping_add(term)), count + 1)
                 });
             (Some(version) != request.known_version).then(|| PeerList {
                 version,
@@ -108,6 +127,7 @@ impl Service {
             .read_with_timers(|state, timers| {
                 timers.leases.retain(|id| state.leases.contains_key(id));
                 (timers.lease_tokens).retain(|id, _| state.leases.contains_key(id));
+                (timers.peer_addresses).retain(|id, _| state.leases.contains_key(id));
                 (timers.uploads).retain(|epoch| state.uploads.contains_key(epoch));
                 let mut lease_ids = Vec::new();
                 for (lease_id, lease) in &state.leases {

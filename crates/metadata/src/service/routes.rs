@@ -80,6 +80,7 @@ pub fn add_routes(router: &mut Router, service: &Arc<Service>) {
         ListLeases => list_leases,
         AnnounceQueryService => announce_query_service,
         RenewUpload => renew_upload,
+        SetPeerAddress => set_peer_address,
     );
     add_handlers_with_principal!(
         CreateLease => create_lease,

@@ -112,9 +112,16 @@ impl Service {
         request: WatchDatabase,
     ) -> MetadataResult<DatabaseView> {
         let changes = self.state_machine.watch_databases();
+        // A compaction changes the manifest and keeps the version.
+        let manifest = self.state_machine.read(|applied| {
+            let database = applied.state.get_database(request.database_id);
+            database.ok().map(|database| database.manifest.clone())
+        });
         self.wait_for_state(changes, request.max_wait, |state| {
-            (state.get_database(request.database_id).ok())
-                .is_none_or(|database| Some(database.version) > request.known_version)
+            (state.get_database(request.database_id).ok()).is_none_or(|database| {
+                Some(database.version) > request.known_version
+                    || Some(&database.manifest) != manifest.as_ref()
+            })
         })
         .await;
         self.read(|state| {

@@ -97,6 +97,8 @@ pub struct Timers {
     pub leases: TimerSet<LeaseId>,
     /// The name of the token that last renewed each lease.
     pub lease_tokens: BTreeMap<LeaseId, String>,
+    /// From each lease's newest [`pagelayer_rpc::protocol::metadata::SetPeerAddress`].
+    pub peer_addresses: BTreeMap<LeaseId, Option<String>>,
     pub uploads: TimerSet<Epoch>,
     /// From each database's newest [`pagelayer_rpc::protocol::metadata::ReportSealProgress`].
     pub next_cut_times: BTreeMap<DatabaseId, pagelayer_core::Timestamp>,
@@ -126,6 +128,7 @@ impl Timers {
             started_at: Instant::now(),
             leases: TimerSet::default(),
             lease_tokens: BTreeMap::new(),
+            peer_addresses: BTreeMap::new(),
             uploads: TimerSet::default(),
             next_cut_times: BTreeMap::new(),
             gateway_epochs: TimerSet::default(),

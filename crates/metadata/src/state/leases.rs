@@ -31,6 +31,17 @@ pub struct Lease {
     version: u64,
 }
 
+impl Lease {
+    pub fn check_label(label: &str) -> MetadataResult<()> {
+        if label.len() > MAX_LABEL_BYTES {
+            return Err(MetadataError::Invalid(format!(
+                "holder or peer_address is longer than {MAX_LABEL_BYTES} bytes"
+            )));
+        }
+        Ok(())
+    }
+}
+
 impl State {
     /// Returns the lease if it exists, is not revoked, and has this `secret`.
     pub fn get_valid_lease(&self, lease_id: LeaseId, secret: u64) -> MetadataResult<&Lease> {
@@ -59,12 +70,8 @@ impl State {
         }) {
             return Ok(create_grant(*lease_id, lease));
         }
-        let address_bytes = request.peer_address.as_ref().map_or(0, String::len);
-        if request.holder.len().max(address_bytes) > MAX_LABEL_BYTES {
-            return Err(MetadataError::Invalid(format!(
-                "holder or peer_address is longer than {MAX_LABEL_BYTES} bytes"
-            )));
-        }
+        Lease::check_label(&request.holder)?;
+        Lease::check_label(request.peer_address.as_deref().unwrap_or_default())?;
         check_capacity("leases", self.leases.len(), MAX_LEASE_COUNT)?;
         let lease = Lease {
             database_id: request.database_id,

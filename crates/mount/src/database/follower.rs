@@ -72,6 +72,7 @@ async fn prepare_snapshots(
         let Some(view) = views.borrow_and_update().clone() else {
             continue;
         };
+        pool.offer_manifest(&view);
         for (record, layer) in &view.staged {
             if record.id <= prepared_id {
                 continue;

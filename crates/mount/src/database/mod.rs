@@ -94,7 +94,7 @@ impl Database {
         };
         let lease = Lease::acquire(&self.services.cluster, self.id, options).await?;
         tracing::info!(lease_id = %lease.id(), database = self.name, "lease acquired");
-        let record = Record::Lease(self.id, lease.credentials());
+        let record = Record::Lease(self.id, lease.credentials(), lease.duration());
         Ok(self.install_lease(lease, self.services.resume_table.add_record(record)))
     }
 
@@ -157,9 +157,10 @@ impl Database {
             }
         }
         let generate_nonce = || self.services.environment().random_u64();
+        let target = self.services.stale_snapshots.get_directory(snapshot_id);
         self.aliases
             .lock()
-            .resolve(thread_id, link, snapshot_id, generate_nonce)
+            .resolve(thread_id, link, target, generate_nonce)
     }
 
     /// Returns the record of a retained snapshot that is published (I12), unless `name` is private.

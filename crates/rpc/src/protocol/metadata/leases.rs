@@ -46,6 +46,16 @@ pub struct RenewLease {
 }
 define_metadata_request!(RenewLease => Duration, "renew_lease", Reader);
 
+/// Overrides the `peer_address` of a lease that another process has taken over. The leader keeps it
+/// in memory, so the holder repeats the request.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SetPeerAddress {
+    pub lease_id: LeaseId,
+    pub secret: u64,
+    pub peer_address: Option<String>,
+}
+define_metadata_request!(SetPeerAddress => (), "set_peer_address", Reader);
+
 /// Returns the duration of a new lease.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GetLeaseDuration;
@@ -93,7 +103,7 @@ pub struct ListLeases {
 }
 define_metadata_request!(ListLeases => Vec<LeaseInfo>, "list_leases", Reader);
 
-/// Identifies a set of leases: a checksum of their ids, and their count.
+/// Identifies a set of leases: a checksum of their ids and addresses, and their count.
 pub type PeerListVersion = (LeaseId, u64);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
