@@ -1,15 +1,15 @@
-//! Delays the lookup of a snapshot by time until no seal can change its result.
+//! Keeps later seals from changing the snapshot that a past time names.
 //!
 //! A snapshot's `sealed_at` is the time of its cut, which precedes its commit and its publication.
 
 use std::time::Duration;
 
-use pagelayer_core::{DatabaseId, Timestamp};
+use pagelayer_core::{DatabaseId, SnapshotRecord, Timestamp};
 use pagelayer_rpc::protocol::metadata::*;
 
 use super::Service;
 use super::timers::Timers;
-use crate::state::State;
+use crate::state::{Command, State};
 
 /// P3: a seal that is still running after this long takes a new cut.
 const MAX_SEAL_DURATION: Duration = Duration::from_secs(15);
@@ -17,6 +17,36 @@ const MAX_SEAL_DURATION: Duration = Duration::from_secs(15);
 const MAX_CLOCK_OFFSET: Duration = Duration::from_secs(2);
 
 impl Service {
+    pub(super) async fn commit_seal(&self, mut request: CommitSeal) -> MetadataResult<()> {
+        if let Some(snapshot) = &mut request.snapshot {
+            self.correct_seal_time(request.database_id, &mut snapshot.record);
+        }
+        self.write(Command::CommitSeal(request.into())).await
+    }
+
+    pub(super) async fn commit_replacement(
+        &self,
+        mut request: CommitReplacement,
+    ) -> MetadataResult<()> {
+        self.correct_seal_time(request.database_id, &mut request.snapshot.record);
+        self.write(Command::CommitReplacement(request.into())).await
+    }
+
+    /// A `sealed_at` before that of the previous snapshot means that one of the two is wrong. If
+    /// the previous one is not in the leader's future, the leader's time replaces the new one.
+    fn correct_seal_time(&self, database_id: DatabaseId, record: &mut SnapshotRecord) {
+        let previous_time = self.state_machine.read(|applied| {
+            let database = applied.state.get_database(database_id).ok()?;
+            let previous = database.history.get_newest()?;
+            (previous.id < record.id).then_some(previous.sealed_at)
+        });
+        let now = self.context.environment.wall_time();
+        if previous_time.is_some_and(|time| record.sealed_at < time && time <= now) {
+            tracing::warn!(%database_id, snapshot_id = %record.id, sealed_at = %record.sealed_at, "the gateway's clock is behind: the snapshot gets this node's time");
+            record.sealed_at = now;
+        }
+    }
+
     pub(super) async fn report_seal_progress(
         &self,
         report: ReportSealProgress,

@@ -234,8 +234,15 @@ impl State {
             new_point.append_position.0,
             request.watermark,
         ];
-        if let Some(snapshot) = &request.snapshot
-            && database.get_committed(snapshot.record.id) == Ok(&snapshot.record)
+        // The leader may have corrected `sealed_at`.
+        if let Some(NewSnapshot { record, .. }) = request.snapshot
+            && let Ok(&committed) = database.get_committed(record.id)
+            && let sealed_at = committed.sealed_at
+            && committed
+                == (pagelayer_core::SnapshotRecord {
+                    sealed_at,
+                    ..record
+                })
         {
             return Ok(());
         }
