@@ -3,10 +3,9 @@
 - Id: new
 - Section: availability
 - Rank: 3
-- Status: open
+- Status: fixed
 - Found by: a model that tested the operator's tools
 - Test: `tests/regressions/test_lost_page_blocks_membership_changes.py`
-- Known issue: While a retained snapshot has a page without a valid copy, its storage nodes stay "catching up" and `node add` never ends, also after `restore`. Untag the affected snapshots, and wait until they are deleted and compacted.
 
 ## Symptom
 
@@ -18,9 +17,12 @@ A node is caught up only with no missing page (crates/metadata/src/service/stora
 
 ## Fix
 
-A design without a change of protocol was worked out, and not built: a node would omit from its count the pages that every node has denied. `status` would then lose its only sign of those pages, and `node remove` could discard a copy that is only [unreadable for now](transient-read-error-deletes-pages.md).
-A second count needs a new heartbeat method. Suggested: count the pages that no node can supply separately, report them as a problem of their own, and let them block no move.
+A node that cannot fetch a page counts the members that answer without it. If all have, the page is *lost*: it no longer counts as missing, and `status` reports `pages_lost` from a new request. Repair keeps asking for it.
+A member that is down has not answered, so `node remove` still cannot discard the last copy. If its disk is gone, start it with an empty directory.
+A corrupt copy may be [unreadable only for now](transient-read-error-deletes-pages.md), so its node keeps it, and `node remove` of that node waits until it is stopped.
+
+The test's timeout for three corrupt copies was 15 s while it was expected to fail, and is now the 120 s of the other case.
 
 ## Cost
 
-Not measured.
+Protocol: the method `storage.count_lost_pages`. `under_replicated_page_count` omits lost pages.

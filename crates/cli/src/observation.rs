@@ -31,6 +31,8 @@ pub struct Observation {
     pub databases: Vec<DatabaseObservation>,
     /// The error of each storage node that sends heartbeats, but answers no request.
     pub unreachable_nodes: BTreeMap<NodeId, RpcError>,
+    /// The highest count of one storage node.
+    pub lost_page_count: u64,
 }
 
 pub struct DatabaseObservation {
@@ -195,11 +197,12 @@ pub async fn observe_cluster(
             observe_database(cluster, viewer, database, log)
         });
         let databases = databases.buffered(CONCURRENT_DATABASE_COUNT);
-        let (databases, unreachable_nodes) = tokio::join!(
+        let (lost_page_count, databases, unreachable_nodes) = tokio::join!(
+            count_lost_pages(cluster),
             databases.collect::<Vec<_>>(),
             confirm_storage_reports(cluster, &mut status)
         );
-        Ok((status, databases, unreachable_nodes))
+        Ok((status, databases, unreachable_nodes, lost_page_count))
     };
     let (result, (mut reports, _), health) = tokio::join!(
         observe_databases,
@@ -207,7 +210,7 @@ pub async fn observe_cluster(
         collect_health_reports(cluster, database_name)
     );
     reports.history.add_history(&health.history);
-    let (status, mut databases, unreachable_nodes) = match result {
+    let (status, mut databases, unreachable_nodes, lost_page_count) = match result {
         Err(ClientError::Unavailable(reason)) => {
             let (_, nodes) = collect_reports(cluster, database_name).await;
             return Err(MetadataOutage { nodes, reason }.into());
@@ -222,8 +225,17 @@ pub async fn observe_cluster(
         reports,
         health_reports: health.processes,
         unreachable_nodes,
+        lost_page_count,
         databases,
     })
+}
+
+async fn count_lost_pages(cluster: &Cluster) -> u64 {
+    let view = cluster.view();
+    let nodes = view.storage_nodes.iter().filter(|(_, node)| node.is_up);
+    let calls =
+        nodes.map(|(node_id, _)| cluster.call_node(*node_id, &CountLostPages, NODE_TIMEOUT));
+    (join_all(calls).await.into_iter().flatten().max()).unwrap_or(0)
 }
 
 /// Asks each storage node for its own count of missing pages, because the leader's report may be

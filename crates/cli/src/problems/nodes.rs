@@ -53,7 +53,17 @@ pub fn check_nodes(observation: &Observation) -> Vec<Problem> {
         })
     });
     let problems = metadata_problems.chain(check_storage_nodes(observation));
-    problems.chain(mount_problems).collect()
+    let lost_page_count = observation.lost_page_count;
+    let page_problem = (lost_page_count > 0).then(|| Problem {
+        code: "pages_lost",
+        severity: Severity::Warning,
+        subject: "storage".to_owned(),
+        message: format!(
+            "no storage node has a valid copy of at least {lost_page_count} pages, so reads of them fail"
+        ),
+        remedy: "Run `pagelayer verify` for the affected snapshots, and restore another snapshot or a backup. Untag the affected ones, so that they are deleted.".to_owned(),
+    });
+    problems.chain(page_problem).chain(mount_problems).collect()
 }
 
 pub fn format_restart_remedy(name: &str) -> String {

@@ -61,6 +61,10 @@ impl Ledger {
         self.layers.contains_key(&root_id)
     }
 
+    pub fn is_named(&self, id: PageId) -> bool {
+        self.layers.values().any(|pages| pages.contains(id))
+    }
+
     /// Compares every page with a new assignment.
     pub fn set_assignment(
         &mut self,

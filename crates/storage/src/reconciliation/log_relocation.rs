@@ -12,8 +12,8 @@ use std::time::Duration;
 use pagelayer_client::{ClientError, Cluster, close_log};
 use pagelayer_core::{DatabaseId, NodeId};
 use pagelayer_rpc::protocol::metadata::{
-    AcquireGateway, Acquisition, ClusterView, GatewayInfo, GetActiveGateway, LogSegment,
-    MoveLogReplica, ReleaseGateway, StorageNodeState,
+    AcquireGateway, Acquisition, ClusterView, GatewayInfo, GetActiveGateway, GetStatus, LogSegment,
+    MoveLogReplica, ReleaseGateway, StorageNodeState, StorageReport,
 };
 use tokio::time::{Instant, sleep, timeout};
 
@@ -93,11 +93,20 @@ async fn relocate_replica(
 ) -> Result<(), ClientError> {
     let (cluster, header) = (&peers.cluster, segment.header);
     let view = cluster.view();
-    let Some((source_node_id, _)) =
-        plan_move(&view, segment).filter(|(_, target_id)| *target_id == peers.local_id)
+    let Some((source_node_id, target_ids)) =
+        plan_move(&view, segment).filter(|(_, target_ids)| target_ids.contains(&peers.local_id))
     else {
         return Ok(());
     };
+    let reports = cluster.call(GetStatus).await?.storage_reports;
+    let is_full = |node_id: &NodeId| {
+        reports
+            .get(node_id)
+            .is_some_and(StorageReport::is_disk_full)
+    };
+    if target_ids.into_iter().min_by_key(is_full) != Some(peers.local_id) {
+        return Ok(());
+    }
     let Some(end_position) = segment.end_position else {
         let node_name = &view.storage_nodes[&peers.local_id].name;
         return close_unowned_log(cluster, header.database_id, node_name).await;
@@ -119,8 +128,8 @@ async fn relocate_replica(
     cluster.call(request).await
 }
 
-/// Returns a replica whose node is draining or lost, and the node that should replace it.
-fn plan_move(view: &ClusterView, segment: &LogSegment) -> Option<(NodeId, NodeId)> {
+/// Returns a replica whose node is draining or lost, and the nodes that may replace it.
+fn plan_move(view: &ClusterView, segment: &LogSegment) -> Option<(NodeId, Vec<NodeId>)> {
     let replicas = (segment.replicas.iter())
         .filter_map(|(node_id, _)| view.storage_nodes.get_key_value(node_id));
     // A node that is down loses its placement groups after the re-replication delay.
@@ -128,13 +137,13 @@ fn plan_move(view: &ClusterView, segment: &LogSegment) -> Option<(NodeId, NodeId
         node.state == StorageNodeState::Draining
             || !(node.is_up || view.placement.iter().any(|group| group.contains(node_id)))
     })?;
-    let (target_id, _) = view.storage_nodes.iter().find(|(_, target)| {
+    let targets = view.storage_nodes.iter().filter(|(_, target)| {
         target.is_up
             && target.state == StorageNodeState::Active
             && (replicas.clone())
                 .all(|(id, node)| id == source_id || node.failure_domain != target.failure_domain)
-    })?;
-    Some((*source_id, *target_id))
+    });
+    Some((*source_id, targets.map(|(id, _)| *id).collect()))
 }
 
 /// Does nothing if the database has a gateway, which starts its next segment on other nodes.

@@ -42,6 +42,9 @@ pub struct PageReconciler {
     missing_unsettled: PageSet,
     /// The pages that the last poll found missing. Their writer may still be sending them.
     possibly_missing_unsettled: PageSet,
+    /// Missing pages of which no member had a valid copy. Repair keeps asking for them. They do not
+    /// count as missing, because no change of placement can make them less available.
+    lost_pages: PageSet,
     /// `None` until every peer has answered a poll under the current assignment and connection.
     unsettled_polled_at: Option<Instant>,
     /// Where transfers continue, so that pages that always fail cannot starve the others.
@@ -59,6 +62,7 @@ impl PageReconciler {
             garbage_queue: VecDeque::new(),
             missing_unsettled: PageSet::default(),
             possibly_missing_unsettled: PageSet::default(),
+            lost_pages: PageSet::default(),
             unsettled_polled_at: None,
             repair_cursor: PageId::default(),
             surplus_cursor: PageId::default(),
@@ -99,12 +103,19 @@ impl PageReconciler {
         })
         .await;
 
-        let missing_page_count = self.list_missing_pages().len();
+        let missing_pages = self.list_missing_pages();
+        self.lost_pages = self.lost_pages.filter(|id| missing_pages.contains(id));
+        let missing_page_count = missing_pages.len() - self.lost_pages.len();
+        // An unsettled page may belong to an upload that has failed.
+        let lost_page_count = (self.lost_pages.iter())
+            .filter(|id| self.ledger.is_named(*id))
+            .count() as u64;
         let is_count_valid = is_complete
             && self.unsettled_polled_at.is_some()
             && !self.is_near_disconnection(started_at);
         let mut status = self.service.status.lock();
         status.missing_page_count = is_count_valid.then_some(missing_page_count);
+        status.lost_page_count = lost_page_count;
         status.surplus_page_count = self.ledger.surplus.len();
         status.counted_version = view.version;
         metrics::gauge!("pagelayer_storage_missing_pages").set(missing_page_count as f64);
@@ -286,9 +297,9 @@ impl PageReconciler {
         while page_ids.peek().is_some() && Instant::now() < deadline {
             let batch = page_ids.by_ref().take(TRANSFER_BATCH_PAGE_COUNT).collect();
             self.repair_cursor = page_ids.peek().copied().unwrap_or_default();
-            self.create_transfer(view, deadline)
-                .fetch_pages(batch)
-                .await;
+            let transfer = self.create_transfer(view, deadline);
+            let lost_pages = transfer.fetch_pages(batch).await;
+            self.lost_pages |= &lost_pages;
         }
     }
 

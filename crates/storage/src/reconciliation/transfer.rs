@@ -24,16 +24,18 @@ pub struct Transfer<'a> {
 }
 
 impl Transfer<'_> {
-    /// Asks each page's assigned nodes first, and then every other node.
-    pub async fn fetch_pages(&self, mut page_ids: Vec<PageId>) {
+    /// Asks each page's assigned nodes first, and then every other node. Returns the pages of which
+    /// every other member has answered that it has no valid copy.
+    pub async fn fetch_pages(&self, mut page_ids: Vec<PageId>) -> PageSet {
         const REPLICA_COUNT: usize = 3;
         let other_ids = self.peers.list_others(self.view);
+        let mut denial_counts = BTreeMap::<PageId, usize>::new();
         for round in 0..REPLICA_COUNT + other_ids.len() {
             page_ids.retain(|id| !self.service.pages.holds_page(*id));
             let mut requests = BTreeMap::<NodeId, Vec<PageId>>::new();
             for id in &page_ids {
                 let Some(replicas) = self.view.get_replicas(*id) else {
-                    return;
+                    return PageSet::default();
                 };
                 let source_id = match round.checked_sub(REPLICA_COUNT) {
                     None => Some(replicas[(id.sequence as usize + round) % REPLICA_COUNT]),
@@ -46,23 +48,32 @@ impl Transfer<'_> {
                     requests.entry(source_id).or_default().push(*id);
                 }
             }
-            futures::stream::iter(requests)
-                .for_each_concurrent(CONCURRENT_PEER_COUNT, |(source_id, ids)| {
-                    self.fetch_from(source_id, ids)
-                })
-                .await;
+            let mut replies = futures::stream::iter(requests)
+                .map(|(source_id, ids)| self.fetch_from(source_id, ids))
+                .buffer_unordered(CONCURRENT_PEER_COUNT);
+            while let Some(denied_ids) = replies.next().await {
+                for id in denied_ids {
+                    *denial_counts.entry(id).or_default() += 1;
+                }
+            }
         }
+        denial_counts.retain(|_, count| *count + 1 == self.view.storage_nodes.len());
+        denial_counts.into_keys().collect()
     }
 
-    async fn fetch_from(&self, source_id: NodeId, mut page_ids: Vec<PageId>) {
+    /// Returns the pages of which the source has no valid copy.
+    async fn fetch_from(&self, source_id: NodeId, mut page_ids: Vec<PageId>) -> Vec<PageId> {
+        let mut denied_ids = Vec::new();
         while !page_ids.is_empty() && Instant::now() < self.deadline {
             let request = CopyPages {
                 page_ids: page_ids.clone(),
             };
             let Some(Ok(batch)) = self.peers.call(source_id, &request).await else {
-                return;
+                break;
             };
-            page_ids.drain(..batch.len().min(page_ids.len()));
+            let answered_ids = page_ids.drain(..batch.len().min(page_ids.len()));
+            let denials = answered_ids.zip(&batch).filter(|(_, page)| page.is_none());
+            denied_ids.extend(denials.map(|(id, _)| id));
             let pages: Vec<_> = batch.into_iter().flatten().collect();
             let page_count = pages.len() as u64;
             let byte_count = pages.iter().map(|(_, encoded)| encoded.0.len()).sum();
@@ -74,12 +85,13 @@ impl Transfer<'_> {
             self.limiter.consume_bytes(byte_count).await;
             if let Err(error) = result {
                 tracing::debug!(%error, "cannot store repaired pages");
-                return;
+                break;
             }
             metrics::counter!("pagelayer_storage_repaired_pages_total").increment(page_count);
             metrics::counter!("pagelayer_storage_repaired_bytes_total")
                 .increment(byte_count as u64);
         }
+        denied_ids
     }
 
     /// Returns the pages that all three assigned nodes have read back under this view.

@@ -97,6 +97,12 @@ impl StorageReport {
 pub struct GetReport;
 crate::define_request!(GetReport => (BootId, StorageReport), "storage.get_report", Reader, Control);
 
+/// Asks a storage node how many pages of layers it is assigned of which no member has a valid copy.
+/// `missing_page_count` omits them.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CountLostPages;
+crate::define_request!(CountLostPages => u64, "storage.count_lost_pages", Reader, Control);
+
 /// Sent every 500 ms. The leader keeps it in memory.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReportStorageNode {
