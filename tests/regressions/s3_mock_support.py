@@ -19,6 +19,8 @@ class S3Mock(http.server.ThreadingHTTPServer):
         self.clock_offset_seconds = 0
         # Called once, between the next copy's read of its source and its write of the target.
         self.copy_hook = None
+        # The next request with this method, for a key in `packs/`, gets no reply.
+        self.stalled_method = None
         # Explicit credentials and endpoint, so that the client contacts no other address.
         self.environment = {
             "AWS_ENDPOINT_URL": f"http://127.0.0.1:{self.server_port}",
@@ -53,6 +55,10 @@ class RequestHandler(http.server.BaseHTTPRequestHandler):
         return self.rfile.read(int(self.headers.get("content-length", 0)))
 
     def send_reply(self, status, body=b"", headers=None):
+        if self.command == self.server.stalled_method and "/packs/" in self.path:
+            self.server.stalled_method, self.close_connection = None, True
+            self.rfile.read()
+            return
         self.send_response(status)
         for name, value in {"etag": '"0"', "content-length": len(body), **(headers or {})}.items():
             self.send_header(name, value)

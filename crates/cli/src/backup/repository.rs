@@ -13,7 +13,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use object_store::aws::AmazonS3Builder;
 use object_store::local::LocalFileSystem;
 use object_store::path::Path as ObjectPath;
-use object_store::{ClientConfigKey, ObjectStore, ObjectStoreExt, PutPayload};
+use object_store::{ClientConfigKey, ObjectStore, ObjectStoreExt, PutPayload, RetryConfig};
 use pagelayer_core::disk::create_private_directory;
 use pagelayer_core::encoding::{DecodeError, StoredFormat};
 use serde::Serialize;
@@ -22,8 +22,10 @@ use serde::de::DeserializeOwned;
 use super::format::*;
 use crate::transfer::checked_record::{decode_checked, encode_checked};
 
-/// Lets every concurrent pack upload finish on a link of 1 MB/s.
+/// The default of `AWS_TIMEOUT`. It lets every concurrent pack upload finish on a link of 1 MB/s.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(600);
+/// The attempts that a request gets at least, if each times out.
+const MIN_ATTEMPT_COUNT: u32 = 3;
 
 pub struct ObjectInfo {
     pub size_bytes: u64,
@@ -92,9 +94,22 @@ impl Repository {
         let (bucket, prefix) = path.split_once('/').unwrap_or((path, ""));
         ensure!(!bucket.is_empty(), "expected s3://BUCKET/PREFIX");
         let timeout_key = object_store::aws::AmazonS3ConfigKey::Client(ClientConfigKey::Timeout);
+        let timeout = match std::env::var("AWS_TIMEOUT") {
+            Ok(text) => pagelayer_core::parse_duration(&text)
+                .map_err(anyhow::Error::msg)
+                .with_context(|| {
+                    format!("AWS_TIMEOUT is {text:?}: expected a duration, such as 60s")
+                })?,
+            Err(_) => REQUEST_TIMEOUT,
+        };
+        // The library starts no attempt later than `retry_timeout` after the first.
+        let mut retry_config = RetryConfig::default();
+        retry_config.retry_timeout = (retry_config.retry_timeout)
+            .saturating_add(timeout.saturating_mul(MIN_ATTEMPT_COUNT - 1));
         let store = AmazonS3Builder::from_env()
             .with_bucket_name(bucket)
-            .with_config(timeout_key, format!("{}s", REQUEST_TIMEOUT.as_secs()))
+            .with_config(timeout_key, humantime::format_duration(timeout).to_string())
+            .with_retry(retry_config)
             .build()?;
         let prefix = ObjectPath::parse(prefix)?;
         Ok(Self {
