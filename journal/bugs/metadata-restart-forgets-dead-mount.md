@@ -3,10 +3,9 @@
 - Id: availability-34
 - Section: availability
 - Rank: 3
-- Status: open
+- Status: fixed
 - Found by: a model that reproduced the admitted limits
 - Test: `tests/regressions/test_metadata_restart_forgets_dead_mount.py`
-- Known issue: After a rolling restart of the metadata nodes, `status` no longer lists `mount_down` for a mount that is still dead. Check `status` before the restart, and monitor each mount's `/ready`.
 
 ## Symptom
 
@@ -18,8 +17,8 @@ The metadata nodes keep the mounts' reports only in memory.
 
 ## Fix
 
-Not attempted yet. Suggested: copy the reports from the peers at a start.
+A metadata node copies the reports of the other members before it is ready. That covers gateways and query services too. A restart of all metadata nodes at once still forgets them.
 
 ## Cost
 
-Not measured.
+While a member is paused, a restarted node is ready 1 s later. No protocol change.

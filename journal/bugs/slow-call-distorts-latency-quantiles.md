@@ -3,10 +3,9 @@
 - Id: new
 - Section: availability
 - Rank: 3
-- Status: open
+- Status: fixed
 - Found by: a model that watched the status page in a browser
 - Test: `tests/regressions/test_slow_call_distorts_latency_quantiles.py`
-- Known issue: For up to a minute after one slow call, latency quantiles in `/metrics` and on the status page are at least 1/700 of its duration. Use the `_sum` and `_count` series, or measure in the client.
 
 ## Symptom
 
@@ -19,8 +18,8 @@ In the browser, a query of 42 s raised the median from 0.22 ms to 60 ms. Writes 
 
 ## Fix
 
-Not attempted yet. Suggested: use histogram buckets, or a sketch with a relative error of 1%.
+The exporter has no setting for its sketch, so `MetricRecorder` keeps the summaries itself, in the same library's sketch with a relative error of 0.5%. The series and their window are unchanged. Histogram buckets were not chosen, because they would break users' queries of `quantile`.
 
 ## Cost
 
-Not measured.
+Quantiles are within 0.5% instead of 0.01%. Each sample takes a mutex of its series; speed was not measured.

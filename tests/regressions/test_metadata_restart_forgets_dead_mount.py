@@ -1,10 +1,7 @@
 """`status` lists a dead mount after a rolling restart of the metadata nodes."""
 
-import pytest
-
 from harness import wait_until
 from tests.regressions.availability_support import (
-    CheckError,
     check_condition,
     create_arguments,
     list_problem_codes,
@@ -13,7 +10,6 @@ from tests.regressions.availability_support import (
 from tests.regressions.nodes_support import wait_until_ready
 
 
-@pytest.mark.xfail(strict=True, raises=CheckError, reason="the mounts' reports are only in memory")
 def test_mount_down_survives_a_rolling_restart(start_cluster):
     cluster = start_cluster(*create_arguments(mounts=1))
     wait_until(lambda: cluster.get_status()["mounts"], "the mount reports")

@@ -1,9 +1,6 @@
 """One slow query does not move the reported median of hundreds of other queries."""
 
-import pytest
-
 from tests.regressions.availability_support import (
-    CheckError,
     check_condition,
     create_arguments,
     create_service_client,
@@ -13,9 +10,6 @@ MEDIAN_SERIES = 'pagelayer_query_seconds{quantile="0.5"}'
 SLOW_QUERY_FACTOR = 4000
 
 
-@pytest.mark.xfail(
-    strict=True, raises=CheckError, reason="the sketch raises quantiles to 1/700 of the maximum"
-)
 def test_median_ignores_one_slow_query(start_cluster):
     cluster = start_cluster(*create_arguments(service_memory="2GiB"))
     cluster.seal()

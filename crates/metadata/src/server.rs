@@ -145,6 +145,7 @@ pub(crate) async fn start_node(
                     if (raft.wait(None).metrics(has_applied, "catch up").await).is_ok() {
                         // The state machine has inserted the tokens.
                         context.authenticator.update_tokens(&[]);
+                        service.copy_peer_reports().await;
                         context.mark_joined();
                     }
                     std::future::pending().await

@@ -2,19 +2,18 @@
 
 mod activity;
 mod readiness;
+mod recorder;
 mod status;
 
 use std::convert::Infallible;
 use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
-use std::time::Duration;
 
 use axum::extract::State;
 use axum::http::header;
 use axum::middleware::from_fn_with_state;
 use axum::response::IntoResponse;
 use axum::routing::get;
-use metrics_exporter_prometheus::{PrometheusBuilder, PrometheusHandle};
 use pagelayer_client::Cluster;
 use pagelayer_core::{Role, Timestamp};
 use pagelayer_rpc::ProcessContext;
@@ -23,8 +22,8 @@ use pagelayer_rpc::listener::Listener;
 use tokio::task::JoinSet;
 
 use self::readiness::ReadinessCache;
+use self::recorder::MetricRecorder;
 
-const UPKEEP_INTERVAL: Duration = Duration::from_secs(5);
 const CONTENT_SECURITY_POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; connect-src 'self'; img-src data:; form-action 'none'; frame-ancestors 'none'";
 
 pub enum ProcessRole {
@@ -58,7 +57,7 @@ struct Monitor {
     context: ProcessContext,
     name: String,
     role: ProcessRole,
-    recorder: PrometheusHandle,
+    recorder: Arc<MetricRecorder>,
     cluster: OnceLock<Cluster>,
     readiness: ReadinessCache,
     started_at: Timestamp,
@@ -111,7 +110,7 @@ pub async fn start(
     role: ProcessRole,
     address: Option<&str>,
 ) -> anyhow::Result<Monitoring> {
-    let recorder = PrometheusBuilder::new().install_recorder()?;
+    let recorder = MetricRecorder::install()?;
     let version = env!("CARGO_PKG_VERSION");
     metrics::gauge!("pagelayer_process_info", "name" => name.clone(), "role" => role.get_name(), "version" => version).set(1);
     tracing::info!(name, role = role.get_name(), version, "starting");
@@ -121,19 +120,13 @@ pub async fn start(
         context: context.clone(),
         name,
         role,
-        recorder: recorder.clone(),
+        recorder,
         cluster: OnceLock::new(),
         readiness: ReadinessCache::default(),
         started_at,
         viewer_clients: Default::default(),
     });
     let mut tasks = JoinSet::new();
-    tasks.spawn(async move {
-        loop {
-            tokio::time::sleep(UPKEEP_INTERVAL).await;
-            recorder.run_upkeep();
-        }
-    });
     if monitor.sends_reports() {
         tasks.spawn(activity::report_activity(monitor.clone()));
     }

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use futures::future::join_all;
 use pagelayer_core::{Timestamp, encoding};
 use pagelayer_rpc::Principal;
 use pagelayer_rpc::protocol::metadata::*;
@@ -15,6 +16,7 @@ const REPORT_LIFETIME: Duration = Duration::from_secs(24 * 3600);
 /// Beyond this, the process that has been silent longest is forgotten.
 const MAX_REPORT_COUNT: usize = 10_000;
 const MAX_REPORT_BYTES: usize = 16 * 1024;
+const PEER_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Only an administrator, or the token of the newest report, may report that a process has stopped.
 pub(super) fn check_removal(
@@ -73,6 +75,19 @@ impl ReportTable {
         Ok(())
     }
 
+    /// A peer does not name the reporter, so only an administrator may remove such a report.
+    fn add_peer_reports(&mut self, reports: Reports) {
+        for (key, report) in reports.processes {
+            let received_at = Instant::now().checked_sub(report.age);
+            let known_time = self.processes.get(&key).map(|(_, time, _)| *time);
+            if let Some(received_at) = received_at.filter(|time| Some(*time) > known_time) {
+                let previous = self.processes.remove(&key);
+                let token_name = previous.map(|(.., name)| name).unwrap_or_default();
+                (self.processes).insert(key, (report.activity, received_at, token_name));
+            }
+        }
+    }
+
     fn collect_reports(&mut self, database_name: String, now: Timestamp) -> Reports {
         (self.processes).retain(|_, (_, received_at, _)| received_at.elapsed() < REPORT_LIFETIME);
         self.histories.retain(|_, history| {
@@ -99,6 +114,19 @@ impl ReportTable {
 }
 
 impl Service {
+    /// A process that is down does not report again, so a node that starts asks the other members.
+    pub async fn copy_peer_reports(&self) {
+        let view = (self.state_machine).read(|applied| self.create_cluster_view(&applied.state));
+        let request = GetReports {
+            database_name: self.context.config.database.clone(),
+        };
+        let calls = (view.metadata_nodes.iter())
+            .map(|node| self.context.rpc.call(&node.address, &request, PEER_TIMEOUT));
+        for reports in join_all(calls).await.into_iter().flatten().flatten() {
+            self.reports.lock().add_peer_reports(reports);
+        }
+    }
+
     pub(super) async fn report_gateway(
         &self,
         caller: &Principal,
