@@ -28,6 +28,8 @@ use crate::socket::Stream;
 use crate::tls::Tls;
 use crate::{Authenticator, Principal};
 
+/// Names the database that a request is for. A gateway of another one may have taken its address.
+pub const DATABASE_HEADER: &str = "pagelayer-database";
 pub const IDEMPOTENCY_KEY_HEADER: &str = "idempotency-key";
 pub const STATEMENT_TIMEOUT_HEADER: &str = "statement-timeout";
 pub const COMMIT_SEQUENCE_HEADER: &str = "commit-sequence";
@@ -42,7 +44,7 @@ const MAX_STREAM_COUNT: u32 = 1024;
 pub const MAX_HEADER_BYTES: u32 = 96 * 1024;
 /// An idle HTTP/1.1 connection is closed after this long, and an idle HTTP/2 one is pinged.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
-/// An HTTP/2 connection that answers pings is closed after this long without a request.
+/// An HTTP/2 connection is closed after this long without a request.
 const MAX_TIME_BETWEEN_REQUESTS: Duration = Duration::from_secs(24 * 3600);
 
 /// Serves `router` until the future is dropped.
@@ -81,7 +83,8 @@ pub async fn serve_http_connection_until(
         .max_header_list_size(MAX_HEADER_BYTES)
         .max_concurrent_streams(MAX_STREAM_COUNT)
         .keep_alive_interval(IDLE_TIMEOUT)
-        .keep_alive_timeout(IDLE_TIMEOUT * 10);
+        // A suspended client answers no ping. TCP detects a client whose host is gone.
+        .keep_alive_timeout(MAX_TIME_BETWEEN_REQUESTS);
     let has_request = Arc::new(Notify::new());
     let service = hyper::service::service_fn({
         let (has_request, upload_order) = (has_request.clone(), UploadOrder::default());

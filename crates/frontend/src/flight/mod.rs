@@ -29,7 +29,9 @@ use arrow_flight::{
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use pagelayer_core::CommitSequence;
-use pagelayer_rpc::http::{COMMIT_SEQUENCE_HEADER, IDEMPOTENCY_KEY_HEADER, UploadArrival};
+use pagelayer_rpc::http::{
+    COMMIT_SEQUENCE_HEADER, DATABASE_HEADER, IDEMPOTENCY_KEY_HEADER, UploadArrival,
+};
 use prost::Message;
 use tonic::{Request, Response, Status, Streaming};
 
@@ -69,6 +71,8 @@ struct Call {
     idempotency_key: Option<String>,
     is_adbc: bool,
     reset_count: Option<axum::http::HeaderValue>,
+    /// A gateway sets the header of each request to its own database.
+    database_name: Option<axum::http::HeaderValue>,
 }
 
 impl Call {
@@ -103,6 +107,7 @@ impl Call {
                 idempotency_key,
                 is_adbc: is_adbc(metadata.as_ref()),
                 reset_count: metadata.as_ref().get(RESET_COUNT_HEADER).cloned(),
+                database_name: metadata.as_ref().get(DATABASE_HEADER).cloned(),
             },
             message,
         ))

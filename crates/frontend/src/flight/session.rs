@@ -35,6 +35,8 @@ struct GetSessionOptionsResult {
 
 #[derive(PartialEq, Message)]
 struct SessionOptionValue {
+    #[prost(string, optional, tag = "1")]
+    string_value: Option<String>,
     #[prost(bool, optional, tag = "2")]
     bool_value: Option<bool>,
 }
@@ -111,12 +113,22 @@ impl Call {
         response
     }
 
-    /// The option `has_state` tells a client whether a new session can replace this one.
+    /// The option `has_state` tells a client whether a new session can replace this one, and
+    /// `database` which database to name in its later requests.
     pub(super) fn get_session_options(&self) -> Response<Option<Bytes>> {
-        let bool_value = Some(self.client.session.engine.has_state());
-        let result = GetSessionOptionsResult {
-            session_options: [("has_state".to_owned(), SessionOptionValue { bool_value })].into(),
+        let has_state = SessionOptionValue {
+            string_value: None,
+            bool_value: Some(self.client.session.engine.has_state()),
         };
+        let mut session_options = BTreeMap::from([("has_state".to_owned(), has_state)]);
+        if let Some(Ok(name)) = self.database_name.as_ref().map(|name| name.to_str()) {
+            let database = SessionOptionValue {
+                string_value: Some(name.to_owned()),
+                bool_value: None,
+            };
+            session_options.insert("database".to_owned(), database);
+        }
+        let result = GetSessionOptionsResult { session_options };
         Response::new(Some(result.encode_to_vec().into()))
     }
 }

@@ -26,8 +26,8 @@ use self::early_headers::{needs_early_headers, send_headers_first};
 use self::forward::{FORWARDED_HEADER, ForwardError, Upstream};
 use crate::term::GatewayState;
 
-/// Names the database that a request is for. A gateway of another one may have taken its address.
-pub const DATABASE_HEADER: &str = "pagelayer-database";
+pub use pagelayer_rpc::http::DATABASE_HEADER;
+
 /// How long a request waits for an active gateway, so that a failover only delays it.
 const ACTIVE_GATEWAY_TIMEOUT: Duration = Duration::from_secs(15);
 const RETRY_INTERVAL: Duration = Duration::from_millis(50);
