@@ -18,7 +18,14 @@ A restarted node waits for both peers before it votes.
 
 ## Fix
 
-Not attempted yet. Suggested: trust a directory after a clean shutdown.
+No safe fix exists within I8, which lets any node restart with an old disk. Take the nodes A, B and C, and two histories:
+
+1. B shuts down cleanly, A dies, and B restarts. Nothing was committed meanwhile.
+2. B shuts down cleanly, and its disk is copied. B restarts. While C is cut off, A and B commit a seal. A dies, and B restarts from the copy.
+
+B's disk and C's state are the same in both, and A is silent. Any rule that lets B and C elect a leader in the first does so in the second, where it loses an acknowledged commit with only one rolled-back disk.
+A marker of a clean shutdown is part of the copy. So is a token that B leaves with C at its shutdown, unless B revokes it at each start; but then B could not start while C is down, which is the same outage.
+Only state outside the disk, such as a hardware counter or the operator's word, tells the two apart. That is a new feature. Five metadata nodes tolerate this case today.
 
 ## Cost
 
