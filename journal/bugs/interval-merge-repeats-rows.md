@@ -18,7 +18,7 @@ With `debug_force_update_to_del_and_insert` (`Fault::EqualInterval` in crates/en
 
 ## Fix
 
-A statement with several `WHEN MATCHED` actions updates in place again, so it [can skip an equal interval](update-to-an-equal-interval-is-lost.md).
+A statement with several `WHEN MATCHED` actions updates in place again, and [avoids the skip in another way](update-to-an-equal-interval-is-lost.md).
 
 ## Cost
 

@@ -3,10 +3,9 @@
 - Id: new
 - Section: writes
 - Rank: 2
-- Status: open
+- Status: fixed
 - Found by: a model that tested the gateway's commit and takeover path
 - Test: `tests/regressions/test_update_to_an_equal_interval_is_lost.py`
-- Known issue: As in DuckDB 2.0.1, an update of a table that a foreign key references, or a MERGE with several WHEN MATCHED, can keep an INTERVAL that equals the new one, as `'1 month'` equals `'30 days'`. Set another value first.
 
 ## Symptom
 
@@ -27,10 +26,17 @@ The manual admits only the sign of a zero.
 A statement whose plan updates an `INTERVAL` in place, also inside a struct, runs with DuckDB's `debug_force_update_to_del_and_insert` (`Fault::EqualInterval` in `planner_faults.rs`). So does an update
 without a plan, if its table has an `INTERVAL`. The commit is still checkpointed.
 
-It stays open for a statement that writes to a table that a foreign key references: DuckDB refuses to delete a referenced row, so every such update would fail.
-It also stays open for a `MERGE` with several `WHEN MATCHED` actions, which [would repeat rows](interval-merge-repeats-rows.md).
-The skip applies only to a vector without updates, but a preceding update would need the statement's rows, and so a second evaluation.
+That is impossible for a table that a foreign key references, because DuckDB refuses to delete a referenced row, and for a `MERGE` with several `WHEN MATCHED` actions, which [would repeat rows](interval-merge-repeats-rows.md).
+The skip applies only to a vector without updates. So `equal_intervals.rs` first adds a microsecond to the column, and subtracts it again, in the statement's transaction. For an `UPDATE` or `MERGE` without a volatile expression,
+it selects the rows with the statement's own join and filter. Otherwise it takes all rows. A source that chooses other rows each time, as an unordered `LIMIT` may, could still reach a vector without updates; that was not observed.
+
+The statement is refused if those two updates are impossible or visible: the interval is inside a struct or a union, a `CHECK` rejects the changed value, or the table has an `UPDATE` trigger.
+
+Setting NULL first does not help, because DuckDB compares with the stored value and its stored validity. One row for each vector would be cheaper, but SQL does not show where vectors begin.
+
+The test of triggers found a third case. An `INSERT` of literal rows reused the analysis of its template without the workarounds, so its trigger's update was lost on any table. Such a statement now gets its own analysis.
 
 ## Cost
 
-The updated rows move to the end of their table or partition, and all of their columns are written. Not measured.
+Rows that are deleted and inserted move to the end of their table or partition, and all of their columns are written. An upsert into a referenced table that sets an `INTERVAL` updates that whole column twice.
+The three refused cases worked in 0.3.0, unless the intervals were equal. Not measured.

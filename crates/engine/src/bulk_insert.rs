@@ -15,7 +15,8 @@ use pagelayer_engine_protocol::types::*;
 use crate::cast::Caster;
 use crate::catalog::{CATALOG_FILTER, read_definition};
 use crate::duckdb::map_extensions::{has_map, restore_map_extensions};
-use crate::duckdb::{Connection, Input, Token};
+use crate::duckdb::{Connection, Input, Parameters, Token};
+use crate::equal_intervals::IntervalUpdate;
 use crate::guard::{ApprovedStatement, Guard};
 use crate::sql::{TokenCursor, unquote};
 
@@ -29,6 +30,7 @@ pub struct BulkInsert {
     select_list: String,
     /// Set if the statement has a conflict clause.
     conflict_key: Option<ConflictKey>,
+    interval_update: Option<IntervalUpdate>,
 }
 
 struct ConflictKey {
@@ -77,6 +79,7 @@ impl BulkInsert {
                 .to_owned(),
             select_list: "*".to_owned(),
             conflict_key: None,
+            interval_update: approved.interval_update.clone(),
         };
         if analysis.kind == StatementKind::Insert {
             return Ok(Some(insert));
@@ -141,7 +144,7 @@ impl BulkInsert {
         let Some(key) = &self.conflict_key else {
             return insert(&self.prefix, parameters.clone(), &self.suffix);
         };
-        let mut changed_row_count = 0;
+        let (mut changed_row_count, mut is_first_update) = (0, true);
         for (index, row_indexes) in key
             .group_rows(connection, parameters)?
             .into_iter()
@@ -151,6 +154,10 @@ impl BulkInsert {
                 continue;
             }
             let batch = take_record_batch(parameters, &UInt64Array::from(row_indexes))?;
+            if let Some(update) = self.interval_update.as_ref().filter(|_| index > 0) {
+                let is_first = std::mem::take(&mut is_first_update);
+                update.mark_rows(connection, &Parameters::default(), is_first)?;
+            }
             changed_row_count += match index {
                 0 => insert(&key.insert_prefix, batch, ""),
                 _ => insert(&self.prefix, batch, &self.suffix),

@@ -42,7 +42,7 @@ pub struct Database {
     pub cast_instance: Instance,
     pub guard: Guard,
     pub spill_limit: SpillLimit,
-    memory_limit_bytes: u64,
+    pub memory_limit_bytes: u64,
     /// `None` if the database is read-only.
     pub writer: Option<WriterState>,
 }

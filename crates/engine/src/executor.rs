@@ -28,6 +28,7 @@ use crate::partition;
 use crate::planner_faults::Workarounds;
 use crate::sql::TokenCursor;
 use crate::statement_cache::StatementCache;
+use crate::variables::VariableCharge;
 
 enum OpenResult {
     Streaming(QueryResult),
@@ -56,6 +57,7 @@ pub struct StatementExecutor {
     pub is_in_transaction: bool,
     pub new_views: NewViews,
     pub writes: RefCell<TransactionWrites>,
+    pub variable_charge: VariableCharge,
     has_changed_settings: bool,
     has_temporary_definitions: bool,
     may_have_pivot_types: bool,
@@ -81,6 +83,7 @@ impl StatementExecutor {
             is_in_transaction: false,
             new_views: NewViews::default(),
             writes: RefCell::default(),
+            variable_charge: VariableCharge::default(),
             has_changed_settings: false,
             has_temporary_definitions: false,
             may_have_pivot_types: false,
@@ -355,8 +358,24 @@ impl StatementExecutor {
                         &parameter_rows,
                         &mut output,
                     ),
-                    None => (parameter_rows.iter()).try_for_each(|parameters| {
-                        output.run(&approved.statement, parameters).map(drop)
+                    None => (parameter_rows.iter().enumerate()).try_for_each(|(index, row)| {
+                        if let Some(update) = &approved.interval_update {
+                            update.mark_rows(&self.connection, row, index == 0)?;
+                        }
+                        let mut run = || output.run(&approved.statement, row).map(drop);
+                        if analysis.kind != StatementKind::Session || self.database.writer.is_none()
+                        {
+                            return run();
+                        }
+                        let sql = approved.statement.get_text()?;
+                        let limit_bytes = self.database.memory_limit_bytes;
+                        (self.variable_charge).run_statement(
+                            &self.connection,
+                            &self.calls,
+                            &sql,
+                            limit_bytes,
+                            run,
+                        )
                     }),
                 }
             })?;

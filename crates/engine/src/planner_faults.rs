@@ -5,7 +5,6 @@ use std::collections::BTreeSet;
 
 use arrow::array::RecordBatch;
 use pagelayer_analysis::format_constant_expression;
-use pagelayer_engine_protocol::constraints::CONSTRAINTS_SQL;
 use pagelayer_engine_protocol::types::*;
 use serde_json::Value;
 
@@ -120,32 +119,6 @@ impl Workarounds {
     pub fn reset(&mut self, connection: &Connection) {
         (self.0).retain(|fault| connection.run(fault.get_reset_sql()).is_err());
     }
-}
-
-/// Whether the statement may update an INTERVAL in place, and could delete and insert its rows instead.
-/// A foreign key forbids that for the rows that it references.
-pub fn may_skip_equal_intervals(
-    connection: &Connection,
-    analysis: &StatementAnalysis,
-) -> EngineResult<bool> {
-    // Each update of an INTERVAL in place needs a checkpoint.
-    if !(analysis.updates_in_place && analysis.needs_checkpoint) {
-        return Ok(false);
-    }
-    let has_written_table = |sql: &str| {
-        let rows = connection.query_strings(sql, &[])?;
-        EngineResult::Ok(rows.iter().any(|[catalog, schema, name]| {
-            (analysis.written_tables).contains(&TableName::new(catalog, schema, name))
-        }))
-    };
-    let interval_sql =
-        "SELECT database_name, schema_name, table_name FROM system.main.duckdb_columns()
-        WHERE system.main.contains(data_type, 'INTERVAL')";
-    let referenced_sql = format!(
-        "SELECT database_name, schema_name, referenced_table FROM {CONSTRAINTS_SQL}
-            WHERE constraint_type = 'FOREIGN KEY'"
-    );
-    Ok(has_written_table(interval_sql)? && !has_written_table(&referenced_sql)?)
 }
 
 /// Has constants in place of a single row of `parameters`, if DuckDB can plan that.

@@ -183,7 +183,7 @@ pub fn list_updated_columns(node: &Value) -> impl Iterator<Item = &Value> {
 }
 
 /// The columns that this operator updates in place, with their indexes among all columns.
-fn list_updated_definitions(node: &Value) -> Vec<(usize, &Value)> {
+pub fn list_updated_definitions(node: &Value) -> Vec<(usize, &Value)> {
     let stored_columns: Vec<_> = (get_items(&node["table_info"]["columns"]["columns"])
         .iter()
         .enumerate())
@@ -284,7 +284,7 @@ pub fn inserts_need_checkpoint(connection: &Connection, path: &[&str]) -> Engine
 }
 
 /// The row id of the first row that a transaction inserts into a table, until it commits.
-const FIRST_UNCOMMITTED_ROW_ID: u64 = 36_028_797_018_960_000;
+pub const FIRST_UNCOMMITTED_ROW_ID: u64 = 36_028_797_018_960_000;
 
 /// The most rows that the connection's transaction has inserted into `name`, or into one of its
 /// partitions. 0 if it is no table.

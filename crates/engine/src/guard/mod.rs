@@ -47,10 +47,11 @@ use self::seed::{SEED_FUNCTION, check_seed_calls, create_seed_error};
 pub use self::syntax::{check_spelling, get_control_kind, normalize_name};
 use crate::duckdb::StatementType::*;
 use crate::duckdb::{Connection, Signature, Statement};
+use crate::equal_intervals::{IntervalUpdate, can_reinsert_rows, list_stored_columns};
 use crate::index_records::check_unique_indexes;
 use crate::new_views::ViewChange;
 use crate::partition::{self, PartitionStatement, Rewrite};
-use crate::planner_faults::{Fault, SuspectedFaults, may_skip_equal_intervals};
+use crate::planner_faults::{Fault, SuspectedFaults};
 use crate::sql::TokenCursor;
 
 const SERIALIZING_FUNCTIONS: &[&str] = &["json_serialize_sql", "json_serialize_plan"];
@@ -75,6 +76,9 @@ pub struct ApprovedStatement {
     pub partition_statement: Option<PartitionStatement>,
     pub view_change: Option<ViewChange>,
     pub suspected_faults: Option<SuspectedFaults>,
+    pub interval_update: Option<IntervalUpdate>,
+    /// It may update an INTERVAL, and needs no `interval_update` if it deletes and inserts its rows.
+    must_reinsert_rows: bool,
     /// It calls a function that returns a failed allocation as its value.
     pub catches_allocation_failures: bool,
     /// Whether its plan has shown the types of the columns that it defines.
@@ -114,7 +118,12 @@ impl ApprovedStatement {
 
     /// Approves `sql`, which must differ only in literal rows. `None` if it needs its own analysis.
     pub fn substitute(&self, connection: &Connection, sql: &str) -> Option<Self> {
-        if self.partition_statement.is_some() || self.names_sequence_function {
+        // The last two belong to a trigger's statement.
+        if self.partition_statement.is_some()
+            || self.names_sequence_function
+            || self.suspected_faults.is_some()
+            || self.interval_update.is_some()
+        {
             return None;
         }
         let statement = connection.parse_one(sql).ok()?;
@@ -126,6 +135,8 @@ impl ApprovedStatement {
             partition_statement: None,
             view_change: None,
             suspected_faults: None,
+            interval_update: None,
+            must_reinsert_rows: false,
             catches_allocation_failures: false,
             has_planned_types: true,
         })
@@ -187,6 +198,8 @@ impl Guard {
             partition_statement: None,
             view_change: None,
             suspected_faults: None,
+            interval_update: None,
+            must_reinsert_rows: false,
             catches_allocation_failures: false,
             has_planned_types: true,
         };
@@ -256,9 +269,7 @@ impl Guard {
         if analysis.kind != StatementKind::Definition && reads_tables {
             approved.suspected_faults = self.list_suspected_faults(planned.sql, &reached);
         }
-        // Each action would delete and insert a row that several source rows match.
-        if may_skip_equal_intervals(connection, analysis)? && !planned.has_several_matched_actions()
-        {
+        if approved.must_reinsert_rows {
             let suspected = (approved.suspected_faults).get_or_insert_with(|| SuspectedFaults {
                 faults: Vec::new(),
                 sql: (!approved.names_sequence_function).then(|| planned.sql.to_owned()),
@@ -375,6 +386,8 @@ impl Guard {
             partition_statement: None,
             view_change: None,
             suspected_faults: explained.suspected_faults,
+            interval_update: None,
+            must_reinsert_rows: false,
             catches_allocation_failures: false,
             has_planned_types: true,
         })
@@ -450,6 +463,7 @@ impl Guard {
         // The plan has no type that an ALTER takes from its USING expression.
         let alters_type = cursor.is_at(0, &["alter", "table"]) && references.has_word("type");
         approved.has_planned_types = inspector.has_plan && !alters_type;
+        avoid_equal_intervals(cursor, &mut inspector, approved)?;
         approved.analysis = inspector.finish()?;
         Ok(())
     }
@@ -572,6 +586,42 @@ impl Guard {
             .get_or_insert(loaded)
             .expand(connection, references)
     }
+}
+
+/// Chooses how the statement in `cursor` stores an INTERVAL that equals the stored one.
+fn avoid_equal_intervals(
+    cursor: &TokenCursor,
+    inspector: &mut Inspector,
+    approved: &mut ApprovedStatement,
+) -> EngineResult<()> {
+    let (connection, analysis) = (inspector.connection, &inspector.analysis);
+    let tables = &analysis.written_tables;
+    // Each update of an INTERVAL in place needs a checkpoint.
+    let columns =
+        match !inspector.has_plan && analysis.updates_in_place && analysis.needs_checkpoint {
+            true => list_stored_columns(connection, tables)?,
+            false => std::mem::take(&mut inspector.interval_columns),
+        };
+    if columns.is_empty() || analysis.kind == StatementKind::Definition {
+        return Ok(());
+    }
+    if can_reinsert_rows(connection, cursor, tables)? {
+        approved.must_reinsert_rows = true;
+        return Ok(());
+    }
+    let is_repeatable = tables.iter().all(|table| *table == tables[0])
+        && !inspector.is_volatile
+        && !approved.names_sequence_function
+        && !cursor
+            .find_nested_verbs()
+            .any(|verb| cursor.is_write_verb(verb));
+    let update = IntervalUpdate::create(connection, cursor, columns, is_repeatable)?;
+    if let Some(PartitionStatement::Rewrite(rewrite)) = &mut approved.partition_statement {
+        rewrite.interval_update = Some(update);
+    } else {
+        approved.interval_update = Some(update);
+    }
+    Ok(())
 }
 
 pub fn check_table_is_writable(table: &TableName) -> EngineResult<()> {

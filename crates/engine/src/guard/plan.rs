@@ -16,6 +16,7 @@ use super::{create_file_error, create_protected_error};
 pub use crate::catalog::get_items;
 use crate::catalog::{create_table_name, get_path, get_plan};
 use crate::duckdb::Connection;
+use crate::equal_intervals::{IntervalColumn, list_planned_columns};
 use crate::new_views::ViewChange;
 use crate::partition;
 
@@ -73,6 +74,8 @@ pub struct Inspector<'a> {
     late_scanned_table: Option<TableName>,
     /// The targets of each INSERT or MERGE that returns its rows, to a client or to a trigger.
     pub returning_tables: Vec<TableName>,
+    /// Those that the plan updates in place.
+    pub interval_columns: Vec<IntervalColumn>,
 }
 
 impl<'a> Inspector<'a> {
@@ -91,6 +94,7 @@ impl<'a> Inspector<'a> {
             is_in_index: false,
             late_scanned_table: None,
             returning_tables: Vec::new(),
+            interval_columns: Vec::new(),
         }
     }
 
@@ -223,6 +227,7 @@ impl<'a> Inspector<'a> {
                 || crate::replay::may_extend_structs(self.connection, node)?;
         self.analysis.updates_in_place |=
             crate::replay::list_updated_columns(node).next().is_some();
+        self.interval_columns.extend(list_planned_columns(node));
         let mut path = get_path(&node["table_info"]);
         self.add_written_table(&path)?;
         check_referencing_tables(self.connection, node)?;

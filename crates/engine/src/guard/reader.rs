@@ -121,6 +121,8 @@ impl Guard {
             partition_statement: None,
             view_change: None,
             suspected_faults: self.list_suspected_faults(cursor.sql, &reached),
+            interval_update: None,
+            must_reinsert_rows: false,
             catches_allocation_failures: reached.calls_any(super::SERIALIZING_FUNCTIONS),
             has_planned_types: true,
         };

@@ -234,6 +234,10 @@ impl BoundModification<'_> {
             self.delete_rows(output, emptied_numbers)?;
             return Ok(Vec::new());
         }
+        // Only a MERGE has one, so the table has one partition here.
+        if let Some(update) = &rewrite.interval_update {
+            update.mark_rows(self.connection, self.parameters, true)?;
+        }
         let mut changed_numbers = Vec::new();
         for &number in &table.numbers {
             if self.run_on(number, output)? > 0 {
@@ -313,6 +317,9 @@ impl BoundModification<'_> {
                 "INSERT INTO {staging} ({columns}) SELECT {columns} {}",
                 select_rows(number)
             ))?;
+        }
+        if let Some(update) = &self.rewrite.interval_update {
+            update.mark_copied_rows(connection, &staging)?;
         }
         output.run(&connection.parse_one(&source.sql)?, self.parameters)?;
         for number in &numbers {

@@ -6,6 +6,7 @@ use super::clauses::{Modification, number_parameters, parse_option, split_at_qua
 use super::registry::{PartitionedTable, find_partitioned_table, find_table, has_registry};
 use crate::catalog::{create_table_name, resolve_new_table};
 use crate::duckdb::Connection;
+use crate::equal_intervals::IntervalUpdate;
 use crate::sql::{Target, TokenCursor, is_string, unquote};
 
 pub enum PartitionStatement {
@@ -36,6 +37,8 @@ pub struct Rewrite {
     pub has_volatile_filter: bool,
     /// For a modification, the tokens that name a macro which may expand to a subquery.
     pub subquery_macros: Vec<String>,
+    /// Its columns are those of the newest partition.
+    pub interval_update: Option<IntervalUpdate>,
 }
 
 pub enum Action {
@@ -328,5 +331,6 @@ fn create_rewrite(
         is_volatile: false,
         has_volatile_filter: false,
         subquery_macros: Vec::new(),
+        interval_update: None,
     })
 }
