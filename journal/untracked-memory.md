@@ -64,12 +64,11 @@ After each measured error, the gateway's engine was back at 94 MiB or less withi
 ## Still open
 
 - The limits are the process's, as DuckDB's own is, so another query can be the one that fails. Its error is retryable.
-- Only touched memory counts. A list of structs with 24 fields allocates 24 buffers before it fills them, and still ends a service's engine. The third time, the statement is quarantined.
+- Only touched memory counts, and only [large buffers](bugs/one-query-exceeds-the-memory-ceiling.md) are touched at once. A list of structs with 1,500 fields still ends a service's engine. The third time, the statement is quarantined.
   Address space that jemalloc has retained is also used again without a check.
 - That quarantine cannot tell the cause from a long query beside it. A statement of another token that ran during three such ends was refused, while the cause changed its text and was not.
 - The engine aborted in 4 of 53 overruns beside four sessions. The three that were logged failed to start a thread, as a cancellation does. The engine now raises the limit before it starts
   one. The service can still lower it between those two steps.
 - `json_serialize_sql()` reports a failed allocation in its result, also in another session: 4 of 4,400 such calls did. They are not cached.
 - On the gateway, small allocations are not checked while a statement runs, and worker threads are not checked during a checkpoint. Under constant appends they are rarely checked below 512 MiB.
-- Variables that fill the engine up to its ceiling fail other sessions' large statements until their own session ends.
 - The ceiling needs glibc.

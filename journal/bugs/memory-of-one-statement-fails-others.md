@@ -6,7 +6,7 @@
 - Status: open
 - Found by: models that reproduced the admitted limits and tested DuckDB's reported bugs
 - Test: `tests/regressions/test_memory_of_one_statement_fails_others.py`
-- Known issue: A script, query or session variables that exhaust the gateway engine's memory can fail other clients' writes or cause a failover. Run large queries on a query service, and keep variables small.
+- Known issue: A script or query that exhausts the gateway engine's memory can fail other clients' writes or, rarely, cause a failover. Run large queries on a query service.
 
 ## Symptom
 
@@ -18,10 +18,19 @@ DuckDB has one limit for all connections, and a commit that runs out of memory i
 
 ## Fix
 
-Not attempted yet. Suggested: limit a session's variables, raise the limit during each commit, and close a connection whose BEGIN, COMMIT or ROLLBACK has failed.
+Partly fixed.
 
-Not ported: `runaway_script_causes_failover` and `failed_rollback_poisons_pooled_connection`. Both are races that run for up to 150 s.
+**Variables** have a budget (`crates/engine/src/variables.rs`). After each `SET VARIABLE` the engine measures the connection's variables, and restores the previous value if all sessions together exceed it. The first 256 KiB of each session are free, so one
+session cannot refuse the others' small variables. The first version could be interrupted between the statement and its measurement, which left the variable uncounted.
+
+**Pooled connections** were fixed with the outcome of commits (`executor/commit.rs`): `failed_rollback_poisons_pooled_connection` passed in its one run, before these changes.
+
+**Commits** beside a growing query get one more memory limit than they find (`ReserveKind::Headroom`), and other threads' large allocations wait for up to 1 s meanwhile. This applies while operators hold a sixteenth of the limit, and for a minute after any out-of-memory error.
+The first attempt had only the raised limit and the first condition, and failed after 6 and 9 s, like the old build (7 and 15 s): at a limit of 256 MB, the query grows from nothing to the limit during one commit.
+
+With all parts, `runaway_script_causes_failover` passed its 150 s in the first run. The 20 s test failed in 1 of 9 runs on a loaded machine, against 3 of 3 before; that run's cause was not recorded. It stays a race, because DuckDB cannot reserve memory for one connection.
 
 ## Cost
 
-Not measured.
+A gateway refuses variables beyond 512 MiB plus a quarter of its memory limit, which 0.3.0 accepted. Each `SET VARIABLE` converts the session's variables to text.
+Beside a large query, each commit changes DuckDB's limit twice, which empties the allocator's caches, and that query waits for the commit. Not measured.

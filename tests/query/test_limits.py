@@ -115,9 +115,9 @@ def test_huge_allocation_fails_only_its_own_query(start_cluster):
 def test_query_that_ends_engines_for_lack_of_memory_is_quarantined(start_cluster):
     cluster = start_cluster("--query-arg=--memory-limit=1GB", "--query-arg=--engine-threads=2")
     client = QueryClient(cluster)
-    # DuckDB allocates 128 MiB for each field before it writes any, so no allocation is refused.
-    fields = ", ".join(f"field_{index}: range::HUGEINT" for index in range(24))
-    sql = f"SELECT len(repeat([{{{fields}}}], 8000000)) FROM range(1)"
+    # DuckDB allocates 2 MiB for each field before it writes any, so no allocation is refused.
+    fields = ", ".join(f"field_{index}: range::HUGEINT" for index in range(1500))
+    sql = f"SELECT len(repeat([{{{fields}}}], 131000)) FROM range(1)"
     for _ in range(3):
         assert "so this one was ended" in get_error(client, sql)
         assert client.query_value("SELECT count(*) FROM range(1000)") == 1000

@@ -19,7 +19,6 @@ from tests.regressions.availability_support import (
 GATEWAY_CEILING_BYTES = 2536 * MEBIBYTE
 
 
-@pytest.mark.xfail(strict=True, raises=CheckError, reason="the ceiling misses untouched buffers")
 def test_gateway_engine_stays_near_its_ceiling(start_cluster):
     cluster = start_cluster(*create_arguments(engine_memory="256MB"))
     client = create_gateway_client(cluster)
@@ -33,8 +32,23 @@ def test_gateway_engine_stays_near_its_ceiling(start_cluster):
     )
 
 
-@pytest.mark.xfail(strict=True, raises=CheckError, reason="the ceiling misses untouched buffers")
-def test_service_engine_stays_within_the_memory_limit(start_cluster):
+WIDE_STRUCT = "{" + ", ".join(f"f{index}: range::HUGEINT" for index in range(1500)) + "}"
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        pytest.param(create_struct_list_query(10_000_000), id="large buffers"),
+        pytest.param(
+            f"SELECT len(repeat([{WIDE_STRUCT}], 131000)) FROM range(1)",
+            id="small buffers",
+            marks=pytest.mark.xfail(
+                strict=True, raises=CheckError, reason="buffers below 4 MiB count once touched"
+            ),
+        ),
+    ],
+)
+def test_service_engine_stays_within_the_memory_limit(start_cluster, query):
     cluster = start_cluster(*create_arguments(service_memory="1GB"))
     notebook = create_service_client(cluster, issue_token(cluster, "notebook", "reader"))
     # A temporary table ends with its engine, like a running query.
@@ -43,7 +57,7 @@ def test_service_engine_stays_within_the_memory_limit(start_cluster):
         "BEGIN; CREATE TEMPORARY TABLE draft AS SELECT 1 AS id", {SESSION_HEADER: "new"}
     )
     engines = cluster.get_process_tree("query-0")[1:]
-    notebook.send_sql(create_struct_list_query(10_000_000))
+    notebook.send_sql(query)
     peak_bytes = max(get_peak_memory(engine.pid) or 0 for engine in engines)
     reply = bystander.send_sql("FROM draft", {SESSION_HEADER: reply.session})
     check_condition(reply.rows == [(1,)] and peak_bytes < 10**9, f"{reply}, {peak_bytes=}")

@@ -10,6 +10,9 @@
 //! - Appends and commits use the worker threads too, so meanwhile only a huge allocation fails there.
 //! - The functions that decide allocate nothing.
 
+#[cfg(all(target_env = "gnu", not(feature = "bundled")))]
+mod large_buffers;
+
 use std::cell::Cell;
 use std::fs::File;
 use std::os::unix::fs::FileExt;
@@ -36,6 +39,8 @@ static CEILING: OnceLock<Ceiling> = OnceLock::new();
 static REFUSAL_COUNT: AtomicU64 = AtomicU64::new(0);
 static CHECKPOINT_COUNT: AtomicU64 = AtomicU64::new(0);
 static WRITE_COUNT: AtomicU64 = AtomicU64::new(0);
+static PAUSE_COUNT: AtomicU64 = AtomicU64::new(0);
+static PAUSED_MILLISECONDS: AtomicU64 = AtomicU64::new(0);
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Activity {
@@ -100,6 +105,24 @@ impl AllocationCheck {
             true => Ok(()),
             false => Err(create_allocation_error()),
         }
+    }
+}
+
+/// While one exists, other threads' large buffers wait, so that a growing query leaves the memory to a
+/// commit. A worker thread may work for that commit, so they wait for at most `MAX_PAUSE_MILLISECONDS` in all.
+pub struct AllocationPause(());
+
+impl AllocationPause {
+    pub fn start() -> Self {
+        PAUSED_MILLISECONDS.store(0, Relaxed);
+        PAUSE_COUNT.fetch_add(1, Relaxed);
+        Self(())
+    }
+}
+
+impl Drop for AllocationPause {
+    fn drop(&mut self) {
+        PAUSE_COUNT.fetch_sub(1, Relaxed);
     }
 }
 
@@ -176,11 +199,24 @@ fn is_refused(size_bytes: usize) -> bool {
 /// Returns whether the allocation must fail, and then sets `errno`.
 #[inline(never)]
 fn check_allocation(size_bytes: usize) -> bool {
-    let is_large = size_bytes >= LARGE_ALLOCATION_BYTES;
-    let needs_check = match ACTIVITY.get() {
+    if !is_checked(size_bytes)
+        || !(CEILING.get()).is_some_and(|ceiling| ceiling.is_exceeded_by(size_bytes))
+    {
+        return false;
+    }
+    if size_bytes < LARGE_ALLOCATION_BYTES {
+        IS_PLANNING_REFUSED.set(true);
+    }
+    record_refusal();
+    true
+}
+
+/// Whether this thread's allocation may fail. It counts a small one toward the planning's total.
+fn is_checked(size_bytes: usize) -> bool {
+    match ACTIVITY.get() {
         Activity::Exempt => false,
         Activity::Worker => is_checked_in_worker(size_bytes),
-        Activity::Planning if !is_large => {
+        Activity::Planning if size_bytes < LARGE_ALLOCATION_BYTES => {
             // Only one allocation of each interval fails, so DuckDB can unwind and report it.
             let total_bytes = PLANNING_BYTES.get() + size_bytes;
             let previous_bytes = PLANNING_BYTES.replace(total_bytes);
@@ -188,18 +224,14 @@ fn check_allocation(size_bytes: usize) -> bool {
                 && total_bytes >= MIN_PLANNING_BYTES
         }
         Activity::Statement | Activity::Planning => true,
-    };
-    if !needs_check || !(CEILING.get()).is_some_and(|ceiling| ceiling.is_exceeded_by(size_bytes)) {
-        return false;
     }
-    if !is_large {
-        IS_PLANNING_REFUSED.set(true);
-    }
+}
+
+fn record_refusal() {
     REFUSAL_COUNT.fetch_add(1, Relaxed);
     FAILURE_COUNT.fetch_add(1, Relaxed);
     // SAFETY: the location belongs to this thread.
     unsafe { *libc::__errno_location() = libc::ENOMEM };
-    true
 }
 
 /// The dynamic linker prefers these to glibc's. `operator new` calls `malloc`, and DuckDB's jemalloc

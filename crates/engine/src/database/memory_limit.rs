@@ -8,6 +8,7 @@
 //!   checkpoint releases their pages.
 //! - No checkpoint releases the index of a temporary table, so writes to a large one stop at three quarters.
 //! - A commit gets more memory than any statement, and a checkpoint or replay more than any commit.
+//! - Beside statements that hold much memory, each commit and checkpoint raises the limit that it finds.
 
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
@@ -16,17 +17,22 @@ use pagelayer_engine_protocol::messages::SEAL_MEMORY_FACTOR;
 use pagelayer_engine_protocol::types::{EngineError, EngineErrorKind, EngineResult, ErrorCause};
 use parking_lot::Mutex;
 
-use crate::catalog::query_number;
 use crate::duckdb::Instance;
-use crate::memory_ceiling::{Activity, run_activity};
+use crate::memory_ceiling::{Activity, AllocationPause, run_activity};
 
-const INDEX_MEMORY_SQL: &str =
-    "SELECT memory_usage_bytes FROM system.main.duckdb_memory() WHERE tag = 'ART_INDEX'";
+/// The sizes of the indexes, and of the running statements' operators.
+const MEMORY_SQL: &str = "SELECT
+    system.main.sum(memory_usage_bytes) FILTER (tag = 'ART_INDEX'),
+    system.main.sum(memory_usage_bytes)
+        FILTER (tag IN ('ALLOCATOR', 'COLUMN_DATA', 'HASH_TABLE', 'ORDER_BY', 'WINDOW'))
+    FROM system.main.duckdb_memory()";
 const MEASUREMENT_INTERVAL: Duration = Duration::from_millis(20);
 /// A failed attempt to lower the limit evicts every page that it can.
 const LOWERING_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// The commit of a row can load one page of this size.
 const INDEX_PAGE_BYTES: u64 = 256 << 10;
+/// A statement that has exhausted the memory is likely to be repeated within this time.
+const EXHAUSTION_PERIOD: Duration = Duration::from_secs(60);
 const CONTROL_STATEMENT_BYTES: u64 = 16 << 20;
 
 #[derive(Clone, Copy)]
@@ -38,6 +44,8 @@ pub enum ReserveKind {
     Commit,
     /// Also a replay.
     Checkpoint,
+    /// A commit or a checkpoint beside a statement that may be about to reach the current limit.
+    Headroom,
 }
 
 struct LimitState {
@@ -51,7 +59,9 @@ pub struct MemoryLimit {
     instance: Instance,
     configured_bytes: u64,
     index_bytes: AtomicU64,
+    operator_bytes: AtomicU64,
     measured_at: Mutex<Option<Instant>>,
+    exhausted_at: Mutex<Option<Instant>>,
     /// A replay defers its index changes, so their size is unknown until a checkpoint.
     has_checkpointed: AtomicBool,
     state: Mutex<LimitState>,
@@ -61,6 +71,10 @@ pub struct MemoryLimit {
 pub struct MemoryReserve<'a> {
     limit: &'a MemoryLimit,
     size_bytes: u64,
+    /// The limit before it.
+    previous_bytes: u64,
+    /// Ends after the limit is lowered again.
+    pause: Option<AllocationPause>,
 }
 
 impl Drop for MemoryReserve<'_> {
@@ -70,6 +84,11 @@ impl Drop for MemoryReserve<'_> {
         let index = sizes.iter().position(|size| *size == self.size_bytes);
         sizes.swap_remove(index.expect("`reserve` has added the size"));
         self.limit.apply_limit(&mut state);
+        // A statement that exceeds its own limit must not keep each further reserve too.
+        let target_bytes = self.limit.compute_target(&state);
+        if target_bytes <= self.previous_bytes && self.previous_bytes < state.applied_bytes {
+            self.limit.set_limit(&mut state, self.previous_bytes);
+        }
     }
 }
 
@@ -88,7 +107,9 @@ impl MemoryLimit {
             instance: instance.clone(),
             configured_bytes,
             index_bytes: AtomicU64::new(0),
+            operator_bytes: AtomicU64::new(0),
             measured_at: Mutex::default(),
+            exhausted_at: Mutex::default(),
             has_checkpointed: AtomicBool::new(false),
             state: Mutex::new(LimitState {
                 applied_bytes: configured_bytes,
@@ -107,13 +128,29 @@ impl MemoryLimit {
             ReserveKind::Seal => self.configured_bytes.saturating_mul(SEAL_MEMORY_FACTOR),
             ReserveKind::Commit => (self.configured_bytes / 2).saturating_mul(5),
             ReserveKind::Checkpoint => self.configured_bytes.saturating_mul(3),
+            ReserveKind::Headroom => state.applied_bytes.saturating_add(self.configured_bytes),
         };
+        let previous_bytes = state.applied_bytes;
         state.reserved_bytes.push(size_bytes);
         self.apply_limit(&mut state);
         MemoryReserve {
             limit: self,
             size_bytes,
+            previous_bytes,
+            pause: None,
         }
+    }
+
+    fn reserve_beside_statements(&self) -> Option<MemoryReserve<'_>> {
+        self.update(false);
+        let is_needed = self.operator_bytes.load(Relaxed) > self.configured_bytes / 16
+            || is_within(*self.exhausted_at.lock(), EXHAUSTION_PERIOD);
+        is_needed.then(|| {
+            let pause = Some(AllocationPause::start());
+            let mut reserve = self.reserve(ReserveKind::Headroom);
+            reserve.pause = pause;
+            reserve
+        })
     }
 
     /// Each change of the limit empties the allocator's caches, so a checkpoint of small indexes
@@ -121,6 +158,7 @@ impl MemoryLimit {
     pub fn reserve_for_checkpoint(&self) -> Option<MemoryReserve<'_>> {
         (!self.has_checkpointed.load(Relaxed) || self.measure_indexes() > self.configured_bytes / 4)
             .then(|| self.reserve(ReserveKind::Checkpoint))
+            .or_else(|| self.reserve_beside_statements())
     }
 
     pub fn record_checkpoint(&self) {
@@ -137,13 +175,14 @@ impl MemoryLimit {
         let index_bytes = self.index_bytes.load(Relaxed);
         let loaded_bytes = row_count.saturating_mul(INDEX_PAGE_BYTES);
         if index_bytes.saturating_add(loaded_bytes) <= threshold_bytes {
-            return Ok(None);
+            return Ok(self.reserve_beside_statements());
         }
         let writes_index = writes_index()?;
         // The statements may have used the reserve of other work.
         self.check_indexes(self.configured_bytes + threshold_bytes, || Ok(writes_index))?;
         Ok((writes_index || index_bytes > threshold_bytes)
-            .then(|| self.reserve(ReserveKind::Commit)))
+            .then(|| self.reserve(ReserveKind::Commit))
+            .or_else(|| self.reserve_beside_statements()))
     }
 
     /// Call it before a statement that writes.
@@ -204,6 +243,9 @@ impl MemoryLimit {
 
     /// Call it after each statement.
     pub fn update(&self, is_out_of_memory: bool) {
+        if is_out_of_memory {
+            *self.exhausted_at.lock() = Some(read_clock());
+        }
         if is_out_of_memory || !is_within(*self.measured_at.lock(), MEASUREMENT_INTERVAL) {
             self.measure_indexes();
         }
@@ -214,7 +256,7 @@ impl MemoryLimit {
         *self.measured_at.lock() = Some(read_clock());
         let query = || {
             run_activity(Activity::Exempt, || {
-                query_number(&self.instance.connect()?, INDEX_MEMORY_SQL)
+                (self.instance.connect()?).query_strings::<2>(MEMORY_SQL, &[])
             })
         };
         let mut reserve = None;
@@ -222,8 +264,11 @@ impl MemoryLimit {
             reserve = Some(self.reserve(ReserveKind::ControlStatement));
             query()
         });
-        if let Ok(index_bytes) = result {
+        if let Ok([sizes]) = result.as_deref() {
+            let [index_bytes, operator_bytes] =
+                sizes.each_ref().map(|size| size.parse().unwrap_or(0));
             self.index_bytes.store(index_bytes, Relaxed);
+            self.operator_bytes.store(operator_bytes, Relaxed);
         }
         if let Some(mut state) = self.state.try_lock() {
             self.apply_limit(&mut state);
@@ -231,16 +276,24 @@ impl MemoryLimit {
         self.index_bytes.load(Relaxed)
     }
 
-    fn apply_limit(&self, state: &mut LimitState) {
+    fn compute_target(&self, state: &LimitState) -> u64 {
         let statement_bytes =
             compute_statement_limit(self.configured_bytes, self.index_bytes.load(Relaxed));
-        let target_bytes = (state.reserved_bytes.iter().copied()).fold(statement_bytes, u64::max);
+        (state.reserved_bytes.iter().copied()).fold(statement_bytes, u64::max)
+    }
+
+    fn apply_limit(&self, state: &mut LimitState) {
+        let target_bytes = self.compute_target(state);
         if target_bytes == state.applied_bytes
             || (target_bytes < state.applied_bytes
                 && is_within(state.lowering_failed_at, LOWERING_RETRY_DELAY))
         {
             return;
         }
+        self.set_limit(state, target_bytes);
+    }
+
+    fn set_limit(&self, state: &mut LimitState, target_bytes: u64) {
         let set_limit = || (self.instance).set_option("memory_limit", &format!("{target_bytes}B"));
         match run_activity(Activity::Exempt, set_limit) {
             Ok(()) => state.applied_bytes = target_bytes,

@@ -58,8 +58,8 @@ impl Drop for ForkMount {
         let mount = self.mount.take();
         let mount_directory = std::mem::take(&mut self.mount_directory);
         let spill_directory = std::mem::take(&mut self.spill_directory);
-        // The next start of the gateway removes whatever this leaves.
-        std::thread::spawn(move || {
+        // The next start of the gateway removes whatever this leaves, also if no thread can start.
+        let _ = std::thread::Builder::new().spawn(move || {
             drop(mount);
             let _ = std::fs::remove_dir(mount_directory);
             let _ = std::fs::remove_dir_all(spill_directory);

@@ -304,8 +304,8 @@ impl Drop for Instance {
         self.set_background(true);
         self.engine.kill();
         let directory = std::mem::take(&mut self.spill_directory);
-        // The next start removes whatever this leaves.
-        std::thread::spawn(move || std::fs::remove_dir_all(directory));
+        // The next start removes whatever this leaves, also if no thread can start.
+        let _ = std::thread::Builder::new().spawn(move || std::fs::remove_dir_all(directory));
     }
 }
 
