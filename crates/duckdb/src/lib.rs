@@ -45,7 +45,7 @@ pub use error::take_crash_error;
 pub use input::{Input, set_request_inputs, set_thread_inputs};
 pub use instance::Instance;
 use libduckdb_sys::v2::{DUCKDB_V2_ERROR, duckdb_v2_str};
-pub use normalize::normalize_rows;
+pub use normalize::{convert_rows, normalize_rows};
 pub use resolved_type::{ResolvedType, TypeId};
 pub use result::QueryResult;
 pub use statement::{Signature, Statement, StatementType, Token, TokenType};

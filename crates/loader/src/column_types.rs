@@ -5,6 +5,7 @@ use std::fmt;
 use pagelayer_engine_protocol::types::{EngineError, quote_identifier};
 
 use super::precision::Category;
+use super::tuples::Tuples;
 
 /// The type that DuckDB infers from only null values.
 pub const NULL_TYPE: &str = "\"NULL\"";
@@ -38,6 +39,8 @@ pub struct InferredColumn {
     pub has_no_local_time: bool,
     /// The error for JSON values of several types, unless another file decides the type.
     pub type_error: Option<EngineError>,
+    /// `None` if the format tells a number from text.
+    pub tuples: Option<Tuples>,
 }
 
 /// The offsets of the characters of `text` that are outside quotes and parentheses.

@@ -10,7 +10,8 @@ use pagelayer_engine_protocol::types::*;
 use super::column_types::{ColumnType, InferredColumn, NULL_TYPE, replace_null_types};
 use super::contents::Contents;
 use super::csv_layout::find_column;
-use super::precision::Category;
+use super::precision::{Category, InvalidValue};
+use super::tuples::{TUPLE_PROBLEM, Tuples};
 use super::{explain_error, read_file};
 
 const ZONED_TYPE: &str = "TIMESTAMP WITH TIME ZONE";
@@ -108,7 +109,30 @@ pub fn infer_types(
             table.columns[candidate.column_index].duckdb_type = candidate.first_type.clone();
         }
     }
+    if request.options.decimal.is_none() {
+        for (column, types) in table.columns.iter().zip(&file_types) {
+            check_has_no_versions(column, types, files)?;
+        }
+    }
     Ok(())
+}
+
+/// As in one file, 1.10 beside 1.9 may be a version.
+fn check_has_no_versions(
+    column: &ColumnDescription,
+    types: &[FileType],
+    files: &[UploadedFile],
+) -> EngineResult<()> {
+    let tuples = types.iter().map(|file| file.inferred.tuples.as_ref());
+    let version = Option::<Vec<_>>::from_iter(tuples)
+        .filter(|_| column.duckdb_type == "DOUBLE")
+        .and_then(|tuples| Tuples::find_padded_version(&tuples));
+    let Some((index, example)) = version else {
+        return Ok(());
+    };
+    let value = InvalidValue::new(example.row_number - 1, &example.text, TUPLE_PROBLEM);
+    let error = value.into_error(&column.name, 0);
+    Err(explain_error(error, &files[types[index].file_index], true))
 }
 
 /// Returns for each column of `table` the types from the files whose values decide one.

@@ -78,7 +78,7 @@ impl Contents {
 
     fn open(&self, instance: &Instance, table: Option<&TableDefinition>) -> EngineResult<Source> {
         Ok(match self {
-            Self::Arrow(path) => Source::Typed(typed_files::read_arrow(path)?),
+            Self::Arrow(path) => Source::Typed(typed_files::read_arrow(path, table)?),
             Self::Parquet(path) => Source::Typed(typed_files::read_parquet(instance, path, table)?),
             Self::Json(path) => Source::Text(text_sources::describe_json(instance, path, table)?),
             Self::Csv(source) => Source::Text(source.clone()),
@@ -148,6 +148,7 @@ impl Contents {
                     has_outlier: false,
                     has_no_local_time: false,
                     type_error: None,
+                    tuples: None,
                 }))
             }
         };

@@ -9,6 +9,7 @@ mod csv_layout;
 mod dates;
 mod decoding;
 mod example;
+mod frame_metadata;
 mod hive;
 mod json_columns;
 mod json_syntax;

@@ -20,6 +20,15 @@ pub fn is_plain_integer(text: &str) -> bool {
     !text.is_empty() && is_digits(text) && (text.len() == 1 || !text.starts_with('0'))
 }
 
+/// Whether a number would drop a leading zero or plus sign of `text`, unless that is as short as the
+/// month 01.
+pub fn has_code_prefix(text: &str) -> bool {
+    matches!(
+        text.as_bytes(),
+        [b'+', b'0'..=b'9', _, ..] | [b'0', b'0'..=b'9', _, ..]
+    )
+}
+
 pub fn is_non_finite(text: &str) -> bool {
     ["nan", "inf", "infinity"].iter().any(|word| {
         text.trim_start_matches(['-', '+'])

@@ -7,6 +7,8 @@ use pagelayer_engine_protocol::types::{EngineError, quote_identifier, quote_stri
 use super::numbers::{Number, is_non_finite, parse_number};
 
 pub const FRACTION_PROBLEM: &str = "is not an exact integer";
+pub const CODE_PROBLEM: &str = "is a code, but an earlier file made the column numeric: create the table first, or load all files with the mode `replace`";
+const ABBREVIATION_PROBLEM: &str = "has a time zone abbreviation with several meanings: write an offset such as +01:00, or a name such as Europe/London";
 const DATE_PROBLEM: &str = "has a date, which the column's type would drop: use a TIMESTAMP column";
 const TIME_OF_DAY_PROBLEM: &str =
     "has a time of day, which the column's type would drop: use a TIMESTAMP column";
@@ -15,6 +17,15 @@ const TIME_OF_DAY_PROBLEM: &str =
 const ROUNDING_ERROR_PREFIXES: [&str; 2] = ["000000", "999999"];
 /// A FLOAT holds every integer of this length.
 const MAX_ALWAYS_EXACT_LENGTH: usize = 7;
+
+/// DuckDB takes other names of three letters for Java's zones, in which BST is Bangladesh.
+const UNAMBIGUOUS_ZONES: [&str; 12] = [
+    "CAT", "EAT", "EST", "GMT", "HST", "JST", "MST", "PRC", "ROC", "ROK", "UCT", "UTC",
+];
+/// Each names a standard time, and a zone that leaves that in the summer.
+const SEASONAL_ZONES: [&str; 5] = ["CET", "EET", "MET", "PST", "WET"];
+/// None of those zones has summer time outside these months and days.
+const SUMMER_DAYS: std::ops::Range<&str> = "03-08".."11-08";
 
 /// A value that its column would change.
 pub struct InvalidValue {
@@ -153,6 +164,9 @@ impl Category {
                         "does not start with a year of four digits, as 2024-12-31 does: correct it, or use the type VARCHAR",
                     );
                 }
+                if has_ambiguous_zone(text) {
+                    return Err(ABBREVIATION_PROBLEM);
+                }
                 let time =
                     text.trim_start_matches(|character| matches!(character, '0'..='9' | '-' | '/'));
                 self.check_time(
@@ -200,6 +214,23 @@ impl Category {
             _ => Ok(()),
         }
     }
+}
+
+/// Whether the timestamp `text` ends with an abbreviation that may stand for several offsets.
+fn has_ambiguous_zone(text: &str) -> bool {
+    let time = text.trim_end_matches(|character: char| character.is_ascii_alphabetic());
+    let zone = &text[time.len()..];
+    let is_among = |names: &[&str]| names.iter().any(|name| name.eq_ignore_ascii_case(zone));
+    let is_winter = || {
+        let day = text.get(5..10).filter(|day| day.as_bytes()[2] == b'-');
+        day.is_some_and(|day| !SUMMER_DAYS.contains(&day))
+    };
+    zone.len() == 3
+        && time
+            .trim_end()
+            .ends_with(|character: char| character.is_ascii_digit())
+        && !is_among(&UNAMBIGUOUS_ZONES)
+        && !(is_among(&SEASONAL_ZONES) && is_winter())
 }
 
 fn fits_scale(number: &Number, scale: usize) -> bool {

@@ -81,7 +81,7 @@ pub struct Profile {
     possible_identifier: Option<Example>,
     has_only_ip_addresses: bool,
     /// Empty if the type is given.
-    tuples: Tuples,
+    pub tuples: Tuples,
 
     /// The orders in which every date is valid.
     pub date_orders: Vec<DateOrder>,

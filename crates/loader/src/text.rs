@@ -18,11 +18,12 @@ use super::example::Example;
 use super::json_columns::split_objects;
 use super::json_types::JsonLeaves;
 use super::numbers::{is_non_finite, is_plain_integer, parse_number};
-use super::precision::{Category, InvalidValue, fits_float};
+use super::precision::{CODE_PROBLEM, Category, InvalidValue, fits_float};
 use super::profile::{Profile, is_null_marker, is_spreadsheet_error};
 use super::stray_quotes::find_merged_rows;
 use super::text_sources::{SourceColumn, TextSource};
 use super::totals::{NumberedRow, find_total};
+use super::tuples::TUPLE_PROBLEM;
 use super::typed_precision::find_changed_value;
 use super::{
     Batches, FileRows, NumberedBatch, create_column, create_input_table, group_batches,
@@ -191,6 +192,10 @@ impl Column {
         preceding_row_count: usize,
     ) -> EngineResult<ArrayRef> {
         let category = Category::from_type(&self.target.duckdb_type);
+        // `split_objects` has checked all else in a nested JSON value.
+        if !self.is_text && source.has_inferred_table && category == Category::Nested {
+            self.check_nested_values(caster, array, source, preceding_row_count)?;
+        }
         if !self.is_text || (category == Category::Text && !source.is_padded) {
             return Ok(array.clone());
         }
@@ -212,13 +217,30 @@ impl Column {
         }
         let array: ArrayRef = Arc::new(builder.finish());
         if category == Category::Nested {
-            let batch = RecordBatch::try_from_iter([("c0", array.clone())])?;
-            let [source, target] = ["VARCHAR", &self.target.duckdb_type].map(ColumnType::parse);
-            if let Some(value) = find_changed_value(&caster.0, batch, &source, &target, false)? {
-                return Err(value.into_error(&self.target.name, preceding_row_count));
-            }
+            self.check_nested_values(caster, &array, source, preceding_row_count)?;
         }
         Ok(array)
+    }
+
+    /// `array` is text, or has the column's structure with text in its leaves.
+    fn check_nested_values(
+        &self,
+        caster: &Caster,
+        array: &ArrayRef,
+        source: &TextSource,
+        preceding_row_count: usize,
+    ) -> EngineResult<()> {
+        let batch = RecordBatch::try_from_iter([("c0", array.clone())])?;
+        let target = ColumnType::parse(&self.target.duckdb_type);
+        let array_type = match self.is_text {
+            true => ColumnType::parse("VARCHAR"),
+            false => target.replace_leaves(|leaf| leaf != "JSON"),
+        };
+        let is_inferred = source.has_inferred_table;
+        match find_changed_value(&caster.0, batch, &array_type, &target, is_inferred)? {
+            Some(value) => Err(value.into_error(&self.target.name, preceding_row_count)),
+            None => Ok(()),
+        }
     }
 }
 
@@ -303,6 +325,7 @@ pub fn infer_columns(
             has_outlier: column.profile.has_outlier(),
             has_no_local_time: column.profile.has_no_local_time(),
             type_error: column.type_error,
+            tuples: source.delimiter.map(|_| column.profile.tuples),
         }
     };
     Ok(columns.into_iter().map(describe_column).collect())
@@ -543,22 +566,14 @@ fn settle_columns(
             && source.has_inferred_table
             && profile.holds_numbers()
         {
-            return Err(column.create_error(
-                text,
-                *row_number,
-                "is a code, but an earlier file made the column numeric: create the table first, or load all files with the mode `replace`",
-            ));
+            return Err(column.create_error(text, *row_number, CODE_PROBLEM));
         }
         let possible_list = profile.get_possible_list().filter(|_| may_have_lists);
         if let Some(Example { text, row_number }) =
             profile.get_possible_identifier().or(possible_list)
             && options.decimal.is_none()
         {
-            return Err(column.create_error(
-                text,
-                *row_number,
-                "may be an identifier, a version, a list or a number: create the table first with a VARCHAR column, or set the option `decimal` to read it as a number",
-            ));
+            return Err(column.create_error(text, *row_number, TUPLE_PROBLEM));
         }
         if let Some(Example { text, row_number }) = profile.get_possible_version()
             && options.date_order.is_none()

@@ -6,11 +6,12 @@ use std::cmp::Ordering;
 use super::example::Example;
 use super::numbers::is_plain_integer;
 
+pub const TUPLE_PROBLEM: &str = "may be an identifier, a version, a list or a number: create the table first with a VARCHAR column, or set the option `decimal` to read it as a number";
 /// The number of digits of a price's fraction, and of a short year.
 const SHORT_PART_LENGTH: usize = 2;
 
 /// The values of a column that are integers without leading zeros, joined by points or commas.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Tuples {
     has_other_value: bool,
     /// By the length of the last integer.
@@ -49,6 +50,24 @@ impl Tuples {
     pub fn get_padded_example(&self) -> Option<&Example> {
         let (length, example) = self.longest_with_trailing_zero.as_ref()?;
         (*length > self.shortest.as_ref()?.0).then_some(example)
+    }
+
+    /// Like [`Self::get_padded_example`] for the values of all `files`, with the file's index.
+    pub fn find_padded_version<'a>(files: &[&'a Self]) -> Option<(usize, &'a Example)> {
+        if files.iter().any(|file| file.has_other_value) {
+            return None;
+        }
+        let lengths = files
+            .iter()
+            .filter_map(|file| Some(file.shortest.as_ref()?.0));
+        let min_length = lengths.min()?;
+        files.iter().enumerate().find_map(|(index, file)| {
+            let (length, example) = file.longest_with_trailing_zero.as_ref()?;
+            (*length > min_length
+                && example.text.matches('.').count() == 1
+                && !example.text.contains(','))
+            .then_some((index, example))
+        })
     }
 
     /// A tuple whose last integer does not have two digits.

@@ -5,14 +5,19 @@ use std::io::{self, BufRead, BufReader};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
-use arrow::array::RecordBatch;
-use arrow::datatypes::SchemaRef;
+use arrow::array::{AsArray, RecordBatch};
+use arrow::compute::cast;
+use arrow::datatypes::{DataType, Schema, SchemaRef};
+use arrow::ipc::convert::try_schema_from_ipc_buffer;
 use arrow::ipc::reader as ipc;
 use pagelayer_duckdb::{Connection, Instance, convert_path};
 use pagelayer_engine_protocol::columns::match_columns;
 use pagelayer_engine_protocol::types::*;
 
 use super::column_types::ColumnType;
+use super::frame_metadata::{
+    PANDAS_KEY, add_range_index, check_extension_types, restore_durations,
+};
 use super::typed_precision::{find_changed_value, find_truncated_value};
 use super::{Batches, FileRows, convert_io_error, describe_schema, read_prefix, stream_query};
 
@@ -49,10 +54,93 @@ pub fn read_parquet(
             )));
         }
     }
-    stream_query(connection, &query)
+    let original_schema = read_original_schema(&connection, &path)?;
+    let sql = format!(
+        "SELECT try(decode(value)) FROM parquet_kv_metadata({path}) WHERE key = '{PANDAS_KEY}'"
+    );
+    let pandas_metadata = connection.query_value(&sql, &[])?;
+    let query = match has_int96_nanoseconds(&connection, &path)? {
+        true => format_nanosecond_query(&path),
+        false => query,
+    };
+    let mut rows = stream_query(connection, &query)?;
+    if let Some(schema) = original_schema {
+        check_extension_types(&schema)?;
+        rows = restore_durations(rows, &schema);
+    }
+    add_range_index(rows, pandas_metadata.as_deref(), table, || {
+        let sql = format!("SELECT count(*)::VARCHAR FROM ({query})");
+        let count = instance.connect()?.query_value(&sql, &[])?;
+        Ok(count.and_then(|count| count.parse().ok()).unwrap_or(0))
+    })
 }
 
-pub fn read_arrow(path: &Path) -> EngineResult<(SchemaRef, Batches)> {
+/// The schema that Arrow's Parquet writers store beside the file's own. `path` is a literal.
+fn read_original_schema(connection: &Connection, path: &str) -> EngineResult<Option<Schema>> {
+    let sql = format!(
+        "SELECT try(from_base64(decode(value))) FROM parquet_kv_metadata({path}) WHERE key = 'ARROW:schema'"
+    );
+    let batches = connection.query(&sql)?.batches;
+    let Some(batch) = batches.iter().find(|batch| batch.num_rows() > 0) else {
+        return Ok(None);
+    };
+    let messages = cast(batch.column(0), &DataType::LargeBinary)?;
+    let message = messages.as_binary::<i64>().iter().next().flatten();
+    Ok(message.and_then(|message| try_schema_from_ipc_buffer(message).ok()))
+}
+
+fn format_nanosecond_query(path: &str) -> String {
+    format!("FROM read_parquet({path}, hive_partitioning = false, int96_as = 'timestamp_ns')")
+}
+
+/// DuckDB reads INT96 either without nanoseconds, or with `infinity` for the distant years.
+fn has_int96_nanoseconds(connection: &Connection, path: &str) -> EngineResult<bool> {
+    let sql = format!("SELECT '' FROM parquet_schema({path}) WHERE type = 'INT96' LIMIT 1");
+    if connection.query_value(&sql, &[])?.is_none() {
+        return Ok(false);
+    }
+    let query = format_nanosecond_query(path);
+    let sql = format!(
+        "SELECT column_name, column_type FROM (DESCRIBE {query}) EXCEPT SELECT column_name, column_type
+         FROM (DESCRIBE FROM read_parquet({path}, hive_partitioning = false))"
+    );
+    let (mut precise_tests, mut distant_tests) = (vec!["false".to_owned()], Vec::new());
+    for row in connection.query_text(&sql, &[])? {
+        let name = quote_identifier(row[0].as_deref().unwrap_or_default());
+        precise_tests.push(match row[1].as_deref() {
+            Some("TIMESTAMP_NS") => format!("epoch_ns({name}) % 1000 <> 0"),
+            _ => format!(r"regexp_matches({name}::VARCHAR, ':\d\d\.\d{{7}}')"),
+        });
+        distant_tests.push(format!("contains({name}::VARCHAR, 'infinity')"));
+    }
+    let has_match = |tests: &[String]| {
+        let sql = format!("SELECT '' {query} WHERE {} LIMIT 1", tests.join(" OR "));
+        EngineResult::Ok(connection.query_value(&sql, &[])?.is_some())
+    };
+    let has_nanoseconds = has_match(&precise_tests)?;
+    if has_nanoseconds && has_match(&distant_tests)? {
+        return Err(EngineError::invalid(
+            "the file's INT96 timestamps have both nanoseconds and years outside 1678 to 2261, and no type holds both: write them as INT64 or as text",
+        ));
+    }
+    Ok(has_nanoseconds)
+}
+
+pub fn read_arrow(
+    path: &Path,
+    table: Option<&TableDefinition>,
+) -> EngineResult<(SchemaRef, Batches)> {
+    let (schema, batches) = open_arrow(path)?;
+    check_extension_types(&schema)?;
+    let pandas_metadata = schema.metadata().get(PANDAS_KEY).cloned();
+    add_range_index((schema, batches), pandas_metadata.as_deref(), table, || {
+        (open_arrow(path)?.1)
+            .map(|batch| Ok(batch?.num_rows()))
+            .sum()
+    })
+}
+
+fn open_arrow(path: &Path) -> EngineResult<(SchemaRef, Batches)> {
     let file = BufReader::new(File::open(path).map_err(convert_io_error)?);
     if read_prefix(path, 8)?.starts_with(ARROW_FILE_MAGIC.as_bytes()) {
         let reader = ipc::FileReader::try_new(file, None)?;

@@ -13,7 +13,8 @@ use pagelayer_engine_protocol::types::*;
 
 use super::column_types::{ColumnType, NULL_TYPE, find_member};
 use super::json_columns::check_json_values;
-use super::precision::{Category, InvalidValue};
+use super::numbers::has_code_prefix;
+use super::precision::{CODE_PROBLEM, Category, InvalidValue};
 
 const MILLISECONDS_PER_DAY: i64 = 86_400_000;
 
@@ -109,7 +110,8 @@ impl Values {
 }
 
 /// Finds a value in the only column of `batch`, of type `source`, that a cast to `target` changes.
-/// A float may round the fraction of a decimal only if a user chose it: unless `is_inferred_target`.
+/// With `is_inferred_target`, no user has chosen the type, so a float may not round a decimal's
+/// fraction, nor a number drop a code's prefix.
 pub fn find_changed_value(
     connection: &Connection,
     batch: RecordBatch,
@@ -131,12 +133,14 @@ fn check_values(
     is_inferred_target: bool,
 ) -> EngineResult<Option<InvalidValue>> {
     use ColumnType::*;
-    if source == target
-        || values.array.is_empty()
-        || source.is_leaf(NULL_TYPE)
-        || target.is_leaf("VARCHAR")
-    {
+    if source == target || values.array.is_empty() || source.is_leaf(NULL_TYPE) {
         return Ok(None);
+    }
+    if target.is_leaf("VARCHAR") {
+        return match source.is_leaf("BLOB") {
+            true => find_escaped_bytes(values),
+            false => Ok(None),
+        };
     }
     let sources: Vec<(&str, &ColumnType)> = match source {
         Leaf(name, _) if name == "JSON" => {
@@ -217,6 +221,16 @@ fn check_values(
     Ok(None)
 }
 
+/// The cast of a BLOB to text does not decode it, and writes these bytes as `\xC3`.
+fn find_escaped_bytes(values: &Values) -> EngineResult<Option<InvalidValue>> {
+    let is_escaped = |byte: &u8| !matches!(byte, b' '..=b'~') || b"\\'\"".contains(byte);
+    let blobs = cast(&values.array, &DataType::LargeBinary)?;
+    let mut blobs = blobs.as_binary::<i64>().iter().flatten();
+    let problem = "is binary, and the type VARCHAR would store some of its bytes as escapes: write the column as text, or use a BLOB column and decode()";
+    Ok((blobs.position(|blob| blob.iter().any(is_escaped)))
+        .map(|index| values.describe_value(index, problem)))
+}
+
 fn check_texts(
     connection: &Connection,
     values: &Values,
@@ -227,7 +241,13 @@ fn check_texts(
         let texts = cast(&values.array, &DataType::Utf8View)?;
         let mut texts = texts.as_string_view().iter().enumerate();
         return Ok(texts.find_map(|(index, text)| {
-            Some(values.describe_value(index, category.check_precision(text?.trim()).err()?))
+            let text = text?.trim();
+            let problem = match is_inferred_target && category.is_number() && has_code_prefix(text)
+            {
+                true => CODE_PROBLEM,
+                false => category.check_precision(text).err()?,
+            };
+            Some(values.describe_value(index, problem))
         }));
     }
     if matches!(target, ColumnType::Union(_)) {

@@ -386,7 +386,7 @@ class Connection:
             request = Request(statement.query)
             if not queries or statement is not queries[-1]:
                 executor.run_statement(statement.type, request, variables).fetchall()
-            elif statement.type == StatementType.SELECT:
+            elif statement.type == StatementType.SELECT or self._is_pivot(statement):
                 self._session.check_usable()
                 kept_rows = self._keep_query_rows(request, variables, is_queried)
                 if self._instance.analyze(request.sql).has_nested_write:
@@ -436,7 +436,14 @@ class Connection:
         if statement.type in (StatementType.SELECT, StatementType.CALL, StatementType.EXPLAIN):
             return True
         tokens = self._instance.analyze(statement.query).tokens
-        return tokens.find_word(0, "returning") < len(tokens)
+        return self._is_pivot(statement) or tokens.find_word(0, "returning") < len(tokens)
+
+    def _is_pivot(self, statement: duckdb.Statement) -> bool:
+        """Whether it is a query that DuckDB expands to several statements."""
+        if statement.type != StatementType.MULTI:
+            return False
+        syntax = self._instance.analyze(statement.query)
+        return syntax.verb in QUERY_WORDS and not syntax.target
 
     def _discard_result(self) -> None:
         result, self._result, self._total_row_count = self._result, None, None

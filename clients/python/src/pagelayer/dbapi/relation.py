@@ -13,7 +13,7 @@ import duckdb
 
 from pagelayer.dbapi.equivalence import refuse_lost_collation
 from pagelayer.dbapi.errors import create_unsupported_error
-from pagelayer.dbapi.request import Request
+from pagelayer.dbapi.request import Request, copy_parameter
 from pagelayer.dbapi.resolver import Query, Variables
 from pagelayer.dbapi.tokens import Tokens, quote_identifier
 from pagelayer.names import parse_table_name
@@ -67,7 +67,7 @@ class Relation(Query):
         prefix, executor = uuid.uuid4().hex, connection._executor
         new_names = {name: f"p{prefix}_{name}" for name in request.values}
         sql = request.rename_parameters({old: f"${new}" for old, new in new_names.items()})
-        values = {new: request.values[old] for old, new in new_names.items()}
+        values = {new: copy_parameter(request.values[old]) for old, new in new_names.items()}
         query = Request(Tokens(sql).get_text(0), values)
         resolve_query = executor.resolver.defer_names(query, variables)
         return cls._from_query(connection, resolve_query, *executor.describe_query(resolve_query()))

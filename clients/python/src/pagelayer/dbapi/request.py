@@ -1,5 +1,6 @@
 """A statement together with the Python values and objects that it names."""
 
+import copy
 import dataclasses
 from collections.abc import Iterable, Mapping, Sequence
 from typing import Any, Self
@@ -61,6 +62,22 @@ class Request:
         names = self.list_parameter_names()
         markers = {name: f"${index + 1}" for index, name in enumerate(names)}
         return self.rename_parameters(markers), [self.values[name] for name in names]
+
+
+def copy_parameter(value: Any) -> Any:
+    """Returns a value that later changes of `value` or of its items do not reach."""
+    if isinstance(value, memoryview):
+        return value.tobytes()
+    if isinstance(value, dict):
+        return {key: copy_parameter(item) for key, item in value.items()}
+    if isinstance(value, list | tuple):
+        return (list if isinstance(value, list) else tuple)(map(copy_parameter, value))
+    if isinstance(value, duckdb.Value):
+        value = copy.copy(value)
+        value.object = copy_parameter(value.object)
+    elif isinstance(value, bytearray) or type(value).__module__.startswith("numpy"):
+        value = copy.deepcopy(value)
+    return value
 
 
 def convert_parameters(statement: duckdb.Statement, parameters: Any) -> dict[str, Any]:
