@@ -1,10 +1,13 @@
 """Runs a query on each engine that pagelayer opens, for the tests of DuckDB's planner faults."""
 
-from pagelayer import Reader
+import contextlib
+
+from pagelayer import Reader, SharedReader
 
 from harness.query import QueryClient
 
 SERVERS = ["gateway", "query_service"]
+READERS = ["reader", "shared_reader"]
 
 
 def connect_server(cluster, server):
@@ -13,7 +16,15 @@ def connect_server(cluster, server):
     return QueryClient(cluster).connect_flight()
 
 
-def query_reader(cluster, sql):
-    endpoints = cluster.endpoints
-    with Reader(endpoints.mounts[0], endpoints.database, cluster.seal()) as reader:
-        return reader.execute(sql).fetchall()
+@contextlib.contextmanager
+def open_reader(cluster, kind, **config):
+    """Yields a function that returns the rows of a statement."""
+    arguments = cluster.endpoints.mounts[0], cluster.endpoints.database
+    config = {"threads": 2, **config}
+    with contextlib.ExitStack() as stack:
+        if kind == "reader":
+            reader = stack.enter_context(Reader(*arguments, cluster.seal(), config))
+        else:
+            shared = stack.enter_context(SharedReader(*arguments, config))
+            reader = stack.enter_context(shared.connect(cluster.seal()))
+        yield lambda sql, parameters=None: reader.execute(sql, parameters).fetchall()

@@ -2,12 +2,13 @@
 
 import datetime
 import itertools
+import os
 
 import pytest
 
 from tests.regressions.guard_support import execute
-from tests.regressions.outcome_support import WrongOutcomeError, check_one_of, create_schema
-from tests.regressions.planner_support import SERVERS, connect_server, query_reader
+from tests.regressions.outcome_support import create_schema
+from tests.regressions.planner_support import READERS, SERVERS, connect_server, open_reader
 
 DAY = datetime.date(2025, 11, 2)
 SET_ZONE = "SET TimeZone = 'America/New_York'"
@@ -77,7 +78,28 @@ def test_delete_removes_the_row(shared_cluster, schema):
         assert execute(connection, f"FROM {schema}.events") == []
 
 
-@pytest.mark.xfail(strict=True, raises=WrongOutcomeError, reason="a Reader has no check of plans")
-def test_reader_matches_the_row(shared_cluster, schema):
-    sql = f"{SET_ZONE}; SELECT count(*) FROM {schema}.{FILTERS[0][0]}"
-    check_one_of(query_reader(shared_cluster, sql), [(1,)])
+@pytest.mark.parametrize("kind", READERS)
+def test_reader_matches_the_row(shared_cluster, schema, kind):
+    setting_sql = "SELECT current_setting('disabled_optimizers')"
+    with open_reader(shared_cluster, kind) as query:
+        setting = query(f"{SET_ZONE}; {setting_sql}")
+        for source, parameters in FILTERS:
+            assert query(f"SELECT count(*) FROM {schema}.{source}", parameters) == [(1,)], source
+        assert query(setting_sql) == setting
+        sql = f"{setting_sql} FROM {schema}.events WHERE time::DATE <= ?"
+        assert query(sql, ["2025-11-03"]) == setting
+
+
+def test_reader_with_locked_configuration_matches_the_row(shared_cluster, schema):
+    with open_reader(
+        shared_cluster, "reader", lock_configuration=True, allowed_configs=["TimeZone"]
+    ) as query:
+        assert query(f"{SET_ZONE}; SELECT count(*) FROM {schema}.{FILTERS[0][0]}") == [(1,)]
+
+
+def test_reader_reads_a_pipe_once(shared_cluster):
+    read_descriptor, write_descriptor = os.pipe()
+    os.write(write_descriptor, b"id\n1\n2\n")
+    os.close(write_descriptor)
+    with open(read_descriptor), open_reader(shared_cluster, "reader") as query:
+        assert query(f"FROM read_csv('/dev/fd/{read_descriptor}')") == [(1,), (2,)]

@@ -7,8 +7,8 @@ from adbc_driver_manager import Error
 
 from harness.query import QueryClient
 from tests.regressions.guard_support import execute
-from tests.regressions.outcome_support import WrongOutcomeError, check_one_of, create_schema
-from tests.regressions.planner_support import SERVERS, connect_server, query_reader
+from tests.regressions.outcome_support import create_schema
+from tests.regressions.planner_support import READERS, SERVERS, connect_server, open_reader
 
 YEAR_FILTER = "events WHERE extract(year FROM time) = 2020"
 FILTERS = [
@@ -62,10 +62,15 @@ def test_writes_match(shared_cluster, schema):
     assert shared_cluster.execute(f"SELECT count(*) FROM {schema}.events") == [(134,)]
 
 
-@pytest.mark.xfail(strict=True, raises=WrongOutcomeError, reason="a Reader has no check of plans")
-def test_reader_matches(shared_cluster, schema):
-    sql = f"SELECT count(*) FROM {schema}.{YEAR_FILTER}"
-    check_one_of(query_reader(shared_cluster, sql), [(366,)])
+@pytest.mark.parametrize("kind", READERS)
+def test_reader_matches(shared_cluster, schema, kind):
+    with open_reader(shared_cluster, kind) as query:
+        for source, parameters in [*FILTERS, (f"{YEAR_FILTER} + ? * ?", [0, 1])]:
+            assert query(f"SELECT count(*) FROM {schema}.{source}", parameters) == [(366,)], source
+        assert query("FROM duckdb_functions() WHERE database_name = 'temp'") == []
+        query("CREATE TEMP MACRO date_part(part, value) AS 7")
+        sql = f"SELECT date_part(1, 2), system.main.date_part('era', time) FROM {schema}.events"
+        assert query(sql)[0][0] == 7
 
 
 def test_recurring_query_does_not_round_the_time(start_cluster):

@@ -1,10 +1,12 @@
 """POSITIONAL JOIN reads a partitioned table in the order of its writes, or is refused."""
 
+import duckdb
 import pytest
 
 from harness.query import QueryClient, QueryError
 from tests.conftest import create_cluster_factory
 from tests.regressions.outcome_support import WrongOutcomeError, check_one_of, try_sql
+from tests.regressions.planner_support import open_reader
 
 POSITIONS = "range(800000) t(position)"
 SQL = "SELECT count(*) AS mismatch_count FROM {} POSITIONAL JOIN {} WHERE id <> position"
@@ -31,6 +33,10 @@ def test_unordered_left_input_is_refused(cluster, source):
     assert "is partitioned" in try_sql(cluster, sql).get("error", "")
     with pytest.raises(QueryError, match="is partitioned"):
         QueryClient(cluster).send(sql)
+    with open_reader(cluster, "reader") as query:
+        for suffix, parameters in [("", None), (" + ? * ?", [0, 1])]:
+            with pytest.raises(duckdb.InvalidInputException, match="is partitioned"):
+                query(sql + suffix, parameters)
 
 
 @pytest.mark.parametrize(
@@ -40,6 +46,8 @@ def test_rows_are_paired_in_order(cluster, sources):
     sql = SQL.format(*sources)
     assert cluster.execute(sql) == [(0,)]
     assert QueryClient(cluster).query_value(sql) == 0
+    with open_reader(cluster, "reader") as query:
+        assert query(sql) == [(0,)]
 
 
 @pytest.mark.xfail(

@@ -3,8 +3,8 @@
 import pytest
 
 from tests.regressions.guard_support import execute
-from tests.regressions.outcome_support import WrongOutcomeError, check_one_of, create_schema
-from tests.regressions.planner_support import SERVERS, connect_server, query_reader
+from tests.regressions.outcome_support import create_schema
+from tests.regressions.planner_support import READERS, SERVERS, connect_server, open_reader
 
 CONDITION = "weight < max_weight AND distance > min_distance AND (id + tariff) % 2 = 0"
 COUNTS = "SELECT count(*), count(note) FROM shipments"
@@ -36,7 +36,13 @@ def test_join_equals_exists(shared_cluster, schema, server):
         assert execute(connection, sql) == [(5,)]
 
 
-@pytest.mark.xfail(strict=True, raises=WrongOutcomeError, reason="a Reader has no check of plans")
-def test_reader_keeps_nulls(shared_cluster, schema):
-    sql = f"USE {schema}; {COUNTS} SEMI JOIN tariffs ON {CONDITION}"
-    check_one_of(query_reader(shared_cluster, sql), [(839, 634)])
+@pytest.mark.parametrize("kind", READERS)
+def test_reader_keeps_nulls(shared_cluster, schema, kind):
+    with open_reader(shared_cluster, kind) as query:
+        assert query(f"USE {schema}; {COUNTS} SEMI JOIN tariffs ON {CONDITION}") == [(839, 634)]
+        for join, negation in [("SEMI", ""), ("ANTI", "NOT")]:
+            condition = f"{CONDITION} AND id <> tariff + ? * ?"
+            sql = f"{COUNTS} WHERE {negation} EXISTS (FROM tariffs WHERE {condition})"
+            actual = query(f"{COUNTS} {join} JOIN tariffs ON {condition}", [0, 1])
+            assert actual == query(sql, [0, 1])
+        assert query("SELECT current_setting('nested_loop_join_threshold')") == [(5,)]

@@ -1,6 +1,12 @@
 """The optimizer rules of DuckDB that are known to return wrong rows."""
 
+import contextlib
+import threading
+from collections.abc import Iterator
+
 import duckdb
+
+from pagelayer.dbapi.tokens import quote_literal
 
 # With the first version of DuckDB that has each.
 FAULTY_OPTIMIZERS = {
@@ -17,3 +23,39 @@ def add_faulty_optimizers(disabled_optimizers: str) -> str:
     """Extends a value of DuckDB's setting `disabled_optimizers`."""
     names = [name for name, version in FAULTY_OPTIMIZERS.items() if version <= DUCKDB_VERSION]
     return ",".join(filter(None, [disabled_optimizers, *names]))
+
+
+class OptimizerSwitch:
+    """Disables rules for some statements of one instance, on any thread.
+
+    The setting is global, so the statements that are planned meanwhile lack the rules too.
+    """
+
+    def __init__(self, root: duckdb.DuckDBPyConnection) -> None:
+        self._root = root
+        self._lock = threading.Lock()
+        # With each name once for each statement that needs it.
+        self._disabled_names: list[str] = []
+        self._original_setting = ""
+
+    @contextlib.contextmanager
+    def disable(self, names: list[str]) -> Iterator[None]:
+        # A cursor leaves the statement's result and transaction alone.
+        with self._root.cursor() as cursor:
+            with self._lock:
+                if not self._disabled_names:
+                    query = "SELECT system.main.current_setting('disabled_optimizers')"
+                    [(self._original_setting,)] = cursor.execute(query).fetchall()
+                self._write_setting(cursor, self._disabled_names + names)
+                self._disabled_names += names
+            try:
+                yield
+            finally:
+                with self._lock:
+                    for name in names:
+                        self._disabled_names.remove(name)
+                    self._write_setting(cursor, self._disabled_names)
+
+    def _write_setting(self, cursor: duckdb.DuckDBPyConnection, names: list[str]) -> None:
+        value = ",".join([self._original_setting, *names])
+        cursor.execute(f"SET GLOBAL disabled_optimizers = {quote_literal(value)}")

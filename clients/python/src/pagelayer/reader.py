@@ -11,7 +11,8 @@ from typing import Any, BinaryIO, Self
 import duckdb
 
 from pagelayer.dbapi.tokens import quote_identifier, quote_literal
-from pagelayer.optimizers import add_faulty_optimizers
+from pagelayer.optimizers import OptimizerSwitch, add_faulty_optimizers
+from pagelayer.planner_faults import HAS_PLANNER_FAULTS, WORKAROUND_SETTINGS, StatementExecutor
 
 # A snapshot id, "latest", a tag, or a time with a time zone.
 Snapshot = int | str | datetime.datetime
@@ -95,11 +96,17 @@ class Reader:
             settings = {**DEFAULT_CONFIG, **(config or {})}
             disabled_optimizers = settings.get("disabled_optimizers", "")
             settings["disabled_optimizers"] = add_faulty_optimizers(disabled_optimizers)
+            if HAS_PLANNER_FAULTS and isinstance(settings.get("allowed_configs", []), list):
+                settings["allowed_configs"] = (
+                    settings.get("allowed_configs", []) + WORKAROUND_SETTINGS
+                )
             # DuckDB 1.5 instances that share a spill directory return wrong results.
             names = [name for name in settings if name.lower() == "temp_directory"]
             parent_directory = [None, *map(settings.pop, names)][-1]
             settings["temp_directory"] = create_spill_directory(stack, parent_directory)
             self.connection = stack.enter_context(duckdb.connect(config=settings))
+            self.optimizer_switch = OptimizerSwitch(self.connection)
+            self._executor = StatementExecutor(self.connection, self.optimizer_switch)
             self.refresh(snapshot)
             self._resources = stack.pop_all()
 
@@ -110,7 +117,8 @@ class Reader:
         self.close()
 
     def execute(self, statement: str, parameters: object = None) -> duckdb.DuckDBPyConnection:
-        return self.connection.execute(statement, parameters)
+        """Unlike `connection.execute`, it avoids the known wrong results of DuckDB's planner."""
+        return self._executor.execute(statement, parameters)
 
     def refresh(self, snapshot: Snapshot = "latest") -> int:
         """Switches to `snapshot` and returns its id. Call it outside a transaction.

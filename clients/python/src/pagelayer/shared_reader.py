@@ -17,6 +17,8 @@ from weakref import WeakSet
 
 import duckdb
 
+from pagelayer.optimizers import OptimizerSwitch
+from pagelayer.planner_faults import StatementExecutor
 from pagelayer.reader import Reader, Snapshot, explain_missing_snapshot, resolve_snapshot
 
 
@@ -24,10 +26,15 @@ class SnapshotConnection:
     """A connection to one snapshot, for one thread at a time."""
 
     def __init__(
-        self, snapshot_id: int, connection: duckdb.DuckDBPyConnection, release: Callable[[], None]
+        self,
+        snapshot_id: int,
+        connection: duckdb.DuckDBPyConnection,
+        optimizer_switch: OptimizerSwitch,
+        release: Callable[[], None],
     ) -> None:
         self.snapshot_id = snapshot_id
         self.connection = connection
+        self._executor = StatementExecutor(connection, optimizer_switch)
         self._release = release
 
     def __enter__(self) -> Self:
@@ -37,7 +44,8 @@ class SnapshotConnection:
         self.close()
 
     def execute(self, statement: str, parameters: object = None) -> duckdb.DuckDBPyConnection:
-        return self.connection.execute(statement, parameters)
+        """Unlike `connection.execute`, it avoids the known wrong results of DuckDB's planner."""
+        return self._executor.execute(statement, parameters)
 
     def close(self) -> None:
         self.connection.close()
@@ -132,6 +140,7 @@ class SharedReader:
                     instance.is_stale = True
                 return None
             connection = instance.reader.connection.cursor()
+            optimizer_switch = instance.reader.optimizer_switch
         connection.execute('USE "' + self.database.replace('"', '""') + '"')
         with self._lock:
             instance.connections.add(connection)
@@ -140,7 +149,9 @@ class SharedReader:
             self._releases.append((instance, connection))
             self._close_unused_instances(may_wait=False)
 
-        return SnapshotConnection(instance.snapshot_id, connection, release_connection)
+        return SnapshotConnection(
+            instance.snapshot_id, connection, optimizer_switch, release_connection
+        )
 
     def _close_unused_instances(self, may_wait: bool = True) -> None:
         # The readers are closed after the lock is released.
