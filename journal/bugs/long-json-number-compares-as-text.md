@@ -3,10 +3,9 @@
 - Id: new
 - Section: answers
 - Rank: 2
-- Status: open
+- Status: fixed
 - Found by: a model that tested the clients and connectors
 - Test: `tests/regressions/test_long_json_number_compares_as_text.py`
-- Known issue: Over HTTP, a JSON fraction of over 15 digits, or an integer above 64 bits, compares with a quoted literal as text, so `? > '9'` is false for 10.123456789012346. Leave the quotes out, or cast the parameter.
 
 ## Symptom
 
@@ -18,8 +17,9 @@ DuckDB describes the parameter as VARCHAR because of the literal, and `convert_l
 
 ## Fix
 
-Not attempted yet. Bind it as text only beside a text column or a cast. Bind a fraction as a DECIMAL whenever the described type is VARCHAR.
+The statement is described with NULL for each literal that is a quoted number (`remove_quoted_numbers` in crates/frontend/src/http/parameter_probe.rs). So only a text column, a cast or a function makes the number text.
+In such a statement, an integer of over 38 digits without a described type is refused, because only text could hold it.
 
 ## Cost
 
-Not measured.
+A second description if the first one fails. Not measured.

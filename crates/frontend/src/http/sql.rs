@@ -25,7 +25,8 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 
 use super::HttpError;
-use super::parameter_probe::{format_probe, is_number};
+use super::list_parameters::cast_searched_arrays;
+use super::parameter_probe::{format_probe, is_number, remove_quoted_numbers};
 use crate::protocol::EXECUTION_HEADER;
 use crate::{
     Backend, ExecutionReport, Outcome, Reply, RequestContext, RequestError, Rows, SNAPSHOT_HEADER,
@@ -121,7 +122,7 @@ async fn parse_json_request(
     context: &RequestContext,
     body: &str,
 ) -> Result<(String, Vec<RecordBatch>), HttpError> {
-    let request: JsonRequest = serde_json::from_str(body).map_err(|error| {
+    let mut request: JsonRequest = serde_json::from_str(body).map_err(|error| {
         HttpError::invalid(format!(
             r#"expected {{"sql": "...", "parameters": [...]}}: {error}"#
         ))
@@ -129,24 +130,33 @@ async fn parse_json_request(
     if request.parameters.is_empty() {
         return Ok((request.sql, Vec::new()));
     }
+    let values = Vec::from_iter(request.parameters.iter().map(|raw_value| raw_value.get()));
+    request.sql = cast_searched_arrays(request.sql, &values);
     let is_long_number =
         |text: &str| is_number(text) && convert_number(text, MAX_EXACT_DIGIT_COUNT).is_none();
-    let mut expected_types = Vec::new();
+    let (mut expected_types, mut probe_sql) = (Vec::new(), None);
     if (request.parameters.iter()).any(|raw_value| is_long_number(raw_value.get())) {
-        let description = backend.describe(context, &request.sql).await?;
+        probe_sql = remove_quoted_numbers(&request.sql);
+        let sql = probe_sql.as_ref().unwrap_or(&request.sql);
+        let description = match backend.describe(context, sql).await {
+            Err(RequestError::Invalid(_)) if probe_sql.take().is_some() => {
+                backend.describe(context, &request.sql).await?
+            }
+            result => result?,
+        };
         let fields = description.parameter_schema.fields();
         expected_types.extend(fields.iter().map(|field| field.data_type().clone()));
     }
     // DuckDB describes no type after a parameter in arithmetic. As a DECIMAL, an identifier would
     // make it cast a text column.
-    let values = Vec::from_iter(request.parameters.iter().map(|raw_value| raw_value.get()));
     let untyped_integers =
         (expected_types.iter_mut().zip(&values).enumerate()).filter(|(_, (data_type, text))| {
             data_type.is_null() && is_long_number(text) && is_integer(text)
         });
     let untyped_integers = Vec::from_iter(untyped_integers.take(MAX_PROBE_COUNT));
     for (index, (expected_type, _)) in untyped_integers {
-        let Some(sql) = format_probe(&request.sql, &values, index) else {
+        let Some(sql) = format_probe(probe_sql.as_ref().unwrap_or(&request.sql), &values, index)
+        else {
             break;
         };
         match backend.describe(context, &sql).await {
@@ -163,7 +173,8 @@ async fn parse_json_request(
     }
     let (fields, columns): (Vec<_>, Vec<_>) = (request.parameters.iter().enumerate())
         .map(|(index, raw_value)| {
-            convert_parameter(index, raw_value.get(), expected_types.get(index))
+            let expected_type = expected_types.get(index);
+            convert_parameter(index, raw_value.get(), expected_type, probe_sql.is_some())
         })
         .collect::<Result<_, _>>()?;
     let batch = RecordBatch::try_new(Arc::new(Schema::new(fields)), columns);
@@ -178,6 +189,7 @@ fn convert_parameter(
     index: usize,
     json_text: &str,
     expected_type: Option<&DataType>,
+    has_quoted_numbers: bool,
 ) -> Result<(Field, ArrayRef), HttpError> {
     let value = serde_json::from_str(json_text)
         .map_err(|error| HttpError::invalid(format!("parameter {}: {error}", index + 1)));
@@ -185,7 +197,7 @@ fn convert_parameter(
     let column: ArrayRef = match value {
         _ if is_nested => Arc::new(StringArray::from(vec![json_text])),
         _ if is_number(json_text) => convert_number(json_text, MAX_EXACT_DIGIT_COUNT)
-            .or_else(|| convert_long_number(json_text, expected_type))
+            .or_else(|| convert_long_number(json_text, expected_type, has_quoted_numbers))
             .ok_or_else(|| {
                 HttpError::invalid(format!(
                     "parameter {}: no DECIMAL or DOUBLE holds the number: round it to {DECIMAL128_MAX_PRECISION} digits, or cast the parameter to DOUBLE",
@@ -236,7 +248,11 @@ fn convert_number(text: &str, max_digit_count: usize) -> Option<ArrayRef> {
 
 /// DuckDB casts text to the type of its context without an intermediate rounding, but it rounds a
 /// fraction to an integer or a DECIMAL. It describes no type in arithmetic, nor after such a parameter.
-fn convert_long_number(text: &str, expected_type: Option<&DataType>) -> Option<ArrayRef> {
+fn convert_long_number(
+    text: &str,
+    expected_type: Option<&DataType>,
+    has_quoted_numbers: bool,
+) -> Option<ArrayRef> {
     let known_type = expected_type.filter(|data_type| !data_type.is_null());
     let is_integer = is_integer(text);
     let is_text_exact = known_type
@@ -245,7 +261,9 @@ fn convert_long_number(text: &str, expected_type: Option<&DataType>) -> Option<A
     if is_text_exact {
         return Some(convert_to_text());
     }
-    convert_number(text, DECIMAL128_MAX_PRECISION.into()).or(is_integer.then(convert_to_text))
+    // Text would compare with a quoted number as text.
+    let may_be_text = is_integer && !has_quoted_numbers;
+    convert_number(text, DECIMAL128_MAX_PRECISION.into()).or(may_be_text.then(convert_to_text))
 }
 
 /// A reader takes a stream that ends between two messages for complete. So each chunk ends with the

@@ -1,0 +1,24 @@
+# Over HTTP, `code IN ?` with an array matches every substring of the array's text
+
+- Id: new
+- Section: answers
+- Rank: 1
+- Status: fixed
+- Found by: a model that tested the clients and connectors
+- Test: `tests/regressions/test_json_array_parameter_matches_substrings.py`
+
+## Symptom
+
+`DELETE FROM t WHERE code IN ?` with `["A10"]` deletes `A`, `A1` and `A10`.
+
+## Cause
+
+An array is bound as JSON, which is text to DuckDB. DuckDB binds `x IN ?` as `contains(?, x)`, which for two strings tests for a substring.
+
+## Fix
+
+A nested parameter after `IN`, or as the first argument of `contains`, is cast to `VARCHAR[]` (crates/frontend/src/http/list_parameters.rs). Beside a column of another type the statement fails, as before.
+
+## Cost
+
+The name of a result column without an alias shows the cast. A keyed write of that form is another request than on 0.3.0, so its retry across the upgrade is refused.
