@@ -151,7 +151,7 @@ impl Rewriter<'_, '_> {
             .is_some_and(|start| strip_phrase(&self.tokens[start..], phrase).is_some())
     }
 
-    /// The edit for the `::`, the `AS` or the number at `index`, inside the bracket at `open_index`.
+    /// The edit for the `::`, the `AS`, the typed literal or the number at `index`, inside the bracket at `open_index`.
     fn create_edit(
         &mut self,
         index: usize,
@@ -178,6 +178,16 @@ impl Rewriter<'_, '_> {
         {
             (range, operand) = (open - 1..index + 2 + name.tokens.len(), open + 1..index);
             (target, function) = (name, self.tokens[open - 1].text);
+        } else if token.kind == TokenKind::Word
+            && !is_any(self.tokens[..index].last(), ". : as")
+            && let Some(name) = TypeName::parse(&self.tokens[index..])
+            && name.scalar != Scalar::Interval
+            && let end = index + name.tokens.len() + 1
+            && (self.tokens.get(end - 1)).is_some_and(|text| text.kind == TokenKind::String)
+            && needs_rewrite(&name, &self.tokens[..end])
+        {
+            (range, operand) = (index..end, end - 1..end);
+            (target, function) = (name, "CAST");
         } else {
             return Ok(self.rewrite_decimal_literal(index));
         }
@@ -260,6 +270,12 @@ impl Rewriter<'_, '_> {
     fn find_operand_start(&self, mut end: usize) -> Option<usize> {
         loop {
             let last = end.checked_sub(1)?;
+            if let Some((literal, _)) = self.edits.last()
+                && literal.end == end
+                && self.tokens[last].kind == TokenKind::String
+            {
+                return Some(literal.start);
+            }
             let start = (self.opening_indexes[last])
                 .or_else(|| self.find_number_start(last))
                 .unwrap_or(last);

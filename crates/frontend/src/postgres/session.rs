@@ -151,12 +151,19 @@ impl Session {
             REUSE => self.forward_setting(name, &value).await?,
             // Tools name PostgreSQL's default schemas, which usually do not exist.
             "search_path" if self.forward_setting(name, &value).await.is_err() => {
-                let is_default = |schema: &str| {
-                    ["$user", "public", "pg_catalog"].contains(&schema.trim().trim_matches('"'))
+                let remove_schemas = |names: &[&str]| {
+                    let is_kept = |schema: &&str| !names.contains(&schema.trim().trim_matches('"'));
+                    Vec::from_iter(value.split(',').filter(is_kept)).join(",")
                 };
-                let schemas =
-                    Vec::from_iter(value.split(',').filter(|schema| !is_default(schema))).join(",");
-                self.forward_setting(name, &schemas).await?;
+                let schemas = remove_schemas(&["$user", "pg_catalog"]);
+                match self.forward_setting(name, &schemas).await {
+                    // Class 42 has the missing and the denied objects.
+                    Err(error) if error.code.starts_with("42") => {
+                        let schemas = remove_schemas(&["$user", "pg_catalog", "public"]);
+                        self.forward_setting(name, &schemas).await?;
+                    }
+                    result => result?,
+                }
             }
             _ => {}
         }

@@ -9,11 +9,12 @@
 
 mod inference;
 mod probe;
+mod rows;
 mod set_operations;
 mod template;
 
-use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
@@ -188,9 +189,14 @@ impl Binder<'_> {
                 types: BTreeMap::new(),
                 call_count: 0,
             };
-            let types = inference.infer_types(indexes.clone()).await?;
+            let sources =
+                BTreeSet::from_iter(indexes.iter().map(|index| template.get_type_source(*index)));
+            let types = inference.infer_types(Vec::from_iter(sources)).await?;
             for index in indexes {
-                match (types.get(&index), template.slots[index].parameter_index) {
+                match (
+                    types.get(&template.get_type_source(index)),
+                    template.slots[index].parameter_index,
+                ) {
                     (Some(inferred), _) => convert_slot(&mut template.slots[index], *inferred)?,
                     (None, Some(index)) => {
                         return Err(self.explain_missing_type(template, index).await?);

@@ -4,7 +4,7 @@
 //! in arithmetic, in `ANY`, in a row comparison or in a set operation, so the probe has a comparison
 //! in place of those.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
 
 use sqlparser::ast::helpers::attached_token::AttachedToken;
@@ -81,6 +81,7 @@ impl Probe {
             }
         }
         compare_set_columns(template, &mut texts);
+        simplify_rows(template, &mut texts);
         let mut probe = Self {
             sql: (tokens.iter().zip(&texts))
                 .flat_map(|(token, text)| [token.prefix, text])
@@ -129,6 +130,8 @@ impl Probe {
             for (source, target) in sources.iter().zip(targets) {
                 if self.get_slot_index(target).is_some() && is_small(source) {
                     *target = unify_types(source.clone(), take_expression(target));
+                } else {
+                    self.unify_rows(source, target);
                 }
             }
         }
@@ -158,7 +161,9 @@ impl Probe {
                     *expression = unify_types(take_expression(other), take_expression(slot));
                 }
             }
-            Expr::BinaryOp { left, right, .. } => {
+            Expr::BinaryOp { left, right, .. }
+            | Expr::IsDistinctFrom(left, right)
+            | Expr::IsNotDistinctFrom(left, right) => {
                 self.unify_rows(left, right);
                 self.unify_rows(right, left);
             }
@@ -166,7 +171,12 @@ impl Probe {
                 expr: row,
                 target: InTarget::List(list),
                 ..
-            } => list.iter_mut().for_each(|item| self.unify_rows(row, item)),
+            } => {
+                list.iter_mut().for_each(|item| self.unify_rows(row, item));
+                list.iter()
+                    .take(1)
+                    .for_each(|item| self.unify_rows(item, row));
+            }
             _ => {}
         }
     }
@@ -219,6 +229,30 @@ fn compare_set_columns(template: &Template, texts: &mut [String]) {
     for (range, condition) in enclosures {
         texts[range.start].insert_str(0, "SELECT * FROM (");
         texts[range.end - 1] += &format!(") AS __pagelayer_branches WHERE {condition}");
+    }
+}
+
+/// Removes the keyword ROW, and the later rows of an IN list that have no slot to infer.
+fn simplify_rows(template: &Template, texts: &mut [String]) {
+    for index in &template.compared_rows.keyword_indexes {
+        texts[*index].clear();
+    }
+    let sources = BTreeSet::from_iter(
+        (template.slots.iter().enumerate())
+            .filter(|(index, slot)| {
+                let has_own_type = slot.context != Context::RowField || slot.value.is_string();
+                has_own_type && template.get_type_source(*index) == *index
+            })
+            .map(|(_, slot)| slot.token_index),
+    );
+    let positions = template.compared_rows.fields.values().flatten();
+    for range in
+        BTreeSet::from_iter(positions.map(|field| (field.row_range.start, field.row_range.end)))
+    {
+        let range = range.0..range.1;
+        if template.tokens[range.start].is(",") && sources.range(range.clone()).next().is_none() {
+            texts[range].fill(String::new());
+        }
     }
 }
 

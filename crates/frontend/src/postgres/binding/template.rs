@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+use super::rows::{ComparedRows, find_compared_rows};
 use super::set_operations::{Column, SetOperation, list_set_operations};
 use crate::postgres::error::{Error, PROGRAM_LIMIT_EXCEEDED, Result};
 use crate::postgres::parameters::Parameter;
@@ -28,6 +29,8 @@ pub enum Context {
     Array,
     Arithmetic,
     ListOrString,
+    /// A whole field of a row that is compared.
+    RowField,
     /// An untyped value that is a whole column of a set operation or of VALUES, beside typed ones.
     SetColumn {
         has_position: bool,
@@ -55,7 +58,7 @@ impl Slot {
     /// Whether an execution must infer its type, and cannot wait for DuckDB to refuse the statement.
     pub fn needs_inference(&self) -> bool {
         match (self.context, self.value.value_type) {
-            (Context::Arithmetic | Context::SetColumn { .. }, None) => true,
+            (Context::Arithmetic | Context::RowField | Context::SetColumn { .. }, None) => true,
             // DuckDB compares a list of strings only with a string, and refuses every other type.
             (Context::Array | Context::Cast(_), _) => false,
             _ => self.value.is_ambiguous(),
@@ -67,6 +70,9 @@ pub struct Template<'a> {
     pub tokens: Vec<Token<'a>>,
     pub slots: Vec<Slot>,
     pub set_operations: Vec<SetOperation>,
+    pub compared_rows: ComparedRows,
+    /// For each column of an IN list of rows, the index of its first slot that is a string.
+    first_row_slots: BTreeMap<(usize, usize), usize>,
 }
 
 impl<'a> Template<'a> {
@@ -79,6 +85,7 @@ impl<'a> Template<'a> {
         let set_columns = BTreeMap::from_iter(set_operations.iter().flat_map(|operation| {
             (operation.values.iter()).map(move |(index, column)| (*index, (operation, *column)))
         }));
+        let (compared_rows, mut first_row_slots) = (find_compared_rows(&tokens), BTreeMap::new());
         // The token before each open parenthesis, or an open bracket that may have a typed item.
         let mut callers = Vec::new();
         for (index, token) in tokens.iter().enumerate() {
@@ -94,6 +101,7 @@ impl<'a> Template<'a> {
                 &callers,
                 parameters,
                 set_columns.get(&index),
+                compared_rows.fields.contains_key(&index),
             ) else {
                 continue;
             };
@@ -104,13 +112,34 @@ impl<'a> Template<'a> {
                 );
                 return Err(Error::new(PROGRAM_LIMIT_EXCEEDED, message));
             }
+            if let Some(Some(position)) = compared_rows.fields.get(&index)
+                && slot.value.is_string()
+            {
+                first_row_slots
+                    .entry(position.column)
+                    .or_insert(slots.len());
+            }
             slots.push(slot);
         }
         Ok(Self {
             tokens,
             slots,
             set_operations,
+            compared_rows,
+            first_row_slots,
         })
+    }
+
+    /// The index of the slot whose inferred type the slot at `index` takes. So the length of an IN
+    /// list of rows does not affect the inference.
+    pub fn get_type_source(&self, index: usize) -> usize {
+        let slot = &self.slots[index];
+        match self.compared_rows.fields.get(&slot.token_index) {
+            Some(Some(position)) if slot.value.is_string() => {
+                *self.first_row_slots.get(&position.column).unwrap_or(&index)
+            }
+            _ => index,
+        }
     }
 
     /// Whether running the statement twice has no effect.
@@ -157,6 +186,7 @@ fn create_slot(
     callers: &[Option<&Token>],
     parameters: &[Parameter],
     set_column: Option<&(&SetOperation, Column)>,
+    is_row_field: bool,
 ) -> Option<Slot> {
     let (parameter_index, value) = match tokens[token_index].kind {
         TokenKind::Parameter(number) => {
@@ -189,6 +219,7 @@ fn create_slot(
             }
             Context::SetColumn { has_position }
         }
+        None if is_row_field => Context::RowField,
         None => find_context(tokens, token_index, &token_range, get_caller(0)),
     };
     let slot = Slot {
@@ -213,8 +244,6 @@ fn starts_with_number(literal: &Token) -> bool {
 fn literal_needs_type(slot: &Slot, tokens: &[Token], caller: Option<&Token>) -> bool {
     let before = &tokens[..slot.token_range.start];
     let (previous, next) = (before.last(), tokens.get(slot.token_range.end));
-    let is_in_compared_row =
-        || is_any(caller, "= < >") && is_any(previous, "( ,") && is_any(next, ", )");
     let has_typed_context = || {
         is_any(previous, "= < > & between and in when then else")
             || (is_any(previous, "from") && is_any(before.iter().nth_back(1), "distinct"))
@@ -227,7 +256,7 @@ fn literal_needs_type(slot: &Slot, tokens: &[Token], caller: Option<&Token>) -> 
         _ if is_any(next, ":") => false,
         Context::Cast(_) | Context::ListOrString => false,
         Context::Array => slot.value.is_ambiguous(),
-        Context::SetColumn { .. } => true,
+        Context::RowField | Context::SetColumn { .. } => true,
         // As in `DATE '2026-01-01' - 1`.
         _ if previous.is_some_and(|token| token.kind == TokenKind::Word)
             && !is_any(
@@ -242,9 +271,7 @@ fn literal_needs_type(slot: &Slot, tokens: &[Token], caller: Option<&Token>) -> 
             slot.value.is_ambiguous()
                 || !tokens[slot.token_index].text.contains(char::is_alphabetic)
         }
-        Context::Other => {
-            is_in_compared_row() || (slot.value.is_ambiguous() && has_typed_context())
-        }
+        Context::Other => slot.value.is_ambiguous() && has_typed_context(),
     }
 }
 
