@@ -6,7 +6,7 @@
 - Status: open
 - Found by: a model that listed the limitations that the journal admits
 - Test: `tests/regressions/test_date_filter_drops_the_25th_hour.py`
-- Known issue: On a 25-hour day, `column::DATE = day` on a TIMESTAMPTZ drops the last hour in stock DuckDB 2.0.1 and the Python package's readers. Compare the column with the day's bounds, or disable the optimizer `filter_pushdown`.
+- Known issue: On a stock DuckDB 2.0.1 connection, such as `reader.connection`, `column::DATE = day` on a TIMESTAMPTZ drops the last hour of a 25-hour day. Compare the column with the day's bounds, or use `reader.execute`.
 
 ## Symptom
 
@@ -23,8 +23,15 @@ If that casts a TIMESTAMPTZ column to DATE, and a constant upper bound is on a d
 The optimized plan cannot tell, because the faulty filter can replace the scan by an empty result. `disabled_optimizers` is global, so it would slow other connections.
 A statement that DuckDB cannot serialize as one plan, such as a PIVOT without an IN list, and one that calls a sequence function, are not checked.
 
-Still open in the Python package's readers, which hand out a stock connection: no statement passes through pagelayer's code, and the setting would apply to every query. Without `filter_pushdown` no scan skips a row group.
+The `execute` of the package's readers needs no evaluation of bounds (clients/python/src/pagelayer/planner_faults.py). It plans the statement without `statistics_propagation`, so that the scans stay, and reads their bounds.
+If the UTC offset changes in the day before one, it runs the statement without the four rules that call `FilterPushdown`. `join_order` still makes hash joins.
+DuckDB 2.0.1 guards `disabled_optimizers` with a lock, and the instance belongs to one program. A statement that names a pipe is not planned again, because each bind would consume rows.
+
+Still open on a stock connection, which includes `reader.connection`: no statement passes through pagelayer's code, and the setting would apply to every query. Without `filter_pushdown` no scan skips a row group.
 
 ## Cost
 
 Such a statement scans all rows, and a join in its WHERE clause is a cross product. Every checked statement is bound once more. Not measured.
+
+A reader binds every statement once more: a query of one row took 1.2 and 1.3 ms instead of 0.4 ms (two runs of 200, in memory, on a loaded machine).
+While a statement of a `SharedReader` is checked or runs with the workaround, the other threads' statements are planned without those rules too.

@@ -6,7 +6,7 @@
 - Status: open
 - Found by: a model that tested the query service's reuse
 - Test: `tests/regressions/test_extract_from_nanoseconds_matches_no_row.py`
-- Known issue: In stock DuckDB 2.0.1 and the Python package's readers, a filter on `extract` or `date_part` of a TIMESTAMP_NS can match wrong rows. Write `year(x)`, or disable the optimizers `filter_pushdown,statistics_propagation`.
+- Known issue: On a stock DuckDB 2.0.1 connection, such as `reader.connection`, a filter on `extract` or `date_part` of a TIMESTAMP_NS can match wrong rows, as can `system.main.date_part` anywhere. Write `year(x)`, or use `reader.execute`.
 
 ## Symptom
 
@@ -21,7 +21,9 @@ The count is 0 instead of 366. Stock DuckDB 2.0.1 gives the same. `year(x)` and 
 Fixed on gateways and query services (crates/engine/src/planner_faults.rs). If a statement's bound plan has such a call, a temporary macro `date_part` hides the value's statistics until the statement ends. It also applies in views.
 A cast to TIMESTAMP would round, and so change the part. A database with its own macro `date_part`, a generated column, and a statement that calls a sequence function keep the fault.
 
-Still open in the Python package's readers, which hand out a stock connection: no statement passes through pagelayer's code, and the setting would apply to every query. It takes both `filter_pushdown` and `statistics_propagation`.
+The `execute` of the package's readers does the same (clients/python/src/pagelayer/planner_faults.py). If DuckDB gives no plan, as for some parameters, it creates the macro if any table has a TIMESTAMP_NS column.
+
+Still open on a stock connection, which includes `reader.connection`: no statement passes through pagelayer's code, and the setting would apply to every query. It takes both `filter_pushdown` and `statistics_propagation`.
 
 ## Cost
 

@@ -6,7 +6,7 @@
 - Status: open
 - Found by: a model that fixed reuse, with generated queries; an earlier tester saw it in DuckDB's tests
 - Test: `tests/regressions/test_semi_join_on_inequalities_loses_nulls.py`
-- Known issue: In stock DuckDB 2.0.1 and the Python package's readers, a SEMI or ANTI JOIN on two inequalities and a further condition can lose NULLs or rows. Write EXISTS, or set `nested_loop_join_threshold` to 1000000000000.
+- Known issue: On a stock DuckDB 2.0.1 connection, such as `reader.connection`, a SEMI or ANTI JOIN on two inequalities and a further condition can lose NULLs or rows. Write EXISTS, or use `reader.execute`.
 
 ## Symptom
 
@@ -21,7 +21,9 @@ DuckDB's semi IEJoin with a residual condition drops the validity of its left in
 Fixed on gateways and query services (crates/engine/src/planner_faults.rs). If a statement's bound plan has a semi or anti join with two inequalities and a residual or a third condition, it runs with the maximum `nested_loop_join_threshold`.
 Hash joins do not depend on that setting. No optimizer rule chooses the IEJoin, and `merge_join_threshold` does not apply to semi joins. A statement that calls a sequence function is not checked.
 
-Still open in the Python package's readers, which hand out a stock connection: no statement passes through pagelayer's code, and the setting would apply to every query. It makes every range join quadratic.
+The `execute` of the package's readers does the same, by the physical plan (clients/python/src/pagelayer/planner_faults.py).
+
+Still open on a stock connection, which includes `reader.connection`: no statement passes through pagelayer's code, and the setting would apply to every query. It makes every range join quadratic.
 
 ## Cost
 

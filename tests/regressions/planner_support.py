@@ -3,11 +3,12 @@
 import contextlib
 
 from pagelayer import Reader, SharedReader
+from pagelayer.sqlalchemy import create_engine
 
 from harness.query import QueryClient
 
 SERVERS = ["gateway", "query_service"]
-READERS = ["reader", "shared_reader"]
+READERS = ["reader", "shared_reader", "sqlalchemy"]
 
 
 def connect_server(cluster, server):
@@ -22,6 +23,14 @@ def open_reader(cluster, kind, **config):
     arguments = cluster.endpoints.mounts[0], cluster.endpoints.database
     config = {"threads": 2, **config}
     with contextlib.ExitStack() as stack:
+        if kind == "sqlalchemy":
+            engine = create_engine(*arguments, cluster.seal(), config)
+            stack.callback(engine.dispose)
+            connection = stack.enter_context(engine.connect())
+            yield lambda sql, parameters=(): [
+                tuple(row) for row in connection.exec_driver_sql(sql, tuple(parameters or ()))
+            ]
+            return
         if kind == "reader":
             reader = stack.enter_context(Reader(*arguments, cluster.seal(), config))
         else:

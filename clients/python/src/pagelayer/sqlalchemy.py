@@ -16,9 +16,19 @@ from pagelayer.reader import Reader, Snapshot
 from pagelayer.shared_reader import SharedReader, SnapshotConnection
 
 
+class _ReaderAdapter:
+    """The DuckDB connection of a reader, with the reader's own `execute`."""
+
+    def __init__(self, reader: Reader | SnapshotConnection) -> None:
+        self._connection, self.execute = reader.connection, reader.execute
+
+    def __getattr__(self, name: str) -> Any:
+        return getattr(self._connection, name)
+
+
 class ReaderConnection(ConnectionWrapper):
     def __init__(self, reader: Reader | SnapshotConnection) -> None:
-        super().__init__(reader.connection)
+        super().__init__(cast(Any, _ReaderAdapter(reader)))
         self.reader = reader
         self._initial_search_path: str | None = None
 
