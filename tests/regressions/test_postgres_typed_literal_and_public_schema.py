@@ -4,7 +4,10 @@ import psycopg
 import pytest
 
 from harness.query import QueryClient
-from tests.regressions.postgres_support import check_rows, connections  # noqa: F401
+from tests.regressions import postgres_support
+from tests.regressions.postgres_support import check_rows
+
+connections = postgres_support.connections
 
 LITERALS = [("numeric", "0.087226"), ("timestamptz", "2026-07-01 10:00:00 BST")]
 
