@@ -47,6 +47,10 @@ PROGRAMS = {
         "copies": Command("transfers.copies", "import, export, backup, clone and restore"),
         "loading": Command("transfers.loading", "file loads against embedded DuckDB"),
     },
+    "profile": {
+        "record": Command("profile.record", "samples one host's CPU, disk, network and metrics"),
+        "report": Command("profile.report", "averages those samples over hosts and a period"),
+    },
     "faults": {
         "disturbances": Command("faults.disturbances", "refreshes beside storage faults and scans"),
         "failover": Command("faults.failover", "write gaps while processes fail"),

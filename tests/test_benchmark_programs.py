@@ -31,6 +31,10 @@ CASES = [
     ),
     ([f"dashboards panels {SMALL_PANELS} --system=local-file"], "slowest_refreshes"),
     (["dashboards demo --duration=1 --rows-per-second=30"], "0 differed"),
+    (
+        ["profile record {directory}/host.gz --duration=15", "profile report {directory}/host.gz"],
+        "cpu.user",
+    ),
     (["dashboards catalog --tables=3 --repeats=1"], "sqlalchemy_table"),
     (
         [

@@ -1,0 +1,1 @@
+"""Where each host's time goes during a benchmark on separate machines."""
