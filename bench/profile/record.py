@@ -19,13 +19,11 @@ import psutil
 from bench.usage import subtract_counters
 from harness.cluster import fetch_metrics
 
-# Kernel functions in which a thread waits for a page of a file, on a mount or a disk.
-PAGE_WAIT_FUNCTIONS = ("request_wait_answer", "folio_wait_bit", "wait_on_page_bit")
 GAUGES = ("query_running", "query_queued", "query_fill_pending_templates")
 
 
 def count_engine_threads() -> Counter[str]:
-    """Counts the threads that run or are runnable, and those that wait for a page."""
+    """Counts the threads that run or are runnable, and the others by their kernel function."""
     counts: Counter[str] = Counter()
     for process in psutil.process_iter(["name"]):
         if (process.info["name"] or "").startswith("pagelayer-engin"):
@@ -34,13 +32,16 @@ def count_engine_threads() -> Counter[str]:
                     state = (thread / "stat").read_text().rpartition(") ")[2][0]
                     if state == "R":
                         counts["runnable"] += 1
-                    elif (thread / "wchan").read_text().startswith(PAGE_WAIT_FUNCTIONS):
-                        counts["page_wait"] += 1
+                    else:
+                        counts[f"wait.{(thread / 'wchan').read_text()}"] += 1
     return counts
 
 
-def read_host_counters() -> dict[str, float]:
-    """Times are in seconds. A process's key is `process.PID.NAME`."""
+def read_host_counters(process_names: dict[int, str]) -> dict[str, float]:
+    """Times are in seconds. A process's key is `process.PID.NAME`.
+
+    `process_names` keeps each process's first name, because a new key would count its time again.
+    """
     counters = {f"cpu.{name}": value for name, value in psutil.cpu_times()._asdict().items()}
     for name, interface in psutil.net_io_counters(pernic=True).items():
         counters[f"sent_bytes.{name}"] = interface.bytes_sent
@@ -60,6 +61,7 @@ def read_host_counters() -> dict[str, float]:
         elif name == "pagelayer" and words:
             name = next((word for word in words if word in ("mount", "query")), name)
         if times:
+            name = process_names.setdefault(process.pid, name)
             counters[f"process.{process.pid}.{name}"] = times.user + times.system
     return counters
 
@@ -80,10 +82,11 @@ def main() -> None:
     arguments = parser.parse_args()
     end_time = time.time() + arguments.duration
     previous: dict[str, float] = {}
+    process_names: dict[int, str] = {}
     with gzip.open(arguments.output, "wt") as file:
         while time.time() < end_time:
             metrics = read_metrics(arguments.metrics_uri)
-            counters = read_host_counters() | {
+            counters = read_host_counters(process_names) | {
                 series: value
                 for series, value in metrics.items()
                 if series.partition("{")[0].endswith(("_total", "_sum", "_count"))

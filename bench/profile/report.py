@@ -54,7 +54,7 @@ def summarize_samples(samples: Sequence[Sample]) -> Report:
         "mb_per_second": divide_totals(
             ("sent_bytes.", "received_bytes.", "disk.read", "disk.written"), host_seconds * 10**6
         ),
-        "mean_count": divide_totals(("runnable", "page_wait", *GAUGES), len(samples)),
+        "mean_count": divide_totals(("runnable", "wait.", *GAUGES), len(samples)),
     }
 
 
