@@ -112,6 +112,12 @@ impl ColumnType {
         }
     }
 
+    /// The most containers that enclose a leaf.
+    pub fn get_depth(&self) -> usize {
+        let depths = self.list_children().into_iter().map(Self::get_depth);
+        depths.max().map_or(0, |depth| depth + 1)
+    }
+
     pub fn has_union(&self) -> bool {
         matches!(self, Self::Union(_)) || self.list_children().into_iter().any(Self::has_union)
     }

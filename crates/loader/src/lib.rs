@@ -15,6 +15,7 @@ mod json_columns;
 mod json_syntax;
 mod json_types;
 mod line_breaks;
+mod nested_text;
 mod numbers;
 mod precision;
 mod profile;

@@ -79,6 +79,7 @@ pub enum Category {
         scale: usize,
         has_zone: bool,
     },
+    Interval,
     /// A list, struct, tuple or map.
     Nested,
     /// DuckDB reads its text without help.
@@ -110,6 +111,7 @@ impl Category {
             }
             "BOOLEAN" => Self::Boolean,
             "DATE" => Self::Date,
+            "INTERVAL" => Self::Interval,
             _ if name.ends_with("INT") || name.ends_with("INTEGER") || name == "BIGNUM" => {
                 Self::Integer
             }
@@ -183,6 +185,7 @@ impl Category {
                 Err(DATE_PROBLEM)
             }
             Self::Time { .. } => self.check_time(text),
+            Self::Interval => check_interval(text),
             _ => Ok(()),
         }
     }
@@ -213,6 +216,51 @@ impl Category {
             ),
             _ => Ok(()),
         }
+    }
+}
+
+/// DuckDB ignores what follows a clock time, and rounds to microseconds.
+fn check_interval(text: &str) -> Result<(), &'static str> {
+    let mut words = text.split_whitespace().peekable();
+    while let Some(word) = words.next() {
+        let (whole, rest) = word.split_once('.').unwrap_or((word, ""));
+        let suffix = rest.trim_start_matches(|character: char| character.is_ascii_digit());
+        let fraction = rest[..rest.len() - suffix.len()].trim_end_matches('0');
+        if word.contains(':') {
+            let parts = whole.trim_start_matches(['-', '+']).splitn(3, ':');
+            let has_only_digits = parts.flat_map(str::bytes).all(|byte| byte.is_ascii_digit());
+            if !has_only_digits || !suffix.is_empty() || words.peek().is_some() {
+                return Err(
+                    "has characters after its clock time, which an INTERVAL would drop: write it like '1 day 02:03:04.5'",
+                );
+            }
+        }
+        if fraction.is_empty() {
+            continue;
+        }
+        let unit = Some(suffix)
+            .filter(|unit| !unit.is_empty())
+            .or(words.peek().copied());
+        let unit = unit.unwrap_or("s").to_ascii_lowercase();
+        let scales = [("us", 0), ("micro", 0), ("ms", 3), ("millis", 3), ("s", 6)];
+        if (scales.iter())
+            .any(|(prefix, scale)| unit.starts_with(prefix) && fraction.len() > *scale)
+        {
+            return Err("has more fractional seconds than an INTERVAL: round it to microseconds");
+        }
+    }
+    Ok(())
+}
+
+/// PostgreSQL writes four bytes as `\xdeadbeef`, and DuckDB one byte and six letters.
+pub fn check_blob_text(text: &str) -> Result<(), &'static str> {
+    let digits = text.strip_prefix("\\x").unwrap_or_default();
+    let has_pairs = digits.len() > 2 && digits.len().is_multiple_of(2);
+    match has_pairs && digits.bytes().all(|byte| byte.is_ascii_hexdigit()) {
+        true => Err(
+            "may be hexadecimal, or one escaped byte and text: write \\x before each byte, or use a VARCHAR column and unhex()",
+        ),
+        false => Ok(()),
     }
 }
 

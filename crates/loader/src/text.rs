@@ -46,6 +46,7 @@ struct Column {
     is_text: bool,
     /// Whether only the writer's engine casts it: Arrow cannot carry a NULL union.
     has_union: bool,
+    has_blob: bool,
     json_leaves: JsonLeaves,
     /// Why the JSON values of a new column decide no type.
     type_error: Option<EngineError>,
@@ -83,6 +84,7 @@ impl Column {
         Ok(Self {
             source_index,
             has_union: ColumnType::parse(&target.duckdb_type).has_union(),
+            has_blob: (ColumnType::parse(&target.duckdb_type).list_leaves()).contains(&"BLOB"),
             target,
             is_text,
             json_leaves: JsonLeaves::new(source.inferred_type.as_deref().unwrap_or_default()),
@@ -193,8 +195,9 @@ impl Column {
     ) -> EngineResult<ArrayRef> {
         let category = Category::from_type(&self.target.duckdb_type);
         // `split_objects` has checked all else in a nested JSON value.
-        if !self.is_text && source.has_inferred_table && category == Category::Nested {
-            self.check_nested_values(caster, array, source, preceding_row_count)?;
+        let is_nested_json = !self.is_text && category == Category::Nested;
+        if self.has_blob || (is_nested_json && source.has_inferred_table) {
+            self.check_leaves(caster, array, source, preceding_row_count)?;
         }
         if !self.is_text || (category == Category::Text && !source.is_padded) {
             return Ok(array.clone());
@@ -217,13 +220,13 @@ impl Column {
         }
         let array: ArrayRef = Arc::new(builder.finish());
         if category == Category::Nested {
-            self.check_nested_values(caster, &array, source, preceding_row_count)?;
+            self.check_leaves(caster, &array, source, preceding_row_count)?;
         }
         Ok(array)
     }
 
     /// `array` is text, or has the column's structure with text in its leaves.
-    fn check_nested_values(
+    fn check_leaves(
         &self,
         caster: &Caster,
         array: &ArrayRef,

@@ -13,8 +13,9 @@ use pagelayer_engine_protocol::types::*;
 
 use super::column_types::{ColumnType, NULL_TYPE, find_member};
 use super::json_columns::check_json_values;
+use super::nested_text::check_quoting;
 use super::numbers::has_code_prefix;
-use super::precision::{CODE_PROBLEM, Category, InvalidValue};
+use super::precision::{CODE_PROBLEM, Category, InvalidValue, check_blob_text};
 
 const MILLISECONDS_PER_DAY: i64 = 86_400_000;
 
@@ -237,22 +238,29 @@ fn check_texts(
     target: &ColumnType,
     is_inferred_target: bool,
 ) -> EngineResult<Option<InvalidValue>> {
-    if let ColumnType::Leaf(_, category) = target {
-        let texts = cast(&values.array, &DataType::Utf8View)?;
-        let mut texts = texts.as_string_view().iter().enumerate();
-        return Ok(texts.find_map(|(index, text)| {
-            let text = text?.trim();
-            let problem = match is_inferred_target && category.is_number() && has_code_prefix(text)
-            {
-                true => CODE_PROBLEM,
-                false => category.check_precision(text).err()?,
-            };
-            Some(values.describe_value(index, problem))
-        }));
-    }
-    if matches!(target, ColumnType::Union(_)) {
+    let depth = match target {
         // Only a text member takes text.
-        return Ok(None);
+        ColumnType::Union(_) => return Ok(None),
+        // DuckDB reads this type's text as JSON.
+        ColumnType::List(element, length) if element.is_leaf("JSON") && length.is_empty() => 0,
+        _ => target.get_depth(),
+    };
+    let check_text = |text: &str| match target {
+        ColumnType::Leaf(name, _) if name == "BLOB" => check_blob_text(text),
+        ColumnType::Leaf(_, category)
+            if is_inferred_target && category.is_number() && has_code_prefix(text) =>
+        {
+            Err(CODE_PROBLEM)
+        }
+        ColumnType::Leaf(_, category) => category.check_precision(text),
+        _ => check_quoting(text, depth),
+    };
+    let texts = cast(&values.array, &DataType::Utf8View)?;
+    let invalid_value = (texts.as_string_view().iter().enumerate()).find_map(|(index, text)| {
+        Some(values.describe_value(index, check_text(text?.trim()).err()?))
+    });
+    if invalid_value.is_some() || matches!(target, ColumnType::Leaf(..)) {
+        return Ok(invalid_value);
     }
     // DuckDB splits the lists, structs and maps, and leaves the values in them as text.
     let text_type = target.replace_leaves(|leaf| leaf != "JSON");

@@ -107,6 +107,9 @@ class Relation(Query):
         placeholder = f"SELECT {columns} WHERE '{uuid.uuid4().hex}' IS NULL"
         return cls(connection, connection._outlines.sql(placeholder), {placeholder: resolve_query})
 
+    def get_database_id(self) -> tuple[str, str]:
+        return self._connection._session.database_id
+
     def get_request(self) -> Request:
         return self._expand_placeholders(self._outline.sql_query())
 

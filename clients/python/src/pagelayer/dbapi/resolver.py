@@ -36,6 +36,10 @@ class Query:
     def get_request(self) -> Request:
         raise NotImplementedError
 
+    def get_database_id(self) -> tuple[str, str]:
+        """Returns the cluster and the database whose tables the query names."""
+        raise NotImplementedError
+
 
 @dataclasses.dataclass(frozen=True)
 class TemporaryView:
@@ -51,6 +55,9 @@ class CapturedQuery(Query):
     """DuckDB makes a relation that another one names a common table expression."""
 
     query: Query
+
+    def get_database_id(self) -> tuple[str, str]:
+        return self.query.get_database_id()
 
     def get_request(self) -> Request:
         request = self.query.get_request()
@@ -180,6 +187,11 @@ class Resolver:
             raise duckdb.BinderException(
                 "Binder Error: infinite recursion detected: "
                 f'attempting to recursively bind view "{name}"'
+            )
+        if isinstance(value, Query) and value.get_database_id() != self._router.session.database_id:
+            raise duckdb.InvalidInputException(
+                f'Invalid Input Error: the relation "{name}" belongs to another database: '
+                "pass its rows instead, as with to_arrow_table()"
             )
         try:
             self._expanding_queries = [*outer_queries, value]

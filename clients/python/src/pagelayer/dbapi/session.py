@@ -90,6 +90,7 @@ class Session(Writer):
         super().__init__(uris, config.token, ca_file=config.ca_file)
         self._discover_uris = discover_uris
         self._options[DATABASE_OPTION] = config.database
+        self.database_id = config.cluster_id, config.database
         self.phase = Phase.AUTOCOMMIT
         # Whether the transaction since the last `begin` has committed.
         self.is_committed = False
