@@ -3,10 +3,9 @@
 - Id: availability-12
 - Section: availability
 - Rank: 2
-- Status: open
+- Status: fixed
 - Found by: models that tested overload and resource limits and tested the previous round
 - Test: `tests/regressions/test_clients_exceed_the_services_memory_limit.py`
-- Known issue: Very long SQL over the PostgreSQL port, results with huge text, many sessions with large variables, or many clients that do not read take a query service above `--memory-limit`. Leave headroom on its host.
 
 ## Symptom
 
@@ -18,8 +17,12 @@ With a limit of about 1 GB, the service's own process passed it in each of these
 
 ## Fix
 
-Not attempted yet. Suggested: charge messages, formatted text, session state and unread batches to the service's budget.
+- The tokens of a PostgreSQL message above 64 KiB are counted before they are stored. They and the sessions' variables are charged to a budget (`session/client_memory.rs`), of which one token gets three quarters of what the others leave.
+- A batch whose `ENUM` labels would add over 128 MiB is refused as text or JSON (`check_expansion`). The gateway's measure of decoded sizes has moved to `crates/values` for that.
+- JSON is formatted in slices of about 1 MiB, so a client that does not read holds a few of those instead of four batches.
+
+Not counted: the 16 MiB that each PostgreSQL connection may send at once, its prepared statements, and the field names of a list of structs as JSON.
 
 ## Cost
 
-Not measured.
+The port refuses SQL with more tokens than the budget holds, about 3 million with a limit of 8 GiB, by calculation. A value without a JSON form that follows the first MiB of a result now breaks the body instead of setting the status. Not measured.

@@ -18,10 +18,12 @@ No limit has a share for each token, and keys are not scoped by token. `get_or_s
 
 ## Fix
 
-Not attempted yet. Suggested: a share for each token, a scope for a limited token's keys, a limit on engines that transactions hold, and eviction of sessions without state first.
+Partly fixed. A full session registry now removes only sessions of the token that has the most (`crates/frontend/src/session/registry.rs`), which its unit test shows.
+
+The rest was not built. A share of the keys needs each key's token in the log and in the protected tables, which is a new format. Shares of sessions, transactions and engines are new limits that a cluster with one token would reach sooner.
 
 Not ported: `old_snapshots_take_all_engines`, whose control fails too, and `one_token_evicts_other_sessions`, which needs 66,000 requests.
 
 ## Cost
 
-Not measured.
+None.

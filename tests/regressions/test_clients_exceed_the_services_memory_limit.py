@@ -10,11 +10,11 @@ import pytest
 from harness.query import SESSION_HEADER, QueryClient
 from tests.regressions.availability_support import (
     MEBIBYTE,
-    CheckError,
     check_condition,
     create_arguments,
     create_service_client,
     get_peak_memory,
+    issue_token,
 )
 
 LIMIT_BYTES = 512 * MEBIBYTE
@@ -43,9 +43,6 @@ def send_postgres_query(cluster, sql):
         connection.execute(sql)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=CheckError, reason="a message is tokenized outside every budget"
-)
 def test_long_postgres_messages(cluster):
     sql = "SELECT 1 IN (" + "1," * 7_500_000 + "1)"
     with ThreadPoolExecutor(2) as executor:
@@ -53,32 +50,27 @@ def test_long_postgres_messages(cluster):
     check_service_peak(cluster)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=CheckError, reason="a result is charged by its Arrow size, not its text"
-)
 def test_result_with_long_text(cluster):
     label = "a" * 20_000
     send_postgres_query(cluster, f"SELECT list('{label}'::ENUM('{label}')) FROM range(30000)")
     check_service_peak(cluster)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=CheckError, reason="no budget counts the state of idle sessions"
-)
 def test_variables_of_idle_sessions(cluster):
     client = create_service_client(cluster)
+    refusal_count = 0
     for index in range(1000):
-        client.send_sql(
+        reply = client.send_sql(
             f"SET VARIABLE ids = repeat('{index:09},', 100000)", {SESSION_HEADER: "new"}
         )
-        if get_service_peak(cluster) >= LIMIT_BYTES:
+        refusal_count += reply.reason == "resource_exhausted"
+        if refusal_count == 50 or get_service_peak(cluster) >= LIMIT_BYTES:
             break
     check_service_peak(cluster)
+    other_client = create_service_client(cluster, issue_token(cluster, "dashboard", "reader"))
+    other_client.execute("SET VARIABLE ids = repeat('1,', 100000)", {SESSION_HEADER: "new"})
 
 
-@pytest.mark.xfail(
-    strict=True, raises=CheckError, reason="unread results are buffered by batch count"
-)
 def test_clients_that_do_not_read(cluster):
     cluster.execute(
         "CREATE TABLE documents AS SELECT i AS id, repeat(md5(i::TEXT), 160) AS body"

@@ -113,8 +113,8 @@ pub struct QueryResult {
 impl Drop for QueryResult {
     fn drop(&mut self) {
         if let Some(directory) = self.path.parent().map(PathBuf::from) {
-            // The next engine start removes whatever this leaves.
-            std::thread::spawn(move || std::fs::remove_dir_all(directory));
+            // The next engine start removes whatever this leaves, also if no thread can start.
+            let _ = std::thread::Builder::new().spawn(move || std::fs::remove_dir_all(directory));
         }
     }
 }

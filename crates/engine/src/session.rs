@@ -266,6 +266,10 @@ impl Session {
                     }
                     streams = Vec::from_iter(output.rows);
                 }
+                // The gateway has restored the variables of a failed script.
+                if sql.starts_with("RESET VARIABLE") {
+                    self.executor.variable_charge.update(connection)?;
+                }
                 Reply::Done
             }
             Request::SuspendSpilling => {

@@ -218,6 +218,11 @@ pub trait Backend: Send + Sync + 'static {
         ))
     }
 
+    /// Charges `size_bytes` of a front end's own memory to the token, until the result is dropped.
+    fn reserve_memory(&self, _token_name: &str, _size_bytes: u64) -> Result<Box<dyn Any + Send>> {
+        Ok(Box::new(()))
+    }
+
     /// Passes a `CancelRequest` for an unknown connection to the other query services.
     async fn relay_cancellation(&self, _key: CancelKey) {}
 

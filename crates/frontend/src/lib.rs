@@ -22,6 +22,7 @@ pub use backend::{
 pub use drain::Drain;
 pub use error::{RequestError, Result, WriteOutcome};
 pub use grant::Grant;
+pub use pagelayer_values::decoded_size;
 pub use protocol::{
     EPOCH_HEADER, FENCE_HEADER, KEY_AGE_HEADER, KEY_STATE_HEADER, OUTCOME_HEADER, Protocol,
     REASON_HEADER, SNAPSHOT_HEADER,

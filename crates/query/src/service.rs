@@ -1,5 +1,6 @@
 //! The backend of the Flight SQL, HTTP and PostgreSQL front ends.
 
+use std::any::Any;
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::sync::{Arc, Weak};
@@ -25,7 +26,7 @@ use crate::cancel_relay::send_cancellation;
 use crate::database::Database;
 use crate::options::Options;
 use crate::registry::{ActivityKind, ActivityOutcome, Registry};
-use crate::session::{QuerySession, Request, ResultBuffers, Statement};
+use crate::session::{ClientMemory, QuerySession, Request, ResultBuffers, Statement};
 use crate::sharing::Peers;
 use crate::snapshot::convert_client_error;
 use crate::statistics::Statistics;
@@ -43,6 +44,7 @@ pub struct QueryService {
     pub peers: Arc<Peers>,
     pub token_expiry: TokenExpiry,
     results: ResultBuffers,
+    client_memory: ClientMemory,
     /// The sessions that may outlast a request, by address.
     sessions: Mutex<BTreeMap<usize, Weak<QuerySession>>>,
 }
@@ -62,6 +64,7 @@ impl QueryService {
                 Statistics::new(options.slow_query_threshold),
             ),
             results: ResultBuffers::new(&options),
+            client_memory: ClientMemory::new(&options),
             token_expiry: TokenExpiry::new(cluster.clone()),
             cluster,
             peers,
@@ -147,7 +150,7 @@ impl QueryService {
 #[async_trait]
 impl Backend for QueryService {
     fn create_session(&self, scope: SessionScope) -> Arc<dyn Session> {
-        let session = Arc::new(QuerySession::new(scope));
+        let session = Arc::new(QuerySession::new(scope, self.client_memory.clone()));
         if scope == SessionScope::Persistent {
             self.register_session(&session);
         }
@@ -156,6 +159,10 @@ impl Backend for QueryService {
 
     fn generate_id(&self) -> u64 {
         self.cluster.context().environment.random_u64()
+    }
+
+    fn reserve_memory(&self, token_name: &str, size_bytes: u64) -> Result<Box<dyn Any + Send>> {
+        Ok(Box::new(self.client_memory.charge(token_name, size_bytes)?))
     }
 
     async fn relay_cancellation(&self, key: CancelKey) {

@@ -7,6 +7,7 @@ use arrow::datatypes::Schema;
 use arrow::error::ArrowError;
 use arrow::util::display::{ArrayFormatter, FormatOptions};
 
+use crate::decoded_size::get_decoded_bytes;
 use crate::text::json_value::write_string;
 pub use crate::text::json_value::write_value;
 use crate::{create_column_error, text};
@@ -24,8 +25,19 @@ pub fn check_schema(schema: &Schema) -> Result<(), ArrowError> {
     text::check_schema(schema)
 }
 
+/// Divides `batch` evenly into slices whose JSON has about `size_bytes`. None is empty.
+pub fn split_batch(batch: RecordBatch, size_bytes: usize) -> impl Iterator<Item = RecordBatch> {
+    let row_count = batch.num_rows();
+    let fields = batch.schema_ref().fields().iter();
+    let key_bytes = fields.map(|field| field.name().len()).sum::<usize>();
+    let row_bytes = key_bytes + get_decoded_bytes(&batch) / row_count.max(1);
+    let step = (size_bytes / row_bytes.max(1)).max(1);
+    ((0..row_count).step_by(step)).map(move |start| batch.slice(start, step.min(row_count - start)))
+}
+
 /// The rows as objects, separated by commas. The schema must have passed [`check_schema`].
 pub fn format_rows(batch: &RecordBatch) -> Result<String, ArrowError> {
+    text::check_expansion(batch)?;
     let mut columns = Vec::new();
     for (field, array) in batch.schema_ref().fields().iter().zip(batch.columns()) {
         let mut key = if columns.is_empty() { "" } else { "," }.to_owned();

@@ -3,6 +3,7 @@
 //! Each conversion gives the exact value, or an error that names the column.
 //! See journal/result-values.md.
 
+pub mod decoded_size;
 pub mod export;
 pub mod json;
 pub mod text;

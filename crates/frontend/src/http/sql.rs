@@ -20,7 +20,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use pagelayer_core::SnapshotId;
 use pagelayer_core::panics::contain_panic;
 use pagelayer_rpc::http::COMMIT_SEQUENCE_HEADER;
-use pagelayer_values::json::{check_schema, format_rows};
+use pagelayer_values::json::{check_schema, format_rows, split_batch};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
@@ -37,6 +37,8 @@ const JSON_TYPE: &str = "application/json";
 /// Larger batches are formatted on up to `JSON_THREAD_COUNT` threads, so they delay no other request.
 const MAX_INLINE_JSON_ROWS: usize = 1000;
 const JSON_THREAD_COUNT: usize = 3;
+/// A client that does not read holds several chunks, which no budget counts.
+const JSON_CHUNK_BYTES: usize = 1 << 20;
 /// A number with at most this many digits converts between DECIMAL and DOUBLE without loss.
 const MAX_EXACT_DIGIT_COUNT: usize = f64::DIGITS as usize;
 /// The most descriptions that a request takes for long integers without a described type.
@@ -337,7 +339,8 @@ async fn encode_json(
     let tail = head.split_off(head.len() - "]}".len());
     let mut chunks = rows
         .batches
-        .try_filter(|batch| std::future::ready(batch.num_rows() > 0))
+        .map_ok(|batch| stream::iter(split_batch(batch, JSON_CHUNK_BYTES).map(Ok)))
+        .try_flatten()
         .map_ok(format_json_chunk)
         .try_buffered(JSON_THREAD_COUNT);
     // A type that has no JSON form fails here, while the status can still say so.

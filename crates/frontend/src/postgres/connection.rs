@@ -6,6 +6,7 @@
 //! The statements of one Query message, or before one Sync, run in an implicit transaction, and so
 //! read one snapshot until they select another. A single statement needs none.
 
+use std::any::Any;
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -30,14 +31,17 @@ use super::foreign_data::ForeignDataDetector;
 use super::parameters::{Parameter, create_value_error, list_declared_types};
 use super::portal::{OpenResult, queue_description};
 use super::session::Session;
-use super::tokens::tokenize_sql;
+use super::tokens::{Token, iterate_tokens, tokenize_sql};
 use super::types::{Formats, Type};
 use super::wire::{MAX_MESSAGE_BYTES, Wire};
+use crate::Backend;
 use crate::drain::{Drain, STOPPING_MESSAGE};
 
 const MAX_STATEMENT_COUNT: usize = 4096;
 const MAX_STATEMENT_BYTES: usize = 64 << 20;
 const MAX_PORTAL_COUNT: usize = 64;
+/// The tokens of a shorter text are not charged to a budget.
+const MIN_CHARGED_SQL_BYTES: usize = 64 << 10;
 /// How long a stopping service waits for the next statement of a transaction without a cursor.
 const DRAIN_IDLE_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -100,6 +104,8 @@ impl Portal {
 pub struct Connection<'a> {
     wire: &'a mut Wire,
     session: Session,
+    backend: &'a dyn Backend,
+    token_name: &'a str,
     statements: BTreeMap<String, Arc<Statement>>,
     /// Also holds the cursors. A portal that fails is removed.
     portals: BTreeMap<String, Portal>,
@@ -118,10 +124,17 @@ fn create_missing_portal_error(name: &str) -> Error {
 }
 
 impl<'a> Connection<'a> {
-    pub fn new(wire: &'a mut Wire, session: Session) -> Self {
+    pub fn new(
+        wire: &'a mut Wire,
+        session: Session,
+        backend: &'a dyn Backend,
+        token_name: &'a str,
+    ) -> Self {
         Self {
             wire,
             session,
+            backend,
+            token_name,
             statements: BTreeMap::new(),
             portals: BTreeMap::new(),
             foreign_data_detector: ForeignDataDetector::default(),
@@ -296,8 +309,20 @@ impl<'a> Connection<'a> {
         }
     }
 
+    /// Charges the tokens of `sql`, of which a rewrite holds two copies.
+    fn reserve_tokens(&self, sql: &str) -> Result<Option<Box<dyn Any + Send>>> {
+        if sql.len() < MIN_CHARGED_SQL_BYTES {
+            return Ok(None);
+        }
+        let size_bytes = 2 * size_of::<Token>() * iterate_tokens(sql).count();
+        Ok(Some(
+            (self.backend).reserve_memory(self.token_name, size_bytes as u64)?,
+        ))
+    }
+
     async fn run_script(&mut self, sql: &str) -> Result<()> {
         let mut commands = contain_panic(|| {
+            let _charge = self.reserve_tokens(sql)?;
             self.foreign_data_detector.check_query(sql)?;
             Result::<Vec<_>>::from_iter(
                 (tokenize_sql(sql).split(|token| token.is(";")))
@@ -324,8 +349,10 @@ impl<'a> Connection<'a> {
     }
 
     fn prepare_statement(&mut self, parse: Parse) -> Result<()> {
-        let (name, tokens) = (parse.name.unwrap_or_default(), tokenize_sql(&parse.query));
+        let name = parse.name.unwrap_or_default();
         self.statements.remove(&name);
+        let _charge = self.reserve_tokens(&parse.query)?;
+        let tokens = tokenize_sql(&parse.query);
         let sum_bytes = || {
             self.statements
                 .values()

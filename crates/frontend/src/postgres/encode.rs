@@ -5,7 +5,7 @@ use arrow::buffer::{NullBuffer, ScalarBuffer};
 use arrow::compute::cast;
 use arrow::datatypes::*;
 use bytes::BufMut;
-use pagelayer_values::text::get_ticks_per_second;
+use pagelayer_values::text::{check_expansion, get_ticks_per_second};
 
 use super::datetime::*;
 use super::error::{DATA_EXCEPTION, Error, Result};
@@ -33,6 +33,7 @@ pub fn write_rows(
     batch: &RecordBatch,
     formats: &Formats,
 ) -> Result<()> {
+    check_expansion(batch)?;
     let encoders = (schema.fields().iter().zip(batch.columns()).enumerate())
         .map(|(index, (field, column))| {
             Encoder::new(Type::from_field(field), column, formats.is_binary(index))

@@ -232,12 +232,13 @@ impl Server {
             entry.process_id,
             SecretKey::I32(entry.secret_key),
         ))?;
+        let connection = Connection::new(wire, session, &*self.backend, &token_name);
         tokio::select! {
             biased;
             // A message may be half sent, so no error can follow.
             () = self.authenticator.wait_for_revocation(&token_name) => Ok(()),
             () = entry.termination.notified() => Ok(()),
-            result = Connection::new(wire, session).serve_messages(&self.drain) => result,
+            result = connection.serve_messages(&self.drain) => result,
         }
     }
 }

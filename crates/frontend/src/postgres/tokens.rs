@@ -61,18 +61,21 @@ impl Token<'_> {
     }
 }
 
-pub fn tokenize_sql(mut sql: &str) -> Vec<Token<'_>> {
-    let mut tokens = Vec::new();
-    loop {
+pub fn tokenize_sql(sql: &str) -> Vec<Token<'_>> {
+    iterate_tokens(sql).collect()
+}
+
+pub fn iterate_tokens(mut sql: &str) -> impl Iterator<Item = Token<'_>> {
+    std::iter::from_fn(move || {
         let (prefix, rest) = sql.split_at(sql.len() - skip_comments(sql).len());
         if rest.is_empty() {
-            return tokens;
+            return None;
         }
         let (kind, length) = measure_token(rest);
         let text;
         (text, sql) = rest.split_at(length);
-        tokens.push(Token { kind, text, prefix });
-    }
+        Some(Token { kind, text, prefix })
+    })
 }
 
 pub fn join_tokens(tokens: &[Token]) -> String {

@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
-/// Beyond this, the least recently used entries are removed.
+/// Beyond this, the token with the most entries loses its least recently used ones.
 const MAX_ENTRY_COUNT: usize = 65_536;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -32,6 +32,21 @@ impl<S> Default for SessionRegistry<S> {
     }
 }
 
+/// Removes an eighth of the entries of the token that has the most.
+fn remove_oldest_entries<S>(entries: &mut Entries<S>) {
+    let mut times_by_token = BTreeMap::<&str, Vec<Instant>>::new();
+    for ((token_name, _), (_, last_used_at)) in entries.iter() {
+        (times_by_token.entry(token_name).or_default()).push(*last_used_at);
+    }
+    let largest = (times_by_token.into_iter()).max_by_key(|(_, times)| times.len());
+    let Some((token_name, mut times)) = largest else {
+        return;
+    };
+    let (token_name, index) = (token_name.to_owned(), times.len() / 8);
+    let cutoff = *times.select_nth_unstable(index).1;
+    entries.retain(|(name, _), (_, last_used_at)| *name != token_name || *last_used_at > cutoff);
+}
+
 impl<S> SessionRegistry<S> {
     pub fn get(&self, token_name: &str, key: SessionKey) -> Option<Arc<S>> {
         let mut entries = self.0.lock();
@@ -48,9 +63,7 @@ impl<S> SessionRegistry<S> {
     ) -> Arc<S> {
         let mut entries = self.0.lock();
         if entries.len() >= MAX_ENTRY_COUNT {
-            let mut times: Vec<_> = entries.values().map(|(_, time)| *time).collect();
-            let cutoff = *times.select_nth_unstable(MAX_ENTRY_COUNT / 8).1;
-            entries.retain(|_, (_, last_used_at)| *last_used_at > cutoff);
+            remove_oldest_entries(&mut entries);
         }
         let (session, last_used_at) = entries
             .entry((token_name.to_owned(), key))
@@ -80,6 +93,7 @@ mod tests {
     async fn full_registry_removes_the_least_recently_used_entries() {
         let registry = SessionRegistry::default();
         let create_key = |index: usize| SessionKey::Id(SessionId(index as u64));
+        registry.get_or_insert("idle-job", create_key(0), || Arc::new(0));
         for index in 0..=MAX_ENTRY_COUNT {
             registry.get_or_insert("job", create_key(index), || Arc::new(index));
             assert!(registry.get("job", create_key(0)).is_some());
@@ -87,6 +101,7 @@ mod tests {
         }
         assert!(registry.get("job", create_key(1)).is_none());
         assert!(registry.get("job", create_key(MAX_ENTRY_COUNT)).is_some());
+        assert!(registry.get("idle-job", create_key(0)).is_some());
         assert!(registry.get("other-job", create_key(0)).is_none());
     }
 }

@@ -478,11 +478,13 @@ impl<'a> Request<'a> {
             )));
         }
         if let Kind::Setting { .. } = kind {
-            let settings = capture_settings(execution).await;
-            if let (Err(_), Some(transaction)) = (&settings, &mut self.transaction) {
+            let replace =
+                |settings| (self.session).replace_settings(&self.activity.token_name, settings);
+            let result = capture_settings(execution).await.and_then(replace);
+            if let (Err(_), Some(transaction)) = (&result, &mut self.transaction) {
                 transaction.fail("one of its variables could not be kept");
             }
-            self.session.state.lock().settings = settings?;
+            result?;
         }
         let output = Output::from_rows(rows);
         Ok(match kind {

@@ -14,21 +14,27 @@ use pagelayer_frontend::{
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
+use super::ClientMemory;
+use super::results::budget::Charge;
 use crate::engines::{Connection, Settings};
 use crate::options::Options;
 use crate::registry::Registration;
 use crate::snapshot::Snapshot;
 
 const MAX_TRANSACTION_COUNT: usize = 64;
+/// Settings up to this size are not charged, so a search path or a time zone is never refused.
+const MAX_UNCHARGED_BYTES: usize = 1024;
 
 pub struct QuerySession {
     pub scope: SessionScope,
     pub state: Mutex<State>,
+    memory: ClientMemory,
 }
 
 #[derive(Default)]
 pub struct State {
     pub settings: Settings,
+    settings_charge: Option<Charge>,
     pub selector: Option<SnapshotSelector>,
     pub is_reuse_off: bool,
     pub last_execution: Option<ExecutionReport>,
@@ -93,11 +99,27 @@ impl Session for QuerySession {
 }
 
 impl QuerySession {
-    pub fn new(scope: SessionScope) -> Self {
+    pub fn new(scope: SessionScope, memory: ClientMemory) -> Self {
         Self {
             scope,
             state: Mutex::default(),
+            memory,
         }
+    }
+
+    /// Keeps the previous settings if the token has no memory for larger ones.
+    pub fn replace_settings(&self, token_name: &str, settings: Settings) -> Result<()> {
+        let mut state = self.state.lock();
+        let [previous_bytes, size_bytes] =
+            [&state.settings, &settings].map(|settings| settings.iter().map(String::len).sum());
+        if size_bytes > usize::max(previous_bytes, MAX_UNCHARGED_BYTES) {
+            self.memory
+                .charge(token_name, (size_bytes - previous_bytes) as u64)?;
+        }
+        state.settings_charge = (size_bytes > MAX_UNCHARGED_BYTES)
+            .then(|| self.memory.force_charge(token_name, size_bytes as u64));
+        state.settings = settings;
+        Ok(())
     }
 
     pub fn has_selector(&self) -> bool {

@@ -10,11 +10,24 @@ use arrow::error::ArrowError;
 use arrow::util::display::array_value_to_string;
 use chrono::{DateTime, Datelike, NaiveDate, Offset, TimeZone};
 
+use crate::decoded_size::get_decoded_bytes;
 use crate::{create_column_error, get_child_fields};
 
 const SECONDS_PER_DAY: i64 = 86_400;
 /// The Gregorian calendar repeats after 400 years.
 const DAYS_PER_CYCLE: i64 = 146_097;
+/// How much larger than its buffers a batch may be once its dictionaries are decoded.
+const MAX_EXPANSION_BYTES: usize = 128 << 20;
+
+/// Fails if the text of `batch` would take far more memory than the batch itself.
+pub fn check_expansion(batch: &RecordBatch) -> Result<(), ArrowError> {
+    if get_decoded_bytes(batch) <= batch.get_array_memory_size() + MAX_EXPANSION_BYTES {
+        return Ok(());
+    }
+    Err(ArrowError::CastError(format!(
+        "the ENUM labels in one batch of the result have over {MAX_EXPANSION_BYTES} bytes as text: cast the column to VARCHAR, or fetch the result as Arrow"
+    )))
+}
 
 /// Fails if a column has a type without a text or JSON form.
 pub fn check_schema(schema: &Schema) -> Result<(), ArrowError> {

@@ -5,7 +5,7 @@
 //!   may be evicted, or be a copy from another service.
 //! - A stream ends without an error only after the result's last row.
 
-mod budget;
+pub(super) mod budget;
 mod spool;
 
 use std::collections::VecDeque;
