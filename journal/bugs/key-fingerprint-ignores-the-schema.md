@@ -26,4 +26,4 @@ The first version broke `connect`, which fetches the outcome of a stored write i
 
 ## Cost
 
-Two more bindings of each statement that has a user's key, after a `USE`. Not measured. The stored format is unchanged, but a key that 0.3.0 recorded after a `USE` does not match its retry.
+Two more bindings of each statement that has a user's key, after a `USE`. Not measured. The stored format is unchanged, but a key that 0.3.0 recorded after a `USE` [did not match its retry](key-of-an-earlier-release-is-refused.md).

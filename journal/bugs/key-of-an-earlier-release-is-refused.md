@@ -3,10 +3,9 @@
 - Id: new
 - Section: writes
 - Rank: 2
-- Status: open
+- Status: fixed
 - Found by: a model that tested the fixes of writes
 - Test: `tests/regressions/test_key_of_an_earlier_release_is_refused.py`
-- Known issue: A key that 0.3.0 committed after `USE`, or for a transaction outside `main` after any `SET`, has an unknown outcome on a retry after the upgrade, although its write is stored. Check the rows before you use a new key.
 
 ## Symptom
 
@@ -19,11 +18,12 @@ A transaction with qualified names is affected too, if its session has any state
 
 ## Fix
 
-Partly fixed. The refusal now has the outcome `unknown`, and says to check the tables before a new key is used, so following it repeats no write.
+The fingerprint of such a key equals that of the same statement without `USE`, which must be refused. So the first term of this release notes the highest commit sequence among the stored keys,
+and keys up to it are compared as 0.3.0 compares them. The number is kept in the position of the lineage marker (`commit/protected.rs`), and passes to the next lineage at a restore or a clone. New protected tables get the marker at once.
 
-The key is still not recognized. Its fingerprint equals that of the same statement without `USE`, which must be refused. Marking every new fingerprint would make 0.3.0 refuse all retries after a failback.
-Suggested: commit the sequence at which this release first served, and accept untagged keys below it.
+Marking every new fingerprint was rejected: 0.3.0 would refuse all retries after a failback. Accepting the key if the write does not bind without `USE` was rejected too: a `CREATE TABLE` that has run in `main` no longer binds there.
 
 ## Cost
 
-Not measured.
+One more query at a term's start. The marker's position changes, which 0.3.0 ignores. A failover before the first seal after the upgrade makes the keys until then ignore the search path, as in 0.3.0.
+If a gateway of 0.3.0 serves again after that seal, the retry of its keyed write after `USE` is refused by a newer one, with the outcome `unknown`.

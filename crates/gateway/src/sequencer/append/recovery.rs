@@ -25,9 +25,10 @@ pub async fn recover(runtime: &Arc<Runtime>, backlog: &Backlog) -> Result<Arc<Co
     let (store, mut pooled) = (&*runtime.store, runtime.connections.acquire().await?);
     let connection = &mut *pooled;
     let protected = ProtectedTables::new(connection, store.get_lineage_id()).await?;
-    let mut progress = BTreeMap::new();
+    let (mut progress, mut last_untagged_sequence) = (BTreeMap::new(), None);
     if protected.exist() {
         progress = protected.read_progress(connection).await?;
+        last_untagged_sequence = protected.read_last_untagged_sequence(connection).await?;
     }
     let load_keys = async {
         if !protected.exist() {
@@ -78,7 +79,16 @@ pub async fn recover(runtime: &Arc<Runtime>, backlog: &Backlog) -> Result<Arc<Co
     }
     let sequences = Sequences::new(connection).await?;
     runtime.connections.release(pooled);
-    let keys = Keys::new(&runtime.options, keys, unsequenced_keys);
+    // Without a marker, the tables are from release 0.3.0 or earlier.
+    let last_untagged_sequence = last_untagged_sequence
+        .or_else(|| keys.values().map(|key| key.commit_sequence).max())
+        .unwrap_or_default();
+    let keys = Keys::new(
+        &runtime.options,
+        keys,
+        unsequenced_keys,
+        last_untagged_sequence,
+    );
     Ok(CommitLog::new(
         runtime,
         protected,

@@ -92,7 +92,7 @@ pub struct ValuesHash {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum AcceptedAttempts {
     None,
-    /// Those without `may_depend_on_session`, which include all of release 0.3.0.
+    /// Those without `may_depend_on_session`.
     Independent,
     All,
 }
@@ -188,6 +188,8 @@ pub struct Keys {
     state: Mutex<KeyState>,
     /// [`super::CommitLog`] maintains it.
     pub(super) last_rename_position: Mutex<CommitSequence>,
+    /// The keys up to it are from releases whose fingerprints ignore the search path.
+    pub(super) last_untagged_sequence: CommitSequence,
     claim_released: Notify,
     started_at: Instant,
     start_clock_seconds: u64,
@@ -206,6 +208,7 @@ impl Keys {
         options: &Options,
         mut committed: BTreeMap<Checksum, CommittedKey>,
         unsequenced: Vec<CommittedKey>,
+        last_untagged_sequence: CommitSequence,
     ) -> Arc<Self> {
         let clock_values = committed.values().map(|key| key.record.clock_seconds);
         let start_clock_seconds = clock_values.max().unwrap_or(0);
@@ -227,6 +230,7 @@ impl Keys {
                 session_keys,
             }),
             last_rename_position: Mutex::default(),
+            last_untagged_sequence,
             claim_released: Notify::new(),
             started_at: Instant::now(),
             retention: options.idempotency_key_retention,
@@ -429,8 +433,10 @@ impl Keys {
                 if let Some(committed) = state.committed.get(&hash) {
                     let tag = committed.record.fingerprint ^ fingerprint.to_stored();
                     let is_same_text = file_hash.is_none() && tag <= ValuesHash::TAG_BITS;
+                    let is_untagged =
+                        tag == 0 && committed.commit_sequence <= self.last_untagged_sequence;
                     let is_duplicate = match values_hash.filter(|_| is_same_text) {
-                        Some(hash) if hash.accepts_tag(tag) => true,
+                        Some(hash) if is_untagged || hash.accepts_tag(tag) => true,
                         // A changed view also changes the schemas that a true retry uses.
                         Some(_) => {
                             return Err(SequencerError::KeyReused(format!(

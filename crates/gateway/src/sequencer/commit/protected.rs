@@ -3,6 +3,7 @@
 //!
 //! - `append_progress`: the database holds a table's appends of one lineage up to `log_position`.
 //!   A row without a table name, the *lineage marker*, identifies the lineage that sealed a snapshot.
+//!   Its position also tells which keys are from release 0.3.0 or earlier.
 //! - `idempotency_keys`: one row for each committed key. A statement's row has commit sequence 0,
 //!   and the next seal adds a second row with the number.
 
@@ -26,8 +27,9 @@ use crate::sequencer::connections::ConnectionPool;
 use crate::sequencer::error::{Result, SequencerError};
 
 const MAX_IDS_PER_DELETE: usize = 1000;
-/// Above every log position, so the marker is deleted only by another lineage.
-const LINEAGE_MARKER_POSITION: CommitSequence = CommitSequence(i64::MAX as u64);
+/// A marker has this position minus [`Keys::last_untagged_sequence`]. That is above every log position,
+/// so the marker is deleted only by another lineage.
+const MAX_MARKER_POSITION: u64 = i64::MAX as u64;
 const KEY_COLUMNS: [&str; 6] = [
     "hash_high",
     "hash_low",
@@ -108,30 +110,62 @@ impl ProtectedTables {
         let mut connection = pool.acquire().await?;
         connection.begin().await?;
         connection.execute_trusted(&sql, None).await?;
+        let marker = (self.get_name(""), CommitSequence(MAX_MARKER_POSITION));
+        self.insert_progress(&mut *connection, &[marker]).await?;
         connection.commit().await?;
         pool.release(connection);
         Ok(())
+    }
+
+    /// Returns the lineage, the table and the position of each row.
+    async fn read_progress_rows(
+        &self,
+        connection: &mut dyn EngineConnection,
+    ) -> Result<Vec<(u64, TableName, CommitSequence)>> {
+        let sql = format!(
+            "SELECT lineage, schema_name, table_name, log_position FROM {}",
+            self.get_name(PROGRESS_TABLE).to_sql()
+        );
+        let mut rows = Vec::new();
+        for batch in connection.execute_trusted(&sql, None).await? {
+            let (lineages, positions) = (read_integers(&batch, 0)?, read_integers(&batch, 3)?);
+            let (schemas, tables) = (read_strings(&batch, 1)?, read_strings(&batch, 2)?);
+            rows.extend((0..batch.num_rows()).map(|row| {
+                let table = TableName::new(&self.catalog, schemas.value(row), tables.value(row));
+                (
+                    lineages.value(row),
+                    table,
+                    CommitSequence(positions.value(row)),
+                )
+            }));
+        }
+        Ok(rows)
     }
 
     pub async fn read_progress(
         &self,
         connection: &mut dyn EngineConnection,
     ) -> Result<BTreeMap<TableName, CommitSequence>> {
-        let sql = format!(
-            "SELECT lineage, schema_name, table_name, log_position FROM {}",
-            self.get_name(PROGRESS_TABLE).to_sql()
-        );
         let mut progress = BTreeMap::<TableName, CommitSequence>::new();
-        for batch in connection.execute_trusted(&sql, None).await? {
-            let (lineages, positions) = (read_integers(&batch, 0)?, read_integers(&batch, 3)?);
-            let (schemas, tables) = (read_strings(&batch, 1)?, read_strings(&batch, 2)?);
-            for row in (0..batch.num_rows()).filter(|&row| lineages.value(row) == self.lineage) {
-                let table = TableName::new(&self.catalog, schemas.value(row), tables.value(row));
-                let position = progress.entry(table).or_default();
-                *position = CommitSequence(positions.value(row)).max(*position);
+        for (lineage, table, position) in self.read_progress_rows(connection).await? {
+            if lineage == self.lineage {
+                let highest_position = progress.entry(table).or_default();
+                *highest_position = position.max(*highest_position);
             }
         }
         Ok(progress)
+    }
+
+    /// [`Keys::last_untagged_sequence`], from the marker of any lineage.
+    pub async fn read_last_untagged_sequence(
+        &self,
+        connection: &mut dyn EngineConnection,
+    ) -> Result<Option<CommitSequence>> {
+        let rows = self.read_progress_rows(connection).await?.into_iter();
+        let markers = rows.filter(|(_, table, _)| *table == self.get_name(""));
+        let sequences =
+            markers.map(|(.., position)| MAX_MARKER_POSITION.saturating_sub(position.0));
+        Ok(sequences.max().map(CommitSequence))
     }
 
     pub async fn has_lineage_marker(&self, connection: &mut dyn EngineConnection) -> Result<bool> {
@@ -139,12 +173,17 @@ impl ProtectedTables {
     }
 
     /// Has no effect if the marker exists.
-    pub async fn insert_lineage_marker(&self, connection: &mut dyn EngineConnection) -> Result<()> {
+    pub async fn insert_lineage_marker(
+        &self,
+        connection: &mut dyn EngineConnection,
+        keys: &Keys,
+    ) -> Result<()> {
         let insert = move || async move {
             if self.has_lineage_marker(connection).await? {
                 return Ok(());
             }
-            let marker = (self.get_name(""), LINEAGE_MARKER_POSITION);
+            let position = MAX_MARKER_POSITION - keys.last_untagged_sequence.0;
+            let marker = (self.get_name(""), CommitSequence(position));
             self.insert_progress(connection, &[marker]).await
         };
         self.lineage_marker.get_or_try_init(insert).await.copied()

@@ -456,7 +456,9 @@ impl Sealer<'_> {
     async fn maintain_protected_tables(&mut self) -> Result<()> {
         let (SealContext { runtime, log, .. }, connection) = (self.context, &mut *self.connection);
         let _step = runtime.start_engine_step();
-        log.protected.insert_lineage_marker(connection).await?;
+        log.protected
+            .insert_lineage_marker(connection, &log.keys)
+            .await?;
         log.protected
             .insert_keys(connection, &log.keys.take_unsequenced())
             .await?;
