@@ -10,13 +10,13 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use super::memory_retry::plan_until_cancelled;
-use super::used_schemas::add_used_tables;
+use super::used_schemas::{UsedSchemas, add_used_schemas};
 use super::writer::Writer;
 use crate::engine::TableName;
 use crate::sequencer::api::{KeyLifetime, Outcome, TransactionId};
 use crate::sequencer::append::Load;
 use crate::sequencer::cancellation::Cancellation;
-use crate::sequencer::catalog::{Catalog, Footprint, TableSet};
+use crate::sequencer::catalog::{Catalog, Footprint};
 use crate::sequencer::commit::{CommitLog, FACT_REQUEST, KeyCheck, KeyRecord};
 use crate::sequencer::error::{Result, SequencerError};
 use crate::sequencer::runtime::Runtime;
@@ -41,8 +41,8 @@ struct Entry {
     values_hash: Option<u64>,
     /// The session of its last request.
     session: Option<WeakSession>,
-    /// The tables that its operations other than queries have used in the engine.
-    used_tables: TableSet,
+    /// Those of the operations that have run in the engine.
+    used_schemas: UsedSchemas,
     /// Whether that session had state after the request.
     has_state: bool,
     last_used_at: Instant,
@@ -60,21 +60,17 @@ impl Entry {
         }
     }
 
-    fn get_used_tables(&self) -> TableSet {
-        match &self.phase {
-            Phase::Deferred(loads) => {
-                let names = Vec::from_iter(loads.iter().filter_map(|Load { table, .. }| {
-                    Some(TableName::new(
-                        table.catalog.as_ref()?,
-                        table.schema.as_ref()?,
-                        &table.name,
-                    ))
-                }));
-                TableSet::new(&names, false)
+    fn get_used_schemas(&self) -> UsedSchemas {
+        let mut schemas = self.used_schemas.clone();
+        if let Phase::Deferred(loads) = &self.phase {
+            for Load { table, .. } in loads {
+                if let (Some(catalog), Some(schema)) = (&table.catalog, &table.schema) {
+                    let table = TableName::new(catalog, schema, &table.name);
+                    schemas.add_write(&Footprint::from_load(&table, false));
+                }
             }
-            Phase::Open(_) => self.used_tables.clone(),
-            Phase::Failed(_) => TableSet::default(),
         }
+        schemas
     }
 
     fn holds_resources(&self) -> bool {
@@ -174,7 +170,7 @@ impl ExplicitTransactions {
             row_count: 0,
             values_hash: None,
             session: None,
-            used_tables: TableSet::default(),
+            used_schemas: UsedSchemas::default(),
             has_state: false,
             last_used_at: Instant::now(),
         };
@@ -333,7 +329,7 @@ impl ExplicitTransactions {
         };
         let plan = transaction.plan(lease, operation, None).await?;
         if plan.footprint.writes_database {
-            entry.used_tables.extend(&plan.footprint.get_used());
+            entry.used_schemas.add_write(&plan.footprint);
         }
         if plan.footprint.changes_session {
             self.sessions.bind_connection(lease)?;
@@ -401,8 +397,9 @@ impl ExplicitTransactions {
         let (mut values_hash, mut table_names) = (None, None);
         if let (Some(key), Ok((entry, _))) = (key, self.get_entry(id)) {
             let entry = cancellation.run(entry.lock()).await?;
-            values_hash = (entry.values_hash.filter(|_| entry.holds_resources()))
-                .map(|hash| add_used_tables(key, hash, &entry.get_used_tables(), entry.has_state));
+            values_hash = (entry.values_hash.filter(|_| entry.holds_resources())).map(|hash| {
+                add_used_schemas(key, hash, &entry.get_used_schemas(), entry.has_state)
+            });
             table_names = entry.list_written_names();
         }
         let claim = match cancellation

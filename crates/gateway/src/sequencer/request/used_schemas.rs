@@ -2,28 +2,48 @@
 
 use std::collections::BTreeSet;
 
-use crate::sequencer::catalog::TableSet;
+use crate::sequencer::catalog::{Footprint, TableSet};
 use crate::sequencer::commit::{AcceptedAttempts, ValuesHash};
 use crate::sequencer::rows::combine_hashes;
 
 /// A key with this prefix is never chosen for a second write, so any session can fetch its outcome.
 pub const RANDOM_KEY_PREFIX: &str = "random-";
 
-/// The hash of an explicit transaction, whose writes have used `tables` in a session with or without state.
-pub fn add_used_tables(
+/// The schemas other than `main` that the writes of an explicit transaction have used.
+#[derive(Clone, Default)]
+pub struct UsedSchemas {
+    all: BTreeSet<String>,
+    /// Those that each write has changed, in order.
+    written: Vec<BTreeSet<String>>,
+}
+
+impl UsedSchemas {
+    pub fn add_write(&mut self, footprint: &Footprint) {
+        let list_schemas = |tables: TableSet| {
+            let schemas = tables.names.into_iter().map(|table| table.schema);
+            BTreeSet::from_iter(schemas.filter(|schema| schema != "main"))
+        };
+        self.all.extend(list_schemas(footprint.get_used()));
+        let written = footprint.get_written();
+        if !written.is_empty() {
+            self.written.push(list_schemas(written));
+        }
+    }
+}
+
+/// The hash of an explicit transaction, which has used `schemas` in a session with or without state.
+pub fn add_used_schemas(
     key: &str,
     values_hash: u64,
-    tables: &TableSet,
+    schemas: &UsedSchemas,
     has_state: bool,
 ) -> ValuesHash {
-    let schemas = tables.names.iter().map(|table| table.schema.clone());
-    let schemas = BTreeSet::from_iter(schemas.filter(|schema| schema != "main"));
-    if key.starts_with(RANDOM_KEY_PREFIX) || schemas.is_empty() {
+    if key.starts_with(RANDOM_KEY_PREFIX) || schemas.all.is_empty() {
         return values_hash.into();
     }
     ValuesHash {
         values: values_hash,
-        schemas_hash: hash_schemas(&Vec::from_iter(schemas)),
+        schemas_hash: combine_hashes(&format!("{:?}{:?}", schemas.all, schemas.written), []),
         may_depend_on_session: has_state,
         accepted_attempts: match has_state {
             true => AcceptedAttempts::None,
