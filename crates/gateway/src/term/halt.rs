@@ -7,6 +7,7 @@
 //! - An outage of other nodes is no rejection. Neither is an engine that cannot start on this host,
 //!   or a crash that DuckDB blames on a writer's statement.
 //! - A killed engine proves no rejection, so a halt that rests on kills ends after a delay.
+//! - A halt rests on the newest term. Another gateway's may have applied what this one's rejected.
 //! - A halted term has fenced the log, so no write is acknowledged beyond its `end_position`.
 //! - No record is left out unless an operator has asked for it under the halted term's epoch.
 
@@ -38,6 +39,7 @@ const MAX_CRASH_COUNT: u32 = 10;
 pub(super) struct FailureHistory {
     /// With the lineage.
     recovery_point: (u64, RecoveryPoint),
+    last_epoch: Epoch,
     rejection_count: u32,
     crash_count: u32,
     /// The halts that have ended after their delay.
@@ -54,6 +56,12 @@ impl FailureHistory {
                 recovery_point,
                 ..Self::default()
             };
+        }
+        let last_epoch = std::mem::replace(&mut self.last_epoch, grant.epoch);
+        if self.is_halt_due()
+            && (grant.segments.iter()).any(|segment| segment.header.epoch > last_epoch)
+        {
+            self.clear_rejections();
         }
         self.last_rejection.clone().filter(|_| self.is_halt_due())
     }
