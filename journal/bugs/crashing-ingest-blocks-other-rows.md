@@ -3,10 +3,9 @@
 - Id: new
 - Section: availability
 - Rank: 3
-- Status: open
+- Status: fixed
 - Found by: a model that tested the fixes of the quarantine
 - Test: `tests/regressions/test_crashing_ingest_blocks_other_rows.py`
-- Known issue: After one ingest has crashed the engine, a table with a trigger or a primary key can refuse ingests of any rows for 10 minutes. Send ingests below 32 MiB, with an idempotency key.
 
 ## Symptom
 
@@ -21,9 +20,9 @@ From 32 MiB, an ingest into a table with a trigger runs as an `INSERT` from a bu
 
 ## Fix
 
-Partly fixed. The INSERT of a large ingest into a table with a trigger has the rows' hash in a comment, so with a key it no longer refuses other rows. A model that checked the change ran that once; it has no test.
-A random identity for rows without a hash was tried and undone: an ingest that crashed the engine by a signal, beside other statements, was then never refused. Suggested: hash the spool in `Load::run` if it has no hash.
+`Load::run` hashes the rows if the request has not. The INSERT of a large ingest into a table with a trigger has that hash in a comment; a model that checked this ran it once with a key, and it has no test.
+A random identity for rows without a hash was tried and undone: an ingest that crashed the engine by a signal, beside other statements, was then never refused.
 
 ## Cost
 
-Not measured.
+An ingest without a key that takes the statement path reads its spool once more. Appends and staged loads do not. Not measured.

@@ -21,7 +21,8 @@ The quarantine counts every running statement as a suspect.
 Partly fixed. On a gateway, a call that began after the crash was a suspect, and so was each call beside a blamed ingest or apply. After three crashing ingests, `SELECT 1` was refused, which failed a CI run: three of six clusters showed it within 30 crashes. Neither kind of call is a suspect now (`call_is_no_suspect_after_a_fatal_error_or_beside_a_blamed_apply`).
 A first guess, that another test's mount namespace had kept the FUSE connection alive, was wrong.
 
-Open: a fault signal or a kill for memory blames nobody. Suggested: count by token too, and retry a suspect alone before refusing it.
+Open: a fault signal or a kill for memory blames nobody. Counting by token would not decide it: the innocent token is present at all three crashes too. DuckDB's threads run the tasks of any statement, so the faulting thread names none.
+Not refusing the suspects would let one retried statement end every term. The remaining cure is to run each suspect alone, which needs a new kind of admission on gateways and services, and was not attempted.
 
 The test ends the engine through [one-query-exceeds-the-memory-ceiling](one-query-exceeds-the-memory-ceiling.md), so it needs another trigger once that is fixed. Not ported: `innocent_statement_is_quarantined_on_gateway`, which takes up to 120 s, and whose trigger is another bug, a growing index that crashes commits.
 

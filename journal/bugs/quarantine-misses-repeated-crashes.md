@@ -3,10 +3,9 @@
 - Id: availability-8
 - Section: availability
 - Rank: 2
-- Status: open
+- Status: fixed
 - Found by: models that reproduced the admitted limits and tested DuckDB's reported bugs
 - Test: `tests/regressions/test_quarantine_misses_repeated_crashes.py`
-- Known issue: After a restart of both gateways, or a takeover by one that has not stood by yet, a request that has crashed the engine causes one more failover before it is refused again. Stop the job that repeats it.
 
 ## Symptom
 
@@ -21,8 +20,9 @@ The quarantine tracks only statements, by their exact text, in the gateways' mem
 A client's ingest is tracked by its table and rows; acknowledged appends still are not. A write whose template DuckDB has blamed three times is refused with any values. The comment [is handled on its own](column-comment-breaks-the-checkpoint.md).
 Two existing tests needed a failover for each of several statements, and now vary an alias instead of a literal. A model that tested the fix found them equivalent.
 
-Open: the records are still only in the gateways' memory. Storing them was not attempted. From reading, a gateway that takes over before it has stood by also misses the last record, so the tests wait for the standby before each crash.
+Each gateway saves its records in its data directory, and reads them at its start.
+A gateway that was down from the crash until its takeover has no record of it, so the request causes one more failover, and is refused after that. The tests therefore wait for the standby before each crash.
 
 ## Cost
 
-A job whose rows crash the engine three times gets the same statement refused for all jobs, for 10 minutes.
+A job whose rows crash the engine three times gets the same statement refused for all jobs, for 10 minutes. A restart no longer ends a refusal.

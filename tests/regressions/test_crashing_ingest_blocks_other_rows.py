@@ -8,7 +8,6 @@ from adbc_driver_manager import Error
 
 from harness.crashing_statement import import_crashing_value
 from tests.regressions.availability_support import (
-    CheckError,
     check_condition,
     count_failovers,
     create_arguments,
@@ -20,12 +19,9 @@ from tests.regressions.search_path_support import KEY_OPTION
 TRIGGER = """CREATE TRIGGER expire AFTER INSERT ON events REFERENCING NEW TABLE AS inserted
     FOR EACH STATEMENT DELETE FROM pings WHERE CASE WHEN (SELECT min(id) FROM inserted) < 0
         THEN seen_at < now() - INTERVAL 30 DAY ELSE false END"""
-MISSING_HASH_FAILURE = pytest.mark.xfail(
-    strict=True, raises=CheckError, reason="the rows of an ingest without a key have no hash"
-)
 
 
-@pytest.mark.parametrize("has_key", [True, pytest.param(False, marks=MISSING_HASH_FAILURE)])
+@pytest.mark.parametrize("has_key", [True, False])
 def test_ingest_of_other_rows_is_stored(start_cluster, has_key):
     cluster = start_cluster(*create_arguments())
     import_crashing_value(cluster)

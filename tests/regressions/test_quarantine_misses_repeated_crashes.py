@@ -1,14 +1,14 @@
 """A request that has ended the gateway's term does not do so again at each repetition."""
 
 import contextlib
+from pathlib import Path
 
 import pyarrow as pa
-import pytest
 from adbc_driver_manager import Error
 
+from harness import wait_until
 from harness.crashing_statement import CRASHING_STATEMENT, import_crashing_value
 from tests.regressions.availability_support import (
-    CheckError,
     SqlClient,
     check_condition,
     count_failovers,
@@ -54,15 +54,15 @@ def test_crashing_statement_is_refused_with_another_literal(start_cluster):
     check_condition(failover_count <= 3, f"{failover_count=}")
 
 
-@pytest.mark.xfail(
-    strict=True, raises=CheckError, reason="the quarantine is only in the gateways' memory"
-)
 def test_quarantine_survives_a_restart_of_both_gateways(start_cluster):
     cluster = start_cluster(*create_arguments())
     import_crashing_value(cluster)
     client = create_gateway_client(cluster)
     client.send_sql(CRASHING_STATEMENT)
-    client.wait_until_serving()
+    wait_for_standby(cluster)
+    for name in cluster.get_process_names("gateway"):
+        path = Path(cluster.get_process(name)["data_dir"]) / "spool/crash-records"
+        wait_until(path.exists, f"{name} has saved the record")
     for name in cluster.get_process_names("gateway"):
         cluster.kill_process(name)
     for name in cluster.get_process_names("gateway"):

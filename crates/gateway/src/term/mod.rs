@@ -203,6 +203,9 @@ impl Gateway {
             return Ok(());
         };
         let database_id = database_id?;
+        self.load_crash_records(database_id).await;
+        let saver = self.clone().save_crash_records(database_id);
+        let _saver = AbortOnDropHandle::new(tokio::spawn(saver));
         let _copier = AbortOnDropHandle::new(tokio::spawn(self.clone().copy_crash_records()));
         let mut failed_start_count = 0;
         while let Some(result) = shutdown

@@ -127,6 +127,18 @@ impl Spool {
         self.hasher.as_ref().map_or(0, RowHasher::finish)
     }
 
+    /// As [`Self::get_hash`], but it reads the rows if they were not hashed when they were added.
+    pub async fn compute_hash(self: &Arc<Self>) -> Result<u64> {
+        if let Some(hasher) = &self.hasher {
+            return Ok(hasher.finish());
+        }
+        let (mut hasher, mut chunks) = (RowHasher::default(), self.read_chunks());
+        while let Some(batches) = chunks.try_next().await? {
+            batches.iter().try_for_each(|batch| hasher.update(batch))?;
+        }
+        Ok(hasher.finish())
+    }
+
     pub fn schema(&self) -> &SchemaRef {
         &self.schema
     }

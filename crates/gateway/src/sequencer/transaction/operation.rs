@@ -397,7 +397,7 @@ impl Load {
             (self.rows.row_count() == 0).then(|| Ok(vec![RecordBatch::new_empty(schema.clone())]));
         let chunks = self.rows.read_chunks().chain(stream::iter(empty_chunk));
         let writer = &runtime.row_group_writer;
-        let rows_hash = self.rows.get_hash();
+        let rows_hash = self.rows.compute_hash().await?;
         // Each call of `writer` is a statement, and would fire the statement triggers.
         if plan.has_triggers && !is_one_call(self.rows.size_bytes()) {
             let buffer = TableName::new("temp", "main", crate::engine::LOAD_BUFFER_TABLE);
