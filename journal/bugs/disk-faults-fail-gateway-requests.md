@@ -6,7 +6,7 @@
 - Status: open
 - Found by: a model that followed other testers' leads
 - Test: `tests/regressions/test_disk_faults_fail_gateway_requests.py`
-- Known issue: With two full storage disks, one failed write makes all queries on the gateway fail; use a mount or query service. An I/O error on the gateway's disk can refuse a valid load as `invalid`; send it again.
+- Known issue: With two full storage disks, one failed write makes all queries on the gateway fail; use a mount or query service.
 
 ## Symptom
 
@@ -18,10 +18,11 @@ A reply waits until the whole log is durable (`confirm_visible_state`, crates/ga
 
 ## Fix
 
-Not attempted yet. Suggested: wait only for the tables that a query has read, and map I/O errors to a reason that allows a retry.
+Partly fixed. A load whose reader reports `EIO` or `EROFS` now fails with `resource_exhausted` (`crates/engine-client/src/file_reader.rs`). The test makes the upload a link to a file whose read fails.
 
-Not ported: `disk_error_is_reported_as_invalid`, which races with the parser and needs a loop device.
+Open: the queries. A reply may show only durable state, and the failed write is committed in the engine without being durable. Waiting only for the tables that a query has read needs a log position for each table, view and sequence,
+also for commits that are not logged yet, in every path that replies. That is a redesign of the confirmation, in which a missed dependency would show a write that a failover then loses. It was not attempted.
 
 ## Cost
 
-Not measured.
+A malformed file whose error quotes the text `: Input/output error` gets that reason too.

@@ -1,7 +1,11 @@
-"""Queries on the gateway continue while two storage disks are full."""
+"""Queries on the gateway continue on full storage disks, and a disk error is not `invalid`."""
+
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 
+from harness import wait_until
 from harness.storage import (
     fill_disk,
     move_to_small_disk,
@@ -13,6 +17,7 @@ from tests.regressions.availability_support import (
     create_gateway_client,
     create_random_insert,
 )
+from tests.regressions.recover_support import call_gateway
 
 
 @pytest.mark.xfail(
@@ -29,3 +34,26 @@ def test_query_of_another_table_after_a_failed_write(start_cluster):
     assert client.send_sql(create_random_insert(4)).error
     reply = client.send_sql("FROM depots", timeout_seconds=30)
     check_condition(reply.rows == [(1,)], reply)
+
+
+def test_load_that_cannot_read_its_upload_may_be_retried(start_cluster):
+    cluster = start_cluster(*create_arguments())
+    gateway, path = cluster.get_active_gateway(), "/v1/load?table=events&format=csv"
+    earlier_processes = cluster.get_process_tree(gateway)
+    cluster.execute("CREATE TABLE events (id BIGINT)")
+    assert call_gateway(cluster, path, "id\n1\n")[0] == 200
+    [reader] = set(cluster.get_process_tree(gateway)) - set(earlier_processes)
+    uploads = Path(cluster.get_process(gateway)["data_dir"]) / "uploads"
+    wait_until(lambda: not any(uploads.glob("*/upload")), "the first upload is deleted")
+    with ThreadPoolExecutor() as pool:
+        reader.suspend()
+        try:
+            load = pool.submit(call_gateway, cluster, path, "id\n2\n")
+            [upload] = wait_until(lambda: list(uploads.glob("*/upload")), "the upload is stored")
+            upload.unlink()
+            # No memory is mapped at offset 0, so a read fails with EIO.
+            upload.symlink_to("/proc/self/mem")
+        finally:
+            reader.resume()
+        _, _, reply = load.result()
+    assert reply["reason"] == "resource_exhausted", reply

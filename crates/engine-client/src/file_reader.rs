@@ -29,6 +29,8 @@ const READ_AHEAD_BYTES: usize = 32 << 20;
 /// The most chunks of an upload that one blocking task writes.
 const MAX_WRITE_CHUNK_COUNT: usize = 16;
 const EXIT_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(2);
+/// Of `EIO` and `EROFS`. DuckDB and Arrow report the operating system's errors only as text.
+const DISK_ERROR_TEXTS: [&str; 2] = [": Input/output error", ": Read-only file system"];
 const FILE_NAME: &str = "upload";
 
 pub struct FileReaders {
@@ -239,6 +241,12 @@ fn read_ahead(mut batches: Batches) -> Batches {
 /// The crash of a reader says nothing about the database's engine.
 async fn convert_crash<T>(process: &EngineProcess, result: EngineResult<T>) -> EngineResult<T> {
     let error = match result {
+        Err(error) if (DISK_ERROR_TEXTS.iter()).any(|text| error.message.contains(text)) => {
+            return Err(EngineError::new(
+                EngineErrorKind::ResourceExhausted,
+                format!("the gateway's disk has failed, and the load had no effect: {error}"),
+            ));
+        }
         Err(error) if error.is_fatal() => error,
         result => return result,
     };
