@@ -8,8 +8,8 @@
 
 use std::collections::BTreeMap;
 
-use pagelayer_core::{CommitSequence, SnapshotRecord};
-use pagelayer_rpc::protocol::gateway::InheritDroppedLog;
+use pagelayer_core::{Checksum, CommitSequence, SnapshotRecord};
+use pagelayer_rpc::protocol::gateway::{CounterRange, InheritDroppedLog};
 
 use super::commit::{KeyRecord, UNKNOWN_SEQUENCE};
 use super::{RequestContext, Result, Sequencer, SequencerError};
@@ -61,10 +61,12 @@ impl Sequencer {
             list_advancing_statements(&mut *connection, &log.counter_ranges).await
         };
         for sql in self.run_call(list_statements).await? {
-            match self
-                .execute(&RequestContext::default(), &sql, Vec::new())
-                .await
-            {
+            let hash = u128::from_le_bytes(Checksum::compute(sql.as_bytes()).0);
+            let context = RequestContext {
+                idempotency_key: Some(format!("\ncounter {} {hash}", log.lineage)),
+                ..RequestContext::default()
+            };
+            match self.execute(&context, &sql, Vec::new()).await {
                 // The dropped log has replaced the sequence by one with another range.
                 Err(SequencerError::Invalid(reason)) => {
                     tracing::warn!(sql, reason, "cannot advance a sequence")
@@ -76,19 +78,29 @@ impl Sequencer {
     }
 }
 
-/// The statements that move each sequence past its logged counters, unless it is there already.
-/// `counter_ranges` has the lowest and the highest counter, by schema and name.
+/// The statements that move each sequence past its logged counters, unless it is there already. One
+/// with `CYCLE` has no such order, so it gets its newest counter.
 async fn list_advancing_statements(
     connection: &mut dyn EngineConnection,
-    counter_ranges: &BTreeMap<(String, String), (i64, i64)>,
+    counter_ranges: &BTreeMap<(String, String), CounterRange>,
 ) -> Result<Vec<String>> {
     // The CREATE statement starts at the counter.
-    let sql = "SELECT database_name, schema_name, sequence_name, increment_by,
+    let sql = "SELECT database_name, schema_name, sequence_name, cycle, increment_by,
             system.main.regexp_extract(sql, '(?s).* START (-?[0-9]+)', 1)
         FROM system.main.duckdb_sequences() WHERE NOT temporary";
-    let format_statement = |[catalog, schema, name, increment, counter]: [String; 5]| {
+    let format_statement = |[catalog, schema, name, cycle, increment, counter]: [String; 6]| {
         let sequence = quote_string(&TableName::new(&catalog, &schema, &name).to_sql());
-        let &(lowest, highest) = counter_ranges.get(&(schema, name))?;
+        let &CounterRange {
+            lowest,
+            highest,
+            newest,
+        } = counter_ranges.get(&(schema, name))?;
+        if cycle == "true" {
+            let next_value = newest.1;
+            return Some(format!(
+                "SELECT system.main.setval({sequence}, {next_value}, false)"
+            ));
+        }
         let (counter, increment): (i64, i64) = (counter.parse().ok()?, increment.parse().ok()?);
         let next_value = match increment > 0 {
             true => (highest > counter).then_some(highest)?,

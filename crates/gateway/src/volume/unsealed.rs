@@ -12,7 +12,7 @@ use futures::TryStreamExt;
 use pagelayer_client::{Cluster, SnapshotReader, inspect_log, stream_log_records};
 use pagelayer_core::{CommitSequence, DatabaseId, FileId, Geometry, PageKey, PageRef};
 use pagelayer_duckdb_format::wal::visit_sequence_counters;
-use pagelayer_rpc::protocol::gateway::{Halt, HaltCause, InheritDroppedLog};
+use pagelayer_rpc::protocol::gateway::{CounterRange, Halt, HaltCause, InheritDroppedLog};
 use pagelayer_rpc::protocol::metadata::RecoveryState;
 use pagelayer_rpc::protocol::storage::ReadPriority;
 use serde::Serialize;
@@ -55,10 +55,16 @@ impl UnsealedWrites {
         visit_sequence_counters(
             &mut BufReader::new(file),
             size_bytes,
-            |schema, name, counter| {
+            |schema, name, usage_count, counter| {
                 let entry = ranges.entry((schema.to_owned(), name.to_owned()));
-                let range = entry.or_insert((counter, counter));
-                *range = (range.0.min(counter), range.1.max(counter));
+                let range = entry.or_insert(CounterRange {
+                    lowest: counter,
+                    highest: counter,
+                    newest: (usage_count, counter),
+                });
+                range.lowest = range.lowest.min(counter);
+                range.highest = range.highest.max(counter);
+                range.newest = range.newest.max((usage_count, counter));
             },
         )
     }

@@ -88,10 +88,19 @@ pub struct InheritDroppedLog {
     pub snapshot_id: SnapshotId,
     /// The hash and the fingerprint of each key that a commit without rows has recorded.
     pub keys: Vec<(Checksum, u64)>,
-    /// The lowest and the highest logged counter of each sequence, by its schema and name.
-    pub counter_ranges: BTreeMap<(String, String), (i64, i64)>,
+    /// By the schema and the name of their sequence.
+    pub counter_ranges: BTreeMap<(String, String), CounterRange>,
 }
 define_request!(InheritDroppedLog => Result<(), GatewayError>, "gateway.inherit_dropped_log", Administrator, Control);
+
+/// The logged counters of one sequence.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct CounterRange {
+    pub lowest: i64,
+    pub highest: i64,
+    /// The highest usage count, and its counter.
+    pub newest: (u64, i64),
+}
 
 /// The logged appends to one table, from `first_position` on.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
