@@ -3,10 +3,9 @@
 - Id: new
 - Section: writes
 - Rank: 2
-- Status: open
+- Status: fixed
 - Found by: a model that tested the fixes of writes
 - Test: `tests/regressions/test_recover_rewinds_a_checkpointed_sequence.py`
-- Known issue: `recover` can return a sequence to values that a migration has used since the last snapshot. Check each sequence, and advance it with `setval`, before the jobs resume.
 
 ## Symptom
 
@@ -16,12 +15,13 @@ This is a variant of [sequence-repeats-after-recover](sequence-repeats-after-rec
 
 ## Cause
 
-Inferred: such a commit becomes durable by a checkpoint, so `add_counters` (crates/gateway/src/volume/unsealed.rs) finds no entry of it in the WAL.
+Such a commit becomes durable by a checkpoint, so `add_counters` (crates/gateway/src/volume/unsealed.rs) finds no entry of it in the WAL.
 
 ## Fix
 
-Not attempted yet. Log the counters of the used sequences in the commit's record.
+Before a commit that needs a checkpoint, the gateway logs the counters of the sequences that it has used, as it does after each statement of an explicit transaction.
+The `UPDATE` that lost its counter was not run again. Some updates need a checkpoint too, and those are covered.
 
 ## Cost
 
-Not measured.
+Such a commit makes three more engine calls and one more capture. Not measured.

@@ -1,16 +1,10 @@
 """After `recover`, a sequence repeats no value that a checkpointed commit has used."""
 
-import pytest
-
-from tests.regressions.outcome_support import WrongOutcomeError, check_outcome
 from tests.regressions.recover_support import write_and_recover
 
 NAMES = ["order_id", "invoice_id", "parcel_id"]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=WrongOutcomeError, reason="the saved WAL has no entry of that commit"
-)
 def test_value_is_not_repeated(start_cluster, tmp_path):
     cluster = start_cluster(mounts=0)
     cluster.execute("CREATE TABLE orders AS SELECT 'accepted' AS note")
@@ -25,4 +19,4 @@ def test_value_is_not_repeated(start_cluster, tmp_path):
 
     write_and_recover(cluster, tmp_path, add_columns, is_write_sealed=False)
     values = [cluster.execute(f"SELECT nextval('{name}')")[0][0] for name in NAMES]
-    check_outcome(1 not in values, values)
+    assert values == [2, 2, 2]

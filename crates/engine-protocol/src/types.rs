@@ -326,6 +326,8 @@ pub struct StatementAnalysis {
     pub written_tables: Vec<TableName>,
     /// It may change tables beyond `written_tables`, as one in a nested schema.
     pub writes_unknown_tables: bool,
+    /// The tables with a foreign key to rows that it may delete.
+    pub referencing_tables: Vec<TableName>,
     /// The objects other than tables that it creates, alters or drops. A schema's `name` is empty.
     pub defined_objects: Vec<(ObjectType, TableName)>,
     /// The base tables that it reads, also through views, macros, triggers and foreign keys, and the
@@ -519,6 +521,7 @@ impl StatementAnalysis {
             kind,
             written_tables: Vec::new(),
             writes_unknown_tables: false,
+            referencing_tables: Vec::new(),
             defined_objects: Vec::new(),
             read_tables: Vec::new(),
             fallback_tables: Vec::new(),

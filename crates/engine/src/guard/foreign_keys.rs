@@ -11,10 +11,15 @@ use crate::duckdb::Connection;
 
 const SELF_REFERENCE: &str = "FK_TYPE_SELF_REFERENCE_TABLE";
 
-/// `node` is the operator of an INSERT, UPDATE, DELETE or MERGE.
-pub fn check_referencing_tables(connection: &Connection, node: &Value) -> EngineResult<()> {
+/// `node` is the operator of an INSERT, UPDATE, DELETE or MERGE. Returns the tables with a foreign key
+/// to rows that it may delete.
+pub fn check_referencing_tables(
+    connection: &Connection,
+    node: &Value,
+) -> EngineResult<Vec<TableName>> {
+    let mut referencing_tables = Vec::new();
     let Some(table) = create_table_name(&get_path(&node["table_info"])) else {
-        return Ok(());
+        return Ok(referencing_tables);
     };
     let actions = (get_items(&node["actions"]).iter()).flat_map(|entry| get_items(&entry["value"]));
     let deletes_rows = node["type"] == "LOGICAL_DELETE"
@@ -29,6 +34,13 @@ pub fn check_referencing_tables(connection: &Connection, node: &Value) -> Engine
         };
         let name = constraint["table"].as_str().unwrap_or_default();
         let other = TableName::new(&table.catalog, &table.schema, name);
+        if is_checked && deletes_rows {
+            referencing_tables.push(if is_self_reference {
+                table.clone()
+            } else {
+                other.clone()
+            });
+        }
         if !is_checked || other == table {
             continue;
         }
@@ -50,7 +62,7 @@ pub fn check_referencing_tables(connection: &Connection, node: &Value) -> Engine
             )));
         }
     }
-    Ok(())
+    Ok(referencing_tables)
 }
 
 /// With a trigger, the operator that writes to `table` is not the root.

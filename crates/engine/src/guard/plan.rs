@@ -230,7 +230,7 @@ impl<'a> Inspector<'a> {
         self.interval_columns.extend(list_planned_columns(node));
         let mut path = get_path(&node["table_info"]);
         self.add_written_table(&path)?;
-        check_referencing_tables(self.connection, node)?;
+        (self.analysis.referencing_tables).extend(check_referencing_tables(self.connection, node)?);
         // The rewriting for a partitioned table reads the whole query first.
         if matches!(operator, "INSERT" | "MERGE_INTO")
             && node["return_chunk"] == true

@@ -77,6 +77,7 @@ impl<'a> Statement<'a> {
             kind,
             written_tables: written_tables.into_iter().map(create_name).collect(),
             writes_unknown_tables: false,
+            referencing_tables: Vec::new(),
             defined_objects: Vec::new(),
             read_tables: read_tables.into_iter().map(create_name).collect(),
             fallback_tables: Vec::new(),

@@ -82,6 +82,9 @@ pub struct Footprint {
     /// The part of `exclusive` that keeps its definition, but whose inserts go to another DuckDB
     /// table.
     pub swapped: TableSet,
+    /// The part of `exclusive` with a foreign key to rows that may be deleted. DuckDB checks such a key
+    /// only in each statement, against committed rows.
+    pub referencing: TableSet,
     pub changes_catalog: bool,
     pub writes_database: bool,
     /// Its commit is acknowledged only once a checkpoint holds it (I13).
@@ -132,6 +135,8 @@ impl Footprint {
         } else {
             footprint.exclusive = written;
         }
+        footprint.referencing = TableSet::new(&analysis.referencing_tables, false);
+        footprint.exclusive.extend(&footprint.referencing);
         footprint
     }
 
@@ -171,6 +176,7 @@ impl Footprint {
         self.exclusive.extend(&other.exclusive);
         self.redefined.extend(&other.redefined);
         self.swapped.extend(&other.swapped);
+        self.referencing.extend(&other.referencing);
         self.changes_catalog |= other.changes_catalog;
         self.writes_database |= other.writes_database;
         self.needs_checkpoint |= other.needs_checkpoint;

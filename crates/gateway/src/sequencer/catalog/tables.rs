@@ -68,6 +68,7 @@ struct CatalogState {
     modifications: ChangeTimes,
     redefinitions: ChangeTimes,
     swaps: ChangeTimes,
+    referenced_deletions: ChangeTimes,
     version: u64,
     committing_change_count: usize,
     retention: ChangeTimeRetention,
@@ -128,6 +129,11 @@ impl Catalog {
         self.0.lock().swaps.has_changed(tables, time)
     }
 
+    /// Whether rows may have been deleted from a table that a foreign key of `tables` references.
+    pub fn has_lost_referenced_rows_since(&self, tables: &TableSet, time: WriteTime) -> bool {
+        self.0.lock().referenced_deletions.has_changed(tables, time)
+    }
+
     pub fn record_append(&self, tables: &TableSet) {
         let mut state = self.0.lock();
         state.time.0 += 1;
@@ -146,6 +152,7 @@ impl Catalog {
         state.writes.record(&footprint.get_written(), time);
         state.modifications.record(&footprint.exclusive, time);
         state.swaps.record(&footprint.swapped, time);
+        (state.referenced_deletions).record(&footprint.referencing, time);
         if footprint.changes_catalog {
             state.committing_change_count -= 1;
             state.version += 1;
@@ -170,5 +177,6 @@ impl Catalog {
         state.modifications.by_table.clear();
         state.redefinitions.by_table.clear();
         state.swaps.by_table.clear();
+        state.referenced_deletions.by_table.clear();
     }
 }

@@ -437,6 +437,10 @@ impl Transaction {
             changed.is_subset(locked),
             "{changed} was changed under the exclusive lock of {locked}"
         );
+        // `recover` reads the counters from the WAL, and that of this commit is never logged.
+        if self.footprint.needs_checkpoint && self.footprint.uses_sequences {
+            log.log_sequences(&self.footprint.sequences).await?;
+        }
         let crash_point = (self.manager.runtime).crash_point("transaction.before_locks");
         self.wait(cancellation, crash_point).await?;
         let key_rows = Vec::from_iter(keys.iter().map(|key| key.to_committed(UNKNOWN_SEQUENCE)));
@@ -452,6 +456,11 @@ impl Transaction {
         if catalog.is_swapped_since(inserted, self.snapshot_time) {
             return Err(SequencerError::Conflict(format!(
                 "a staged load into {inserted} committed after this transaction began"
+            )));
+        }
+        if catalog.has_lost_referenced_rows_since(inserted, self.snapshot_time) {
+            return Err(SequencerError::Conflict(format!(
+                "a foreign key of {inserted} references a table from which rows may have been deleted after this transaction began"
             )));
         }
         let written = self.footprint.get_written();
