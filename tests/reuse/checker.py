@@ -2,6 +2,7 @@
 
 import contextlib
 import itertools
+import re
 
 from tests.reuse.clients import HttpSession
 from tests.reuse.results import Reference
@@ -22,7 +23,11 @@ class Checker:
     def check_query(self, sql, parameters=(), is_ordered=False):
         """Records a difference, and returns how the query ran."""
         session, reference = self.session, self.reference
-        expected = reference.run_query(sql, parameters, session.settings)
+        reference_sql, numbers = sql, itertools.count(1)
+        if "WINDOW" in sql:
+            # DuckDB would number the markers of that clause first.
+            reference_sql = re.sub(r"\?", lambda _: f"${next(numbers)}", sql)
+        expected = reference.run_query(reference_sql, parameters, session.settings)
         actual = session.run_query(sql, parameters)
         if difference := session.compare_results(reference, expected, actual, is_ordered):
             context = f"{actual.execution}, {session.settings}, {parameters}"

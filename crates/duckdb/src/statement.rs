@@ -1,5 +1,6 @@
 //! DuckDB's tokenizer, parser and binder.
 
+use std::borrow::Cow;
 use std::ffi::CString;
 use std::ops::Range;
 use std::ptr::null_mut;
@@ -100,7 +101,7 @@ impl Statement {
 impl Connection {
     pub fn parse(&self, sql: &str) -> EngineResult<Vec<Statement>> {
         self.check_nesting(sql)?;
-        let sql = CString::new(sql).map_err(|error| {
+        let sql = CString::new(&*self.number_parameters(sql)).map_err(|error| {
             EngineError::invalid(format!(
                 "the SQL has a NUL character at byte {}",
                 error.nul_position()
@@ -122,6 +123,34 @@ impl Connection {
                 )));
             }
         }
+    }
+
+    /// `sql` with `$1`, `$2` and so on for its `?` markers, if it has a WINDOW clause. DuckDB would
+    /// number the markers of that clause before those of the earlier clauses.
+    pub fn number_parameters<'a>(&self, sql: &'a str) -> Cow<'a, str> {
+        let is_keyword = |bytes: &[u8]| bytes.eq_ignore_ascii_case(b"window");
+        if !sql.contains('?') || !sql.as_bytes().windows("window".len()).any(is_keyword) {
+            return sql.into();
+        }
+        // The parser reports a malformed token.
+        let tokens = self.tokenize(sql).unwrap_or_default();
+        let (mut output, mut offset, mut marker_count) = (String::new(), 0, 0);
+        for token in tokens {
+            let has_number =
+                || sql[token.range.end..].starts_with(|next: char| next.is_ascii_digit());
+            match token.text {
+                "$" => return sql.into(),
+                "?" if has_number() => return sql.into(),
+                "?" => {
+                    marker_count += 1;
+                    output += &format!("{} ${marker_count} ", &sql[offset..token.range.start]);
+                    offset = token.range.end;
+                }
+                ";" => marker_count = 0,
+                _ => {}
+            }
+        }
+        (output + &sql[offset..]).into()
     }
 
     /// Refuses a text whose parse could exhaust the memory.

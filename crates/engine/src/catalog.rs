@@ -166,7 +166,8 @@ pub fn serialize_expression(connection: &Connection, expression: &str) -> Engine
 /// The syntax tree of `sql`. `None` unless DuckDB parses it as a SELECT.
 pub fn serialize_query(connection: &Connection, sql: &str) -> EngineResult<Option<Value>> {
     let query = "SELECT system.main.json_serialize_sql(?::VARCHAR)";
-    Ok(query_json(connection, query, sql)?.filter(|reply| reply["error"] == false))
+    let sql = connection.number_parameters(sql);
+    Ok(query_json(connection, query, &sql)?.filter(|reply| reply["error"] == false))
 }
 
 /// `None` if the result of `query` for the parameter `sql` is not JSON.

@@ -80,7 +80,10 @@ class StatementExecutor:
                 self._connection.execute(f"{statement.query}\n;SELECT 1")
             else:
                 self._execute_statement(statement, None)
-        return self._execute_statement(statements[-1], parameters)
+        statement = statements[-1]
+        if parameters and "window" in statement.query.lower():
+            [statement] = self._connection.extract_statements(number_parameters(statement.query))
+        return self._execute_statement(statement, parameters)
 
     def _execute_statement(
         self, statement: duckdb.Statement, parameters: object
@@ -148,6 +151,16 @@ class StatementExecutor:
             return True
         times = [time for time, _ in bounds]
         return bool(times and self._connection.execute(OFFSET_CHANGE_QUERY, [times]).fetchall())
+
+
+def number_parameters(sql: str) -> str:
+    """DuckDB would number each `?` of a WINDOW clause before those of the earlier clauses."""
+    tokens = Tokens(sql)
+    return tokens.replace_spans(
+        ((start, end), f" ${name} ")
+        for (start, end), name in tokens.list_parameters()
+        if tokens.source[start:end] == b"?"
+    )
 
 
 def can_plan_again(statement: duckdb.Statement, parameters: object) -> bool:
