@@ -14,12 +14,28 @@ use super::zone::parse_zone;
 pub fn is_ambiguous(text: &str) -> bool {
     let is_fraction = text.contains(['.', 'e', 'E']) && text.trim().parse::<f64>().is_ok();
     is_fraction
+        || has_fractional_seconds(text)
         || starts_with_month(text)
         || has_words_after_time(text)
         || (text.contains('\\') && parse_bytea(text).is_some())
         || (text.ends_with(" BC") && text.starts_with(|first: char| first.is_ascii_digit()))
         || parse_array(Scalar::Text, text).is_some()
         || split_utc_offset(text).is_some_and(|(local, _)| !local.contains([' ', 'T']))
+}
+
+/// Whether `text` is a timestamp that a column of seconds or milliseconds would round. With more
+/// than 6 digits it is left to DuckDB, because PostgreSQL's type would round it beside nanoseconds.
+fn has_fractional_seconds(text: &str) -> bool {
+    text.split_once('.').is_some_and(|(whole, rest)| {
+        let digits = rest.split(|next: char| !next.is_ascii_digit()).next();
+        let digit_count = digits.unwrap_or_default().trim_end_matches('0').len();
+        whole
+            .trim_start()
+            .starts_with(|first: char| first.is_ascii_digit())
+            && whole.contains('-')
+            && whole.contains(':')
+            && (1..=6).contains(&digit_count)
+    })
 }
 
 /// PostgreSQL reads `01/02/03` as January 2, 2003, and DuckDB as a day of the year 1.

@@ -339,9 +339,9 @@ mod tests {
     #[test]
     fn ordinary_query_needs_no_inference() {
         for (sql, text) in [
-            ("sent_at >= $1", "2026-01-02 03:04:05.678+09"),
+            ("sent_at >= $1", "2026-01-02 03:04:05+09"),
             (
-                "sent_at BETWEEN $1 AND '2026-01-02T03:04:05.678Z'",
+                "sent_at BETWEEN $1 AND '2026-01-02T03:04:05.000Z'",
                 "2026-01-02T03:04:05.000-05:00",
             ),
             ("day = $1 AND day > DATE '2026-01-01' - 7", "2026-01-02"),
@@ -366,5 +366,9 @@ mod tests {
             assert!(!needs_inference(sql, text), "{sql}");
         }
         assert!(needs_inference("price = $1", "1.5") && needs_inference("price * $1", "2"));
+        assert!(needs_inference(
+            "sent_at >= $1",
+            "2026-01-02 03:04:05.678+09"
+        ));
     }
 }
