@@ -3,10 +3,9 @@
 - Id: new
 - Section: answers
 - Rank: 2
-- Status: open
+- Status: fixed
 - Found by: a model that tested the fixes of DuckDB's planner faults
 - Test: `tests/regressions/test_computed_date_bound_drops_the_25th_hour.py`
-- Known issue: On a 25-hour day, `column::DATE = bound` on a TIMESTAMPTZ can drop the last hour on a server too, if the bound uses `list_max`, or uses `split_part` or a subscript beside a comma join. Pass a plain date.
 
 ## Symptom
 
@@ -16,13 +15,17 @@ This is a variant of [date-filter-drops-the-25th-hour](date-filter-drops-the-25t
 
 ## Cause
 
-`may_end_with_long_day` (crates/engine/src/planner_faults.rs) ignores a bound that `format_constant_expression` cannot format if the plan has a cross product, [to keep the join fast](date-filter-makes-a-join-a-cross-product.md).
+The check ignored a bound that `format_constant_expression` could not format if the plan had a cross product, [to keep the join fast](date-filter-makes-a-join-a-cross-product.md).
 Inferred for `list_max`: its serialized aggregate has a `BOUND_REF`, so `reads_column` takes the bound for a column.
 
 ## Fix
 
-Not attempted yet. Suggested: format list and struct access in constant expressions, and let `reads_column` follow only an expression's children.
+A bound now counts as faulty unless it is evaluated and found harmless (crates/engine/src/planner_faults/zoned_casts.rs). That is cheap, because [the comparison is hidden](date-filter-makes-a-join-a-cross-product.md) and the optimizer stays on.
+An operand is a bound unless a column must remain in it, which `CASE WHEN false THEN column ELSE day END` had shown too. With several rows of parameters, every bound counts.
+
+The same kind had three more gaps. A statement that calls a sequence function is now planned too, in a transaction that may write. A PIVOT without an IN list is planned with `FROM source` in its place, and runs without the optimizer if that fails or finds a bound.
+Reuse printed a comparison that it could not turn into a window, such as `$1 IS NULL OR time::DATE = $1` or one with `TRY_CAST`, so its second run lost the row. It now prints `least(CAST(...))`.
 
 ## Cost
 
-Not measured.
+A comparison whose bound cannot be evaluated skips no row group. Not measured.

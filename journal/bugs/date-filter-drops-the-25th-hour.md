@@ -19,9 +19,9 @@ DuckDB's `FilterCombiner` converts the bound to the column's type and widens it 
 ## Fix
 
 Fixed on gateways and query services (crates/engine/src/planner_faults.rs). If the session's zone is not UTC and a statement reaches the word `date`, the engine inspects its bound plan.
-If that casts a TIMESTAMPTZ column to DATE, and a constant upper bound is on a day of more than 24 hours or cannot be evaluated, the statement runs with `enable_optimizer = false`.
+If that casts a TIMESTAMPTZ column to DATE, and a constant upper bound is on a day of more than 24 hours or cannot be evaluated, [that comparison is hidden](date-filter-makes-a-join-a-cross-product.md), or else the statement runs with `enable_optimizer = false`.
 The optimized plan cannot tell, because the faulty filter can replace the scan by an empty result. `disabled_optimizers` is global, so it would slow other connections.
-A statement that DuckDB cannot serialize as one plan, such as a PIVOT without an IN list, and one that calls a sequence function, are not checked.
+A statement that DuckDB cannot plan with its parameters, or whose plan is too large, is not checked.
 
 The `execute` of the package's readers needs no evaluation of bounds (clients/python/src/pagelayer/planner_faults.py). It plans the statement without `statistics_propagation`, so that the scans stay, and reads their bounds.
 If the UTC offset changes in the day before one, it runs the statement without the four rules that call `FilterPushdown`. `join_order` still makes hash joins.
@@ -31,7 +31,7 @@ Still open on a stock connection, which includes `reader.connection`: no stateme
 
 ## Cost
 
-Such a statement scans all rows, and a join in its WHERE clause is a cross product. Every checked statement is bound once more. Not measured.
+Such a filter skips no row group. Every checked statement is bound once more. Not measured.
 
 A reader binds every statement once more: a query of one row took 1.2 and 1.3 ms instead of 0.4 ms (two runs of 200, in memory, on a loaded machine).
 While a statement of a `SharedReader` is checked or runs with the workaround, the other threads' statements are planned without those rules too.

@@ -6,7 +6,7 @@
 - Status: open
 - Found by: a model that tested the fixes of DuckDB's planner faults
 - Test: `tests/regressions/test_date_filter_makes_a_join_a_cross_product.py`
-- Known issue: If the upper bound of a filter on `column::DATE` of a TIMESTAMPTZ is a 25-hour day, the statement runs without the optimizer, so a join in WHERE may never finish. Write JOIN ... ON, or compare the column with the day's bounds.
+- Known issue: If a view, a PIVOT or a write to a partitioned table compares `column::DATE` with a 25-hour day or a bound from a list, or with any day for a TIMESTAMPTZ_NS, a server runs the statement without the optimizer, so a join in WHERE may never finish. Write JOIN ... ON, or compare the column with the day's bounds.
 
 ## Symptom
 
@@ -14,15 +14,21 @@ In `Europe/Berlin`, `FROM f, g WHERE f.k = g.k AND time::DATE = current_date - I
 
 ## Cause
 
-[The fix for the 25th hour](date-filter-drops-the-25th-hour.md) disables the optimizer (crates/engine/src/planner_faults.rs:43). `may_end_with_long_day` also returns true if `format_constant_expression` fails (line 237). Inferred: it fails for a bound with an INTERVAL.
+[The fix for the 25th hour](date-filter-drops-the-25th-hour.md) disables the optimizer. It also did so if `format_constant_expression` failed. Inferred: it fails for a bound with an INTERVAL.
 
 ## Fix
 
-Partly fixed. The plan omits the zero fields of an interval, which the reader of constants required, so no bound with an INTERVAL was evaluated. It now is. A bound that still cannot be evaluated keeps the optimizer if the plan has a cross product.
+Partly fixed. The plan omits the zero fields of an interval, which the reader of constants required, so no bound with an INTERVAL was evaluated. It now is.
 
-Still open for a bound that is a 25-hour day. DuckDB has no session setting for one optimizer rule, and the global one would make all other queries scan whole tables. Keeping the optimizer would lose rows.
-Suggested: rewrite the cast to `column::TIMESTAMP::DATE` in the syntax tree, keeping the column names. That cannot reach a view.
+DuckDB's rule (`TryPushdownTemporalCastFilter`) needs a comparison at the top of a filter. So the engine now encloses each suspect comparison in `least(...)`, which returns its only argument, and keeps the optimizer (crates/engine/src/planner_faults/zoned_casts.rs).
+That also covers a cast in a view or a macro. It runs the new text only if its plan equals the old one apart from those calls, has no suspect comparison left, and has the same column names.
+
+Still open where that fails: the comparison is in a view's text, in a PIVOT, in a write to a partitioned table, or in a result column without an alias. The statement then runs without the optimizer. These were considered:
+
+- `disabled_optimizers` is safe to change in 2.0.1, but it is global. One client's slow binding would take filter pushdown from all others, or block them behind a lock.
+- `disable_timestamptz_casts` makes the rule's cast fail, but as an exception, and the statement's own cast too.
+- `EXPLAIN (SQL)` inlines views, but DuckDB has since fixed several wrong exports of collations, and it would drop the barriers of secure views.
 
 ## Cost
 
-Not measured.
+The hidden comparison skips no row group. The statement is bound three more times. Not measured.

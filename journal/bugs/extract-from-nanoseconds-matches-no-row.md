@@ -19,7 +19,7 @@ The count is 0 instead of 366. Stock DuckDB 2.0.1 gives the same. `year(x)` and 
 ## Fix
 
 Fixed on gateways and query services (crates/engine/src/planner_faults.rs). If a statement's bound plan has such a call, a temporary macro `date_part` hides the value's statistics until the statement ends. It also applies in views.
-A cast to TIMESTAMP would round, and so change the part. A database with its own macro `date_part`, a generated column, and a statement that calls a sequence function keep the fault.
+A cast to TIMESTAMP would round, and so change the part. A database with its own macro `date_part`, and a generated column, keep the fault.
 
 The `execute` of the package's readers does the same (clients/python/src/pagelayer/planner_faults.py). If DuckDB gives no plan, as for some parameters, it creates the macro if any table has a TIMESTAMP_NS column.
 

@@ -6,7 +6,7 @@
 - Status: open
 - Found by: a model that tested the documented limitations
 - Test: `tests/regressions/test_failed_allocation_arrives_as_a_value.py`
-- Known issue: While other queries fill a query service's memory, `json_serialize_sql` and `json_serialize_plan` can return "out of memory" as their value instead of failing. Check the value's `error` field.
+- Known issue: While other queries fill a query service's memory, the qualified call `system.main.json_serialize_sql` can return "out of memory" as its value, and the service may end an engine that other tokens share. Omit the qualifier, and repeat a query that fails.
 
 ## Symptom
 
@@ -23,8 +23,10 @@ The engine's own calls of both functions fail on such a value too: the check for
 The query is not repeated, because the one that overruns gets the same error. So the original script, which also counts errors, would reject a complete fix, and the test now accepts that error.
 `test_memory_that_duckdb_does_not_count_fails_only_its_own_query` had asserted the value, and now requires the error.
 
-Still open: DuckDB's own memory limit refuses an allocation without calling those functions, and that error still arrives as a value, in 2 of 2 runs of the test.
-Suggested: shadow both functions with temporary macros that raise an error for such a value, as crates/engine/src/planner_faults.rs does for `date_part`.
+DuckDB's own memory limit refuses an allocation without calling those functions, and that error still arrived as a value, in 2 of 2 runs of the test.
+So during such a statement a temporary macro `json_serialize_sql` raises the error that the value holds (crates/engine/src/planner_faults.rs). Clients cannot call `json_serialize_plan`. The test now always fails on a wrong value.
+
+Still open: a call with the qualifier `system.main` bypasses the macro. And in the first run with the macro, the service ended the engine for its memory, which failed the other token's queries with another error. The test's mark covers only such errors.
 
 ## Cost
 

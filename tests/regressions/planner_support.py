@@ -31,9 +31,10 @@ def open_reader(cluster, kind, **config):
                 tuple(row) for row in connection.exec_driver_sql(sql, tuple(parameters or ()))
             ]
             return
-        if kind == "reader":
+        if kind in ("reader", "stock"):
             reader = stack.enter_context(Reader(*arguments, cluster.seal(), config))
         else:
             shared = stack.enter_context(SharedReader(*arguments, config))
             reader = stack.enter_context(shared.connect(cluster.seal()))
-        yield lambda sql, parameters=None: reader.execute(sql, parameters).fetchall()
+        target = reader.connection if kind == "stock" else reader
+        yield lambda sql, parameters=None: target.execute(sql, parameters).fetchall()

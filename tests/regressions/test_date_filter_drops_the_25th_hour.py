@@ -7,7 +7,7 @@ import os
 import pytest
 
 from tests.regressions.guard_support import execute
-from tests.regressions.outcome_support import create_schema
+from tests.regressions.outcome_support import WrongOutcomeError, check_one_of, create_schema
 from tests.regressions.planner_support import READERS, SERVERS, connect_server, open_reader
 
 DAY = datetime.date(2025, 11, 2)
@@ -20,6 +20,8 @@ FILTERS = [
     ("events WHERE time::DATE <= DATE '2025-11-01' + INTERVAL 1 DAY", None),
     ("events WHERE time::DATE = ?", [DAY]),
     ("events WHERE $2 AND time::DATE IN ($1)", ["2025-11-02", True]),
+    ("events WHERE TRY_CAST(time AS DATE) = '2025-11-02'", None),
+    ("events WHERE $1::DATE IS NULL OR time::DATE = $1", [DAY]),
     ("days WHERE day = '2025-11-02'", None),
 ]
 
@@ -50,14 +52,33 @@ def test_row_in_the_last_hour_matches_its_date(shared_cluster, schema, server):
 
 
 @pytest.mark.parametrize("server", SERVERS)
-def test_other_days_keep_the_optimizer(shared_cluster, schema, server):
+def test_only_a_long_day_scans_all_rows(shared_cluster, schema, server):
+    shared_cluster.execute(f"INSERT INTO {schema}.events VALUES ('2025-01-01'), ('2026-01-01')")
+    shared_cluster.seal()
     sql = f"""SELECT count(*), current_setting('enable_optimizer') FROM {schema}.events
         WHERE time::DATE BETWEEN '2025-11-02' AND {{}}"""
     with connect_server(shared_cluster, server) as connection:
         execute(connection, SET_ZONE)
-        assert execute(connection, sql.format("'2025-11-02'")) == [(1, False)]
+        assert execute(connection, sql.format("'2025-11-02'")) == [(1, True)]
         assert execute(connection, sql.format("DATE '2025-11-02' + 1")) == [(1, True)]
         assert execute(connection, sql.format("?"), ["2025-11-03"]) == [(1, True)]
+        for bound, is_hidden in [("'2025-11-02'", True), ("'2025-11-03'", False)]:
+            plan = execute(connection, f"EXPLAIN (FORMAT JSON) {sql.format(bound)}")
+            assert ("least(" in str(plan)) == is_hidden
+
+
+@pytest.mark.parametrize("server", SERVERS)
+def test_view_and_pivot_match_the_row(shared_cluster, schema, server):
+    query = f"SELECT 'a' AS kind FROM {schema}.events WHERE time::DATE <= '{{}}'"
+    shared_cluster.execute(f"CREATE VIEW {schema}.kinds AS {query.format(DAY)}")
+    shared_cluster.seal()
+    with connect_server(shared_cluster, server) as connection:
+        execute(connection, SET_ZONE)
+        assert execute(connection, f"FROM {schema}.kinds") == [("a",)]
+        for day, is_optimized in [(DAY, False), ("2025-11-03", True)]:
+            sql = f"""SELECT *, current_setting('enable_optimizer')
+                FROM (PIVOT ({query.format(day)}) ON kind USING count(*))"""
+            assert execute(connection, sql) == [(1, is_optimized)]
 
 
 def test_recurring_query_matches_the_row(start_cluster):
@@ -103,3 +124,10 @@ def test_reader_reads_a_pipe_once(shared_cluster):
     os.close(write_descriptor)
     with open(read_descriptor), open_reader(shared_cluster, "reader") as query:
         assert query(f"FROM read_csv('/dev/fd/{read_descriptor}')") == [(1,), (2,)]
+
+
+@pytest.mark.xfail(strict=True, raises=WrongOutcomeError, reason="no statement is checked there")
+def test_stock_connection_is_right(shared_cluster, schema):
+    sql = f"{SET_ZONE}; SELECT count(*) FROM {schema}.{FILTERS[0][0]}"
+    with open_reader(shared_cluster, "stock") as query:
+        check_one_of(query(sql), [(1,)])

@@ -7,7 +7,7 @@ from adbc_driver_manager import Error
 
 from harness.query import QueryClient
 from tests.regressions.guard_support import execute
-from tests.regressions.outcome_support import create_schema
+from tests.regressions.outcome_support import WrongOutcomeError, check_one_of, create_schema
 from tests.regressions.planner_support import READERS, SERVERS, connect_server, open_reader
 
 YEAR_FILTER = "events WHERE extract(year FROM time) = 2020"
@@ -80,3 +80,10 @@ def test_recurring_query_does_not_round_the_time(start_cluster):
     for limit in range(1, 5):
         sql = f"SELECT max(extract(year FROM time)) FROM events LIMIT {limit}"
         assert QueryClient(cluster).query_value(sql) == 2020
+
+
+@pytest.mark.xfail(strict=True, raises=WrongOutcomeError, reason="no statement is checked there")
+def test_stock_connection_is_right(shared_cluster, schema):
+    sql = f"SELECT count(*) FROM {schema}.{YEAR_FILTER}"
+    with open_reader(shared_cluster, "stock") as query:
+        check_one_of(query(sql), [(366,)])

@@ -5,13 +5,13 @@ import itertools
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+import duckdb
 import pytest
 
 from harness.query import QueryClient, QueryError
-from tests.regressions.outcome_support import (
-    WrongOutcomeError,
-    check_one_of,
-)
+from tests.regressions.guard_support import execute
+from tests.regressions.outcome_support import WrongOutcomeError, check_one_of
+from tests.regressions.planner_support import SERVERS, connect_server
 from tests.test_query_access import create_token
 
 DURATION_SECONDS, THREAD_COUNT = 20, 4
@@ -20,13 +20,13 @@ OVERRUN_SQL = "SELECT left(json_serialize_sql('SELECT ' || repeat('(', 10000 + {
 
 
 @pytest.mark.xfail(
-    strict=False, raises=WrongOutcomeError, reason="a refusal by DuckDB's own limit is not detected"
+    strict=False, raises=WrongOutcomeError, reason="the service may end the shared engine"
 )
 def test_queries_beside_an_overrun_are_correct(start_cluster):
     cluster = start_cluster("--query-arg=--memory-limit=1GB", "--query-arg=--engine-threads=2")
     overrun_client = QueryClient(cluster, token=create_token(cluster, "notebook", "--role=reader"))
     deadline, indexes, wrong_results = time.monotonic() + DURATION_SECONDS, itertools.count(), []
-    correct_results = []
+    correct_results, other_errors = [], []
 
     def should_continue():
         return time.monotonic() < deadline and not wrong_results
@@ -36,9 +36,9 @@ def test_queries_beside_an_overrun_are_correct(start_cluster):
             try:
                 value = QueryClient(cluster).query_value(VALID_SQL.format(next(indexes)))
             except QueryError as error:
-                if "Out of Memory Error" in str(error):
-                    continue
-                value = str(error)
+                if "Out of Memory Error" not in str(error):
+                    other_errors.append(str(error))
+                continue
             if '"error":false' not in value:
                 wrong_results.append(value)
             else:
@@ -52,5 +52,19 @@ def test_queries_beside_an_overrun_are_correct(start_cluster):
             time.sleep(0.3)
         for future in futures:
             future.result()
-    assert correct_results or wrong_results, "every query has failed"
-    check_one_of(wrong_results, [])
+    assert wrong_results == []
+    check_one_of(other_errors, [])
+    assert correct_results, "every query has failed"
+
+
+@pytest.mark.parametrize("server", SERVERS)
+def test_other_values_equal_those_of_duckdb(shared_cluster, server):
+    sql = """SELECT json_serialize_sql('SELECT 1'), json_serialize_sql('x y'),
+        json_serialize_sql(NULL), json_serialize_sql(?, skip_null := true, format := true)"""
+    with (
+        connect_server(shared_cluster, server) as connection,
+        duckdb.connect(config={"threads": 1, "async_threads": 0}) as reference,
+    ):
+        expected = reference.execute(sql, ["FROM t"]).fetchall()
+        assert execute(connection, sql, ["FROM t"]) == expected
+        assert execute(connection, "FROM duckdb_functions() WHERE database_name = 'temp'") == []

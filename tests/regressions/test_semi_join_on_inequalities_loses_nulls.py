@@ -3,7 +3,7 @@
 import pytest
 
 from tests.regressions.guard_support import execute
-from tests.regressions.outcome_support import create_schema
+from tests.regressions.outcome_support import WrongOutcomeError, check_one_of, create_schema
 from tests.regressions.planner_support import READERS, SERVERS, connect_server, open_reader
 
 CONDITION = "weight < max_weight AND distance > min_distance AND (id + tariff) % 2 = 0"
@@ -46,3 +46,10 @@ def test_reader_keeps_nulls(shared_cluster, schema, kind):
             actual = query(f"{COUNTS} {join} JOIN tariffs ON {condition}", [0, 1])
             assert actual == query(sql, [0, 1])
         assert query("SELECT current_setting('nested_loop_join_threshold')") == [(5,)]
+
+
+@pytest.mark.xfail(strict=True, raises=WrongOutcomeError, reason="no statement is checked there")
+def test_stock_connection_is_right(shared_cluster, schema):
+    sql = f"USE {schema}; {COUNTS} SEMI JOIN tariffs ON {CONDITION}"
+    with open_reader(shared_cluster, "stock") as query:
+        check_one_of(query(sql), [(839, 634)])

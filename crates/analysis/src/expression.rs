@@ -136,6 +136,16 @@ impl Expression {
         Self::new(Kind::Infix(operator), DataType::Boolean, [left, right])
     }
 
+    /// Whether DuckDB would derive a wrong bound for a scan from a comparison with this cast. A call
+    /// of `least`, which returns its only argument, prevents that.
+    fn is_zoned_cast(&self) -> bool {
+        use DataType::*;
+        matches!(
+            self.data_type,
+            Date | TimestampSeconds | TimestampMilliseconds
+        ) && matches!(&*self.arguments, [input] if input.data_type == TimestampTz && !input.is_constant())
+    }
+
     pub fn cast_to(self, data_type: &DataType) -> Self {
         match self.data_type == *data_type {
             true => self,
@@ -248,8 +258,18 @@ impl Expression {
             // A bare literal could select another overload, or be read as a position.
             Kind::Constant(Some(text)) => format!("CAST({} AS {data_type})", quote_string(text)),
             Kind::Time(value) => data_type.format_stored_value(*value),
-            Kind::Cast => format!("CAST({} AS {data_type})", list()),
-            Kind::TryCast => format!("TRY_CAST({} AS {data_type})", list()),
+            Kind::Cast | Kind::TryCast => {
+                let prefix = if self.kind == Kind::TryCast {
+                    "TRY_"
+                } else {
+                    ""
+                };
+                let cast = format!("{prefix}CAST({} AS {data_type})", list());
+                match self.is_zoned_cast() {
+                    true => format!("system.main.least({cast})"),
+                    false => cast,
+                }
+            }
             Kind::Infix(operator) => format!("({})", arguments.join(&format!(" {operator} "))),
             Kind::Postfix(operator) => format!("({} {operator})", list()),
             Kind::Membership(operator) => {

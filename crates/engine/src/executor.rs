@@ -305,12 +305,17 @@ impl StatementExecutor {
             approved.statement.get_type()? == StatementType::DUCKDB_V2_STATEMENT_TYPE_MULTI;
         let restore_types = |batch| restore_parameter_types(&self.caster, approved, batch);
         let parameters = parameters.map(restore_types).transpose()?;
-        if let Some(suspected) = &approved.suspected_faults {
-            run_planning(|| {
-                (self.workarounds).apply(&self.connection, suspected, parameters.as_ref())
-            })?;
-        }
+        let replacement = run_planning(|| {
+            (self.workarounds).apply(
+                &self.connection,
+                approved,
+                parameters.as_ref(),
+                self.is_in_transaction,
+            )
+        })?;
+        let statement = replacement.as_ref().unwrap_or(&approved.statement);
         if let Some(batch) = &parameters
+            && replacement.is_none()
             && let Some(insert) =
                 BulkInsert::prepare(&self.connection, self.get_guard(), approved, batch)?
         {
@@ -320,14 +325,12 @@ impl StatementExecutor {
             ));
         }
         self.allocation_check = (approved.catches_allocation_failures).then(AllocationCheck::start);
-        let parameter_rows = self
-            .connection
-            .convert_parameters(&approved.statement, parameters)?;
+        let parameter_rows = self.connection.convert_parameters(statement, parameters)?;
         if let ([parameters], false) = (&parameter_rows[..], analysis.writes_or_changes_state()) {
             let result = run_planning(|| {
                 self.connection.start_checked(
                     &self.database.instance,
-                    &approved.statement,
+                    statement,
                     approved.signature.as_ref(),
                     parameters,
                 )
@@ -362,7 +365,7 @@ impl StatementExecutor {
                         if let Some(update) = &approved.interval_update {
                             update.mark_rows(&self.connection, row, index == 0)?;
                         }
-                        let mut run = || output.run(&approved.statement, row).map(drop);
+                        let mut run = || output.run(statement, row).map(drop);
                         if analysis.kind != StatementKind::Session || self.database.writer.is_none()
                         {
                             return run();

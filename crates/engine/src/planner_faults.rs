@@ -1,17 +1,23 @@
 //! Avoids the faults of DuckDB 2.0.1's planner that no setting can avoid for all statements at a
 //! bearable cost. A statement whose bound plan has a trigger runs with a change to its connection.
 
+mod bound_plan;
+mod zoned_casts;
+
 use std::collections::BTreeSet;
 
 use arrow::array::RecordBatch;
-use pagelayer_analysis::format_constant_expression;
 use pagelayer_engine_protocol::types::*;
 use serde_json::Value;
 
-use crate::catalog::{get_items, get_plan, get_type, query_number, visit_nodes};
-use crate::duckdb::Connection;
-use crate::parameters::format_constants;
+use self::bound_plan::{BoundPlan, Planner};
+use self::zoned_casts::{hide_comparisons, is_same_plan, list_faulty_comparisons};
+use crate::catalog::{get_items, get_type, visit_nodes};
+use crate::duckdb::StatementType::DUCKDB_V2_STATEMENT_TYPE_MULTI;
+use crate::duckdb::{Connection, Statement};
+use crate::guard::ApprovedStatement;
 use crate::replay::updates_interval_in_place;
+use crate::sql::TokenCursor;
 
 /// The guard denies them to clients.
 pub const WORKAROUND_SETTINGS: [&str; 3] = [
@@ -19,9 +25,6 @@ pub const WORKAROUND_SETTINGS: [&str; 3] = [
     "enable_optimizer",
     "nested_loop_join_threshold",
 ];
-/// Outside a transaction, the statement reads the clock later than its check.
-const CLOCK_MARGIN_MICROSECONDS: i64 = 60_000_000;
-const MAX_SUBSTITUTED_BYTES: usize = 16 << 20;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Fault {
@@ -29,10 +32,12 @@ pub enum Fault {
     SemiJoin,
     /// `date_part` reads the statistics of a TIMESTAMP_NS value as microseconds.
     NanosecondPart,
-    /// For `column::DATE <= day`, the scan skips what follows the day's 24th hour.
-    LongDay,
+    /// For a filter such as `column::DATE <= day` on a time with a zone, the scan skips matching rows.
+    ZonedCast,
     /// An update in place skips an INTERVAL that equals the stored one, as '30 days' equals '1 month'.
     EqualInterval,
+    /// An allocation that the memory limit refuses becomes the value of `json_serialize_sql`.
+    CaughtAllocation,
 }
 
 impl Fault {
@@ -47,8 +52,21 @@ impl Fault {
                 CREATE OR REPLACE TEMP MACRO datepart(part, ts) AS temp.main.date_part(part, ts)"
             }
             // `disabled_optimizers` would apply to all connections.
-            Self::LongDay => "SET SESSION enable_optimizer = false",
+            Self::ZonedCast => "SET SESSION enable_optimizer = false",
             Self::EqualInterval => "SET SESSION debug_force_update_to_del_and_insert = true",
+            // Without the casts, the arguments would lose their names.
+            Self::CaughtAllocation => {
+                r#"CREATE OR REPLACE TEMP MACRO json_serialize_sql(sql,
+                    skip_null := false, skip_empty := false, skip_default := false, format := false)
+                AS system.main.list_extract(system.main.list_transform(
+                    system.main.list_value(system.main.json_serialize_sql(sql,
+                        skip_null := skip_null::BOOLEAN, skip_empty := skip_empty::BOOLEAN,
+                        skip_default := skip_default::BOOLEAN, format := format::BOOLEAN)),
+                    lambda result: CASE WHEN system.main.regexp_matches(result,
+                        '^\{\s*"error":\s*true,\s*"error_type":\s*"out of memory"')
+                    THEN system.main.error('Out of Memory Error: an allocation failed in json_serialize_sql')
+                    ELSE result END), 1)"#
+            }
         }
     }
 
@@ -58,8 +76,9 @@ impl Fault {
             Self::NanosecondPart => {
                 "DROP MACRO IF EXISTS temp.main.datepart; DROP MACRO IF EXISTS temp.main.date_part"
             }
-            Self::LongDay => "RESET SESSION enable_optimizer",
+            Self::ZonedCast => "RESET SESSION enable_optimizer",
             Self::EqualInterval => "RESET SESSION debug_force_update_to_del_and_insert",
+            Self::CaughtAllocation => "DROP MACRO IF EXISTS temp.main.json_serialize_sql",
         }
     }
 }
@@ -77,41 +96,67 @@ pub struct SuspectedFaults {
 pub struct Workarounds(BTreeSet<Fault>);
 
 impl Workarounds {
+    /// Returns the statement to run instead of the approved one, if there is one.
     pub fn apply(
         &mut self,
         connection: &Connection,
-        suspected: &SuspectedFaults,
+        approved: &ApprovedStatement,
         parameters: Option<&RecordBatch>,
-    ) -> EngineResult<()> {
+        is_in_transaction: bool,
+    ) -> EngineResult<Option<Statement>> {
+        let Some(suspected) = &approved.suspected_faults else {
+            return Ok(None);
+        };
         let mut faults = suspected.faults.clone();
         let zone_sql = "SELECT 1 WHERE system.main.current_setting('TimeZone') = 'UTC'";
-        if faults.contains(&Fault::LongDay) && connection.has_rows(zone_sql, &[])? {
-            faults.retain(|fault| *fault != Fault::LongDay);
+        if faults.contains(&Fault::ZonedCast) && connection.has_rows(zone_sql, &[])? {
+            faults.retain(|fault| *fault != Fault::ZonedCast);
         }
-        if faults.is_empty() {
-            return Ok(());
-        }
-        let plan = match &suspected.sql {
-            Some(sql) => get_bound_plan(connection, sql, parameters)?,
-            None => None,
+        let planner = Planner {
+            connection,
+            parameters,
+            names_sequence_function: approved.names_sequence_function,
+            is_in_transaction,
         };
+        let needs_plan = faults.iter().any(|fault| *fault != Fault::CaughtAllocation);
+        let plan = match &suspected.sql {
+            Some(sql) if needs_plan => planner.plan_statement(sql)?,
+            _ => None,
+        };
+        let mut replacement = None;
         for fault in faults {
-            let is_triggered = match (fault, &plan) {
-                (Fault::SemiJoin, Some(plan)) => has_node(plan, is_complex_semi_join),
-                (Fault::NanosecondPart, Some(plan)) => has_node(plan, is_nanosecond_part),
-                (Fault::LongDay, Some(plan)) => {
-                    has_node(plan, is_zoned_date_cast) && may_end_with_long_day(connection, plan)?
+            let is_triggered = match (fault, &plan, &suspected.sql) {
+                (Fault::SemiJoin, Some(plan), _) => has_node(&plan.root, is_complex_semi_join),
+                (Fault::NanosecondPart, Some(plan), _) => has_node(&plan.root, is_nanosecond_part),
+                (Fault::EqualInterval, Some(plan), _) => {
+                    has_node(&plan.root, updates_interval_in_place)
                 }
-                (Fault::EqualInterval, Some(plan)) => has_node(plan, updates_interval_in_place),
+                (Fault::ZonedCast, Some(plan), Some(sql)) => {
+                    let comparisons = list_faulty_comparisons(connection, plan)?;
+                    if !comparisons.is_empty() {
+                        replacement =
+                            create_replacement(&planner, approved, sql, plan, &comparisons)?;
+                    }
+                    !comparisons.is_empty() && replacement.is_none()
+                }
+                (Fault::ZonedCast, None, Some(sql))
+                    if approved.statement.get_type()? == DUCKDB_V2_STATEMENT_TYPE_MULTI =>
+                {
+                    match planner.plan_statement(&remove_pivots(connection, sql)?)? {
+                        Some(plan) => !list_faulty_comparisons(connection, &plan)?.is_empty(),
+                        None => true,
+                    }
+                }
                 // Without the optimizer, a join in WHERE is a cross product.
-                (fault, None) => fault != Fault::LongDay,
+                (Fault::ZonedCast, ..) => false,
+                _ => true,
             };
             if is_triggered {
                 self.0.insert(fault);
                 connection.run(fault.get_workaround_sql())?;
             }
         }
-        Ok(())
+        Ok(replacement)
     }
 
     /// Call it after the statement's result has ended. It fails in an aborted transaction, and the
@@ -121,54 +166,57 @@ impl Workarounds {
     }
 }
 
-/// Has constants in place of a single row of `parameters`, if DuckDB can plan that.
-fn get_bound_plan(
-    connection: &Connection,
+/// The statement with `comparisons` hidden from the optimizer. `None` unless that hides all of them,
+/// and changes nothing else.
+fn create_replacement(
+    planner: &Planner,
+    approved: &ApprovedStatement,
     sql: &str,
-    parameters: Option<&RecordBatch>,
-) -> EngineResult<Option<Value>> {
-    if let Some(batch) = parameters.filter(|batch| batch.num_columns() > 0 && batch.num_rows() == 1)
-        && let Ok(constants) = format_constants(connection, batch.clone())
-        && let Some(sql) = substitute_parameters(connection, sql, &constants)?
-        && let Some(plan) = get_plan(connection, &sql)?
-    {
-        return Ok(Some(plan));
-    }
-    get_plan(connection, sql)
+    plan: &BoundPlan,
+    comparisons: &[&Value],
+) -> EngineResult<Option<Statement>> {
+    let connection = planner.connection;
+    let trim_statement = |sql| {
+        let text: &str = TokenCursor::new(connection, sql)?.get_suffix(0);
+        EngineResult::Ok(text.trim_end_matches([';', ' ', '\n']))
+    };
+    // The prefix is that of an EXPLAIN. The excluded statements also run as other SQL.
+    let text = approved.statement.get_text()?;
+    let Some(prefix) = (trim_statement(&text)?.strip_suffix(trim_statement(sql)?))
+        .filter(|_| approved.partition_statement.is_none() && approved.interval_update.is_none())
+    else {
+        return Ok(None);
+    };
+    let locations = comparisons
+        .iter()
+        .filter_map(|node| plan.get_location(node));
+    let hidden_sql = hide_comparisons(connection, sql, locations)?;
+    let Ok(statement) = connection.parse_one(&format!("{prefix} {hidden_sql}")) else {
+        return Ok(None);
+    };
+    let Some(hidden_plan) = planner.plan_statement(&hidden_sql)? else {
+        return Ok(None);
+    };
+    let is_equivalent = is_same_plan(&plan.root, &hidden_plan.root)
+        && list_faulty_comparisons(connection, &hidden_plan)?.is_empty()
+        && planner.list_column_names(plan)? == planner.list_column_names(&hidden_plan)?;
+    Ok(is_equivalent.then_some(statement))
 }
 
-/// Unlike `BoundQuery`, it accepts writes. The result is only inspected, and never runs.
-fn substitute_parameters(
-    connection: &Connection,
-    sql: &str,
-    constants: &[String],
-) -> EngineResult<Option<String>> {
-    let names = connection.parse_one(sql)?.get_parameter_names()?;
-    let mut tokens = connection.tokenize(sql)?.into_iter();
-    let (mut output, mut offset, mut anonymous_count) = (String::new(), 0, 0);
-    while let Some(token) = tokens.next() {
-        let (name, end) = match token.text {
-            "?" => {
-                anonymous_count += 1;
-                (anonymous_count.to_string(), token.range.end)
-            }
-            "$" => match tokens.next() {
-                Some(name) => (name.text.to_owned(), name.range.end),
-                None => return Ok(None),
-            },
-            _ => continue,
-        };
-        let index = (names.iter()).position(|other| other.eq_ignore_ascii_case(&name));
-        let Some(constant) = index.and_then(|index| constants.get(index)) else {
-            return Ok(None);
-        };
-        output.extend([&sql[offset..token.range.start], " ", constant, " "]);
-        offset = end;
-        if output.len() > MAX_SUBSTITUTED_BYTES {
-            return Ok(None);
+/// `sql` with `FROM source` for each `PIVOT source ON ...`, whose plan depends on the source's rows.
+fn remove_pivots(connection: &Connection, sql: &str) -> EngineResult<String> {
+    let cursor = TokenCursor::new(connection, sql)?;
+    let mut bytes = sql.as_bytes().to_vec();
+    for index in (0..cursor.len()).filter(|index| cursor.is_at(*index, &["pivot"])) {
+        if let Some(start) = cursor.find_clause(index, &["on"])
+            && let Some(last) = cursor.iterate_level(start).last()
+        {
+            bytes[cursor[index].range.clone()].copy_from_slice(b"FROM ");
+            bytes[cursor[start].range.start..cursor[cursor.skip_group(last) - 1].range.end]
+                .fill(b' ');
         }
     }
-    Ok(Some(output + &sql[offset..]))
+    Ok(String::from_utf8_lossy(&bytes).into_owned())
 }
 
 fn has_node(root: &Value, matches: fn(&Value) -> bool) -> bool {
@@ -207,76 +255,4 @@ fn is_complex_semi_join(node: &Value) -> bool {
 fn is_nanosecond_part(node: &Value) -> bool {
     node["positional_arguments"] == 2
         && matches!(get_items(&node["children"]), [value] if get_type(value)["id"] == "TIMESTAMP_NS")
-}
-
-fn is_zoned_date_cast(node: &Value) -> bool {
-    let is_zoned = |value: &Value| {
-        (get_type(value)["id"].as_str())
-            .is_some_and(|id| id.contains("TIME ZONE") || id.contains("TZ"))
-    };
-    node["type"] == "OPERATOR_CAST"
-        && get_type(node)["id"] == "DATE"
-        && (get_items(&node["children"]).iter()).any(|value| is_zoned(value) && reads_column(value))
-}
-
-fn reads_column(expression: &Value) -> bool {
-    has_node(expression, |node| node["type"] == "BOUND_REF")
-}
-
-/// Whether a constant that may be an inclusive upper bound is on a day of more than 24 hours.
-/// The optimizer moves bounds across joins, so it does not matter what they are compared with.
-fn may_end_with_long_day(connection: &Connection, plan: &Value) -> EngineResult<bool> {
-    let mut bounds = Vec::new();
-    visit_nodes(plan, &mut |node| {
-        let name = get_operator_name(node);
-        let operands = match node.get("left") {
-            Some(left) => vec![left, &node["right"]],
-            None => Vec::from_iter(get_items(&node["children"])),
-        };
-        let lower_bound_index = match name {
-            "COMPARE_GREATERTHANOREQUALTO" | "COMPARE_LESSTHAN" | "COMPARE_BETWEEN" => Some(1),
-            "COMPARE_LESSTHANOREQUALTO" | "COMPARE_GREATERTHAN" => Some(0),
-            _ if name.starts_with("COMPARE_") => None,
-            _ => return,
-        };
-        bounds.extend(
-            operands
-                .into_iter()
-                .enumerate()
-                .filter_map(|(index, operand)| {
-                    let id = &get_type(operand)["id"];
-                    let is_bound =
-                        Some(index) != lower_bound_index && (id == "DATE" || id == "TIMESTAMP");
-                    (is_bound && !reads_column(operand)).then(|| operand.to_string())
-                }),
-        );
-    });
-    if bounds.is_empty() {
-        return Ok(false);
-    }
-    let now_microseconds =
-        query_number(connection, "SELECT system.main.epoch_us(system.main.now())")? as i64;
-    let mut days = BTreeSet::new();
-    for bound in BTreeSet::from_iter(bounds) {
-        for margin in [0, CLOCK_MARGIN_MICROSECONDS] {
-            match format_constant_expression(&bound, now_microseconds + margin) {
-                Ok(sql) => days.insert(format!("(try(CAST({sql} AS DATE)))")),
-                // It is rarely such a day, and the optimizer turns a cross product into a join.
-                Err(_) if has_node(plan, |node| node["type"] == "LOGICAL_CROSS_PRODUCT") => {
-                    continue;
-                }
-                Err(_) => return Ok(true),
-            };
-        }
-    }
-    if days.is_empty() {
-        return Ok(false);
-    }
-    let sql = format!(
-        "SELECT 1 FROM (VALUES {}) AS days(day)
-         WHERE try(system.main.\"-\"(system.main.epoch(CAST(system.main.\"+\"(day, 1) AS TIMESTAMPTZ)),
-             system.main.epoch(CAST(day AS TIMESTAMPTZ)))) > 86400",
-        Vec::from_iter(days).join(", ")
-    );
-    connection.has_rows(&sql, &[])
 }

@@ -266,7 +266,9 @@ impl Guard {
         approved.catches_allocation_failures = reached.calls_any(SERIALIZING_FUNCTIONS);
         let analysis = &mut approved.analysis;
         let reads_tables = analysis.reads_unknown_tables || !analysis.read_tables.is_empty();
-        if analysis.kind != StatementKind::Definition && reads_tables {
+        if analysis.kind != StatementKind::Definition
+            && (reads_tables || approved.catches_allocation_failures)
+        {
             approved.suspected_faults = self.list_suspected_faults(planned.sql, &reached);
         }
         if approved.must_reinsert_rows {
@@ -315,14 +317,24 @@ impl Guard {
         let calls_date_part = has_any(&["extract", "date_part", "datepart"])
             && !self.has_macro("date_part")
             && !self.has_macro("datepart");
+        let calls_serializer =
+            reached.calls_any(&["json_serialize_sql"]) && !self.has_macro("json_serialize_sql");
         let faults = [
             has_any(&["semi", "anti"]).then_some(Fault::SemiJoin),
             calls_date_part.then_some(Fault::NanosecondPart),
-            has_any(&["date"]).then_some(Fault::LongDay),
+            has_any(&[
+                "date",
+                "datetime",
+                "timestamp",
+                "timestamp_ms",
+                "timestamp_s",
+                "timestamp_us",
+            ])
+            .then_some(Fault::ZonedCast),
+            calls_serializer.then_some(Fault::CaughtAllocation),
         ];
         let faults = Vec::from_iter(faults.into_iter().flatten());
-        // Binding it once more could advance a sequence.
-        (!faults.is_empty() && !reached.calls_any(SEQUENCE_FUNCTIONS)).then(|| SuspectedFaults {
+        (!faults.is_empty()).then(|| SuspectedFaults {
             faults,
             sql: Some(sql.to_owned()),
         })

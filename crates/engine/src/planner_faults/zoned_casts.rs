@@ -1,0 +1,241 @@
+//! Finds and hides the comparisons from which DuckDB derives a wrong bound for a scan.
+//!
+//! For `CAST(column AS T) <= constant`, DuckDB converts the constant to the column's type, adds a
+//! fixed margin, and skips the row groups beyond that. With a time zone, the margin is too small.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+
+use pagelayer_analysis::format_constant_expression;
+use pagelayer_engine_protocol::types::EngineResult;
+use serde_json::Value;
+
+use super::bound_plan::BoundPlan;
+use crate::catalog::{get_items, get_type, query_number, visit_nodes};
+use crate::duckdb::Connection;
+use crate::sql::TokenCursor;
+
+/// Outside a transaction, the statement reads the clock later than its check.
+const CLOCK_MARGIN_MICROSECONDS: i64 = 60_000_000;
+/// It returns its only argument, and the optimizer does not remove it.
+const IDENTITY_FUNCTION: &str = "system.main.least";
+/// The tokens that can precede a comparison.
+const BOUNDARY_WORDS: &[&str] = &[
+    "(", "[", ",", "and", "by", "case", "else", "having", "not", "on", "or", "qualify", "select",
+    "then", "when", "where",
+];
+
+/// The bounds for which a cast's filter loses rows. Each variant includes the earlier ones.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum FaultyBounds {
+    /// An inclusive upper bound on a day of more than 24 hours.
+    EndOfLongDay,
+    /// Any bound on a day on which the UTC offset changes.
+    OnOffsetChange,
+    /// The conversion of the bound ignores the time zone.
+    All,
+}
+
+fn classify_cast(node: &Value) -> Option<FaultyBounds> {
+    let [value] = get_items(&node["children"]) else {
+        return None;
+    };
+    if node["type"] != "OPERATOR_CAST" {
+        return None;
+    }
+    let bounds = match (
+        get_type(value)["id"].as_str()?,
+        get_type(node)["id"].as_str()?,
+    ) {
+        ("TIMESTAMP WITH TIME ZONE", "DATE") => FaultyBounds::EndOfLongDay,
+        ("TIMESTAMP WITH TIME ZONE", "TIMESTAMP_SEC" | "TIMESTAMP_S" | "TIMESTAMP_MS") => {
+            FaultyBounds::OnOffsetChange
+        }
+        ("TIMESTAMPTZ_NS", "DATE" | "TIMESTAMP") => FaultyBounds::All,
+        _ => return None,
+    };
+    super::has_node(value, |node| node["type"] == "BOUND_REF").then_some(bounds)
+}
+
+/// The comparisons that may lose rows. The optimizer moves bounds across joins and subqueries, so it
+/// does not matter what they are compared with.
+pub fn list_faulty_comparisons<'a>(
+    connection: &Connection,
+    plan: &'a BoundPlan,
+) -> EngineResult<Vec<&'a Value>> {
+    let mut faulty_bounds = None;
+    visit_nodes(&plan.root, &mut |node| {
+        faulty_bounds = faulty_bounds.max(classify_cast(node));
+    });
+    let Some(faulty_bounds) = faulty_bounds else {
+        return Ok(Vec::new());
+    };
+    let mut bounds = Vec::new();
+    collect_bounds(&plan.root, faulty_bounds, &mut bounds);
+    if plan.has_final_constants && faulty_bounds != FaultyBounds::All && !bounds.is_empty() {
+        let texts = BTreeSet::from_iter(bounds.iter().map(|(_, bound)| bound.to_string()));
+        let safe_bounds = list_safe_bounds(connection, Vec::from_iter(texts), faulty_bounds)?;
+        bounds.retain(|(_, bound)| !safe_bounds.contains(&bound.to_string()));
+    }
+    Ok(Vec::from_iter(bounds.into_iter().map(|(node, _)| node)))
+}
+
+/// Adds each comparison that is not hidden, together with each of its constant operands.
+fn collect_bounds<'a>(
+    node: &'a Value,
+    faulty_bounds: FaultyBounds,
+    bounds: &mut Vec<(&'a Value, &'a Value)>,
+) {
+    if get_hidden_expression(node).is_some() {
+        return;
+    }
+    let name = super::get_operator_name(node);
+    if name.starts_with("COMPARE_") {
+        let operands = match node.get("left") {
+            Some(left) => vec![left, &node["right"]],
+            None => Vec::from_iter(get_items(&node["children"])),
+        };
+        // An inclusive lower bound and a strict upper one are harmless. NOT exchanges them.
+        let safe_index = match name {
+            _ if faulty_bounds != FaultyBounds::EndOfLongDay => None,
+            "COMPARE_GREATERTHANOREQUALTO" | "COMPARE_LESSTHAN" | "COMPARE_BETWEEN" => Some(1),
+            "COMPARE_LESSTHANOREQUALTO" | "COMPARE_GREATERTHAN" => Some(0),
+            _ => None,
+        };
+        for (index, operand) in operands.into_iter().enumerate() {
+            let id = get_type(operand)["id"].as_str().unwrap_or_default();
+            let is_local_time = id == "DATE" || id == "TIMESTAMP" || id.starts_with("TIMESTAMP_");
+            if Some(index) != safe_index && is_local_time && may_become_constant(operand) {
+                bounds.push((node, operand));
+            }
+        }
+    }
+    let fields = node.as_object().into_iter().flat_map(|map| map.values());
+    (fields.chain(get_items(node))).for_each(|child| collect_bounds(child, faulty_bounds, bounds));
+}
+
+/// The optimizer removes the branches that a constant rules out.
+fn may_become_constant(expression: &Value) -> bool {
+    let children = get_items(&expression["children"]);
+    match expression["type"].as_str().unwrap_or_default() {
+        "BOUND_REF" => false,
+        "CASE_EXPR" => may_become_constant(&expression["case_checks"][0]["when_expr"]),
+        "OPERATOR_COALESCE" => children.first().is_none_or(may_become_constant),
+        _ => children.iter().all(may_become_constant),
+    }
+}
+
+/// Those of the serialized `bounds` that can be evaluated, and whose day has a harmless length.
+fn list_safe_bounds(
+    connection: &Connection,
+    bounds: Vec<String>,
+    faulty_bounds: FaultyBounds,
+) -> EngineResult<BTreeSet<String>> {
+    let now_microseconds =
+        query_number(connection, "SELECT system.main.epoch_us(system.main.now())")? as i64;
+    let (mut rows, mut evaluated_bounds) = (BTreeSet::new(), Vec::new());
+    for bound in bounds {
+        let variants = [0, CLOCK_MARGIN_MICROSECONDS]
+            .map(|margin| format_constant_expression(&bound, now_microseconds + margin));
+        if let [Ok(now_sql), Ok(later_sql)] = variants {
+            let index = evaluated_bounds.len();
+            rows.extend(
+                [now_sql, later_sql].map(|sql| format!("({index}, try(CAST({sql} AS DATE)))")),
+            );
+            evaluated_bounds.push(bound);
+        }
+    }
+    if rows.is_empty() {
+        return Ok(BTreeSet::new());
+    }
+    let operator = match faulty_bounds {
+        FaultyBounds::EndOfLongDay => ">",
+        _ => "<>",
+    };
+    let sql = format!(
+        "SELECT bound_index FROM (VALUES {}) AS days(bound_index, day)
+         WHERE try(system.main.\"-\"(system.main.epoch(CAST(system.main.\"+\"(day, 1) AS TIMESTAMPTZ)),
+             system.main.epoch(CAST(day AS TIMESTAMPTZ)))) {operator} 86400",
+        Vec::from_iter(rows).join(", ")
+    );
+    let faulty_indexes = BTreeSet::from_iter(connection.query_strings::<1>(&sql, &[])?);
+    Ok(BTreeSet::from_iter(
+        (evaluated_bounds.into_iter().enumerate())
+            .filter(|(index, _)| !faulty_indexes.contains(&[index.to_string()]))
+            .map(|(_, bound)| bound),
+    ))
+}
+
+/// `sql` with a call of the identity function around each comparison whose bytes are at one of
+/// `locations`. A location in a view refers to the view's text, so check the result with
+/// [`is_same_plan`].
+pub fn hide_comparisons(
+    connection: &Connection,
+    sql: &str,
+    locations: impl IntoIterator<Item = Range<usize>>,
+) -> EngineResult<String> {
+    let cursor = TokenCursor::new(connection, sql)?;
+    // For each token, the first token of the operand that the tokens before it form on its level.
+    let mut operand_starts = vec![0; cursor.len()];
+    let mut open_starts = Vec::new();
+    let mut start = 0;
+    for (index, token) in cursor.iter().enumerate() {
+        while let Some((_, outer_start)) = open_starts.pop_if(|(end, _)| *end == index) {
+            start = outer_start;
+        }
+        operand_starts[index] = start;
+        if cursor.skip_group(index) > index + 1 {
+            open_starts.push((cursor.skip_group(index), start));
+        }
+        let negates_operator =
+            cursor.is_at(index, &["not", "between"]) || cursor.is_at(index, &["not", "in"]);
+        if token.is_any(BOUNDARY_WORDS) && !negates_operator {
+            start = index + 1;
+        }
+    }
+    // The location of BETWEEN or IN lacks the left operand.
+    let ranges = BTreeSet::from_iter(locations.into_iter().filter_map(|location| {
+        let find_token = |offset| cursor.partition_point(|token| token.range.start < offset);
+        let (first, end) = (find_token(location.start), find_token(location.end));
+        let start = cursor[*operand_starts.get(first)?].range.start;
+        (first < end).then(|| (start, cursor[end - 1].range.end))
+    }));
+    let opening = format!(" {IDENTITY_FUNCTION}(");
+    let mut insertions = Vec::from_iter(
+        (ranges.into_iter()).flat_map(|(start, end)| [(start, &*opening), (end, ") ")]),
+    );
+    insertions.sort_by_key(|(offset, _)| *offset);
+    let (mut output, mut copied_end) = (String::new(), 0);
+    for (offset, text) in insertions {
+        output.extend([&sql[copied_end..offset], text]);
+        copied_end = offset;
+    }
+    Ok(output + &sql[copied_end..])
+}
+
+fn get_hidden_expression(node: &Value) -> Option<&Value> {
+    let [argument] = get_items(&node["children"]) else {
+        return None;
+    };
+    let path = get_items(&node["qname"]["path"]).iter();
+    path.eq(IDENTITY_FUNCTION.split('.')).then_some(argument)
+}
+
+/// Ignores the locations in the text, and calls of the identity function.
+pub fn is_same_plan(left: &Value, right: &Value) -> bool {
+    match (left, right) {
+        _ if let Some(left) = get_hidden_expression(left) => is_same_plan(left, right),
+        _ if let Some(right) = get_hidden_expression(right) => is_same_plan(left, right),
+        (Value::Object(left_fields), Value::Object(right_fields)) => (left_fields
+            .keys()
+            .chain(right_fields.keys())
+            .collect::<BTreeSet<_>>()
+            .into_iter())
+        .all(|key| key.starts_with("query_location") || is_same_plan(&left[key], &right[key])),
+        (Value::Array(left), Value::Array(right)) => {
+            left.len() == right.len()
+                && (left.iter().zip(right)).all(|(left, right)| is_same_plan(left, right))
+        }
+        _ => left == right,
+    }
+}
