@@ -155,6 +155,8 @@ impl ModelConnection {
             // The model reports no memory.
         } else if sql.contains("duckdb_sequences()") {
             // The model has no sequences.
+        } else if sql.contains("current_schemas(") {
+            // The model has no search path.
         } else if sql.starts_with("SELECT") {
             let rows = self.get_rows(&parse_name_after(sql, "FROM"))?;
             self.result = convert_to_batch(&rows);
