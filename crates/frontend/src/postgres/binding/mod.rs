@@ -25,7 +25,9 @@ use self::inference::{Inference, format_sample};
 use self::probe::Probe;
 use self::template::{Context, Slot, Template};
 use super::casts::{FloatScale, RewrittenSql, rewrite_casts};
-use super::error::{Error, INDETERMINATE_DATATYPE, PROGRAM_LIMIT_EXCEEDED, Result, contain_panic};
+use super::error::{
+    Error, INDETERMINATE_DATATYPE, PROGRAM_LIMIT_EXCEEDED, QUERY_CANCELED, Result, contain_panic,
+};
 use super::parameters::{Parameter, create_value_error};
 use super::types::{Scalar, Type, VARIABLE_SCALE_KEY};
 use crate::{Backend, Reply, RequestContext};
@@ -68,6 +70,23 @@ impl ProbeCache {
             }
         })
     }
+}
+
+/// The backend applies the timeout to each call, and one inference can make hundreds.
+async fn apply_statement_timeout<T>(
+    context: &RequestContext,
+    inference: impl Future<Output = Result<T>>,
+) -> Result<T> {
+    let principal = context.principal.as_ref();
+    let Some(timeout) = principal.and_then(|principal| principal.statement_timeout) else {
+        return inference.await;
+    };
+    tokio::time::timeout(timeout, inference).await.map_err(|_| {
+        let message = format!(
+            "the query exceeded its statement timeout of {timeout:?} while the types of its parameters were inferred: cast them"
+        );
+        Error::new(QUERY_CANCELED, message)
+    })?
 }
 
 pub struct Binder<'a> {
@@ -191,7 +210,8 @@ impl Binder<'_> {
             };
             let sources =
                 BTreeSet::from_iter(indexes.iter().map(|index| template.get_type_source(*index)));
-            let types = inference.infer_types(Vec::from_iter(sources)).await?;
+            let types = inference.infer_types(Vec::from_iter(sources));
+            let types = apply_statement_timeout(self.context, types).await?;
             for index in indexes {
                 match (
                     types.get(&template.get_type_source(index)),
