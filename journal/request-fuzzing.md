@@ -17,3 +17,13 @@ Catching panics instead was rejected: release builds abort so that no process ke
 
 The first exit detector watched every child process. It reported the spare file reader, which exits after each load. The second read only the logs, and missed an idle engine
 of a query service. It now does both, and a test kills each kind of engine to show that it notices.
+
+## Rewriters and long values
+
+The fuzzer had missed four aborts of 0.3.0's query service, because its texts had at most 5,000 characters, and few of its statements reached a rewriter of the PostgreSQL port.
+Three cases now send values of up to 1.1 million characters, a grammar of casts, parameters, date and catalog functions, and chains with unusual spaces. The earlier cases and their seeds are unchanged.
+
+| Command of `python -m tests.fuzz` | Build | Result |
+| --- | --- | --- |
+| `--seed 0 --seconds 30 --cases http_long_values postgres_long_values postgres_rewriters` | 0.3.0 | Case 67 aborts the service in `numeric::remove_exponent`, one of the four. `make test` runs these cases with that seed |
+| `--seed 340000`, with every case, `postgres_long_values` twice and `postgres_rewriters` six times | 85ab03af, stopped after 14 minutes | No exit. Two requests had no reply in 60 s (seed 340000, case 216; seed 340001, case 1699): [a type inference ignored the timeout](bugs/type-inference-ignores-the-timeout.md) |

@@ -15,7 +15,7 @@ import pytest
 
 from harness import wait_until
 from tests.fuzz.inputs import mutate_sequence
-from tests.fuzz.runner import CASES, Outage, start_target
+from tests.fuzz.runner import PROTOCOL_CASES, REWRITER_CASES, Outage, start_target
 
 CASE_COUNT = int(os.environ.get("PAGELAYER_FUZZ_CASES", "300"))
 STATEMENTS = [
@@ -85,10 +85,11 @@ def test_mutated_files_are_loaded_or_refused(cluster):
     assert send_cases(cluster, (create_case() for _ in range(CASE_COUNT // 10))) >= {200, 400}
 
 
-def test_generated_requests_end_no_process():
+@pytest.mark.parametrize("cases", [PROTOCOL_CASES, REWRITER_CASES], ids=["protocols", "rewriters"])
+def test_generated_requests_end_no_process(cases):
     with start_target() as target:
-        target.run_cases(0, CASE_COUNT, list(CASES))
-    outcomes = {(name, outcome) for name in CASES for outcome in ["accepted", "refused"]}
+        target.run_cases(0, CASE_COUNT, list(cases))
+    outcomes = {(name, outcome) for name in cases for outcome in ["accepted", "refused"]}
     assert set(target.outcome_counts) == outcomes
 
 

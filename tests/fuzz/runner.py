@@ -11,9 +11,9 @@ import psutil
 
 from harness import Cluster, CommandError
 from harness.query import QueryClient
-from tests.fuzz import flight_cases, http_cases, postgres_cases
+from tests.fuzz import flight_cases, http_cases, postgres_cases, rewriter_cases
 
-CASES = {
+PROTOCOL_CASES = {
     "flight_headers": flight_cases.send_headers,
     "flight_messages": flight_cases.send_mutated_message,
     "flight_statements": flight_cases.send_statements,
@@ -26,6 +26,12 @@ CASES = {
     "postgres_startup": postgres_cases.send_startup_options,
     "postgres_statements": postgres_cases.send_statements,
 }
+REWRITER_CASES = {
+    "http_long_values": rewriter_cases.send_long_http_value,
+    "postgres_long_values": rewriter_cases.send_long_postgres_value,
+    "postgres_rewriters": rewriter_cases.send_rewritten_query,
+}
+CASES = PROTOCOL_CASES | REWRITER_CASES
 CASES_PER_SEAL = 250
 CASES_PER_CLUSTER = 2000
 CLUSTER_ARGUMENTS = [
