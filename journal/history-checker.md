@@ -122,3 +122,19 @@ and every ordinary failover would delay its upserts by a seal.
 The defect: `CREATE OR REPLACE TABLE queue AS FROM queue` had moved to a second engine, and held its lock while it waited for a seal. A script on that table waited for the lock with its
 transaction open, so the seal had to fork, and every change that needs a checkpoint failed. Two forks missed their deadline, and the table's appends waited 72 s. An autocommit write now waits for a lock no longer than it has run, at least
 750 ms, and then retries with its locks taken first. Before the change, two of five rounds had clients that gave up after 120 s.
+
+## Keyed rounds
+
+0.3.0 repeated or lost keyed writes around restores, beside a query that exhausted the memory, and after storage nodes had exchanged their addresses. No round did any of these.
+The rounds' checkers assume that the database never returns to an earlier state, and new faults would have changed the existing seeds. So `tests/history/keyed` has its own jobs and model.
+Each write stores one row. The model knows each row's commit sequence, and so whether a repeated key must be stored, be a duplicate with that sequence, or may be refused.
+
+`python -m tests.history.keyed --seed 1 --cycles 4` passed at 85ab03af. On 0.3.0:
+
+| Scenario | First violation |
+| --- | --- |
+| `restore` | An attempt that the gateway had fenced committed after the restore |
+| `table_restore` | A key was stored again beside its restored row |
+| `import`, `backup_restore` | A repeated key got no reply in 60 s |
+| `memory` | Another job's valid INSERT was refused as `invalid`, with "Current transaction is aborted". The round ends at its first violation, so it did not reach a repeated write |
+| `addresses` | A table was missing, together with its acknowledged rows |
