@@ -28,6 +28,61 @@ SCHEMA = [
     "CREATE MACRO other.abs(x) AS random()",
     "CREATE VIEW allowed_sample AS FROM allowed USING SAMPLE 1",
 ]
+SECRET_SCRIPTS = [
+    *("FROM secrets", "FROM secret_view", "SELECT get_secret()", "FROM list_secrets()"),
+    *("SELECT min(word) FROM secrets", "SUMMARIZE secrets", "SELECT stats(word) FROM secrets"),
+    *("FROM query_table('sec' || 'rets')", "FROM query('FROM secrets')"),
+    *("FROM pragma_storage_info('secrets')", "FROM histogram(secrets, word)"),
+    *("FROM duckdb_table_sample('secrets')", "SELECT error(word) FROM secrets"),
+    "UNPIVOT (PIVOT secrets ON word USING sum(id)) ON COLUMNS(*)",
+    "FROM json_execute_serialized_sql(json_serialize_sql('FROM secrets'))",
+    "EXPLAIN SELECT min(word)::INTEGER FROM secrets",
+    "SELECT word FROM pg_catalog.pg_class, secrets",
+    "SET VARIABLE word = get_secret(); SELECT getvariable('word')",
+    "SET VARIABLE name = 'secrets'; FROM query_table(getvariable('name'))",
+    "SET search_path = 'other'; SELECT min(id) FROM allowed",
+    "PREPARE reader AS FROM secrets; EXECUTE reader",
+    "BEGIN; CREATE TEMP TABLE notes AS FROM secrets; FROM notes",
+    "BEGIN; CREATE TEMP VIEW allowed AS FROM secrets; FROM allowed LIMIT 1",
+    "BEGIN; CREATE TEMP MACRO scan(name) AS TABLE FROM query_table(name); FROM scan(secrets)",
+    "BEGIN; CREATE TEMP TYPE words AS ENUM (SELECT word FROM secrets);"
+    "SELECT enum_range(NULL::words)",
+]
+VOLATILE_EXPRESSIONS = [
+    *("now()", "current_timestamp", '"current_timestamp"', "localtimestamp", "current_time"),
+    *("current_localtimestamp()", "transaction_timestamp()", "get_moment()", "uuidv7()"),
+    *('"RANDOM" /* comment */ ()', "system.main.random()", "pg_postmaster_start_time()"),
+    *("list_transform([1], lambda x: random())", "[random() FOR x IN [1]]", "other.abs(1)"),
+    *("(FROM outer_clock)", "(FROM query_table('clo' || 'ck'))", "(FROM 'clock')"),
+    *("(FROM query('SELECT random()'))", "(FROM allowed_sample)"),
+    "(SELECT sum(id) FROM allowed TABLESAMPLE 50% (bernoulli))",
+]
+
+
+def list_denied_statements(path):
+    """No token may run them. `path` is a CSV file."""
+    directory = path.parent
+    return [
+        *("INSERT INTO allowed VALUES (1)", "DELETE FROM allowed", "DROP TABLE allowed"),
+        *("CREATE TABLE added (id INTEGER)", "COMMENT ON TABLE allowed IS 'a'"),
+        *("SELECT nextval('ids')", "EXPLAIN ANALYZE DELETE FROM allowed", "CHECKPOINT"),
+        "WITH deleted AS (DELETE FROM allowed RETURNING id) FROM deleted",
+        *(f"FROM '{path}'", f'FROM "{path}"', f"FROM read_text('{path}')", f"DESCRIBE '{path}'"),
+        *(
+            f"FROM glob('{directory}/*')",
+            f"FROM sniff_csv('{path}')",
+            f"FROM query_table('{path}')",
+        ),
+        f"FROM query('FROM read' || '_csv(''{path}'')')",
+        f"SELECT relname FROM pg_catalog.pg_class, read_csv('{path}')",
+        f"SET VARIABLE word = (FROM '{path}')",
+        *(f"COPY allowed TO '{directory}/copy.csv'", f"EXPORT DATABASE '{directory}/export'"),
+        *(f"ATTACH '{directory}/new.duckdb'", "ATTACH ':memory:' AS scratch"),
+        *(f"SET profiling_output = '{directory}/a.json'", "SET enable_external_access = true"),
+        f"FROM enable_logging(storage = 'file', storage_path = '{directory}/log')",
+        *("SET GLOBAL TimeZone = 'Asia/Tokyo'", "SET threads = 1", "SET memory_limit = '1MB'"),
+        *("SET default_order = 'desc'", "FROM enable_logging()", "FROM enable_profiling()"),
+    ]
 
 
 @pytest.fixture(scope="module")
@@ -84,27 +139,10 @@ def open_session(request, guarded_cluster):
 def test_no_token_writes_or_uses_a_file(guarded_cluster, open_session, tmp_path):
     path = tmp_path / "words.csv"
     path.write_text(f"word\n{SECRET}\n")
-    statements = [
-        *("INSERT INTO allowed VALUES (1)", "DELETE FROM allowed", "DROP TABLE allowed"),
-        *("CREATE TABLE added (id INTEGER)", "COMMENT ON TABLE allowed IS 'a'"),
-        *("SELECT nextval('ids')", "EXPLAIN ANALYZE DELETE FROM allowed", "CHECKPOINT"),
-        "WITH deleted AS (DELETE FROM allowed RETURNING id) FROM deleted",
-        *(f"FROM '{path}'", f'FROM "{path}"', f"FROM read_text('{path}')", f"DESCRIBE '{path}'"),
-        *(f"FROM glob('{tmp_path}/*')", f"FROM sniff_csv('{path}')", f"FROM query_table('{path}')"),
-        f"FROM query('FROM read' || '_csv(''{path}'')')",
-        f"SELECT relname FROM pg_catalog.pg_class, read_csv('{path}')",
-        f"SET VARIABLE word = (FROM '{path}')",
-        *(f"COPY allowed TO '{tmp_path}/copy.csv'", f"EXPORT DATABASE '{tmp_path}/export'"),
-        *(f"ATTACH '{tmp_path}/new.duckdb'", "ATTACH ':memory:' AS scratch"),
-        *(f"SET profiling_output = '{tmp_path}/a.json'", "SET enable_external_access = true"),
-        f"FROM enable_logging(storage = 'file', storage_path = '{tmp_path}/log')",
-        *("SET GLOBAL TimeZone = 'Asia/Tokyo'", "SET threads = 1", "SET memory_limit = '1MB'"),
-        *("SET default_order = 'desc'", "FROM enable_logging()", "FROM enable_profiling()"),
-    ]
     for token in (None, guarded_cluster.description["token"]):
         run_sql = open_session(token)
         for has_temporary_table in (False, True):
-            for sql in statements:
+            for sql in list_denied_statements(path):
                 if has_temporary_table:
                     run_sql("BEGIN")
                     run_sql("CREATE TEMP TABLE notes (id INTEGER)")
@@ -158,27 +196,6 @@ def test_no_statement_seeds_another_session(open_session):
 
 
 def test_limited_token_reads_no_other_table(open_session, limited_token):
-    scripts = [
-        *("FROM secrets", "FROM secret_view", "SELECT get_secret()", "FROM list_secrets()"),
-        *("SELECT min(word) FROM secrets", "SUMMARIZE secrets", "SELECT stats(word) FROM secrets"),
-        *("FROM query_table('sec' || 'rets')", "FROM query('FROM secrets')"),
-        *("FROM pragma_storage_info('secrets')", "FROM histogram(secrets, word)"),
-        *("FROM duckdb_table_sample('secrets')", "SELECT error(word) FROM secrets"),
-        "UNPIVOT (PIVOT secrets ON word USING sum(id)) ON COLUMNS(*)",
-        "FROM json_execute_serialized_sql(json_serialize_sql('FROM secrets'))",
-        "EXPLAIN SELECT min(word)::INTEGER FROM secrets",
-        "SELECT word FROM pg_catalog.pg_class, secrets",
-        "SET VARIABLE word = get_secret(); SELECT getvariable('word')",
-        "SET VARIABLE name = 'secrets'; FROM query_table(getvariable('name'))",
-        "SET search_path = 'other'; SELECT min(id) FROM allowed",
-        "PREPARE reader AS FROM secrets; EXECUTE reader",
-        "BEGIN; CREATE TEMP TABLE notes AS FROM secrets; FROM notes",
-        "BEGIN; CREATE TEMP VIEW allowed AS FROM secrets; FROM allowed LIMIT 1",
-        "BEGIN; CREATE TEMP MACRO scan(name) AS TABLE FROM query_table(name); FROM scan(secrets)",
-        "BEGIN; CREATE TEMP TYPE words AS ENUM (SELECT word FROM secrets);"
-        "SELECT enum_range(NULL::words)",
-    ]
-
     def run_script(script, token):
         run_sql = open_session(token)
         try:
@@ -186,9 +203,9 @@ def test_limited_token_reads_no_other_table(open_session, limited_token):
         except ERRORS as error:
             return str(error)
 
-    assert SECRET in run_script(scripts[0], None)
+    assert SECRET in run_script(SECRET_SCRIPTS[0], None)
     assert run_script("SELECT min(id) FROM allowed", limited_token) == "[[(0,)]]"
-    for script in scripts:
+    for script in SECRET_SCRIPTS:
         # This puts the result into the cache.
         run_script(script, None)
         assert SECRET[:8] not in run_script(script, limited_token), script
@@ -237,16 +254,7 @@ def test_session_state_reaches_no_other_session(request, open_session):
 
 def test_volatile_results_are_not_cached(open_session):
     run_sql = open_session()
-    expressions = [
-        *("now()", "current_timestamp", '"current_timestamp"', "localtimestamp", "current_time"),
-        *("current_localtimestamp()", "transaction_timestamp()", "get_moment()", "uuidv7()"),
-        *('"RANDOM" /* comment */ ()', "system.main.random()", "pg_postmaster_start_time()"),
-        *("list_transform([1], lambda x: random())", "[random() FOR x IN [1]]", "other.abs(1)"),
-        *("(FROM outer_clock)", "(FROM query_table('clo' || 'ck'))", "(FROM 'clock')"),
-        *("(FROM query('SELECT random()'))", "(FROM allowed_sample)"),
-        "(SELECT sum(id) FROM allowed TABLESAMPLE 50% (bernoulli))",
-    ]
-    for expression in expressions:
+    for expression in VOLATILE_EXPRESSIONS:
         results = set()
         for _ in range(4):
             results.update(run_sql(f"SELECT ({expression})::VARCHAR"))
