@@ -6,7 +6,7 @@
 - Status: open
 - Found by: a model that tested the fixes of the query service's reuse and its PostgreSQL port
 - Test: `tests/regressions/test_explicit_decimal_cast_is_refused.py`
-- Known issue: On the PostgreSQL port, a query with `::numeric` or a numeric parameter fails with 22003 if it passes a macro's or a reused alias's rounding cast to `DECIMAL(38, s)` to a function such as `coalesce`. Cast to at most 37 digits.
+- Known issue: On the PostgreSQL port, a query with `::numeric` or a numeric parameter fails with 22003 if it passes a macro's or a reused alias's rounding cast to `DECIMAL(38, s)` to a function such as `greatest`. Cast to at most 37 digits.
 
 ## Symptom
 
@@ -25,8 +25,9 @@ The plans of about 16,500 calls of DuckDB 2.0.1's functions and operators, with 
 apart from comparisons that cast a number to a list.
 
 A cast to 38 digits passes where DuckDB never adds one that rounds: as a result column, as the only argument of an aggregate, and as an operand of `+`, `-`, `*`, `/`, `<` or `>` (`list_exact_operands`).
+It also passes as the first argument of a `coalesce` whose other arguments are constants of at most 18 characters, which cannot cause such a cast.
 
-Still open: an expanded cast to 38 digits elsewhere, as below `coalesce`. Its node in the plan equals that of an implicit cast, so passing it could round silently.
+Still open: an expanded cast to 38 digits elsewhere, as in `coalesce(total, count(*))`. Its node in the plan equals that of an implicit cast, so passing it could round silently.
 
 ## Cost
 

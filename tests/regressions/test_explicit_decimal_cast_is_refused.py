@@ -35,8 +35,9 @@ def connection():
         "lag(to_money(rate), 0) OVER (), to_money(rate) + to_money(rate)",
         "sum(rate)::DECIMAL(38, 2) AS total, total * 2, total > 0, total",
         "max(cast_to_type(rate, NULL::DECIMAL(38, 2)))",
+        "sum(rate)::DECIMAL(38, 2) AS total, coalesce(total, 0)",
         pytest.param(
-            "sum(rate)::DECIMAL(38, 2) AS total, coalesce(total, 0)",
+            "sum(rate)::DECIMAL(38, 2) AS total, coalesce(total, count(*))",
             marks=pytest.mark.xfail(
                 strict=True,
                 raises=psycopg.errors.NumericValueOutOfRange,
@@ -54,6 +55,7 @@ def test_explicit_cast_rounds(connection, select_list):
     "sql",
     [
         "SELECT lead(to_money(rate), 1, rate) OVER () FROM orders WHERE rate > %s",
+        "SELECT lead({'a': to_money(rate)}, 1, {'a': rate}) OVER () FROM orders WHERE rate > %s",
         "SELECT list_resize([to_money(rate)], 2, rate) FROM orders WHERE rate > %s",
         "WITH RECURSIVE r(n) AS (SELECT 1.5 UNION SELECT rate FROM r, orders WHERE n > %s) FROM r",
     ],
@@ -67,3 +69,8 @@ def test_value_beside_an_explicit_cast_is_not_rounded(connection):
     sql = """SELECT coalesce(sum(to_money(rate)) FILTER (false), max(rate)),
         sum(to_money(rate)) > max(rate) FROM orders WHERE rate > %s"""
     assert connection.execute(sql, [Decimal("0.01")]).fetchone() == (Decimal("0.087226"), True)
+
+
+def test_long_default_does_not_round(connection):
+    sql = f"SELECT coalesce(rate, {'9' * 36}.0) FROM orders WHERE rate > %s"
+    assert connection.execute(sql, [Decimal("0.01")]).fetchone() == (Decimal("0.087226"),)

@@ -39,12 +39,25 @@ def test_value_that_needs_more_digits_is_refused(connections):
         connections[0].execute(f"SELECT greatest({'9' * 38}::numeric, 0.01)")
 
 
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT max(total) FROM ({}) AS totals",
+        "WITH totals AS ({}) SELECT id, total FROM totals WHERE total > 0",
+        "SELECT id::text, total FROM ({}) AS totals UNION SELECT 'a', 0.5",
+    ],
+)
+def test_inner_set_operation_is_answered(connections, sql):
+    totals = """SELECT 7 AS id, sum(id)::numeric AS total FROM orders
+        UNION ALL SELECT 8, max(rate) FROM orders"""
+    check_rows(connections, sql.format(totals))
+
+
 @pytest.mark.xfail(
     strict=True,
     raises=psycopg.errors.NumericValueOutOfRange,
-    reason="only the outermost set operation is widened",
+    reason="the operands of ALL are not widened",
 )
-def test_inner_set_operation_is_answered(connections):
-    sql = """SELECT max(total) FROM (SELECT sum(id)::numeric AS total FROM orders
-        UNION ALL SELECT count(*)::numeric(10, 2) FROM orders) AS totals"""
+def test_quantified_comparison_is_answered(connections):
+    sql = "SELECT id FROM orders WHERE rate < ALL (SELECT sum(id)::numeric FROM orders)"
     check_rows(connections, sql)

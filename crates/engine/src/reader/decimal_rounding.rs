@@ -18,6 +18,7 @@ use crate::duckdb::Connection;
 use crate::parameters::{BoundQuery, format_constants};
 
 const MAX_DECIMAL_WIDTH: u64 = 38;
+const MAX_BIGINT_WIDTH: u64 = 19;
 /// These cast their arguments to a common type, and never to the type of one of them.
 const UNIFYING_FUNCTIONS: [&str; 9] = [
     "+",
@@ -33,6 +34,7 @@ const UNIFYING_FUNCTIONS: [&str; 9] = [
 
 /// These keep the decimal places of their arguments, so a cast directly below one is explicit.
 const EXACT_FUNCTIONS: [&str; 4] = ["+", "-", "*", "/"];
+const SET_OPERATORS: [&str; 3] = ["LOGICAL_EXCEPT", "LOGICAL_INTERSECT", "LOGICAL_UNION"];
 /// The most rewritten queries that are planned for one statement.
 const MAX_ATTEMPT_COUNT: usize = 32;
 
@@ -77,7 +79,11 @@ pub fn find_exact_query(
             Err(error) => return Err(error),
         }
     }
-    let mut roundings = list_roundings(connection, &sql, &syntax)?.unwrap_or_default();
+    let Some(plan) = get_plan(connection, &sql)? else {
+        return Ok(None);
+    };
+    let (mut roundings, column_types) =
+        (list_roundings(&plan, &syntax), list_set_column_types(&plan));
     let (mut exact_sql, mut attempt_count) = (None, 0);
     'roundings: while let Some(rounding) = roundings.first() {
         for group in list_groups(&syntax, rounding.location) {
@@ -88,7 +94,9 @@ pub fn find_exact_query(
             let widened = widen_operands(connection, &syntax, &group, rounding.source_size.1)?;
             if let Ok(query) = BoundQuery::from_syntax(connection, widened)
                 && query.is_exact()
-                && let Some(remaining) = list_roundings(connection, &query.sql, &query.syntax)?
+                && let Some(plan) = get_plan(connection, &query.sql)?
+                && list_set_column_types(&plan) == column_types
+                && let remaining = list_roundings(&plan, &query.syntax)
                 && remaining.len() < roundings.len()
             {
                 (exact_sql, syntax, roundings) = (Some(query.sql), query.syntax, remaining);
@@ -100,51 +108,91 @@ pub fn find_exact_query(
     Ok(exact_sql)
 }
 
-/// `None` if `sql` has no plan.
-fn list_roundings(
-    connection: &Connection,
-    sql: &str,
-    syntax: &Value,
-) -> EngineResult<Option<Vec<Rounding>>> {
-    let Some(plan) = get_plan(connection, sql)? else {
-        return Ok(None);
-    };
-    let mut operand_locations = BTreeSet::new();
+/// The type, without its size, of each column of each set operation. An integer that became a decimal
+/// would change the operators above it, such as `//`.
+fn list_set_column_types(plan: &Value) -> Vec<Value> {
+    let mut types = Vec::new();
+    visit_nodes(plan, &mut |node| {
+        if SET_OPERATORS.iter().any(|name| node["type"] == *name) {
+            let mut branch = node;
+            while branch["type"] != "LOGICAL_PROJECTION" && !branch.is_null() {
+                let is_cte = branch["type"] == "LOGICAL_MATERIALIZED_CTE";
+                branch = &branch["children"][usize::from(is_cte)];
+            }
+            let columns = get_items(&branch["expressions"]).iter();
+            types.extend(columns.map(|column| get_type(column)["id"].clone()));
+        }
+    });
+    types
+}
+
+fn list_roundings(plan: &Value, syntax: &Value) -> Vec<Rounding> {
+    let (mut operand_locations, mut constant_defaults) = (BTreeSet::new(), BTreeSet::new());
     visit_nodes(syntax, &mut |node| {
         if node["class"].as_str().is_some_and(|class| class != "CAST") {
             operand_locations.extend(get_location(node));
+        }
+        if has_only_short_defaults(node) {
+            constant_defaults.extend(get_location(node));
         }
     });
     let (mut adapted_values, mut exact_values) = (BTreeSet::new(), BTreeSet::new());
     if plan["type"] == "LOGICAL_PROJECTION" {
         exact_values.extend(get_items(&plan["expressions"]).iter().map(ptr::from_ref));
     }
-    visit_nodes(&plan, &mut |node| {
+    visit_nodes(plan, &mut |node| {
         exact_values.extend(list_exact_operands(node).iter().map(ptr::from_ref));
+        // Those constants leave room for more places, so they have not caused the first cast.
+        if node["type"] == "OPERATOR_COALESCE"
+            && get_location(node).is_some_and(|location| constant_defaults.contains(&location))
+            && get_decimal_size(get_type(node))
+                .is_some_and(|(_, scale)| scale + MAX_BIGINT_WIDTH < MAX_DECIMAL_WIDTH)
+        {
+            exact_values.insert(ptr::from_ref(&node["children"][0]));
+        }
         adapted_values.extend(list_adapted_values(node).into_iter().map(ptr::from_ref));
     });
     let mut roundings = Vec::new();
-    visit_nodes(&plan, &mut |node| {
-        if node["type"] == "OPERATOR_CAST"
-            && let [operand] = get_items(&node["children"])
-            && let Some((source_width, source_scale)) = get_decimal_size(get_type(operand))
-            && let Some((width, scale)) = get_decimal_size(get_type(node))
-            && scale
+    visit_nodes(plan, &mut |node| {
+        if node["type"] != "OPERATOR_CAST" || exact_values.contains(&ptr::from_ref(node)) {
+            return;
+        }
+        let [operand] = get_items(&node["children"]) else {
+            return;
+        };
+        let is_adapted = adapted_values.contains(&ptr::from_ref(node));
+        for (source_size, target_size) in pair_decimal_sizes(get_type(operand), get_type(node)) {
+            let ((_, source_scale), (width, scale)) = (source_size, target_size);
+            if scale
                 < count_constant_places(operand)
                     .unwrap_or(source_scale)
                     .min(source_scale)
-            && (width >= MAX_DECIMAL_WIDTH || adapted_values.contains(&ptr::from_ref(node)))
-            && !exact_values.contains(&ptr::from_ref(node))
-            && is_implicit_cast(node, operand, &operand_locations)
-        {
-            roundings.push(Rounding {
-                location: get_location(node),
-                source_size: (source_width, source_scale),
-                target_size: (width, scale),
-            });
+                && (width >= MAX_DECIMAL_WIDTH || is_adapted)
+                && is_implicit_cast(node, operand, &operand_locations)
+            {
+                roundings.push(Rounding {
+                    location: get_location(node),
+                    source_size,
+                    target_size,
+                });
+            }
         }
     });
-    Ok(Some(roundings))
+    roundings
+}
+
+/// Whether the syntax `node` is a COALESCE whose later arguments are constants that a BIGINT's digits hold.
+fn has_only_short_defaults(node: &Value) -> bool {
+    let is_short_constant = |child: &Value| {
+        child["class"] == "CONSTANT"
+            && get_location(child)
+                .is_some_and(|(_, length)| (1..MAX_BIGINT_WIDTH).contains(&length))
+    };
+    node["type"] == "OPERATOR_COALESCE"
+        && get_items(&node["children"])
+            .iter()
+            .skip(1)
+            .all(is_short_constant)
 }
 
 fn get_function_name(node: &Value) -> Option<&str> {
@@ -199,7 +247,7 @@ fn list_adapted_values(node: &Value) -> Vec<&Value> {
     }
     sizes.sort_unstable();
     let shares_size = |child: &&Value| {
-        get_decimal_size(get_type(child)).is_some_and(|size| {
+        (pair_decimal_sizes(get_type(child), get_type(child)).into_iter()).any(|(size, _)| {
             sizes.get(sizes.partition_point(|other| *other < size) + 1) == Some(&size)
         })
     };
@@ -212,6 +260,26 @@ fn is_implicit_cast(cast: &Value, operand: &Value, operand_locations: &BTreeSet<
         (Some(location), None) => operand_locations.contains(&location),
         (location, operand_location) => location == operand_location,
     }
+}
+
+/// The sizes of each decimal in the type `source`, and of the one in `target` that a cast makes of it.
+fn pair_decimal_sizes(source: &Value, target: &Value) -> Vec<((u64, u64), (u64, u64))> {
+    let [source_info, target_info] = [&source["type_info"], &target["type_info"]];
+    if source["id"] == "DECIMAL" && target["id"] == "DECIMAL" {
+        return Vec::from_iter(get_decimal_size(source).zip(get_decimal_size(target)));
+    }
+    if let Some(item) = source_info.get("child_type") {
+        return pair_decimal_sizes(item, &target_info["child_type"]);
+    }
+    let get_name = |field: &Value| field["first"].as_str().unwrap_or_default().to_lowercase();
+    let targets = get_items(&target_info["child_types"]);
+    let fields = get_items(&source_info["child_types"]).iter().enumerate();
+    Vec::from_iter(fields.flat_map(|(index, field)| {
+        let name = get_name(field);
+        let named = (targets.iter()).find(|other| !name.is_empty() && get_name(other) == name);
+        (named.or(targets.get(index)).into_iter())
+            .flat_map(|other| pair_decimal_sizes(&field["second"], &other["second"]))
+    }))
 }
 
 /// The width and the scale of a DECIMAL, or of the items of a list.

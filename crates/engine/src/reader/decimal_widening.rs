@@ -12,42 +12,44 @@ use crate::duckdb::Connection;
 /// The offset and the length of an expression in the text.
 pub type Location = (u64, u64);
 
-const ROOT_POINTER: &str = "/statements/0/node";
-
 pub fn get_location(node: &Value) -> Option<Location> {
     let offset = (node["query_location"].as_u64()).filter(|offset| *offset != u64::MAX)?;
     Some((offset, node["query_location_length"].as_u64().unwrap_or(0)))
 }
 
 /// The groups of operands, as JSON pointers, that can have the rounded one at `location`. The cast of
-/// a set operation has no location, so each column of the outermost one is a candidate too.
+/// a set operation has no location, so each column of each one is a candidate too.
 pub fn list_groups(syntax: &Value, location: Option<Location>) -> Vec<Vec<String>> {
     let mut groups = Vec::new();
-    if let Some(location) = location {
-        find_groups(syntax, String::new(), location, &mut groups);
-    }
-    let mut branches = Vec::new();
-    if list_branches(syntax, ROOT_POINTER.to_owned(), &mut branches).is_some() && branches.len() > 1
-    {
-        let column_count = syntax
-            .pointer(&branches[0])
-            .map_or(0, |list| get_items(list).len());
-        groups.extend((0..column_count).map(|index| {
-            Vec::from_iter(branches.iter().map(|branch| format!("{branch}/{index}")))
-        }));
-    }
+    visit_pointers(syntax, String::new(), &mut |node, pointer| {
+        let operands = list_unified_operands(node);
+        let has_location =
+            |operand: &String| node.pointer(operand).and_then(get_location) == location;
+        if location.is_some() && operands.iter().any(has_location) {
+            groups.push(Vec::from_iter(
+                operands.iter().map(|operand| format!("{pointer}{operand}")),
+            ));
+        }
+    });
+    visit_pointers(syntax, String::new(), &mut |node, pointer| {
+        let mut branches = Vec::new();
+        if node["type"] == "SET_OPERATION_NODE"
+            && list_branches(syntax, pointer.to_owned(), &mut branches).is_some()
+        {
+            let first_list = branches.first().and_then(|branch| syntax.pointer(branch));
+            groups.extend(
+                (0..first_list.map_or(0, |list| get_items(list).len())).map(|index| {
+                    Vec::from_iter(branches.iter().map(|branch| format!("{branch}/{index}")))
+                }),
+            );
+        }
+    });
     groups
 }
 
-fn find_groups(node: &Value, pointer: String, location: Location, groups: &mut Vec<Vec<String>>) {
-    let operands = list_unified_operands(node);
-    if (operands.iter())
-        .any(|operand| node.pointer(operand).and_then(get_location) == Some(location))
-    {
-        groups.push(Vec::from_iter(
-            operands.iter().map(|operand| format!("{pointer}{operand}")),
-        ));
-    }
+/// Visits each object and array before its children.
+fn visit_pointers(node: &Value, pointer: String, visit: &mut impl FnMut(&Value, &str)) {
+    visit(node, &pointer);
     let fields = (node.as_object().into_iter().flatten()).map(|(key, child)| (key.clone(), child));
     let items =
         (get_items(node).iter().enumerate()).map(|(index, child)| (index.to_string(), child));
@@ -55,7 +57,7 @@ fn find_groups(node: &Value, pointer: String, location: Location, groups: &mut V
         .chain(items)
         .filter(|(_, child)| child.is_object() || child.is_array())
     {
-        find_groups(child, format!("{pointer}/{key}"), location, groups);
+        visit_pointers(child, format!("{pointer}/{key}"), visit);
     }
 }
 
