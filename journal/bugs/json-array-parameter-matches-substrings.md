@@ -9,7 +9,7 @@
 
 ## Symptom
 
-`DELETE FROM t WHERE code IN ?` with `["A10"]` deletes `A`, `A1` and `A10`.
+`DELETE FROM t WHERE code IN ?` with `["A10"]` deletes `A`, `A1` and `A10`. And `list_column = ?` compares JSON texts, so `[1, 2]` with a space matches no row.
 
 ## Cause
 
@@ -18,7 +18,8 @@ An array is bound as JSON, which is text to DuckDB. DuckDB binds `x IN ?` as `co
 ## Fix
 
 A nested parameter after `IN`, or as the first argument of `contains`, is cast to `VARCHAR[]` (crates/frontend/src/http/list_parameters.rs). Beside a column of another type the statement fails, as before.
+A nested parameter that is compared, and that DuckDB describes as a list or a struct, is sent as an untyped string in DuckDB's syntax. After a parameter in arithmetic DuckDB describes no type, so there it stays JSON and needs a cast.
 
 ## Cost
 
-The name of a result column without an alias shows the cast. A keyed write of that form is another request than on 0.3.0, so its retry across the upgrade is refused.
+One description for a statement that compares a nested parameter. The name of a result column without an alias shows the cast. A keyed write of that form is another request than on 0.3.0, so its retry across the upgrade is refused.

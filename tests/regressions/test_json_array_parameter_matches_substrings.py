@@ -63,3 +63,24 @@ def test_array_is_decoded(shared_cluster, condition):
     sql = f"SELECT {condition} AS is_member"
     assert post_sql(shared_cluster, uri, sql, [text, ["x", text]]) == [{"is_member": True}]
     assert post_sql(shared_cluster, uri, sql, ["b", "abc"]) == [{"is_member": True}]
+
+
+@pytest.mark.parametrize(
+    "condition", ["{} = ?", "? = {}", "{} IN (?)", "NOT {} <> ?"], ids=range(4)
+)
+def test_nested_column_compares_by_value(shared_cluster, table_name, condition):
+    uri = shared_cluster.endpoints.http_uris[0]
+    values = {
+        "ids": [1, 2],
+        "tags": ['é", \\', "null", None, "a\nb"],
+        "size": {"height": 2, "unit": "é"},
+    }
+    columns = "ids INTEGER[], tags VARCHAR[], size STRUCT(unit VARCHAR, height DOUBLE)"
+    shared_cluster.execute(
+        f"CREATE TABLE {table_name} ({columns})", f"INSERT INTO {table_name} DEFAULT VALUES"
+    )
+    sql = f"UPDATE {table_name} SET ids = ?, tags = ?, size = ?"
+    assert post_sql(shared_cluster, uri, sql, list(values.values())) is not None
+    for column, value in values.items():
+        sql = f"FROM {table_name} WHERE {condition.format(column)}"
+        assert post_sql(shared_cluster, uri, sql, [value]) == [values]

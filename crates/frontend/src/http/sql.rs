@@ -25,7 +25,9 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 
 use super::HttpError;
-use super::list_parameters::cast_searched_arrays;
+use super::list_parameters::{
+    cast_searched_arrays, format_nested_literal, is_nested, list_compared_parameters,
+};
 use super::parameter_probe::{format_probe, is_number, remove_quoted_numbers};
 use crate::protocol::EXECUTION_HEADER;
 use crate::{
@@ -137,7 +139,8 @@ async fn parse_json_request(
     let is_long_number =
         |text: &str| is_number(text) && convert_number(text, MAX_EXACT_DIGIT_COUNT).is_none();
     let (mut expected_types, mut probe_sql) = (Vec::new(), None);
-    if (request.parameters.iter()).any(|raw_value| is_long_number(raw_value.get())) {
+    let compared_indexes = list_compared_parameters(&request.sql, &values);
+    if !compared_indexes.is_empty() || values.iter().any(|text| is_long_number(text)) {
         probe_sql = remove_quoted_numbers(&request.sql);
         let sql = probe_sql.as_ref().unwrap_or(&request.sql);
         let description = match backend.describe(context, sql).await {
@@ -176,6 +179,13 @@ async fn parse_json_request(
     let (fields, columns): (Vec<_>, Vec<_>) = (request.parameters.iter().enumerate())
         .map(|(index, raw_value)| {
             let expected_type = expected_types.get(index);
+            if compared_indexes.contains(&index)
+                && expected_type.is_some_and(DataType::is_nested)
+                && let Some(text) = format_nested_literal(raw_value.get())
+            {
+                let column: ArrayRef = Arc::new(StringArray::from(vec![text]));
+                return Ok((Field::new(index.to_string(), DataType::Utf8, true), column));
+            }
             convert_parameter(index, raw_value.get(), expected_type, probe_sql.is_some())
         })
         .collect::<Result<_, _>>()?;
@@ -195,7 +205,7 @@ fn convert_parameter(
 ) -> Result<(Field, ArrayRef), HttpError> {
     let value = serde_json::from_str(json_text)
         .map_err(|error| HttpError::invalid(format!("parameter {}: {error}", index + 1)));
-    let is_nested = json_text.starts_with(['[', '{']);
+    let is_nested = is_nested(json_text);
     let column: ArrayRef = match value {
         _ if is_nested => Arc::new(StringArray::from(vec![json_text])),
         _ if is_number(json_text) => convert_number(json_text, MAX_EXACT_DIGIT_COUNT)
