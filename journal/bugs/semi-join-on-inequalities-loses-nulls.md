@@ -22,6 +22,7 @@ Fixed on gateways and query services (crates/engine/src/planner_faults.rs). If a
 Hash joins do not depend on that setting. No optimizer rule chooses the IEJoin, and `merge_join_threshold` does not apply to semi joins.
 
 The `execute` of the package's readers does the same, by the physical plan (clients/python/src/pagelayer/planner_faults.py).
+A local statement of `connect` lost them too. It gets the setting if its text has SEMI or ANTI and two inequalities (clients/python/src/pagelayer/dbapi/semi_joins.py), which misses a join in an attached view.
 
 Still open on a stock connection, which includes `reader.connection`: no statement passes through pagelayer's code, and the setting would apply to every query. It makes every range join quadratic.
 

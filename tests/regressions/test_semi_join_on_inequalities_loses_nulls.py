@@ -2,6 +2,7 @@
 
 import pytest
 
+from tests.clients.support import connect
 from tests.regressions.guard_support import execute
 from tests.regressions.outcome_support import WrongOutcomeError, check_one_of, create_schema
 from tests.regressions.planner_support import READERS, SERVERS, connect_server, open_reader
@@ -53,3 +54,16 @@ def test_stock_connection_is_right(shared_cluster, schema):
     sql = f"USE {schema}; {COUNTS} SEMI JOIN tariffs ON {CONDITION}"
     with open_reader(shared_cluster, "stock") as query:
         check_one_of(query(sql), [(839, 634)])
+
+
+def test_local_statement_keeps_nulls(shared_cluster, schema):
+    with connect(shared_cluster) as connection:
+        connection.execute("ATTACH ':memory:' AS scratch")
+        for name in ["shipments", "tariffs"]:
+            connection.execute(f"CREATE TABLE scratch.{name} AS FROM {schema}.{name}")
+        sql = f"""SELECT count(*), count(note) FROM scratch.shipments
+            SEMI JOIN scratch.tariffs ON {CONDITION}"""
+        assert connection.execute(sql).fetchall() == [(839, 634)]
+        assert connection.sql(sql).fetchall() == [(839, 634)]
+        sql = "SELECT current_setting('nested_loop_join_threshold') FROM scratch.tariffs LIMIT 1"
+        assert connection.execute(sql).fetchall() == [(5,)]

@@ -38,6 +38,7 @@ from pagelayer.dbapi.gateway_catalog import GatewayCatalog
 from pagelayer.dbapi.local import PURE_TABLE_FUNCTIONS, LocalInstance
 from pagelayer.dbapi.request import Request, get_token_range, replace_references
 from pagelayer.dbapi.results import SUCCESS_TABLE, GatewayResult, Result, create_count_table
+from pagelayer.dbapi.semi_joins import SemiJoinWorkaround
 from pagelayer.dbapi.session import OTHER_STATE, Phase, Session, Upload
 from pagelayer.dbapi.staging import STAGING_TABLE, open_staging_table
 from pagelayer.dbapi.syntax import QUERY_WORDS, WRITE_WORDS, Syntax
@@ -86,6 +87,7 @@ class Router:
         # The stored tables and other objects that the user's transaction has written.
         self.written_paths: set[tuple[str, ...]] = set()
         self._clock = Clock(self.local, session)
+        self._semi_joins = SemiJoinWorkaround(self.local)
         self._is_seeded = False
         # The variables whose values the local instance lacks.
         self._inexact_variables: set[str] = set()
@@ -474,6 +476,7 @@ class Router:
         # A column's default may read the clock.
         uses_defaults = is_write and verb in ("copy", "insert", "update", "merge")
         self._clock.prepare_statement(uses_defaults or self._reads_clock(request))
+        self._semi_joins.prepare_statement(self.instance.analyze(request.sql).tokens)
         for name, value in request.objects.items():
             self._view_names.add(name)
             self._reads_stream |= self._is_stream(value)
