@@ -111,6 +111,7 @@ The [manual](../README.md#documentation) describes the product as it is now. The
 | [history-checker](history-checker.md) | Check the promises on real processes under faults, and test the checker with planted bugs |
 | [rolling-upgrade](rolling-upgrade.md) | Rename the old installation instead of replacing its files, and check the upgrade with every client |
 | [promise-check-0.3.0](promise-check-0.3.0.md) | The independent check of release 0.3.0: its rounds, experiments and findings |
+| [contradictions](contradictions.md) | Settle each disagreement between the documents of 0.3.0 for the stronger promise |
 | [differential-test](differential-test.md) | Generate SQL from embedded DuckDB's catalog, and compare the gateway with it |
 | [reuse-differential](reuse-differential.md) | Compare reused answers exactly with embedded DuckDB on the same snapshot |
 | [request-fuzzing](request-fuzzing.md) | Fuzz a running cluster with raw protocol messages |

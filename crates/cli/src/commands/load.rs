@@ -50,7 +50,8 @@ pub struct Options {
     /// Return only once a published snapshot holds the rows.
     #[arg(long)]
     wait: bool,
-    /// Load each path only once for this key, however often the command runs.
+    /// Load each path only once for this key, however often the command runs within the gateway's
+    /// --idempotency-key-retention.
     #[arg(long, value_name = "KEY")]
     idempotency_key: Option<String>,
     #[command(flatten)]

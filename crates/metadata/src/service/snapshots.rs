@@ -21,7 +21,7 @@ const MIN_PROMISE_DURATION: Duration = Duration::from_millis(100);
 const MAX_PROMISE_DURATION: Duration = Duration::from_millis(500);
 const PROMISE_DURATION_PER_LEASE: Duration = Duration::from_millis(1);
 /// Readers are waited for until this long after `sealed_at`. The rest of P3's 15 s covers the last
-/// promise, an election, and the offset between the gateway's clock and the leader's.
+/// promise and an election.
 const MAX_UNPUBLISHED_AGE: Duration = Duration::from_secs(12);
 /// With the default `seal_interval` and a checkpoint of up to 2 s, a write is visible within 13 s.
 const DEFAULT_READINESS_TIMEOUT: Duration = Duration::from_secs(1);
@@ -154,7 +154,12 @@ impl Service {
         let (now, wall_time) = (Instant::now(), self.context.environment.wall_time());
         let min_delay = self.get_settings().publication_delay.unwrap_or_default();
         let target_index = ages.iter().rposition(|age| *age >= min_delay).unwrap_or(0);
-        let oldest_seal_age = wall_time.duration_since(database.staged[0].0.sealed_at);
+        let sealed_at = database.staged[0].0.sealed_at;
+        // The wall clocks give too low an age if the gateway's is ahead of this node's.
+        let reported_age = (timers.next_cut_times.get(&database_id))
+            .filter(|(started_at, _)| *started_at <= sealed_at)
+            .map_or(Duration::ZERO, |(_, reported_at)| now - *reported_at);
+        let oldest_seal_age = wall_time.duration_since(sealed_at).max(reported_age);
         let timeout = (self.get_settings().readiness_timeout)
             .unwrap_or(DEFAULT_READINESS_TIMEOUT)
             .max(min_delay);

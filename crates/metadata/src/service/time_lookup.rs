@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use pagelayer_core::{DatabaseId, SnapshotRecord, Timestamp};
 use pagelayer_rpc::protocol::metadata::*;
+use tokio::time::Instant;
 
 use super::Service;
 use super::timers::Timers;
@@ -54,7 +55,11 @@ impl Service {
         self.read_with_timers(|state, timers| {
             (state.get_database(report.database_id)?).get_gateway_lease(report.epoch)?;
             (timers.next_cut_times).retain(|id, _| state.databases.contains_key(id));
-            (timers.next_cut_times).insert(report.database_id, report.next_cut_time);
+            let new_entry = (report.next_cut_time, Instant::now());
+            let entry = (timers.next_cut_times.entry(report.database_id)).or_insert(new_entry);
+            if entry.0 != report.next_cut_time {
+                *entry = new_entry;
+            }
             Ok(())
         })
         .await
@@ -74,7 +79,7 @@ impl Service {
         let is_staged = (database.staged.iter()).any(|(record, _)| record.sealed_at <= time);
         let has_later_cut = (database.history.get_newest())
             .is_some_and(|newest| newest.sealed_at > time)
-            || (timers.next_cut_times.get(&database_id)).is_some_and(|next| *next > time);
+            || (timers.next_cut_times.get(&database_id)).is_some_and(|(next, _)| *next > time);
         let may_be_running = database.gateway.is_some()
             && !has_later_cut
             && now < time.saturating_add(MAX_SEAL_DURATION);

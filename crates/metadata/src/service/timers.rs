@@ -100,8 +100,9 @@ pub struct Timers {
     /// From each lease's newest [`pagelayer_rpc::protocol::metadata::SetPeerAddress`].
     pub peer_addresses: BTreeMap<LeaseId, Option<String>>,
     pub uploads: TimerSet<Epoch>,
-    /// From each database's newest [`pagelayer_rpc::protocol::metadata::ReportSealProgress`].
-    pub next_cut_times: BTreeMap<DatabaseId, pagelayer_core::Timestamp>,
+    /// From each database's newest [`pagelayer_rpc::protocol::metadata::ReportSealProgress`], with
+    /// the arrival of the first report of that value. The value is constant while a seal runs.
+    pub next_cut_times: BTreeMap<DatabaseId, (pagelayer_core::Timestamp, Instant)>,
     pub gateway_epochs: TimerSet<Epoch>,
     /// Since the leader first saw each snapshot that is staged or the newest.
     pub snapshots: TimerSet<(DatabaseId, SnapshotId)>,
