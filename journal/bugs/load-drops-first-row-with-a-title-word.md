@@ -20,7 +20,7 @@ The row `Export Ltd,5` above the header `customer,pieces` is dropped, and the lo
 
 Directly above the header, a row that fits the columns is a title only if its first cell is a label, such as `Exported` or `Report year`, and has no other word.
 That still skipped `Export,5`. Directly above `customer,pieces`, that row has the same bytes as data and as a title, and so have `Week,12` and `Report year,2026`: skipping is a silent loss for one reading, and storing a wrong row for the other. So a row that fits the columns and is as full as the usual row is now refused there, whatever its words are.
-A row with a title's label that is sparser than the usual row, or is followed by an empty line, is still skipped unless the data has the like.
+A row with a title's label that is sparser than the usual row, or is followed by an empty line, is still skipped unless the data has the like. One word beside a number, as in `Export,5,`, needs that empty line.
 
 ## Cost
 

@@ -18,7 +18,7 @@ Ties between delimiters went to the comma, a possible list decided the decimal s
 
 ## Fix
 
-Fixed: a tie asks for `delimiter`, a possible list asks for `decimal`, numeric dates take no commas, and spreadsheet errors count as one outlier.
+Fixed: a tie asks for `delimiter`, a possible list asks for `decimal`, numeric dates take no commas, and spreadsheet errors count as one outlier, even beside a single number. The word `epoch` in a nested value, which DuckDB takes for a date, is refused.
 
 `1.234` between commas asks for `decimal` too, unless a value of the file decides it. The file `1.234`, `12.567` has the same bytes whether it holds fractions or grouped integers, so any reading is wrong by a factor of 1,000 for one of them.
 

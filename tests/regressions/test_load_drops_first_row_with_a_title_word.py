@@ -20,3 +20,10 @@ def test_status_above_the_header_is_refused(shared_cluster, tmp_path):
     Loader(shared_cluster, tmp_path).check(
         "status TEXT, pieces INT", contents, Refusal("looks like data")
     )
+
+
+def test_sparse_row_with_a_word_and_a_number_is_refused(shared_cluster, tmp_path):
+    contents = "Export,5,\ndirection,pieces,note\nImport,6,late\nTransit,7,early\n"
+    Loader(shared_cluster, tmp_path).check(
+        "direction TEXT, pieces INT, note TEXT", contents, Refusal("looks like data")
+    )

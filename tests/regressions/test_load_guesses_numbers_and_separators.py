@@ -37,6 +37,14 @@ def test_several_spreadsheet_errors_do_not_make_numbers_text(loader):
     loader.check(None, text, Refusal("row 2: '#DIV/0!'"))
 
 
+def test_a_spreadsheet_error_beside_one_number_is_refused(loader):
+    loader.check(None, "id,rate\n1,9.5\n2,#DIV/0!\n", Refusal("row 2: '#DIV/0!'"))
+
+
+def test_the_nested_word_epoch_is_not_a_date(loader):
+    loader.check(None, '{"job": {"unit": "epoch"}}\n', Refusal("year of four digits"))
+
+
 def test_a_point_that_may_group_digits_is_refused(loader):
     loader.check("id INT, weight DOUBLE", "id,weight\n1,1.234\n2,12.567\n", Refusal("`decimal`"))
 

@@ -423,6 +423,12 @@ fn find_skipped_data<'a>(
         Some((word, _)) if is_separated(index) => data_words.iter().all(|other| other.0 != word),
         // Nothing tells a title that is as full as the rows from one of them.
         _ if !data_rows.is_empty() && row.count_filled_cells() >= median_filled_count => false,
+        // One word beside a number, as in `Export,5`, is an ordinary row.
+        _ if !row.cells[0].trim().contains(' ')
+            && (row.cells.iter()).any(|cell| classify_cell(cell) == Some(CellKind::Number)) =>
+        {
+            false
+        }
         // `created` may be a status if `printed` is one.
         Some((word, true)) => !(data_words.iter())
             .any(|(other, is_label)| *is_label && other.ends_with("ed") == word.ends_with("ed")),

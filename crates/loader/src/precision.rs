@@ -161,7 +161,7 @@ impl Category {
                     .trim_start_matches('-')
                     .bytes()
                     .take_while(u8::is_ascii_digit);
-                if (1..4).contains(&year.count()) {
+                if (1..4).contains(&year.count()) || text.eq_ignore_ascii_case("epoch") {
                     return Err(
                         "does not start with a year of four digits, as 2024-12-31 does: correct it, or use the type VARCHAR",
                     );

@@ -286,9 +286,12 @@ impl Profile {
 
     /// The value that alone would make a column of numbers text, such as "Total" or "#DIV/0!".
     pub fn get_only_non_number(&self) -> Option<&Example> {
-        let is_outlier =
-            self.non_numbers.len() == 1 && self.number_count >= MIN_OUTLIER_NUMBER_COUNT;
-        (self.non_numbers.first()).filter(|_| is_outlier && !self.has_only_ip_addresses)
+        let [value] = &self.non_numbers[..] else {
+            return None;
+        };
+        let is_outlier = self.number_count >= MIN_OUTLIER_NUMBER_COUNT
+            || (self.number_count > 0 && is_spreadsheet_error(&value.text));
+        (is_outlier && !self.has_only_ip_addresses).then_some(value)
     }
 
     /// The first value of a column of numbers that may all be identifiers. A numeric column of an

@@ -2,7 +2,7 @@
 
 import datetime
 import sys
-from collections.abc import Mapping, Sequence, Sized
+from collections.abc import Iterable, Mapping, Sequence, Sized
 from typing import Any
 
 import pyarrow as pa
@@ -22,7 +22,7 @@ def is_in_memory(data: Any) -> bool:
 def convert_to_table(data: Any) -> pa.Table:
     pandas = sys.modules.get("pandas")
     if pandas is None or not isinstance(data, pandas.DataFrame):
-        return pa.table(data)
+        return convert_columns(data) if isinstance(data, dict) else pa.table(data)
     # A named index level is data. An unnamed one holds row numbers.
     names = data.index.names
     unnamed_levels = [level for level, name in enumerate(names) if name in (None, "")]
@@ -36,14 +36,28 @@ def convert_to_table(data: Any) -> pa.Table:
         dtype = getattr(source.dtype, "categories", source).dtype
         if dtype != "object" or pandas.api.types.infer_dtype(source) in EXACT_OBJECT_KINDS:
             continue
-        for value, scalar in zip(source, column, strict=True):
-            if not is_same_scalar(value, scalar):
-                raise ValueError(
-                    f"column {name!r} has the Arrow type {column.type}, which would store "
-                    f"{value!r} as {format_scalar(scalar)}: "
-                    "convert the column to one type, or to text"
-                )
+        check_column_values(name, source, column)
     return table
+
+
+def convert_columns(columns: Mapping[str, Any]) -> pa.Table:
+    table = pa.table(columns)
+    for (name, source), column in zip(columns.items(), table.columns, strict=True):
+        if isinstance(source, list | tuple) and (
+            pa.types.is_temporal(column.type) or pa.types.is_nested(column.type)
+        ):
+            check_column_values(name, source, column)
+    return table
+
+
+def check_column_values(name: str, source: Iterable[Any], column: pa.ChunkedArray) -> None:
+    for value, scalar in zip(source, column, strict=True):
+        if not is_same_scalar(value, scalar):
+            raise ValueError(
+                f"column {name!r} has the Arrow type {column.type}, which would store "
+                f"{value!r} as {format_scalar(scalar)}: "
+                "convert the column to one type, or to text"
+            )
 
 
 def check_parameters(parameters: Any) -> None:

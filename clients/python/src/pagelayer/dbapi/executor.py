@@ -167,8 +167,12 @@ class Executor:
         if router.may_have_local_transaction:
             router.local.abort()
             if is_committed:
-                # Without a transaction, this does nothing.
-                router.local.commit()
+                try:
+                    # Without a transaction, this does nothing.
+                    router.local.commit()
+                except duckdb.Error as error:
+                    self.session.record_commit_error(error)
+                    raise
             else:
                 with contextlib.suppress(duckdb.TransactionException):
                     router.local.rollback()

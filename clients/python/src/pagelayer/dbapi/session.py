@@ -289,6 +289,10 @@ class Session(Writer):
         self.phase = Phase.AUTOCOMMIT
         self.check_last_commit()
 
+    def record_commit_error(self, error: duckdb.Error) -> None:
+        """The commit of the attached databases, which follows the gateway's, has failed."""
+        self._commit_error, self.is_committed = type(error)(*error.args), False
+
     @run_exclusively
     def check_last_commit(self) -> None:
         """Raises an error if no statement has followed a commit, and that has not taken effect."""
