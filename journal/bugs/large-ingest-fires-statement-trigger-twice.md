@@ -17,7 +17,7 @@ A trigger that records each load's row count has two rows after one ingest of 19
 
 ## Fix
 
-A load of 32 MiB or more into a table with triggers fills a temporary table with the target's column types, and inserts from it in one statement. The same transaction drops that table.
+A load into a table with triggers fills a temporary table with the target's column types, and inserts from it in one statement. The same transaction drops that table.
 
 ## Cost
 

@@ -24,13 +24,15 @@ The manual admits only the sign of a zero.
 ## Fix
 
 A statement whose plan updates an `INTERVAL` in place, also inside a struct, runs with DuckDB's `debug_force_update_to_del_and_insert` (`Fault::EqualInterval` in `planner_faults.rs`). So does an update
-without a plan, if its table has an `INTERVAL`. The commit is still checkpointed.
+without a plan, if it names such a column or may set unnamed ones. The commit is still checkpointed.
 
 That is impossible for a table that a foreign key references, because DuckDB refuses to delete a referenced row, and for a `MERGE` with several `WHEN MATCHED` actions, which [would repeat rows](interval-merge-repeats-rows.md).
 The skip applies only to a vector without updates. So `equal_intervals.rs` first adds a microsecond to the column, and subtracts it again, in the statement's transaction. For an `UPDATE` or `MERGE` without a volatile expression,
 it selects the rows with the statement's own join and filter. Otherwise it takes all rows. A source that chooses other rows each time, as an unordered `LIMIT` may, could still reach a vector without updates; that was not observed.
 
 The statement is refused if those two updates are impossible or visible: the interval is inside a struct or a union, a `CHECK` rejects the changed value, or the table has an `UPDATE` trigger.
+
+The first version copied the filter with its `?` markers, which then took the values of earlier markers.
 
 Setting NULL first does not help, because DuckDB compares with the stored value and its stored validity. One row for each vector would be cheaper, but SQL does not show where vectors begin.
 

@@ -161,3 +161,24 @@ def test_trigger_stores_the_term(shared_cluster, table_name, is_referenced):
         COUNT_TERMS.format(table=table_name),
     )
     assert rows == [("1 month", 2500), ("30 days", 2500)]
+
+
+@pytest.mark.parametrize(
+    ("assignment", "value"), [("term = ?", "30 days"), ("term = '30 days', note = note * ?", 2)]
+)
+def test_markers_select_the_referenced_rows(shared_cluster, table_name, assignment, value):
+    create_plans(shared_cluster, table_name)
+    with shared_cluster.connect_writer() as writer, writer.cursor() as cursor:
+        cursor.executemany(
+            f"UPDATE {table_name} SET {assignment} WHERE id = ?",
+            pa.table({"1": [value] * 2, "2": [3000, 4999]}),
+        )
+    rows = shared_cluster.execute(f"SELECT id FROM {table_name} WHERE term::TEXT = '30 days'")
+    assert rows == [(3000,), (4999,)]
+
+
+def test_update_without_a_plan_of_another_column_is_accepted(shared_cluster, table_name):
+    create_plans(shared_cluster, table_name, "STRUCT(length INTERVAL)", "{length: '1 month'}")
+    with shared_cluster.connect_writer() as writer, writer.cursor() as cursor:
+        cursor.execute(f"UPDATE {table_name} SET note = $1 + $1 WHERE id = 7", [2])
+    assert shared_cluster.execute(f"SELECT sum(note) FROM {table_name}") == [(4,)]

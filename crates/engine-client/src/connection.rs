@@ -333,6 +333,11 @@ impl EngineConnection for ProcessConnection {
             .await
     }
 
+    async fn store_query(&mut self, table_sql: &str, query: &str) -> EngineResult<()> {
+        let request = Request::StoreQuery(table_sql.to_owned(), query.to_owned());
+        self.call(request, &[]).await.map(drop)
+    }
+
     async fn begin(&mut self) -> EngineResult<()> {
         self.call(Request::Begin, &[]).await.map(drop)
     }

@@ -219,6 +219,12 @@ pub trait EngineConnection: Send + 'static {
         parameters: Option<RecordBatch>,
     ) -> EngineResult<Vec<RecordBatch>>;
 
+    /// Creates the table `table_sql` from a client's `query`, which runs as it would in [`Self::execute`].
+    async fn store_query(&mut self, table_sql: &str, query: &str) -> EngineResult<()> {
+        let sql = format!("CREATE TABLE {table_sql} AS {query}");
+        self.execute_trusted(&sql, None).await.map(drop)
+    }
+
     /// Starts a transaction and takes its snapshot.
     async fn begin(&mut self) -> EngineResult<()>;
 

@@ -11,7 +11,7 @@ use crate::reader::{ReaderReply, ReaderRequest};
 use crate::types::*;
 
 /// The gateway passes this as the engine's only argument.
-pub const PROTOCOL_VERSION: u32 = 3;
+pub const PROTOCOL_VERSION: u32 = 4;
 /// The engine exits with this status after it has printed a fatal error.
 pub const ERROR_EXIT_STATUS: i32 = 1;
 pub const HOST_FAILURE_EXIT_STATUS: i32 = 75;
@@ -74,6 +74,8 @@ pub enum Request {
     FetchBatch,
     /// Optionally the parameters.
     ExecuteTrusted(String),
+    /// The SQL name of a new table, and a client's query for its rows.
+    StoreQuery(String, String),
     Begin,
     Commit,
     Rollback,

@@ -8,11 +8,11 @@ use pagelayer_engine_protocol::constraints::CONSTRAINTS_SQL;
 use pagelayer_engine_protocol::types::*;
 use serde_json::Value;
 
-use crate::catalog::{create_table_name, get_path, get_plan, list_columns};
+use crate::catalog::{create_table_name, get_items, get_path, get_plan, list_columns};
 use crate::duckdb::{Connection, Parameters};
-use crate::partition::Modification;
+use crate::partition::{Modification, number_parameters};
 use crate::replay::{FIRST_UNCOMMITTED_ROW_ID, list_updated_definitions};
-use crate::sql::TokenCursor;
+use crate::sql::{TokenCursor, unquote};
 
 const ROW_IDS_TABLE: &str = "temp.main.__pagelayer_interval_rows";
 
@@ -27,8 +27,9 @@ pub struct IntervalColumn {
 /// The columns that this write operator updates in place.
 pub fn list_planned_columns(node: &Value) -> Vec<IntervalColumn> {
     let table = create_table_name(&get_path(&node["table_info"]));
-    let definitions = list_updated_definitions(node).into_iter();
-    Vec::from_iter(definitions.filter_map(|(_, column)| {
+    let definitions = (list_updated_definitions(node).into_iter().enumerate())
+        .filter(|(position, _)| !keeps_value(node, *position));
+    Vec::from_iter(definitions.filter_map(|(_, (_, column))| {
         Some(IntervalColumn {
             table: (table.clone()).filter(|_| column["type"].to_string().contains("INTERVAL"))?,
             name: column["name"].as_str()?.to_owned(),
@@ -37,10 +38,31 @@ pub fn list_planned_columns(node: &Value) -> Vec<IntervalColumn> {
     }))
 }
 
-/// For a statement without a plan, which may update any column of `tables`. DuckDB never updates a
+/// For RETURNING, a trigger or a CHECK, the binder sets further columns to their own values. Unlike a
+/// column in the statement's text, such a reference has no name.
+fn keeps_value(node: &Value, position: usize) -> bool {
+    let (reference, projection) = (&node["expressions"][position], &node["children"][0]);
+    let value = &projection["expressions"][reference["index"].as_u64().unwrap_or(0) as usize];
+    node["type"] == "LOGICAL_UPDATE"
+        && projection["type"] == "LOGICAL_PROJECTION"
+        && [reference, value]
+            .iter()
+            .all(|node| node["type"] == "BOUND_REF")
+        && value.get("alias").is_none()
+}
+
+/// Whether this operator is a MERGE, each of whose actions would insert a row that several source rows match.
+pub fn has_several_matched_actions(node: &Value) -> bool {
+    (get_items(&node["actions"]).iter())
+        .any(|entry| entry["key"] == "WHEN_MATCHED" && get_items(&entry["value"]).len() > 1)
+}
+
+/// For the statement in `cursor`, which has no plan, and writes to `tables`. DuckDB never updates a
 /// list, an array or a map in place.
 pub fn list_stored_columns(
     connection: &Connection,
+    cursor: &TokenCursor,
+    has_trigger: bool,
     tables: &[TableName],
 ) -> EngineResult<Vec<IntervalColumn>> {
     let sql = "SELECT database_name, schema_name, table_name, column_name, data_type
@@ -53,24 +75,46 @@ pub fn list_stored_columns(
         name,
         is_nested: data_type != "INTERVAL",
     });
-    Ok(Vec::from_iter(
-        columns.filter(|column| tables.contains(&column.table)),
-    ))
+    let sets_unnamed_columns = has_trigger
+        || (0..cursor.len())
+            .any(|index| cursor[index].is("merge") || cursor.is_at(index, &["or", "replace"]));
+    let is_named =
+        |name: &str| (cursor.iter()).any(|token| unquote(token).eq_ignore_ascii_case(name));
+    Ok(Vec::from_iter(columns.filter(|column| {
+        tables.contains(&column.table) && (sets_unnamed_columns || is_named(&column.name))
+    })))
 }
 
-/// Whether a statement can delete and insert its rows. A foreign key forbids that for the rows that
-/// it references, and each action of a MERGE would insert a row that several source rows match.
-pub fn can_reinsert_rows(
-    connection: &Connection,
-    cursor: &TokenCursor,
-    written_tables: &[TableName],
-) -> EngineResult<bool> {
+/// DuckDB refuses to delete and insert a row that a foreign key references.
+pub fn has_referenced_table(connection: &Connection, tables: &[TableName]) -> EngineResult<bool> {
     let sql = format!(
         "SELECT database_name, schema_name, referenced_table FROM {CONSTRAINTS_SQL}
             WHERE constraint_type = 'FOREIGN KEY'"
     );
-    Ok(!cursor.has_several_matched_actions()
-        && !has_listed_table(connection, &sql, |table| written_tables.contains(table))?)
+    has_listed_table(connection, &sql, |table| tables.contains(table))
+}
+
+/// Whether the tables of `columns` have a CHECK, and none on those columns. An insert evaluates it
+/// again, and an old row may no longer pass one that depends on the time.
+pub fn has_only_other_checks(
+    connection: &Connection,
+    columns: &[IntervalColumn],
+) -> EngineResult<bool> {
+    let sql = format!(
+        "SELECT database_name, schema_name, table_name, unnest(constraint_column_names)
+            FROM {CONSTRAINTS_SQL} WHERE constraint_type = 'CHECK'"
+    );
+    let mut has_check = false;
+    for [catalog, schema, table, name] in connection.query_strings(&sql, &[])? {
+        let table = TableName::new(&catalog, &schema, &table);
+        for column in columns.iter().filter(|column| column.table == table) {
+            if column.name.eq_ignore_ascii_case(&name) {
+                return Ok(false);
+            }
+            has_check = true;
+        }
+    }
+    Ok(has_check)
 }
 
 fn has_listed_table(
@@ -117,7 +161,10 @@ impl IntervalUpdate {
             let names = list_columns(connection, &column.table)?;
             has_row_ids &= !names.iter().any(|name| name.eq_ignore_ascii_case("rowid"));
         }
-        let row_query = match format_row_query(cursor).filter(|_| is_repeatable && has_row_ids) {
+        // The query lacks some of the statement's `?` markers.
+        let numbered_sql = number_parameters(cursor);
+        let cursor = TokenCursor::new(connection, &numbered_sql)?;
+        let row_query = match format_row_query(&cursor).filter(|_| is_repeatable && has_row_ids) {
             Some(sql) if get_plan(connection, &sql)?.is_some() => Some(sql),
             _ => None,
         };
@@ -126,6 +173,11 @@ impl IntervalUpdate {
             row_query,
             has_row_ids,
         })
+    }
+
+    /// Whether it reads only the rows that the statement may change.
+    pub fn is_selective(&self) -> bool {
+        self.row_query.is_some()
     }
 
     /// Call it before each execution of the statement, in its transaction. After the first, only

@@ -174,6 +174,20 @@ impl StatementExecutor {
         Ok(result)
     }
 
+    /// Creates the table `table_sql` from a client's `query`, with the workarounds that it needs.
+    pub fn store_query(&mut self, table_sql: &str, query: &str) -> EngineResult<()> {
+        let approved = &self.approve(query)?.approved;
+        let connection = &self.connection;
+        let replacement = run_planning(|| {
+            (self.workarounds).apply(connection, approved, None, self.is_in_transaction)
+        })?;
+        let query = replacement.map_or(Ok(query.to_owned()), |statement| statement.get_text())?;
+        let allocation_check = (approved.catches_allocation_failures).then(AllocationCheck::start);
+        let statement = connection.parse_one(&format!("CREATE TABLE {table_sql} AS {query}"))?;
+        run_planning(|| connection.start(&statement, &Parameters::default()))?.drain()?;
+        allocation_check.map_or(Ok(()), AllocationCheck::verify)
+    }
+
     /// Approves an INSERT of literal rows by its cached template, which needs no plan.
     fn approve_by_template(&mut self, sql: &str) -> Option<ApprovedStatement> {
         let sql = Some(sql).filter(|sql| sql.len() <= MAX_SHORT_INSERT_BYTES)?;

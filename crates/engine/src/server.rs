@@ -248,9 +248,10 @@ fn handle_request_within_ceiling(
         | Request::ListSequenceArguments(_)
         | Request::Analyze(_)
         | Request::Execute(_)
+        | Request::StoreQuery(..)
         | Request::FetchBatch
         | Request::Reader(_) => Activity::Statement,
-        // The engine of a long query stores the result of a client's query with this request.
+        // The engine of a long query copies a table with this request.
         Request::ExecuteTrusted(_)
             if (DATABASE.get()).is_some_and(|database| database.writer.is_none()) =>
         {

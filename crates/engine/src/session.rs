@@ -284,6 +284,9 @@ impl Session {
                 has_failed_call: (self.spill_suspension.take())
                     .is_some_and(|suspension| suspension.has_failed_call()),
             },
+            Request::StoreQuery(table_sql, query) => {
+                (self.executor.store_query(&table_sql, &query)).map(|()| Reply::Done)?
+            }
             Request::Begin => self.executor.begin().map(|()| Reply::Done)?,
             Request::Commit => self.executor.commit().map(|()| Reply::Done)?,
             Request::Rollback => self.executor.rollback().map(|()| Reply::Done)?,

@@ -11,6 +11,8 @@ use crate::sql::TokenCursor;
 
 /// It is on every search path.
 const DEFAULT_SCHEMA: &str = "main";
+/// A table's name reaches these words of its generated columns, which may trigger a planner fault.
+const GENERATED_COLUMN_WORDS: [&str; 5] = ["date", "date_part", "datepart", "extract", "timestamp"];
 
 /// What each view, macro and trigger mentions. Entries are only added, so they cover the catalog
 /// of every connection and transaction.
@@ -63,6 +65,8 @@ impl Scanner {
     ) -> EngineResult<Definitions> {
         let sql = "SELECT 'view', schema_name, view_name, sql, internal FROM system.main.duckdb_views()
             UNION ALL SELECT 'trigger', schema_name, table_name, sql, false FROM system.main.duckdb_triggers()
+            UNION ALL SELECT 'table', schema_name, table_name, sql, false FROM system.main.duckdb_tables()
+                WHERE system.main.contains(sql, 'GENERATED ALWAYS')
             UNION ALL SELECT function_type, schema_name, function_name, macro_definition, internal
                 FROM system.main.duckdb_functions() WHERE macro_definition IS NOT NULL";
         let mut definitions = Definitions::default();
@@ -126,6 +130,11 @@ impl Scanner {
         let name = &target.reference.name;
         if cursor[0].is("create") {
             let object_type = cursor[cursor.find_object_type()].text.to_ascii_lowercase();
+            let may_generate_column =
+                (0..cursor.len()).any(|index| cursor.is_at(index, &["as", "("]));
+            if object_type == "table" && !may_generate_column {
+                return;
+            }
             // Only a view needs its schema.
             let schema = (analysis.defined_objects.iter())
                 .find(|(object_type, _)| *object_type == ObjectType::View)
@@ -139,6 +148,10 @@ impl Scanner {
                 let key = definitions.add_view(schema.clone(), new_name.clone());
                 definitions.copy(&Reference::View(schema, name.clone()), key);
             }
+            definitions.copy(
+                &Reference::Name(name.clone()),
+                Reference::Name(new_name.clone()),
+            );
             definitions.copy(&Reference::Write(name), Reference::Write(new_name));
         }
     }
@@ -157,6 +170,12 @@ impl Scanner {
                 let schema = normalize_name(if is_internal { DEFAULT_SCHEMA } else { schema });
                 let key = definitions.add_view(schema, name);
                 (key, Some(Reference::ComputedTable))
+            }
+            "table" => {
+                let words =
+                    (GENERATED_COLUMN_WORDS.into_iter()).filter(|word| references.has_word(word));
+                let keywords = words.map(|word| Reference::Keyword(word.to_owned()));
+                return definitions.add(Reference::Name(name), keywords.collect());
             }
             "trigger" => (Reference::Write(name), None),
             "macro" | "table_macro" | "function" => {

@@ -47,7 +47,9 @@ use self::seed::{SEED_FUNCTION, check_seed_calls, create_seed_error};
 pub use self::syntax::{check_spelling, get_control_kind, normalize_name};
 use crate::duckdb::StatementType::*;
 use crate::duckdb::{Connection, Signature, Statement};
-use crate::equal_intervals::{IntervalUpdate, can_reinsert_rows, list_stored_columns};
+use crate::equal_intervals::{
+    IntervalUpdate, has_only_other_checks, has_referenced_table, list_stored_columns,
+};
 use crate::index_records::check_unique_indexes;
 use crate::new_views::ViewChange;
 use crate::partition::{self, PartitionStatement, Rewrite};
@@ -266,9 +268,10 @@ impl Guard {
         approved.catches_allocation_failures = reached.calls_any(SERIALIZING_FUNCTIONS);
         let analysis = &mut approved.analysis;
         let reads_tables = analysis.reads_unknown_tables || !analysis.read_tables.is_empty();
-        if analysis.kind != StatementKind::Definition
-            && (reads_tables || approved.catches_allocation_failures)
-        {
+        // An index must not bind a workaround's temporary macro.
+        let runs_query = analysis.kind != StatementKind::Definition
+            || (cursor.is_at(0, &["create"]) && cursor.is_at(cursor.find_object_type(), &["type"]));
+        if runs_query && (reads_tables || approved.catches_allocation_failures) {
             approved.suspected_faults = self.list_suspected_faults(planned.sql, &reached);
         }
         if approved.must_reinsert_rows {
@@ -475,7 +478,7 @@ impl Guard {
         // The plan has no type that an ALTER takes from its USING expression.
         let alters_type = cursor.is_at(0, &["alter", "table"]) && references.has_word("type");
         approved.has_planned_types = inspector.has_plan && !alters_type;
-        avoid_equal_intervals(cursor, &mut inspector, approved)?;
+        avoid_equal_intervals(cursor, &reached, &mut inspector, approved)?;
         approved.analysis = inspector.finish()?;
         Ok(())
     }
@@ -603,6 +606,7 @@ impl Guard {
 /// Chooses how the statement in `cursor` stores an INTERVAL that equals the stored one.
 fn avoid_equal_intervals(
     cursor: &TokenCursor,
+    reached: &References,
     inspector: &mut Inspector,
     approved: &mut ApprovedStatement,
 ) -> EngineResult<()> {
@@ -611,23 +615,38 @@ fn avoid_equal_intervals(
     // Each update of an INTERVAL in place needs a checkpoint.
     let columns =
         match !inspector.has_plan && analysis.updates_in_place && analysis.needs_checkpoint {
-            true => list_stored_columns(connection, tables)?,
+            true => list_stored_columns(connection, cursor, reached.has_word("trigger"), tables)?,
             false => std::mem::take(&mut inspector.interval_columns),
         };
     if columns.is_empty() || analysis.kind == StatementKind::Definition {
         return Ok(());
     }
-    if can_reinsert_rows(connection, cursor, tables)? {
+    let would_repeat_rows = match inspector.has_plan {
+        true => inspector.has_several_matched_actions,
+        false => {
+            cursor.has_several_matched_actions()
+                || (reached.has_word("trigger") && reached.has_word("matched"))
+        }
+    };
+    let can_reinsert = !would_repeat_rows && !has_referenced_table(connection, tables)?;
+    if can_reinsert
+        && (approved.partition_statement.is_some() || !has_only_other_checks(connection, &columns)?)
+    {
         approved.must_reinsert_rows = true;
         return Ok(());
     }
     let is_repeatable = tables.iter().all(|table| *table == tables[0])
         && !inspector.is_volatile
         && !approved.names_sequence_function
-        && !cursor
-            .find_nested_verbs()
-            .any(|verb| cursor.is_write_verb(verb));
-    let update = IntervalUpdate::create(connection, cursor, columns, is_repeatable)?;
+        && !(cursor.find_nested_verbs()).any(|verb| cursor.is_write_verb(verb));
+    let update = match IntervalUpdate::create(connection, cursor, columns, is_repeatable) {
+        Ok(update) if update.is_selective() || !can_reinsert => update,
+        Err(error) if error.kind != EngineErrorKind::Invalid || !can_reinsert => return Err(error),
+        _ => {
+            approved.must_reinsert_rows = true;
+            return Ok(());
+        }
+    };
     if let Some(PartitionStatement::Rewrite(rewrite)) = &mut approved.partition_statement {
         rewrite.interval_update = Some(update);
     } else {

@@ -16,7 +16,7 @@ use super::{create_file_error, create_protected_error};
 pub use crate::catalog::get_items;
 use crate::catalog::{create_table_name, get_path, get_plan};
 use crate::duckdb::Connection;
-use crate::equal_intervals::{IntervalColumn, list_planned_columns};
+use crate::equal_intervals::{IntervalColumn, has_several_matched_actions, list_planned_columns};
 use crate::new_views::ViewChange;
 use crate::partition;
 
@@ -76,6 +76,8 @@ pub struct Inspector<'a> {
     pub returning_tables: Vec<TableName>,
     /// Those that the plan updates in place.
     pub interval_columns: Vec<IntervalColumn>,
+    /// Also in a trigger.
+    pub has_several_matched_actions: bool,
 }
 
 impl<'a> Inspector<'a> {
@@ -95,6 +97,7 @@ impl<'a> Inspector<'a> {
             late_scanned_table: None,
             returning_tables: Vec::new(),
             interval_columns: Vec::new(),
+            has_several_matched_actions: false,
         }
     }
 
@@ -228,6 +231,7 @@ impl<'a> Inspector<'a> {
         self.analysis.updates_in_place |=
             crate::replay::list_updated_columns(node).next().is_some();
         self.interval_columns.extend(list_planned_columns(node));
+        self.has_several_matched_actions |= has_several_matched_actions(node);
         let mut path = get_path(&node["table_info"]);
         self.add_written_table(&path)?;
         (self.analysis.referencing_tables).extend(check_referencing_tables(self.connection, node)?);

@@ -19,7 +19,7 @@ mod sizes;
 mod sources;
 mod statement;
 
-pub use clauses::Modification;
+pub use clauses::{Modification, number_parameters};
 pub use compaction::compact_partitions;
 pub use execution::execute;
 pub use layout::{attach_partition, create_empty_copy, drop_table, list_full_tables, roll_table};

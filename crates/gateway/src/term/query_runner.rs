@@ -94,7 +94,7 @@ impl QueryRunner for SnapshotQueryRunner {
         let check_query = async |mut connection: Box<dyn EngineConnection>| {
             let analysis = connection.analyze(query).await?.analysis;
             (grant.check_analysis(&analysis)).map_err(EngineError::denied)?;
-            Ok(((), query.to_owned()))
+            Ok(((), StoredQuery::Client(query.to_owned())))
         };
         let stored = self.store_query(name, SnapshotSelector::Latest, check_query);
         Ok(stored.await?.1)
@@ -108,12 +108,18 @@ impl QueryRunner for SnapshotQueryRunner {
     ) -> EngineResult<(TableCopy, QueryResult)> {
         let read_definition = async |mut connection: Box<dyn EngineConnection>| {
             let copy = TableCopy::read(&mut *connection, table).await?;
-            let query = copy.rows_sql.clone();
+            let query = StoredQuery::Trusted(copy.rows_sql.clone());
             Ok((copy, query))
         };
         let selector = SnapshotSelector::Id(snapshot_id);
         self.store_query(name, selector, read_definition).await
     }
+}
+
+enum StoredQuery {
+    /// It needs the workarounds for DuckDB's planner.
+    Client(String),
+    Trusted(String),
 }
 
 impl SnapshotQueryRunner {
@@ -151,7 +157,7 @@ impl SnapshotQueryRunner {
     }
 
     /// Opens a snapshot, and stores the result of the query that `prepare` returns with its value.
-    async fn store_query<T, F: Future<Output = EngineResult<(T, String)>>>(
+    async fn store_query<T, F: Future<Output = EngineResult<(T, StoredQuery)>>>(
         &self,
         name: &str,
         selector: SnapshotSelector,
@@ -166,14 +172,18 @@ impl SnapshotQueryRunner {
             let (value, query) = prepare(engine.connect().await?).await?;
             let mut connection = engine.connect().await?;
             let path = quote_string(&result.path.to_string_lossy());
-            for sql in [
-                // Without `HIDDEN`, a query of the catalog would list its own result.
-                format!("ATTACH {path} AS {name} (HIDDEN)"),
-                format!("CREATE TABLE {name}.{RESULT_TABLE} AS {query}"),
-                format!("CHECKPOINT {name}"),
-            ] {
-                connection.execute_trusted(&sql, None).await?;
+            // Without `HIDDEN`, a query of the catalog would list its own result.
+            let sql = format!("ATTACH {path} AS {name} (HIDDEN)");
+            connection.execute_trusted(&sql, None).await?;
+            let table = format!("{name}.{RESULT_TABLE}");
+            match query {
+                StoredQuery::Client(query) => connection.store_query(&table, &query).await?,
+                StoredQuery::Trusted(query) => {
+                    let sql = format!("CREATE TABLE {table} AS {query}");
+                    connection.execute_trusted(&sql, None).await?;
+                }
             }
+            (connection.execute_trusted(&format!("CHECKPOINT {name}"), None)).await?;
             engine.kill();
             engine.wait_for_exit().await;
             EngineResult::Ok(value)

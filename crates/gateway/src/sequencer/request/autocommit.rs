@@ -79,7 +79,10 @@ impl Autocommit {
             if result.is_err() && settings.restore(&mut **write.lease).await.is_err() {
                 (write.lease).record_commit_error(&SequencerError::SessionLost);
             }
-            settings.discard(&mut **write.lease).await?;
+            // The write may be committed, so this error must not replace its outcome.
+            if let Err(error) = settings.discard(&mut **write.lease).await {
+                tracing::warn!(%error, "cannot remove the copies of a session's variables");
+            }
         }
         if let Some(long_query) = write.long_query {
             long_query.finish(write.lease).await;

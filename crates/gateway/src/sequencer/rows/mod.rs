@@ -14,6 +14,6 @@ pub use self::fingerprint::{combine_hashes, hash_parameters};
 pub use self::input::{prepare_parameters, prepare_rows};
 pub use self::ipc::{decode_batches, encode_batches};
 pub use self::result_stream::ResultSender;
-pub use self::row_groups::{ROW_GROUP_ROWS, RowGroupWriter, is_one_call};
+pub use self::row_groups::{ROW_GROUP_ROWS, RowGroupWriter};
 pub use self::spool::{Spool, SpoolSpace};
 pub use self::step_size::{TARGET_STEP_DURATION, compute_step_rows};

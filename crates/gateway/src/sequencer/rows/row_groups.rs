@@ -32,11 +32,6 @@ impl Default for RowGroupWriter {
     }
 }
 
-/// Whether [`RowGroupWriter::append`] sends a transaction's first rows of `size_bytes` in one call.
-pub fn is_one_call(size_bytes: u64) -> bool {
-    size_bytes < CALL_BYTES as u64
-}
-
 type Chunks<'a> = BoxStream<'a, Result<Vec<RecordBatch>>>;
 
 impl RowGroupWriter {

@@ -15,9 +15,7 @@ use crate::sequencer::api::{IngestMode, Outcome};
 use crate::sequencer::append::Load;
 use crate::sequencer::catalog::{Catalog, CatalogVersion, Footprint, Grant, TableSet};
 use crate::sequencer::error::{Result, SequencerError};
-use crate::sequencer::rows::{
-    ResultSender, Spool, SpoolSpace, combine_hashes, hash_parameters, is_one_call,
-};
+use crate::sequencer::rows::{ResultSender, Spool, SpoolSpace, combine_hashes, hash_parameters};
 use crate::sequencer::runtime::Runtime;
 use crate::sequencer::session::ConnectionLease;
 
@@ -398,8 +396,9 @@ impl Load {
         let chunks = self.rows.read_chunks().chain(stream::iter(empty_chunk));
         let writer = &runtime.row_group_writer;
         let rows_hash = self.rows.compute_hash().await?;
-        // Each call of `writer` is a statement, and would fire the statement triggers.
-        if plan.has_triggers && !is_one_call(self.rows.size_bytes()) {
+        // Each call of `writer` is a statement, and would fire the statement triggers. It would also run
+        // them without the workarounds for DuckDB's planner.
+        if plan.has_triggers {
             let buffer = TableName::new("temp", "main", crate::engine::LOAD_BUFFER_TABLE);
             let names = (schema.fields().iter()).map(|field| quote_identifier(field.name()));
             let names = Vec::from_iter(names).join(", ");
