@@ -61,7 +61,7 @@ def pause_in_second_engine(cluster, statement):
         finally:
             with contextlib.suppress(psutil.NoSuchProcess):
                 engine.resume()
-    directory = Path(cluster.get_process(gateway)["data_dir"], "spill")
+    directory = Path(cluster.get_process(gateway)["data_dir"], "spill", "queries")
     wait_until(lambda: not list(directory.glob("long_query*")), "the result is removed")
 
 

@@ -21,7 +21,7 @@ The first term after a replacement reads them from the previous snapshot, which 
 
 Putting the lineage into session ids was rejected: it does nothing for fences, whose ids clients choose, and it would end every connection at a restore and at the upgrade.
 
-Two limits remain. A halted gateway cannot seal, so its unsealed records are lost ([recover-forgets-fences.md](recover-forgets-fences.md)). And a previous snapshot that cannot be read within `--stall-timeout` is skipped with a warning, because damage to it may be the reason for the restore.
+Two limits remain. A halted gateway cannot seal, so its unsealed records are lost ([recover-forgets-fences.md](recover-forgets-fences.md)). And a previous snapshot whose read fails is skipped with a warning, because damage to it may be the reason for the restore. [A slow one was skipped too](slow-restore-forgets-fences.md).
 
 ## Cost
 

@@ -5,7 +5,9 @@ import pyarrow as pa
 import pytest
 
 from harness import wait_until
+from harness.tools import get_binary_path
 from tests.regressions.recover_support import call_gateway
+from tests.test_recovery import restart_with_engine
 from tests.test_sessions import (
     RawClient,
     StaleDriver,
@@ -66,3 +68,21 @@ def test_fenced_attempt_does_not_commit_after_a_replacement(start_cluster, tmp_p
     _, _, reply = call_gateway(cluster, "/v1/sql", INSERT_PAYMENT, HEADERS)
     assert reply.get("reason") == "conflict"
     assert cluster.execute("FROM payments") == []
+
+
+def test_fence_is_kept_if_the_previous_snapshot_opens_slowly(start_cluster, tmp_path):
+    cluster = start_cluster("--gateway-arg=--stall-timeout=3s", mounts=0)
+    snapshot_id = cluster.seal()
+    call_gateway(cluster, "/v1/sql", INSERT_PAYMENT, {**HEADERS, "idempotency-key-age": "1"})
+    engine_path, flag_path = tmp_path / "pagelayer-engine", tmp_path / "is_slow"
+    installed_path = get_binary_path().with_name(engine_path.name)
+    engine_path.write_text(
+        f'#!/bin/sh\n[ -e {flag_path} ] && sleep 4\nexec {installed_path} "$@"\n'
+    )
+    restart_with_engine(cluster, engine_path)
+    cluster.run_cli("sql", "SELECT 1")
+    flag_path.touch()
+    cluster.run_cli("restore", snapshot_id)
+    cluster.run_cli("sql", "CREATE TABLE payments (id INTEGER)")
+    _, _, reply = call_gateway(cluster, "/v1/sql", INSERT_PAYMENT, HEADERS)
+    assert reply.get("reason") == "conflict"

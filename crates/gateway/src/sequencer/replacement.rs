@@ -4,13 +4,11 @@
 //! - Fences and the records of sessions are facts about clients, not about the data. The first term
 //!   after a replacement commits those of the replaced database again, before it serves.
 
-use std::time::Duration;
-
 use pagelayer_core::{CommitSequence, SnapshotId};
 use pagelayer_rpc::protocol::metadata::SnapshotView;
 
 use super::commit::{CommittedKey, SnapshotKeys};
-use super::{Result, Sequencer, SequencerError, SnapshotSource};
+use super::{Result, Sequencer, SnapshotSource};
 
 /// Bounds the size of a log record.
 const MAX_KEYS_PER_COMMIT: usize = 65_536;
@@ -39,9 +37,9 @@ impl Sequencer {
         self.0.log.get_last_commit_sequence() > CommitSequence(0)
     }
 
-    /// Commits the fences and session records of a snapshot that the database lacks. A snapshot that
-    /// cannot be read within `timeout` is skipped, because damage to it can be why it was replaced.
-    pub async fn inherit_facts(&self, snapshot_id: SnapshotId, timeout: Duration) -> Result<()> {
+    /// Commits the fences and session records of a snapshot that the database lacks. A snapshot whose
+    /// read fails is skipped, because damage to it can be why it was replaced. A slow one is not.
+    pub async fn inherit_facts(&self, snapshot_id: SnapshotId) -> Result<()> {
         let read_facts = async {
             let source = SnapshotSource::Pinned(pagelayer_core::SnapshotSelector::Id(snapshot_id));
             match self.open_keys(source).await? {
@@ -49,12 +47,7 @@ impl Sequencer {
                 None => Ok(Vec::new()),
             }
         };
-        let result = (tokio::time::timeout(timeout, read_facts).await).unwrap_or_else(|_| {
-            Err(SequencerError::Unavailable(format!(
-                "no result within {timeout:?}"
-            )))
-        });
-        let facts = result.unwrap_or_else(|error| {
+        let facts = read_facts.await.unwrap_or_else(|error| {
             tracing::warn!(%error, %snapshot_id, "cannot read the fences and sessions of the previous snapshot");
             Vec::new()
         });

@@ -219,7 +219,7 @@ impl Gateway {
             .filter(|log| Some(log.snapshot_id) == replaced_id && log.lineage != grant.lineage);
         let inherit = async {
             if let Some(snapshot_id) = replaced_id.filter(|_| !sequencer.has_commits()) {
-                sequencer.inherit_facts(snapshot_id, stall_timeout).await?;
+                sequencer.inherit_facts(snapshot_id).await?;
             }
             match dropped_log {
                 Some(log) => sequencer.inherit_dropped_log(&log).await,

@@ -133,7 +133,8 @@ impl EngineHost for LocalHost {
             volume,
             &self.database_name,
             &self.mount_directory,
-            &self.spill_directory,
+            // The engine takes each change of its own directory for a spill.
+            &self.spill_directory.join("queries"),
         )))
     }
 
