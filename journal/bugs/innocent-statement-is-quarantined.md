@@ -24,7 +24,7 @@ A first guess, that another test's mount namespace had kept the FUSE connection 
 Open: a fault signal or a kill for memory blames nobody. Counting by token would not decide it: the innocent token is present at all three crashes too. DuckDB's threads run the tasks of any statement, so the faulting thread names none.
 Not refusing the suspects would let one retried statement end every term. The remaining cure is to run each suspect alone, which needs a new kind of admission on gateways and services, and was not attempted.
 
-The test ends the engine through [one-query-exceeds-the-memory-ceiling](one-query-exceeds-the-memory-ceiling.md), so it needs another trigger once that is fixed. Not ported: `innocent_statement_is_quarantined_on_gateway`, which takes up to 120 s, and whose trigger is another bug, a growing index that crashes commits.
+The test ends the engine with SIGABRT, since its first trigger, [one-query-exceeds-the-memory-ceiling](one-query-exceeds-the-memory-ceiling.md), no longer does. Not ported: `innocent_statement_is_quarantined_on_gateway`, which takes up to 120 s, and whose trigger is another bug, a growing index that crashes commits.
 
 ## Cost
 

@@ -1,5 +1,10 @@
 """A query that only ran while another token's queries ended the engine is not refused."""
 
+import contextlib
+import signal
+import time
+
+import psutil
 import pytest
 
 from tests.regressions.availability_support import (
@@ -8,7 +13,6 @@ from tests.regressions.availability_support import (
     check_condition,
     create_arguments,
     create_service_client,
-    create_struct_list_query,
     issue_token,
     read_reply,
 )
@@ -29,9 +33,16 @@ def test_slow_query_is_accepted_after_another_tokens_crashes(start_cluster):
     notebook = create_service_client(cluster, issue_token(cluster, "notebook", "reader"))
     for index in range(15):
         # Both queries start on one engine, once that is ready.
-        dashboard.execute(f"SELECT {index}")
+        dashboard.wait_until_serving()
         request = dashboard.start_request(DASHBOARD_QUERY)
-        notebook.send_sql(create_struct_list_query(10_000_000 + index))
+        other_request = notebook.start_request(DASHBOARD_QUERY.replace("7", str(8 + index)))
+        time.sleep(0.5)
+        # The signal stands for a fault in the notebook's query, for which DuckDB blames no call.
+        for process in cluster.get_process_tree("query-0"):
+            with contextlib.suppress(psutil.NoSuchProcess):
+                if process.name() == "pagelayer-engine":
+                    process.send_signal(signal.SIGABRT)
+        read_reply(other_request, 1)
         if QUARANTINE_MESSAGE in str(read_reply(request, 1).error):
             break
     dashboard.wait_until_serving()
