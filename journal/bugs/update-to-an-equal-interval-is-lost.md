@@ -30,9 +30,8 @@ That is impossible for a table that a foreign key references, because DuckDB ref
 The skip applies only to a vector without updates. So `equal_intervals.rs` first adds a microsecond to the column, and subtracts it again, in the statement's transaction. For an `UPDATE` or `MERGE` without a volatile expression,
 it selects the rows with the statement's own join and filter. Otherwise it takes all rows. A source that chooses other rows each time, as an unordered `LIMIT` may, could still reach a vector without updates; that was not observed.
 
-The statement is refused if those two updates are impossible or visible: the interval is inside a struct or a union, a `CHECK` rejects the changed value, or the table has an `UPDATE` trigger.
-
-The first version copied the filter with its `?` markers, which then took the values of earlier markers.
+The statement is refused if those two updates are impossible or visible: the interval is inside a struct or a union, no other value passes a `CHECK`, or the table has an `UPDATE` trigger.
+With a `CHECK` on the column, each row gets a value that passes it: a microsecond more or less, or the column's minimum or maximum.
 
 Setting NULL first does not help, because DuckDB compares with the stored value and its stored validity. One row for each vector would be cheaper, but SQL does not show where vectors begin.
 

@@ -136,7 +136,7 @@ def test_merge_with_several_actions_stores_the_term(shared_cluster, table_name, 
     ("term_type", "value", "reason"),
     [
         ("STRUCT(length INTERVAL)", "{{length: '{}'}}", "nests"),
-        ("INTERVAL CHECK (term <= INTERVAL 1 MONTH)", "'{}'", "constraint"),
+        ("INTERVAL CHECK (term = INTERVAL 1 MONTH)", "'{}'", "constraint"),
     ],
 )
 def test_inexact_update_is_refused(shared_cluster, table_name, term_type, value, reason):
@@ -182,3 +182,23 @@ def test_update_without_a_plan_of_another_column_is_accepted(shared_cluster, tab
     with shared_cluster.connect_writer() as writer, writer.cursor() as cursor:
         cursor.execute(f"UPDATE {table_name} SET note = $1 + $1 WHERE id = 7", [2])
     assert shared_cluster.execute(f"SELECT sum(note) FROM {table_name}") == [(4,)]
+
+
+@pytest.mark.parametrize(
+    "check", ["term <= INTERVAL 1 MONTH", "term IN (INTERVAL 1 MONTH, INTERVAL 1 DAY)"]
+)
+@pytest.mark.parametrize(
+    "write",
+    [
+        "UPDATE {table} SET term = '30 days' WHERE id = 7",
+        "INSERT OR REPLACE INTO {table} VALUES (7, '30 days', 0)",
+    ],
+)
+def test_term_at_the_bound_of_a_check_is_stored(shared_cluster, table_name, check, write):
+    create_plans(shared_cluster, table_name, f"INTERVAL CHECK ({check})")
+    rows = shared_cluster.execute(
+        f"INSERT INTO {table_name} VALUES (-1, '24 hours', 0), (-2, NULL, 0)",
+        write.format(table=table_name),
+        COUNT_TERMS.format(table=table_name),
+    )
+    assert rows == [("1 month", 4999), ("24:00:00", 1), ("30 days", 1), (None, 1)]

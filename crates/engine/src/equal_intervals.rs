@@ -8,12 +8,13 @@ use pagelayer_engine_protocol::constraints::CONSTRAINTS_SQL;
 use pagelayer_engine_protocol::types::*;
 use serde_json::Value;
 
-use crate::catalog::{create_table_name, get_items, get_path, get_plan, list_columns};
+use crate::catalog::{create_table_name, get_items, get_path, get_plan, list_columns, visit_nodes};
 use crate::duckdb::{Connection, Parameters};
 use crate::partition::{Modification, number_parameters};
 use crate::replay::{FIRST_UNCOMMITTED_ROW_ID, list_updated_definitions};
 use crate::sql::{TokenCursor, unquote};
 
+const VALUES_TABLE: &str = "temp.main.__pagelayer_interval_values";
 const ROW_IDS_TABLE: &str = "temp.main.__pagelayer_interval_rows";
 
 /// A column whose type is or contains INTERVAL.
@@ -31,11 +32,19 @@ pub fn list_planned_columns(node: &Value) -> Vec<IntervalColumn> {
         .filter(|(position, _)| !keeps_value(node, *position));
     Vec::from_iter(definitions.filter_map(|(_, (_, column))| {
         Some(IntervalColumn {
-            table: (table.clone()).filter(|_| column["type"].to_string().contains("INTERVAL"))?,
+            table: (table.clone()).filter(|_| has_interval(&column["type"]))?,
             name: column["name"].as_str()?.to_owned(),
             is_nested: column["type"]["id"] != "INTERVAL",
         })
     }))
+}
+
+fn has_interval(column_type: &Value) -> bool {
+    let mut is_found = false;
+    visit_nodes(column_type, &mut |node| {
+        is_found |= node["id"] == "INTERVAL"
+    });
+    is_found
 }
 
 /// For RETURNING, a trigger or a CHECK, the binder sets further columns to their own values. Unlike a
@@ -65,10 +74,12 @@ pub fn list_stored_columns(
     has_trigger: bool,
     tables: &[TableName],
 ) -> EngineResult<Vec<IntervalColumn>> {
-    let sql = "SELECT database_name, schema_name, table_name, column_name, data_type
-        FROM system.main.duckdb_columns() WHERE system.main.contains(data_type, 'INTERVAL')
-            AND NOT (is_generated OR system.main.ends_with(data_type, ']')
-                OR system.main.starts_with(data_type, 'MAP('))";
+    // The quoted parts of a type are labels and field names.
+    let sql = r#"SELECT database_name, schema_name, table_name, column_name, data_type
+        FROM system.main.duckdb_columns() WHERE system.main.regexp_matches(
+            system.main.regexp_replace(data_type, '''[^'']*''|"[^"]*"', '', 'g'), '\bINTERVAL\b'
+        ) AND NOT (is_generated OR system.main.ends_with(data_type, ']')
+            OR system.main.starts_with(data_type, 'MAP('))"#;
     let rows = connection.query_strings(sql, &[])?.into_iter();
     let columns = rows.map(|[catalog, schema, table, name, data_type]| IntervalColumn {
         table: TableName::new(&catalog, &schema, &table),
@@ -132,6 +143,8 @@ fn has_listed_table(
 #[derive(Clone)]
 pub struct IntervalUpdate {
     columns: Vec<IntervalColumn>,
+    /// For each of `columns`, the condition of its CHECK constraints.
+    conditions: Vec<Option<String>>,
     /// Selects the ids of the rows that the statement may change. `None` stands for all rows.
     row_query: Option<String>,
     /// No column has the name `rowid`.
@@ -168,7 +181,11 @@ impl IntervalUpdate {
             Some(sql) if get_plan(connection, &sql)?.is_some() => Some(sql),
             _ => None,
         };
+        let conditions = columns
+            .iter()
+            .map(|column| column.read_condition(connection));
         Ok(Self {
+            conditions: conditions.collect::<EngineResult<_>>()?,
             columns,
             row_query,
             has_row_ids,
@@ -207,8 +224,12 @@ impl IntervalUpdate {
     }
 
     fn mark_selected_rows(&self, connection: &Connection, filter: &str) -> EngineResult<()> {
-        (self.columns.iter())
-            .try_for_each(|column| column.mark_rows(connection, &column.table.to_sql(), filter))
+        (self.columns.iter().zip(&self.conditions)).try_for_each(|(column, condition)| {
+            match condition.as_ref().filter(|_| self.has_row_ids) {
+                Some(condition) => column.mark_checked_rows(connection, condition, filter),
+                None => column.mark_rows(connection, &column.table.to_sql(), filter),
+            }
+        })
     }
 
     /// For a statement that runs on `table_sql`, a copy of some rows of its table.
@@ -218,10 +239,78 @@ impl IntervalUpdate {
 }
 
 impl IntervalColumn {
+    /// `None` if no CHECK has this column, or if its text does not bind in this session.
+    fn read_condition(&self, connection: &Connection) -> EngineResult<Option<String>> {
+        let sql = format!(
+            "SELECT database_name, schema_name, table_name, constraint_text, unnest(constraint_column_names)
+                FROM {CONSTRAINTS_SQL} WHERE constraint_type = 'CHECK'"
+        );
+        let rows = connection.query_strings(&sql, &[])?;
+        let checks = rows
+            .iter()
+            .filter_map(|[catalog, schema, table, text, name]| {
+                let is_relevant = TableName::new(catalog, schema, table) == self.table
+                    && name.eq_ignore_ascii_case(&self.name);
+                let expression = text.strip_prefix("CHECK").filter(|_| is_relevant)?;
+                Some(format!("CAST({expression} AS BOOLEAN) IS NOT FALSE"))
+            });
+        let condition = Vec::from_iter(checks).join(" AND ");
+        let sql = format!("FROM {} WHERE {condition}", self.table.to_sql());
+        Ok((!condition.is_empty() && get_plan(connection, &sql)?.is_some()).then_some(condition))
+    }
+
+    /// Gives each row another value that satisfies `condition`, and then its own again.
+    fn mark_checked_rows(
+        &self,
+        connection: &Connection,
+        condition: &str,
+        filter: &str,
+    ) -> EngineResult<()> {
+        let (table, alias) = (self.table.to_sql(), quote_identifier(&self.table.name));
+        let name = quote_identifier(&self.name);
+        let neighbors = ["+", "-"].map(|operator| self.format_neighbor(operator));
+        let extremes = ["min", "max"]
+            .map(|function| format!("(SELECT system.main.{function}({name}) FROM {table})"));
+        let candidates = [neighbors, extremes].concat().join(", ");
+        connection.run(&format!(
+            "CREATE TEMP TABLE {VALUES_TABLE} AS SELECT __pagelayer_id,
+                system.main.any_value(__pagelayer_original) AS __pagelayer_original,
+                system.main.any_value({name})
+                    FILTER ({name} <> __pagelayer_original AND {condition}) AS __pagelayer_other
+            FROM (
+                SELECT rowid AS __pagelayer_id, {name} AS __pagelayer_original,
+                    * REPLACE (unnest(system.main.list_value({candidates})) AS {name})
+                FROM {table} {filter}
+            ) AS {alias} WHERE __pagelayer_original IS NOT NULL GROUP BY __pagelayer_id"
+        ))?;
+        let sql = format!("SELECT 1 FROM {VALUES_TABLE} WHERE __pagelayer_other IS NULL LIMIT 1");
+        let has_fixed_row = connection.has_rows(&sql, &[])?;
+        for value in ["__pagelayer_other", "__pagelayer_original"] {
+            if !has_fixed_row {
+                connection.run(&format!(
+                    "UPDATE {table} AS target SET {name} = {value} FROM {VALUES_TABLE}
+                        WHERE target.rowid = __pagelayer_id"
+                ))?;
+            }
+        }
+        connection.run(&format!("DROP TABLE {VALUES_TABLE}"))?;
+        match has_fixed_row {
+            true => Err(self.create_refusal(
+                "a constraint allows a row neither its value plus or minus 1 microsecond, nor the column's minimum or maximum",
+            )),
+            false => Ok(()),
+        }
+    }
+
+    fn format_neighbor(&self, operator: &str) -> String {
+        let name = quote_identifier(&self.name);
+        format!("system.main.\"{operator}\"({name}, INTERVAL '1 microsecond')")
+    }
+
     fn mark_rows(&self, connection: &Connection, table: &str, filter: &str) -> EngineResult<()> {
         let name = quote_identifier(&self.name);
         for operator in ["+", "-"] {
-            let value = format!("system.main.\"{operator}\"({name}, INTERVAL '1 microsecond')");
+            let value = self.format_neighbor(operator);
             (connection.run(&format!("UPDATE {table} SET {name} = {value} {filter}"))).map_err(
                 |error| match error.kind {
                     EngineErrorKind::Constraint => self.create_refusal(&format!(
