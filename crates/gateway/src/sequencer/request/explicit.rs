@@ -66,7 +66,7 @@ impl Entry {
             for Load { table, .. } in loads {
                 if let (Some(catalog), Some(schema)) = (&table.catalog, &table.schema) {
                     let table = TableName::new(catalog, schema, &table.name);
-                    schemas.add_write(&Footprint::from_load(&table, false));
+                    schemas.add_write(&Footprint::from_load(&table, false), None);
                 }
             }
         }
@@ -329,7 +329,11 @@ impl ExplicitTransactions {
         };
         let plan = transaction.plan(lease, operation, None).await?;
         if plan.footprint.writes_database {
-            entry.used_schemas.add_write(&plan.footprint);
+            let sql = match operation {
+                Operation::Statement(statement) => Some(statement.sql.as_str()),
+                Operation::Load(_) => None,
+            };
+            entry.used_schemas.add_write(&plan.footprint, sql);
         }
         if plan.footprint.changes_session {
             self.sessions.bind_connection(lease)?;

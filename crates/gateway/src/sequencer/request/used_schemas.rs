@@ -18,14 +18,18 @@ pub struct UsedSchemas {
 }
 
 impl UsedSchemas {
-    pub fn add_write(&mut self, footprint: &Footprint) {
+    /// `sql` is `None` for an ingest.
+    pub fn add_write(&mut self, footprint: &Footprint, sql: Option<&str>) {
         let list_schemas = |tables: TableSet| {
             let schemas = tables.names.into_iter().map(|table| table.schema);
             BTreeSet::from_iter(schemas.filter(|schema| schema != "main"))
         };
         self.all.extend(list_schemas(footprint.get_used()));
         let written = footprint.get_written();
-        if !written.is_empty() {
+        // What `IF EXISTS` and `IF NOT EXISTS` change depends on whether an earlier attempt has committed.
+        let is_conditional = footprint.changes_catalog
+            && sql.is_some_and(|sql| sql.to_ascii_lowercase().contains("exists"));
+        if !written.is_empty() && !is_conditional {
             self.written.push(list_schemas(written));
         }
     }
