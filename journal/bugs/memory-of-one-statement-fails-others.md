@@ -26,9 +26,10 @@ session cannot refuse the others' small variables. The first version could be in
 **Pooled connections** were fixed with the outcome of commits (`executor/commit.rs`): `failed_rollback_poisons_pooled_connection` passed in its one run, before these changes.
 
 **Commits** beside a growing query get one more memory limit than they find (`ReserveKind::Headroom`), and other threads' large allocations wait for up to 1 s meanwhile. This applies while operators hold a sixteenth of the limit, and for a minute after any out-of-memory error.
-The first attempt had only the raised limit and the first condition, and failed after 6 and 9 s, like the old build (7 and 15 s): at a limit of 256 MB, the query grows from nothing to the limit during one commit.
+It stays a race, because DuckDB cannot reserve memory for one connection.
 
-With all parts, `runaway_script_causes_failover` passed its 150 s in the first run. The 20 s test failed in 1 of 9 runs on a loaded machine, against 3 of 3 before; that run's cause was not recorded. It stays a race, because DuckDB cannot reserve memory for one connection.
+The first version had two faults. It read its measurement as a HUGEINT, which that connection exports as bytes, so indexes and operators both counted 0, and the protection of indexes was off. The tests of temporary indexes showed that.
+And overlapping commits each added to the other's limit, without a bound. With those faults, `runaway_script_causes_failover` passed two of three runs, and the 20 s test eight of nine, against none of three for each before.
 
 ## Cost
 

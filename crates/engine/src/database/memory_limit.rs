@@ -20,11 +20,12 @@ use parking_lot::Mutex;
 use crate::duckdb::Instance;
 use crate::memory_ceiling::{Activity, AllocationPause, run_activity};
 
-/// The sizes of the indexes, and of the running statements' operators.
+/// The sizes of the indexes, and of the running statements' operators. This connection exports a
+/// HUGEINT as bytes.
 const MEMORY_SQL: &str = "SELECT
-    system.main.sum(memory_usage_bytes) FILTER (tag = 'ART_INDEX'),
+    system.main.sum(memory_usage_bytes) FILTER (tag = 'ART_INDEX')::BIGINT,
     system.main.sum(memory_usage_bytes)
-        FILTER (tag IN ('ALLOCATOR', 'COLUMN_DATA', 'HASH_TABLE', 'ORDER_BY', 'WINDOW'))
+        FILTER (tag IN ('ALLOCATOR', 'COLUMN_DATA', 'HASH_TABLE', 'ORDER_BY', 'WINDOW'))::BIGINT
     FROM system.main.duckdb_memory()";
 const MEASUREMENT_INTERVAL: Duration = Duration::from_millis(20);
 /// A failed attempt to lower the limit evicts every page that it can.
@@ -52,6 +53,8 @@ struct LimitState {
     applied_bytes: u64,
     /// The limit that each [`MemoryReserve`] needs.
     reserved_bytes: Vec<u64>,
+    headroom_count: usize,
+    headroom_bytes: u64,
     lowering_failed_at: Option<Instant>,
 }
 
@@ -73,13 +76,14 @@ pub struct MemoryReserve<'a> {
     size_bytes: u64,
     /// The limit before it.
     previous_bytes: u64,
-    /// Ends after the limit is lowered again.
+    /// For [`ReserveKind::Headroom`]. It ends after the limit is lowered again.
     pause: Option<AllocationPause>,
 }
 
 impl Drop for MemoryReserve<'_> {
     fn drop(&mut self) {
         let mut state = self.limit.state.lock();
+        state.headroom_count -= usize::from(self.pause.is_some());
         let sizes = &mut state.reserved_bytes;
         let index = sizes.iter().position(|size| *size == self.size_bytes);
         sizes.swap_remove(index.expect("`reserve` has added the size"));
@@ -114,6 +118,8 @@ impl MemoryLimit {
             state: Mutex::new(LimitState {
                 applied_bytes: configured_bytes,
                 reserved_bytes: Vec::new(),
+                headroom_count: 0,
+                headroom_bytes: 0,
                 lowering_failed_at: None,
             }),
         }
@@ -128,8 +134,15 @@ impl MemoryLimit {
             ReserveKind::Seal => self.configured_bytes.saturating_mul(SEAL_MEMORY_FACTOR),
             ReserveKind::Commit => (self.configured_bytes / 2).saturating_mul(5),
             ReserveKind::Checkpoint => self.configured_bytes.saturating_mul(3),
-            ReserveKind::Headroom => state.applied_bytes.saturating_add(self.configured_bytes),
+            // Overlapping commits share one increase.
+            ReserveKind::Headroom if state.headroom_count > 0 => state.headroom_bytes,
+            ReserveKind::Headroom => (state.applied_bytes.saturating_add(self.configured_bytes))
+                .min(self.configured_bytes.saturating_mul(3)),
         };
+        let is_headroom = matches!(kind, ReserveKind::Headroom);
+        if is_headroom {
+            (state.headroom_count, state.headroom_bytes) = (state.headroom_count + 1, size_bytes);
+        }
         let previous_bytes = state.applied_bytes;
         state.reserved_bytes.push(size_bytes);
         self.apply_limit(&mut state);
@@ -137,7 +150,7 @@ impl MemoryLimit {
             limit: self,
             size_bytes,
             previous_bytes,
-            pause: None,
+            pause: is_headroom.then(AllocationPause::start),
         }
     }
 
@@ -145,12 +158,7 @@ impl MemoryLimit {
         self.update(false);
         let is_needed = self.operator_bytes.load(Relaxed) > self.configured_bytes / 16
             || is_within(*self.exhausted_at.lock(), EXHAUSTION_PERIOD);
-        is_needed.then(|| {
-            let pause = Some(AllocationPause::start());
-            let mut reserve = self.reserve(ReserveKind::Headroom);
-            reserve.pause = pause;
-            reserve
-        })
+        is_needed.then(|| self.reserve(ReserveKind::Headroom))
     }
 
     /// Each change of the limit empties the allocator's caches, so a checkpoint of small indexes
