@@ -25,7 +25,7 @@ and the command trusts the lease's address (`crates/cli/src/gateway_connection.r
 A model that tested the clients and connectors found the same bug independently, and its test is in the same file.
 
 `connect`, the commands and a forwarding standby send the header `pagelayer-database`. A gateway of another database answers `unavailable`, not applied, so the client tries its next address. The internal requests name their database too ([storage-nodes-exchange-addresses](storage-nodes-exchange-addresses.md)).
-A `Writer`, or a stock client, is given addresses and no database, so it writes to whichever database serves them unless it sends the header.
+A stock client is given addresses and no database, so it writes to whichever database serves them unless it sends the header. A `Writer` [learns the name](writer-follows-a-reused-address.md).
 
 ## Cost
 

@@ -178,6 +178,7 @@ class Writer:
                 ca_file
             ).read_text()
         self._connection: flight_sql.Connection | None = None
+        self._is_database_selected = False
         self._shared_cursor: flight_sql.Cursor | None = None
         self._has_state = False
         self._session_loss_cause: str | None = None
@@ -413,13 +414,26 @@ class Writer:
     def _open_connection(self) -> flight_sql.Connection:
         if self._connection is None:
             record_driver_load()
+            self._is_database_selected = DATABASE_OPTION in self._options
             self._keepalive = Keepalive(self._uris[0])
             with watch_call(self._keepalive):
                 self._connection = flight_sql.connect(
                     self._uris[0], db_kwargs=self._options, autocommit=True
                 )
         self._keepalive.configure_sockets()
+        if not self._is_database_selected:
+            self._select_database(self._connection)
         return self._connection
+
+    def _select_database(self, connection: flight_sql.Connection) -> None:
+        """Names the database of the first gateway that answers in all later requests."""
+        with watch_call(self._keepalive):
+            options = json.loads(connection.adbc_connection.get_option(SESSION_OPTIONS_OPTION))
+        # A gateway of 0.3.0 does not name it.
+        if name := options.get("database"):
+            connection.adbc_connection.set_options(**{DATABASE_OPTION: name})
+            self._options[DATABASE_OPTION] = name
+        self._is_database_selected = True
 
     def _raise_error(self, error: flight_sql.Error, action: Action, key: str | None) -> NoReturn:
         state = self._retry_state
