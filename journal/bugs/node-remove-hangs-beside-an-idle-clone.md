@@ -17,7 +17,7 @@ A gateway that stops leaves its log segment open. After the restarts no replica 
 
 ## Fix
 
-A restarted replica closes an open segment that no gateway owns (`close_after_restart`), if the replicas' answers prove its end. It does so at once if it is the only restarted one, and otherwise after 30 s, so that the gateways of a restarted cluster come first.
+A restarted replica closes an open segment that no gateway owns (`close_if_due`), if the replicas' answers prove its end. It does so at once if it is the only restarted one, and otherwise after 30 s, so that the gateways of a restarted cluster come first.
 Closing at a gateway's clean stop was not chosen: it delays each handover, and misses a gateway that was killed.
 
 A replica that is lost within 30 s of a restart of all three still needs a replacement under its name, as the runbook says.

@@ -12,7 +12,8 @@ use crate::pages::StoredPage;
 /// that reaches this many bytes.
 pub const PEER_BATCH_BYTES: usize = 2 * 1024 * 1024;
 
-/// Returns the pages that the node holds and that were not settled in its last pass.
+/// Returns the pages that the node holds and that were not settled in its last pass, or have arrived
+/// since.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ListUnsettledPages;
 define_request!(ListUnsettledPages => PageSet, "storage.list_unsettled_pages", Administrator, Bulk);

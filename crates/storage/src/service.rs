@@ -96,7 +96,10 @@ impl Service {
             .add_route(self, Self::copy_pages)
             .add_route(self, Self::confirm_pages)
             .add_route(self, |service, ListUnsettledPages| async move {
-                service.status.lock().unsettled_pages.clone()
+                // A page moves from the arrivals to `unsettled_pages` under the lock of the status.
+                let mut pages = service.run_on_pages(PageStore::get_arrived_pages).await;
+                pages |= &service.status.lock().unsettled_pages;
+                pages
             })
             .add_route(self, |service, request: AppendLog| async move {
                 service.log.append(request).await

@@ -198,7 +198,7 @@ impl State {
             let mut replicas = (database.segments.iter()).flat_map(|segment| &segment.replicas);
             if replicas.any(|(id, _)| *id == node_id) {
                 return Err(MetadataError::Conflict(format!(
-                    "the node holds log segments of database {:?} until they are sealed or copied to another node",
+                    "the node holds log segments of database {:?} until they are sealed or copied to another node; if its disk is lost and this lasts, start it with an empty directory",
                     database.name
                 )));
             }

@@ -93,6 +93,10 @@ impl PageStore {
         std::mem::take(&mut self.catalog.write().arrived_pages)
     }
 
+    pub fn get_arrived_pages(&self) -> PageSet {
+        self.catalog.read().arrived_pages.clone()
+    }
+
     pub fn get_damaged_pages(&self) -> PageSet {
         self.catalog.read().damaged_pages.clone()
     }

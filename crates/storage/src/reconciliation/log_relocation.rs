@@ -4,7 +4,8 @@
 //! names itself in Raft.
 //!
 //! Once two replicas of an open segment have restarted, closing it needs all three (I8). So a restarted
-//! node also closes an open segment that no gateway owns, before a replica can be lost.
+//! node also closes an open segment that no gateway owns, before a replica can be lost. So does any
+//! replica once the database has had no gateway for a while, before a power loss can restart them all.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,8 +13,8 @@ use std::time::Duration;
 use pagelayer_client::{ClientError, Cluster, close_log};
 use pagelayer_core::{DatabaseId, NodeId};
 use pagelayer_rpc::protocol::metadata::{
-    AcquireGateway, Acquisition, ClusterView, GatewayInfo, GetActiveGateway, GetStatus, LogSegment,
-    MoveLogReplica, ReleaseGateway, StorageNodeState, StorageReport,
+    AcquireGateway, Acquisition, ClusterView, GatewayInfo, GetActiveGateway, GetGatewaySilence,
+    GetStatus, LogSegment, MoveLogReplica, ReleaseGateway, StorageNodeState, StorageReport,
 };
 use tokio::time::{Instant, sleep, timeout};
 
@@ -27,6 +28,7 @@ use crate::service::Service;
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(30);
 /// After a restart of the whole cluster, the gateways get this long to recover their own logs.
 const GATEWAY_START_TIMEOUT: Duration = Duration::from_secs(30);
+const IDLE_CHECK_INTERVAL: Duration = Duration::from_secs(15);
 const RETRY_DELAY: Duration = Duration::from_secs(5);
 
 pub async fn run_relocation(
@@ -36,10 +38,16 @@ pub async fn run_relocation(
     mut receiver: RootsReceiver,
 ) {
     let started_at = Instant::now();
+    let mut idle_check_at = started_at + IDLE_CHECK_INTERVAL;
     while let Some(roots) = wait_for_roots(&mut receiver).await {
         let mut has_failed = false;
+        let checks_idleness = Instant::now() >= idle_check_at;
+        if checks_idleness {
+            idle_check_at = Instant::now() + IDLE_CHECK_INTERVAL;
+        }
         for segment in list_segments(&roots) {
-            if let Err(error) = close_after_restart(&service, &peers, segment, started_at).await {
+            let close = close_if_due(&service, &peers, segment, started_at, checks_idleness);
+            if let Err(error) = close.await {
                 let segment_id = segment.header.segment_id;
                 tracing::warn!(%segment_id, %error, "cannot close a log segment without a gateway");
                 has_failed = true;
@@ -56,20 +64,29 @@ pub async fn run_relocation(
     }
 }
 
-async fn close_after_restart(
+async fn close_if_due(
     service: &Service,
     peers: &Peers,
     segment: &LogSegment,
     started_at: Instant,
+    checks_idleness: bool,
 ) -> Result<(), ClientError> {
     let (cluster, database_id) = (&peers.cluster, segment.header.database_id);
     let view = cluster.view();
     let restarted_ids = Vec::from_iter(segment.replicas.iter().filter_map(|(node_id, boot_id)| {
         (view.storage_nodes.get(node_id)?.boot_id != *boot_id).then_some(*node_id)
     }));
+    let is_replica = (segment.replicas.iter()).any(|(node_id, _)| *node_id == peers.local_id);
     let is_due = segment.end_position.is_none()
-        && restarted_ids.contains(&peers.local_id)
-        && (restarted_ids.len() == 1 || started_at.elapsed() >= GATEWAY_START_TIMEOUT);
+        && if restarted_ids.contains(&peers.local_id) {
+            restarted_ids.len() == 1 || started_at.elapsed() >= GATEWAY_START_TIMEOUT
+        } else {
+            // During a rolling upgrade, the leader may not know the request.
+            is_replica
+                && checks_idleness
+                && (cluster.call(GetGatewaySilence { database_id }).await)
+                    .is_ok_and(|silence| silence >= GATEWAY_START_TIMEOUT)
+        };
     // A close that has to wait for a replica would keep the lease from a gateway.
     if !is_due
         || (cluster.call(GetActiveGateway { database_id }).await?).is_some()

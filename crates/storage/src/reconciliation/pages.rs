@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use futures::TryStreamExt;
 use pagelayer_client::{ClientError, LayerItem};
-use pagelayer_core::{LayerRef, PageId};
+use pagelayer_core::{BootId, LayerRef, PageId};
 use pagelayer_rpc::protocol::metadata::{ClusterView, LiveRoots};
 use tokio::time::Instant;
 
@@ -45,8 +45,14 @@ pub struct PageReconciler {
     /// Missing pages of which no member had a valid copy. Repair keeps asking for them. They do not
     /// count as missing, because no change of placement can make them less available.
     lost_pages: PageSet,
+    /// The index chunk that the last pass did not find.
+    absent_chunk_id: Option<PageId>,
+    /// The same, if the pass before did not find it either. So its layer was not just deleted.
+    missing_chunk_id: Option<PageId>,
     /// `None` until every peer has answered a poll under the current assignment and connection.
     unsettled_polled_at: Option<Instant>,
+    /// The processes of the members at the last complete poll.
+    polled_boot_ids: Vec<BootId>,
     /// Where transfers continue, so that pages that always fail cannot starve the others.
     repair_cursor: PageId,
     surplus_cursor: PageId,
@@ -63,7 +69,10 @@ impl PageReconciler {
             missing_unsettled: PageSet::default(),
             possibly_missing_unsettled: PageSet::default(),
             lost_pages: PageSet::default(),
+            absent_chunk_id: None,
+            missing_chunk_id: None,
             unsettled_polled_at: None,
+            polled_boot_ids: Vec::new(),
             repair_cursor: PageId::default(),
             surplus_cursor: PageId::default(),
         }
@@ -86,9 +95,14 @@ impl PageReconciler {
             .filter(|polled_at| !self.is_near_disconnection(*polled_at));
         self.adopt_view(view).await;
         self.absorb_arrivals().await;
+        let previous_chunk_id = self.absent_chunk_id.take();
         if let Err(error) = self.load_layers(roots).await {
             tracing::warn!(%error, "cannot read a layer: no page is freed in this pass");
+            if let ClientError::PageNotFound(id) = error {
+                self.absent_chunk_id = Some(id);
+            }
         }
+        self.missing_chunk_id = previous_chunk_id.filter(|id| Some(*id) == self.absent_chunk_id);
         let is_complete = self.collect_garbage(roots).await;
         metrics::histogram!("pagelayer_storage_reconciliation_seconds")
             .record(started_at.elapsed());
@@ -108,7 +122,7 @@ impl PageReconciler {
         let missing_page_count = missing_pages.len() - self.lost_pages.len();
         // An unsettled page may belong to an upload that has failed.
         let lost_page_count = (self.lost_pages.iter())
-            .filter(|id| self.ledger.is_named(*id))
+            .filter(|id| self.ledger.is_named(*id) || Some(*id) == self.missing_chunk_id)
             .count() as u64;
         let is_count_valid = is_complete
             && self.unsettled_polled_at.is_some()
@@ -163,7 +177,12 @@ impl PageReconciler {
     }
 
     async fn absorb_arrivals(&mut self) {
-        let arrived_pages = self.service.pages.take_arrived_pages();
+        let arrived_pages = {
+            let mut status = self.service.status.lock();
+            let arrived_pages = self.service.pages.take_arrived_pages();
+            status.unsettled_pages |= &arrived_pages;
+            arrived_pages
+        };
         if !arrived_pages.is_empty() {
             self.missing_unsettled -= &arrived_pages;
             self.update_ledger(move |ledger, _| ledger.add_arrivals(&arrived_pages))
@@ -253,10 +272,10 @@ impl PageReconciler {
     async fn update_missing_unsettled(&mut self, roots: &LiveRoots, view: &ClusterView) {
         self.missing_unsettled
             .split_below(|epoch| roots.get_watermark(epoch));
-        if self
-            .unsettled_polled_at
-            .is_some_and(|polled_at| polled_at.elapsed() < UNSETTLED_POLL_INTERVAL)
-        {
+        // A member that has restarted may have lost a surplus copy, which it does not miss itself.
+        let boot_ids = Vec::from_iter(view.storage_nodes.values().map(|node| node.boot_id));
+        let polled_at = (self.unsettled_polled_at).filter(|_| boot_ids == self.polled_boot_ids);
+        if polled_at.is_some_and(|polled_at| polled_at.elapsed() < UNSETTLED_POLL_INTERVAL) {
             return;
         }
         let (mut candidates, is_complete) = self
@@ -272,18 +291,22 @@ impl PageReconciler {
                 candidates.filter(|id| ledger.assignment().contains(id) && !pages.holds_page(id))
             })
             .await;
-        self.missing_unsettled = match self.unsettled_polled_at {
+        self.missing_unsettled = match polled_at {
             Some(_) => absent.filter(|id| self.possibly_missing_unsettled.contains(id)),
             None => absent.clone(),
         };
         self.possibly_missing_unsettled = absent;
+        if is_complete {
+            self.polled_boot_ids = boot_ids;
+        }
         if is_complete || self.unsettled_polled_at.is_some() {
             self.unsettled_polled_at = Some(Instant::now());
         }
     }
 
     fn list_missing_pages(&self) -> PageSet {
-        let damaged_pages = self.service.pages.get_damaged_pages();
+        let mut damaged_pages = self.service.pages.get_damaged_pages();
+        damaged_pages.extend(self.missing_chunk_id);
         let mut pages = damaged_pages.filter(|id| self.ledger.assignment().contains(id));
         pages |= &self.ledger.missing;
         pages |= &self.missing_unsettled;

@@ -1,7 +1,9 @@
 use bytes::Bytes;
 use pagelayer_core::CommitSequence;
 use pagelayer_core::disk::Disk;
-use pagelayer_rpc::protocol::metadata::{LogSegment, StartLogSegment};
+use pagelayer_rpc::protocol::metadata::{
+    GetLiveRoots, LogSegment, ReleaseGateway, StartLogSegment,
+};
 use pagelayer_rpc::protocol::storage::{AppendLog, FenceLog, InspectLog, ReadLog, StorageError};
 use pagelayer_testing::{MemoryDisk, get_storage_name, wait_until};
 
@@ -203,4 +205,25 @@ async fn a_new_disk_is_no_evidence_until_it_has_caught_up_also_after_a_restart()
     })
     .await;
     assert_eq!(fixture.read_records(&segment, 0).await, create_records());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_segment_without_a_gateway_is_closed() {
+    let fixture = Fixture::start(3).await;
+    let segment = fixture.start_segment(None, 1).await;
+    for index in 0..2 {
+        fixture.append_records(&segment, index).await.unwrap();
+    }
+    let request = ReleaseGateway {
+        database_id: segment.header.database_id,
+        epoch: segment.header.epoch,
+    };
+    fixture.client.call(request).await.unwrap();
+    let get_end_after = async |seconds| {
+        tokio::time::sleep(std::time::Duration::from_secs(seconds)).await;
+        let roots = fixture.client.call(GetLiveRoots).await.unwrap();
+        roots.databases[0].segments[0].end_position
+    };
+    assert_eq!(get_end_after(20).await, None);
+    assert_eq!(get_end_after(40).await, Some(CommitSequence(6)));
 }
