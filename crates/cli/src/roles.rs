@@ -148,7 +148,13 @@ async fn run_role<T: clap::Args>(
             maximum: descriptor_limit,
         },
     )?;
-    let context = ProcessContext::from_config(load_config(global)?)?;
+    let mut config = load_config(global)?;
+    // The other tokens of `init` may have been revoked, which only the metadata nodes know.
+    if !matches!(role, ProcessRole::Metadata) {
+        let own_hash = config.token.hash();
+        (config.bootstrap_tokens).retain(|record| record.hash == own_hash);
+    }
+    let context = ProcessContext::from_config(config)?;
     cancel_on_signal(context.shutdown.clone())?;
     let monitoring =
         monitoring::start(&context, name, role, options.metrics_listen.as_deref()).await?;

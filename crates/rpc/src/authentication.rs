@@ -64,7 +64,8 @@ impl Principal {
 #[derive(Clone, Default)]
 pub struct Authenticator {
     tokens: Arc<RwLock<BTreeMap<String, TokenRecord>>>,
-    /// Unknown tokens that are accepted only until the cluster's tokens are loaded.
+    /// Unknown tokens that are accepted, and known ones that are revoked, only until the cluster's
+    /// tokens are loaded.
     provisional_tokens: Arc<RwLock<Vec<TokenRecord>>>,
     revoked_names: watch::Sender<BTreeSet<String>>,
     has_cluster_tokens: Arc<AtomicBool>,
@@ -88,7 +89,7 @@ impl Authenticator {
         self.has_cluster_tokens.load(Ordering::Acquire)
     }
 
-    /// Accepts `records` until the first [`Self::update_tokens`].
+    /// Applies `records` until the first [`Self::update_tokens`].
     pub fn set_provisional_tokens(&self, records: Vec<TokenRecord>) {
         *self.provisional_tokens.write() = records;
     }
@@ -152,7 +153,10 @@ impl Authenticator {
         let is_loading = !self.has_cluster_tokens();
         let (tokens, provisional_tokens) = (self.tokens.read(), self.provisional_tokens.read());
         let is_match = |record: &&TokenRecord| is_loading && record.hash == token_hash;
-        let record = (tokens.get(token_hash)).or_else(|| provisional_tokens.iter().find(is_match));
+        let provisional = provisional_tokens.iter().find(is_match);
+        let record = (provisional.filter(|record| record.is_revoked))
+            .or(tokens.get(token_hash))
+            .or(provisional);
         let reason = match record {
             None => "unknown token".to_owned(),
             Some(record) if record.is_revoked => format!("token {:?} is revoked", record.name),

@@ -12,7 +12,7 @@ use super::state_machine::StateMachine;
 use crate::state::Command;
 
 /// Provisionally accepts the administrator tokens of the unapplied log, and the node's own token,
-/// which an empty disk lacks.
+/// which an empty disk lacks. Provisionally refuses the other tokens that the log revokes.
 pub fn accept_administrators(
     context: &ProcessContext,
     log_store: &LogStore,
@@ -33,8 +33,12 @@ pub fn accept_administrators(
         }
     });
     let own_record = TokenRecord::new("server", Role::Administrator, &context.config.token);
+    let own_hash = own_record.hash.clone();
     cluster.add_bootstrap_tokens(vec![own_record]);
     let mut records = cluster.view.tokens;
-    records.retain(|record| record.role == Role::Administrator && !record.is_revoked);
+    records.retain(|record| match record.is_revoked {
+        true => record.hash != own_hash,
+        false => record.role == Role::Administrator,
+    });
     context.authenticator.set_provisional_tokens(records);
 }
