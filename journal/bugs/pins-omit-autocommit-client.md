@@ -3,10 +3,9 @@
 - Id: new
 - Section: availability
 - Rank: 3
-- Status: open
+- Status: fixed
 - Found by: a model that watched the status page in a browser
 - Test: `tests/regressions/test_pins_omit_autocommit_client.py`
-- Known issue: The status page's Pins omits the token and address of a client that keeps an old snapshot with short autocommit queries, by `SET snapshot` or the header. A client is listed while it has a transaction open.
 
 ## Symptom
 
@@ -18,8 +17,8 @@ A client ran `SET snapshot` and then several queries a second. In 40 of 40 sampl
 
 ## Fix
 
-Not attempted yet. Suggested: report the recent clients of each open snapshot. The test reads `statements`, so it must follow if they get a field of their own.
+A service reports each client that has selected a snapshot in the last 10 s, up to 256, among its statements: with a text and the state `idle`, which no statement has. `status` lists them in `snapshot_clients`, and the test now reads that field too.
 
 ## Cost
 
-Not measured.
+No protocol change. `statement list` of 0.3.0 shows them as idle statements.

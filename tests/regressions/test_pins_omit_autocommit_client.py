@@ -1,11 +1,8 @@
 """The status names the token of a client that keeps an old snapshot with autocommit queries."""
 
-import pytest
-
 from harness import wait_until
 from harness.query import QueryClient
 from tests.regressions.availability_support import (
-    CheckError,
     check_condition,
     create_arguments,
     create_service_client,
@@ -15,9 +12,6 @@ from tests.regressions.availability_support import (
 SAMPLE_COUNT = 40
 
 
-@pytest.mark.xfail(
-    strict=True, raises=CheckError, reason="only running statements and transactions are listed"
-)
 def test_status_names_the_client_that_set_a_snapshot(start_cluster):
     cluster = start_cluster(*create_arguments(service_memory="2GiB"))
     cluster.execute("CREATE TABLE events AS SELECT 1 AS id")
@@ -32,11 +26,11 @@ def test_status_names_the_client_that_set_a_snapshot(start_cluster):
         return any(pin["snapshot_id"] == snapshot_id for pin in pins)
 
     def is_client_listed(status):
-        # The page's Pins panel takes its rows of clients from `statements`.
+        # The page's Pins panel takes its rows of clients from these two lists.
         return any(
             (statement["token"], statement["snapshot_id"]) == ("month-end-report", snapshot_id)
             and statement["client"]
-            for statement in status["statements"]
+            for statement in status["snapshot_clients"] + status["statements"]
         )
 
     with QueryClient(cluster, token=token).connect_postgres() as connection:

@@ -115,21 +115,26 @@ pub async fn collect_replies<R: Request>(
 }
 
 /// Returns what the token of `viewer` may see. A node may have missed a service's reports, so this
-/// is the union over all nodes.
+/// is the union over all nodes. The second list has the clients that have selected a snapshot.
 pub async fn collect_service_statements(
     cluster: &Cluster,
     viewer: &RpcClient,
     database_name: &str,
-) -> anyhow::Result<Vec<StatementReport>> {
+) -> anyhow::Result<(Vec<StatementReport>, Vec<StatementReport>)> {
     let database_name = database_name.to_owned();
     let replies =
         collect_replies(cluster, viewer, &ListServiceStatements { database_name }).await?;
     let now = cluster.context().environment.wall_time();
-    let reports = replies.into_iter().flatten().flatten().map(|statement| {
-        let report = StatementReport::from_service(statement, now);
-        (report.info.id.clone(), report)
-    });
-    Ok(BTreeMap::from_iter(reports).into_values().collect())
+    let convert_statements = |statements: Vec<ServiceStatement>| {
+        let reports = statements.into_iter().map(|statement| {
+            let report = StatementReport::from_service(statement, now);
+            (report.info.id.clone(), report)
+        });
+        BTreeMap::from_iter(reports).into_values().collect()
+    };
+    let (clients, statements) =
+        (replies.into_iter().flatten().flatten()).partition(ServiceStatement::is_snapshot_client);
+    Ok((convert_statements(statements), convert_statements(clients)))
 }
 
 /// Returns both lists as one, oldest first.

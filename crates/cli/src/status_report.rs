@@ -54,6 +54,8 @@ pub struct StatusReport {
     pub ingested_rows_per_second: Option<f64>,
     pub statement_commits_per_second: Option<f64>,
     pub statements: Vec<StatementReport>,
+    /// The clients of query services that have recently queried a snapshot by its name.
+    pub snapshot_clients: Vec<StatementReport>,
     pub top_queries: Vec<TemplateReport>,
     #[serde(flatten)]
     pub pins: PinReport,
@@ -173,6 +175,8 @@ pub async fn collect_status(
         age_seconds: now.duration_since(*time).as_secs_f64(),
         values: values.clone(),
     });
+    // Metadata nodes of release 0.2.0 refuse the requests for the services' statements.
+    let (service_statements, snapshot_clients) = service_statements.unwrap_or_default();
     Ok(StatusReport {
         database: database.name.clone(),
         observed_at: now.to_string(),
@@ -203,11 +207,11 @@ pub async fn collect_status(
         ingested_rows_per_second: gateway_activity.map(|rates| rates.ingested_rows_per_second),
         statement_commits_per_second: gateway_activity
             .map(|rates| rates.statement_commits_per_second),
-        // Metadata nodes of release 0.2.0 refuse the requests for the services' statements.
         statements: merge_statements(
             term.map(|term| term.statements.clone()).unwrap_or_default(),
-            service_statements.unwrap_or_default(),
+            service_statements,
         ),
+        snapshot_clients,
         top_queries: top_queries.unwrap_or_default(),
         pins,
         history: history.collect(),

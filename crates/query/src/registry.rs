@@ -1,6 +1,7 @@
 //! The statements, open results and transactions of all clients.
 
 use std::collections::BTreeMap;
+use std::net::SocketAddr;
 use std::ops::Deref;
 use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
@@ -18,6 +19,9 @@ use crate::template::hash_template;
 
 /// The rest of a longer text is not kept.
 const MAX_SQL_BYTES: usize = 8 << 10;
+/// A client that has selected a snapshot is listed for this long after its last statement.
+const SNAPSHOT_CLIENT_LIFETIME: Duration = Duration::from_secs(10);
+const MAX_SNAPSHOT_CLIENT_COUNT: usize = 256;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct ActivityId(pub u64);
@@ -88,6 +92,8 @@ pub struct Activity {
     outcome: Mutex<ActivityOutcome>,
     /// The snapshot that it pins.
     pub snapshot_id: Mutex<Option<SnapshotId>>,
+    /// The snapshot that its client has selected instead of `latest`.
+    pub selected_snapshot_id: OnceLock<SnapshotId>,
     /// Ends a statement and frees its result. A transaction fails once none of its statements runs.
     pub cancellation: CancellationToken,
     /// Asks a query that has returned no rows to start again, in a bulk engine.
@@ -120,8 +126,20 @@ impl Activity {
     }
 }
 
+/// A client that keeps a snapshot open between its statements.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+pub struct SnapshotClient {
+    pub token_name: Arc<str>,
+    pub address: Option<SocketAddr>,
+    pub snapshot_id: SnapshotId,
+}
+
+/// The id and start of a client's first statement, and the end of its last.
+pub type SnapshotUse = (ActivityId, Instant, Instant);
+
 #[derive(Default)]
 struct Entries {
+    snapshot_clients: BTreeMap<SnapshotClient, SnapshotUse>,
     activities: BTreeMap<ActivityId, Arc<Activity>>,
     /// By token, without the transactions. No count is 0.
     statement_counts: BTreeMap<Arc<str>, usize>,
@@ -152,6 +170,20 @@ impl Drop for Registration {
     fn drop(&mut self) {
         let mut entries = self.registry.entries.lock();
         entries.activities.remove(&self.id);
+        if let Some(&snapshot_id) = self.selected_snapshot_id.get() {
+            let client = SnapshotClient {
+                token_name: self.token_name.clone(),
+                address: self.origin.address,
+                snapshot_id,
+            };
+            let (clients, now) = (&mut entries.snapshot_clients, Instant::now());
+            if clients.len() < MAX_SNAPSHOT_CLIENT_COUNT || clients.contains_key(&client) {
+                (clients
+                    .entry(client)
+                    .or_insert((self.id, self.started_at, now)))
+                .2 = now;
+            }
+        }
         if self.kind != ActivityKind::Transaction {
             let count = entries.statement_counts.get_mut(&self.token_name);
             match count.expect("each statement is counted") {
@@ -254,6 +286,7 @@ impl Registry {
             }),
             outcome: Mutex::default(),
             snapshot_id: Mutex::default(),
+            selected_snapshot_id: OnceLock::new(),
             cancellation: CancellationToken::new(),
             restart_request: Notify::new(),
             has_restarted: AtomicBool::new(false),
@@ -272,6 +305,12 @@ impl Registry {
             !activity.cancellation.is_cancelled() || activity.snapshot_id.lock().is_some()
         });
         activities
+    }
+
+    pub fn list_snapshot_clients(&self) -> BTreeMap<SnapshotClient, SnapshotUse> {
+        let clients = &mut self.entries.lock().snapshot_clients;
+        clients.retain(|_, (.., ended_at)| ended_at.elapsed() < SNAPSHOT_CLIENT_LIFETIME);
+        clients.clone()
     }
 
     pub fn cancel_activity(&self, id: ActivityId) {

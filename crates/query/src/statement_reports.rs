@@ -59,9 +59,22 @@ fn select_statements(registry: &Registry, service_name: &str) -> Vec<ServiceStat
         (*count, activity)
     }));
     activities.sort_by_key(|(rank, _)| *rank);
+    let clients = registry.list_snapshot_clients().into_iter();
+    let clients = clients.map(|(client, (id, started_at, ended_at))| ServiceStatement {
+        service_name: service_name.to_owned(),
+        number: id.0,
+        token_name: client.token_name.to_string(),
+        client_address: client.address,
+        sql: Some("(selected snapshot)".to_owned()),
+        state: StatementState::Idle,
+        age: started_at.elapsed(),
+        state_age: ended_at.elapsed(),
+        snapshot_id: Some(client.snapshot_id),
+    });
     let mut size_bytes = 0;
     (activities.iter())
         .map(|(_, activity)| describe_activity(activity, service_name))
+        .chain(clients)
         .take_while(|statement| {
             size_bytes += encoding::encode(statement).len();
             size_bytes <= MAX_REPORTED_STATEMENT_BYTES

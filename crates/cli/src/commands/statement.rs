@@ -61,12 +61,12 @@ async fn list_statements(context: &CommandContext) -> anyhow::Result<Vec<Stateme
         collect_service_statements(cluster, &cluster.context().rpc, &context.database_name)
     );
     match results {
-        (Ok(statements), Ok(queries)) => Ok(merge_statements(statements, queries)),
+        (Ok(statements), Ok((queries, _))) => Ok(merge_statements(statements, queries)),
         (Ok(statements), Err(error)) => {
             eprintln!("warning: the list lacks the query services: {error:#}");
             Ok(merge_statements(statements, Vec::new()))
         }
-        (Err(error), Ok(queries)) => {
+        (Err(error), Ok((queries, _))) => {
             eprintln!("warning: the list lacks the gateway: {error}");
             Ok(merge_statements(Vec::new(), queries))
         }

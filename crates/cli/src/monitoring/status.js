@@ -68,10 +68,10 @@ function renderNodes(nodes) {
 }
 
 // One row for each client of a query service and each snapshot, with the age of its oldest statement.
-function createClientPinRows({ statements, leases }) {
+function createClientPinRows({ statements, snapshot_clients, leases }) {
   const heldBytes = new Map(leases.flatMap((lease) => lease.pins).map((pin) => [pin.snapshot_id, pin.held_bytes]));
   const rows = new Map();
-  for (const { service, snapshot_id, token, client, age_seconds } of statements) {
+  for (const { service, snapshot_id, token, client, age_seconds } of [...snapshot_clients, ...statements]) {
     const key = `client ${service} ${snapshot_id} ${token} ${client}`;
     if (snapshot_id == null || rows.has(key)) continue;
     rows.set(key, [

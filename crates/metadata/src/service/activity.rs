@@ -4,9 +4,10 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures::future::join_all;
-use pagelayer_core::{Timestamp, encoding};
+use pagelayer_core::{DatabaseId, Timestamp, encoding};
 use pagelayer_rpc::Principal;
 use pagelayer_rpc::protocol::metadata::*;
+use parking_lot::MutexGuard;
 use tokio::time::Instant;
 
 use super::Service;
@@ -39,9 +40,22 @@ pub struct ReportTable {
     processes: BTreeMap<ProcessKey, (Activity, Instant, String)>,
     /// By [`ProcessKey::database_name`].
     histories: BTreeMap<Option<String>, History>,
+    /// The databases that the gateways' reports refer to, by name.
+    database_ids: BTreeMap<String, DatabaseId>,
 }
 
 impl ReportTable {
+    /// Forgets the gateways of a name that has passed to another database, or to none.
+    fn adopt_databases(&mut self, database_ids: &BTreeMap<String, DatabaseId>) {
+        if self.database_ids != *database_ids {
+            self.processes.retain(|key, _| {
+                (key.database_name.as_ref())
+                    .is_none_or(|name| self.database_ids.get(name) == database_ids.get(name))
+            });
+            self.database_ids = database_ids.clone();
+        }
+    }
+
     fn insert_report(
         &mut self,
         caller: &Principal,
@@ -114,6 +128,14 @@ impl ReportTable {
 }
 
 impl Service {
+    fn lock_reports(&self) -> MutexGuard<'_, ReportTable> {
+        self.state_machine.read(|applied| {
+            let mut reports = self.reports.lock();
+            reports.adopt_databases(&applied.state.cluster.view.databases);
+            reports
+        })
+    }
+
     /// A process that is down does not report again, so a node that starts asks the other members.
     pub async fn copy_peer_reports(&self) {
         let view = (self.state_machine).read(|applied| self.create_cluster_view(&applied.state));
@@ -123,7 +145,7 @@ impl Service {
         let calls = (view.metadata_nodes.iter())
             .map(|node| self.context.rpc.call(&node.address, &request, PEER_TIMEOUT));
         for reports in join_all(calls).await.into_iter().flatten().flatten() {
-            self.reports.lock().add_peer_reports(reports);
+            self.lock_reports().add_peer_reports(reports);
         }
     }
 
@@ -139,7 +161,7 @@ impl Service {
         };
         let activity = report.activity.map_or(Activity::Stopped, Activity::Gateway);
         let now = self.context.environment.wall_time();
-        (self.reports.lock()).insert_report(caller, key, activity, &report.values, now)
+        (self.lock_reports()).insert_report(caller, key, activity, &report.values, now)
     }
 
     pub(super) async fn report_mount(
@@ -174,6 +196,6 @@ impl Service {
 
     pub(super) async fn get_reports(&self, request: GetReports) -> MetadataResult<Reports> {
         let now = self.context.environment.wall_time();
-        Ok((self.reports.lock()).collect_reports(request.database_name, now))
+        Ok((self.lock_reports()).collect_reports(request.database_name, now))
     }
 }

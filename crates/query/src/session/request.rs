@@ -148,11 +148,13 @@ impl<'a> Request<'a> {
             (None, selector) => {
                 let selector = selector
                     .clone()
-                    .or_else(|| self.session.state.lock().selector.clone());
-                self.database
-                    .snapshots
-                    .resolve_snapshot(&selector.unwrap_or(SnapshotSelector::Latest))
-                    .await?
+                    .or_else(|| self.session.state.lock().selector.clone())
+                    .unwrap_or(SnapshotSelector::Latest);
+                let snapshot = self.database.snapshots.resolve_snapshot(&selector).await?;
+                if selector != SnapshotSelector::Latest {
+                    (self.activity.selected_snapshot_id).get_or_init(|| snapshot.id);
+                }
+                snapshot
             }
         };
         *self.activity.snapshot_id.lock() = Some(snapshot.id);

@@ -130,6 +130,7 @@ impl StatementTable {
         self.remove_expired();
         let is_requested = |statement: &ServiceStatement| {
             statement.number == request.number
+                && !statement.is_snapshot_client()
                 && statement.service_name == request.service_name
                 && caller.may_inspect_token(&statement.token_name)
         };

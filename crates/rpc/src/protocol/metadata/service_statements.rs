@@ -37,6 +37,13 @@ pub struct ServiceStatement {
     pub snapshot_id: Option<SnapshotId>,
 }
 
+impl ServiceStatement {
+    /// Whether this is no statement, but a client that has recently queried a snapshot by name.
+    pub fn is_snapshot_client(&self) -> bool {
+        self.sql.is_some() && self.state == StatementState::Idle
+    }
+}
+
 /// Counts durations in logarithmic buckets, so histograms merge exactly. From 1 µs to an hour, a
 /// quantile is within 5%.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
