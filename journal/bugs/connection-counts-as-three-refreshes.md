@@ -3,10 +3,9 @@
 - Id: new
 - Section: availability
 - Rank: 3
-- Status: open
+- Status: fixed
 - Found by: a model that watched the status page in a browser
 - Test: `tests/regressions/test_connection_counts_as_three_refreshes.py`
-- Known issue: Each DuckDB connection to a mount adds three samples to `pagelayer_mount_refresh_seconds`, two of them short, so its count is too high and its median too low. Use its p99, or measure in the client.
 
 ## Symptom
 
@@ -14,12 +13,13 @@ Five connections add 15 to `pagelayer_mount_refresh_seconds_count`. In the brows
 
 ## Cause
 
-`ReaderRegistration` (crates/mount/src/readers.rs) records a sample at each close of the file. DuckDB presumably opens it twice to detect its type, before the open that it keeps.
+`ReaderRegistration` (crates/mount/src/readers.rs) recorded a sample at each close. By `strace`, DuckDB 1.4 to 2.0 open the file three times in `connect`, twice in `ATTACH`, and once with `TYPE duckdb`. In 2.0's `connect`, only the last open is locked.
 
 ## Fix
 
-Not attempted yet. Suggested: record no sample for a handle that has read only the file's header.
+The mount asks the kernel for POSIX locks, grants them all, and records a sample only for a handle that was locked. A copy of the file no longer counts either.
+Counting opens was not chosen, because their number differs. The size of the reads is invisible when the kernel has the pages.
 
 ## Cost
 
-Not measured.
+One more FUSE request for each connection; not measured. A mount that took over from 0.3.0 gets no lock requests, and counts each open until it is stopped.

@@ -3,10 +3,9 @@
 - Id: availability-41
 - Section: availability
 - Rank: 3
-- Status: open
+- Status: fixed
 - Found by: a model that tested overload and resource limits
 - Test: `tests/regressions/test_many_scans_exceed_the_mounts_memory.py`
-- Known issue: With hundreds of concurrent cold scans, a mount's memory can be over 30% above `--memory-cache-size`, not within 15%. Leave headroom on its host.
 
 ## Symptom
 
@@ -20,8 +19,17 @@ Inferred: the pages in flight are outside the cache's budget, and crates/mount/s
 
 ## Fix
 
-Not attempted yet. Suggested: charge fetches to the budget.
+Readers' misses are limited to one for each 16 MiB of the cache, and at least 32. A miss that takes over 2 s gives its permit up, so that an unavailable page stalls no other.
+Misses also make the mount correct its budget as soon as it has grown by 1/64 of it, instead of every 2 s.
+
+| Build | Peaks in MiB, against a bound of 589, with a load average above 100 on 32 cores |
+| --- | --- |
+| Before | 993 |
+| The limit alone | 624 |
+| With a check every 50 ms for growth by 1/24 | 592, 597, 590 |
+| With a check after misses for growth by 1/64 | 581, 582, 582, 571 |
+| The same, with an allowance for other memory of 1/120 instead of 1/24 | 560, 553, 554, 566, 558 |
 
 ## Cost
 
-Not measured.
+The cache holds up to 3% fewer pages. Cold scans beyond that number queue, and the heap is trimmed more often while it grows. Speed was not measured.

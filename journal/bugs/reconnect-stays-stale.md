@@ -22,4 +22,4 @@ Other snapshots keep their plain names. A path with `snapshots/<id>` passes no l
 
 ## Cost
 
-One entry in the mount's memory for each such snapshot.
+One entry in the mount's memory and resume table for each such snapshot. The first version had only the former, and a model that tested it found that a second takeover forgot the name.

@@ -1,12 +1,10 @@
 """One stock DuckDB connection is one sample of `pagelayer_mount_refresh_seconds`."""
 
 import duckdb
-import pytest
 
 from harness import wait_until
 from tests.regressions.availability_support import (
     EMBEDDED_CONFIG,
-    CheckError,
     check_condition,
     create_arguments,
 )
@@ -14,9 +12,6 @@ from tests.regressions.availability_support import (
 CONNECTION_COUNT = 5
 
 
-@pytest.mark.xfail(
-    strict=True, raises=CheckError, reason="each open of the file counts, and DuckDB makes three"
-)
 def test_each_connection_is_one_refresh(start_cluster):
     cluster = start_cluster(*create_arguments(mounts=1))
     cluster.execute("CREATE TABLE events AS SELECT 1 AS id")

@@ -8,11 +8,9 @@ from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pyarrow as pa
-import pytest
 
 from tests.regressions.availability_support import (
     MEBIBYTE,
-    CheckError,
     check_condition,
     create_arguments,
     get_peak_memory,
@@ -21,10 +19,6 @@ from tests.regressions.availability_support import (
 HEADER_BYTES, BLOCK_BYTES, READER_COUNT = 12_288, 262_144, 300
 
 
-# Not strict: the peak depends on how many fetches overlap, which the test cannot force.
-@pytest.mark.xfail(
-    strict=False, raises=CheckError, reason="pages in flight are outside the cache's budget"
-)
 def test_concurrent_direct_scans(start_cluster):
     cluster = start_cluster(*create_arguments(mounts=1), "--mount-arg=--memory-cache-size=512MiB")
     cluster.execute("CREATE TABLE embeddings (vector FLOAT[1536])")

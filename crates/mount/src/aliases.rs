@@ -68,8 +68,12 @@ impl fmt::Display for DirectoryName {
 pub struct StaleSnapshots(Mutex<FxHashMap<SnapshotId, LeaseId>>);
 
 impl StaleSnapshots {
-    pub fn record_stale_file(&self, snapshot_id: SnapshotId, lease_id: LeaseId) {
-        self.0.lock().insert(snapshot_id, lease_id);
+    /// Returns the snapshot's highest lease id.
+    pub fn record_stale_file(&self, snapshot_id: SnapshotId, lease_id: LeaseId) -> LeaseId {
+        let mut lease_ids = self.0.lock();
+        let max_id = lease_ids.entry(snapshot_id).or_insert(lease_id);
+        *max_id = lease_id.max(*max_id);
+        *max_id
     }
 
     /// Returns the snapshot's shared directory, which no stale file was opened in.

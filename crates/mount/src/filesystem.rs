@@ -11,8 +11,8 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use fuser::{
     Errno, FileAttr, FileHandle, FileType, FopenFlags, Generation, INodeNo, InitFlags,
-    KernelConfig, LockOwner, OpenAccMode, OpenFlags, ReplyAttr, ReplyData, ReplyDirectory,
-    ReplyEmpty, ReplyEntry, ReplyOpen, ReplyXattr, Request,
+    KernelConfig, LockOwner, LockType, OpenAccMode, OpenFlags, ReplyAttr, ReplyData,
+    ReplyDirectory, ReplyEmpty, ReplyEntry, ReplyLock, ReplyOpen, ReplyXattr, Request,
 };
 use pagelayer_core::task::poll_or_spawn;
 use pagelayer_core::{SnapshotSelector, Timestamp};
@@ -259,7 +259,8 @@ impl fuser::Filesystem for Filesystem {
                     "the kernel's FUSE lacks AUTO_INVAL_DATA, which lease expiry needs",
                 )
             })?;
-        // The remaining settings affect only speed.
+        // The remaining settings affect only speed and metrics.
+        let _ = config.add_capabilities(InitFlags::FUSE_POSIX_LOCKS);
         let _ = config.add_capabilities(InitFlags::FUSE_PARALLEL_DIROPS);
         let _ = config.set_max_write(MAX_REQUEST_BYTES);
         let _ = config.set_max_background(MAX_BACKGROUND_REQUEST_COUNT);
@@ -388,6 +389,41 @@ impl fuser::Filesystem for Filesystem {
     ) {
         self.0.namespace.close_file(handle.0);
         reply.ok();
+    }
+
+    /// A write lock needs a writable descriptor, so no lock conflicts with another.
+    fn setlk(
+        &self,
+        _request: &Request,
+        _number: INodeNo,
+        handle: FileHandle,
+        _lock_owner: LockOwner,
+        _start: u64,
+        _end: u64,
+        _lock_type: LockType,
+        _process_id: u32,
+        _may_wait: bool,
+        reply: ReplyEmpty,
+    ) {
+        let file = self.0.namespace.open_files.read().get(&handle.0).cloned();
+        if let Some(reader) = file.as_ref().and_then(|file| file.reader.as_ref()) {
+            reader.record_lock();
+        }
+        reply.ok();
+    }
+
+    fn getlk(
+        &self,
+        _request: &Request,
+        _number: INodeNo,
+        _handle: FileHandle,
+        _lock_owner: LockOwner,
+        start: u64,
+        end: u64,
+        _lock_type: LockType,
+        reply: ReplyLock,
+    ) {
+        reply.locked(start, end, LockType::Unlock, 0);
     }
 
     fn opendir(&self, request: &Request, number: INodeNo, _flags: OpenFlags, reply: ReplyOpen) {

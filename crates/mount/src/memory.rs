@@ -1,13 +1,33 @@
 //! Keeps the whole process near `--memory-cache-size`: cached pages give way to the index cache, the
 //! column maps and the connections. See journal/mount-memory.md.
 
+use std::time::Duration;
+
 use pagelayer_client::PageCache;
 use pagelayer_core::allocator::release_free_memory;
+use tokio::sync::Notify;
 
 /// The index cache takes at most `1 / INDEX_SHARE_DIVISOR` of the budget.
 pub const INDEX_SHARE_DIVISOR: u64 = 4;
 /// Everything but the pages may use `1 / ALLOWANCE_DIVISOR` of the budget before pages give way.
-const ALLOWANCE_DIVISOR: u64 = 24;
+const ALLOWANCE_DIVISOR: u64 = 120;
+
+const MIN_GROWTH_CHECK_INTERVAL: Duration = Duration::from_millis(5);
+const GROWTH_DIVISOR: u64 = 64;
+
+/// Returns once `misses` have made the process grow by `1 / GROWTH_DIVISOR` of `budget_bytes`, to a
+/// size above that budget.
+pub async fn wait_for_growth(budget_bytes: u64, misses: &Notify) {
+    let initial_bytes = read_anonymous_resident_bytes().unwrap_or(0);
+    let max_bytes = budget_bytes.max(initial_bytes + budget_bytes / GROWTH_DIVISOR);
+    loop {
+        misses.notified().await;
+        tokio::time::sleep(MIN_GROWTH_CHECK_INTERVAL).await;
+        if read_anonymous_resident_bytes() > Some(max_bytes) {
+            return;
+        }
+    }
+}
 
 /// Blocks while it frees memory.
 pub fn enforce_memory_budget(cache: &PageCache, budget_bytes: u64) {
@@ -37,7 +57,7 @@ mod tests {
 
     #[test]
     fn pages_give_way_to_other_memory_down_to_half_of_the_budget() {
-        let page_budgets = [0, 50, 250, 5000].map(|other| compute_page_budget(1200, other));
+        let page_budgets = [0, 10, 210, 5000].map(|other| compute_page_budget(1200, other));
         assert_eq!(page_budgets, [1200, 1200, 1000, 600]);
     }
 }

@@ -1,5 +1,6 @@
 //! An open file of a snapshot, and its reads.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -7,7 +8,7 @@ use bytes::Bytes;
 use fuser::Errno;
 use futures::future::try_join_all;
 use pagelayer_client::{ClientError, Result, SnapshotPin};
-use pagelayer_core::{DatabaseId, PageSpan, SnapshotId};
+use pagelayer_core::{DatabaseId, PageRef, PageSpan, SnapshotId};
 use pagelayer_duckdb_format::Header;
 use pagelayer_rpc::protocol::storage::ReadPriority;
 use tokio::time::Instant;
@@ -22,6 +23,8 @@ use crate::services::Services;
 
 const DATABASE_HEADER_BYTES: u32 = 3 * 4096;
 const RETRY_DELAY: Duration = Duration::from_millis(100);
+/// A page whose nodes do not answer delays other pages for at most this long.
+const MISS_PERMIT_TIMEOUT: Duration = Duration::from_secs(2);
 /// One failed read can break an open DuckDB until it is reopened, so an outage is waited out.
 const UNAVAILABLE_TIMEOUT: Duration = Duration::from_secs(300);
 /// How long a page that every replica lacks, or holds damaged, is retried while it may be repaired.
@@ -107,6 +110,17 @@ impl OpenFile {
         }
     }
 
+    async fn load_missed_page(&self, services: &Services, page: PageRef) -> Result<Bytes> {
+        let permit = services.miss_permits.acquire().await;
+        services.misses.notify_one();
+        let mut load = pin!((services.pages).load(self.database.id, page, ReadPriority::Demand));
+        if let Ok(result) = tokio::time::timeout(MISS_PERMIT_TIMEOUT, &mut load).await {
+            return result;
+        }
+        drop(permit);
+        load.await
+    }
+
     async fn read_span(
         &self,
         services: &Services,
@@ -150,10 +164,7 @@ impl OpenFile {
                         .environment()
                         .crash_point("mount.after_lookup")
                         .await;
-                    services
-                        .pages
-                        .load(self.database.id, page, ReadPriority::Demand)
-                        .await?
+                    self.load_missed_page(services, page).await?
                 }
             };
             if counts_as_read {

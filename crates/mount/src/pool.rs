@@ -197,7 +197,8 @@ impl InodePool {
         let inodes = std::mem::take(&mut *self.inodes.lock());
         for (inode, _) in inodes.into_values() {
             if inode.is_open() {
-                (self.services.stale_snapshots).record_stale_file(inode.record.id, self.lease.id());
+                self.services
+                    .record_stale_file(inode.record.id, self.lease.id());
             }
             self.directory.write().remove(&inode.number);
             self.services.invalidate_attributes(inode.number);

@@ -2,6 +2,7 @@
 //! to the mount process.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use pagelayer_client::SnapshotPin;
 use pagelayer_rpc::protocol::metadata::{MAX_REPORTED_READER_COUNT, ReaderProcess};
@@ -16,9 +17,18 @@ const QUERY_SERVICE_COMMANDS: [&str; 2] = ["pagelayer", "pagelayer-engin"];
 /// Oldest first.
 static READERS: Mutex<BTreeMap<u64, (ReaderProcess, Instant)>> = Mutex::new(BTreeMap::new());
 
+/// Whether the kernel is known to report locks. It does not to a mount that 0.3.0 has created.
+static ARE_LOCKS_REPORTED: AtomicBool = AtomicBool::new(false);
+
+pub fn record_lock_support() {
+    ARE_LOCKS_REPORTED.store(true, Ordering::Relaxed);
+}
+
 /// Lists a reader until it is dropped.
 pub struct ReaderRegistration {
     number: u64,
+    /// DuckDB opens a file up to twice to detect its type, and locks only the open that it keeps.
+    is_locked: AtomicBool,
     /// `None` outside the mount's PID namespace.
     pub process: Option<ProcessId>,
 }
@@ -36,7 +46,16 @@ impl ReaderRegistration {
         let mut readers = READERS.lock();
         let number = readers.last_key_value().map_or(0, |(number, _)| number + 1);
         readers.insert(number, (reader, Instant::now()));
-        Self { number, process }
+        Self {
+            number,
+            is_locked: AtomicBool::new(!ARE_LOCKS_REPORTED.load(Ordering::Relaxed)),
+            process,
+        }
+    }
+
+    pub fn record_lock(&self) {
+        record_lock_support();
+        self.is_locked.store(true, Ordering::Relaxed);
     }
 }
 
@@ -45,6 +64,7 @@ impl Drop for ReaderRegistration {
         let entry = READERS.lock().remove(&self.number);
         // A query service and its engines keep the file open between queries.
         if let Some((reader, opened_at)) = entry
+            && *self.is_locked.get_mut()
             && !QUERY_SERVICE_COMMANDS.contains(&reader.command.as_deref().unwrap_or_default())
         {
             metrics::histogram!("pagelayer_mount_refresh_seconds").record(opened_at.elapsed());

@@ -33,6 +33,9 @@ pub async fn restore_state(namespace: &Arc<Namespace>, records: StoredRecords) {
             Record::Lease(database_id, credentials, duration) => {
                 leases.push((database_id, credentials, duration, slot))
             }
+            Record::StaleSnapshot(snapshot_id, lease_id) => {
+                services.record_stale_file(snapshot_id, lease_id)
+            }
             Record::Handle(handle) => handles.push((handle, slot)),
             Record::Latest(database_id, snapshot_id) => {
                 latest_ids.push((database_id, snapshot_id, slot))
@@ -63,15 +66,13 @@ pub async fn restore_state(namespace: &Arc<Namespace>, records: StoredRecords) {
             Err(error) => {
                 tracing::warn!(%lease_id, file_count, %error, "cannot resume lease {lease_id}");
                 for snapshot_id in snapshot_ids {
-                    services
-                        .stale_snapshots
-                        .record_stale_file(snapshot_id, lease_id);
+                    services.record_stale_file(snapshot_id, lease_id);
                 }
             }
         }
     }
     for (handle, _) in handles {
-        (services.stale_snapshots).record_stale_file(handle.snapshot_id, handle.lease_id);
+        services.record_stale_file(handle.snapshot_id, handle.lease_id);
     }
     for (database_id, snapshot_id, slot) in latest_ids {
         let Ok(database) = namespace.get_database(database_id) else {

@@ -52,6 +52,8 @@ pub enum Record {
     /// The highest snapshot that `latest` has named.
     Latest(DatabaseId, SnapshotId),
     Lease(DatabaseId, LeaseCredentials, Duration),
+    /// The lease has ended with a file of the snapshot open.
+    StaleSnapshot(SnapshotId, LeaseId),
 }
 
 pub type StoredRecords = Vec<(Record, RecordSlot)>;

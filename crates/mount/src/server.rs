@@ -18,7 +18,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::Options;
 use crate::filesystem::Filesystem;
-use crate::memory::{INDEX_SHARE_DIVISOR, enforce_memory_budget};
+use crate::memory::{INDEX_SHARE_DIVISOR, enforce_memory_budget, wait_for_growth};
 use crate::namespace::Namespace;
 use crate::pages::PageSource;
 use crate::resume::restore_state;
@@ -72,7 +72,10 @@ pub async fn run(context: ProcessContext, options: Options) -> anyhow::Result<()
             &resume_state.fuse_device,
             &resume_state.header,
         ),
-        None => mount_session(filesystem.clone(), &mount_point, group_id),
+        None => {
+            crate::readers::record_lock_support();
+            mount_session(filesystem.clone(), &mount_point, group_id)
+        }
     };
     let session = session.context(description)?;
     services.notifier.get_or_init(|| session.notifier());
@@ -116,13 +119,12 @@ pub async fn run(context: ProcessContext, options: Options) -> anyhow::Result<()
                     .environment
                     .run_blocking(move || namespace.remove_abandoned_state())
                     .await;
-                let services = services.clone();
-                let enforce = move || {
-                    let budget_bytes = services.options.memory_cache_size.as_u64();
-                    enforce_memory_budget(&services.pages.cache, budget_bytes);
-                };
+                let pages = services.pages.clone();
+                let budget_bytes = services.options.memory_cache_size.as_u64();
+                let enforce = move || enforce_memory_budget(&pages.cache, budget_bytes);
                 context.environment.run_blocking(enforce).await;
-                tokio::time::sleep(MAINTENANCE_INTERVAL).await;
+                let growth = wait_for_growth(budget_bytes, &services.misses);
+                let _ = tokio::time::timeout(MAINTENANCE_INTERVAL, growth).await;
             }
         };
         tokio::select! {

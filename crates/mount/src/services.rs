@@ -6,17 +6,21 @@ use std::time::Duration;
 
 use fuser::{Errno, INodeNo, Notifier};
 use pagelayer_client::{ClientError, Cluster};
-use pagelayer_core::Environment;
+use pagelayer_core::{Environment, LeaseId, SnapshotId};
 use pagelayer_rpc::protocol::metadata::MetadataError;
-use tokio::sync::Semaphore;
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use tokio::sync::{Notify, Semaphore};
 
 use crate::Options;
 use crate::aliases::StaleSnapshots;
 use crate::pages::PageSource;
-use crate::resume_table::ResumeTable;
+use crate::resume_table::{Record, RecordSlot, ResumeTable};
 
 /// For the read-ahead of the whole mount. 6 MiB in flight fill a link of 1.2 GB/s at 5 ms for each page.
 pub const MAX_CONCURRENT_FETCH_COUNT: usize = 24;
+const CACHE_BYTES_PER_MISS: u64 = 16 << 20;
+const MIN_CONCURRENT_MISS_COUNT: usize = 32;
 
 pub struct Services {
     pub options: Options,
@@ -24,9 +28,13 @@ pub struct Services {
     pub pages: Arc<PageSource>,
     pub resume_table: ResumeTable,
     pub read_ahead_permits: Semaphore,
+    /// Pages in flight are outside the cache's budget, so readers' misses are limited too.
+    pub miss_permits: Semaphore,
+    pub misses: Notify,
     pub stale_snapshots: StaleSnapshots,
     /// Set before the first request is served.
     pub notifier: OnceLock<Notifier>,
+    stale_snapshot_records: Mutex<FxHashMap<SnapshotId, RecordSlot>>,
     next_inode_number: AtomicU64,
 }
 
@@ -39,13 +47,17 @@ impl Services {
     ) -> Self {
         // Numbers from an earlier process are all lower: none allocates one for each nanosecond.
         let first_inode_number = cluster.context().environment.boot_time().as_nanos() as u64;
+        let miss_count = (options.memory_cache_size.as_u64() / CACHE_BYTES_PER_MISS) as usize;
         Self {
+            miss_permits: Semaphore::new(miss_count.max(MIN_CONCURRENT_MISS_COUNT)),
+            misses: Notify::new(),
             options,
             cluster,
             pages,
             resume_table,
             read_ahead_permits: Semaphore::new(MAX_CONCURRENT_FETCH_COUNT),
             stale_snapshots: StaleSnapshots::default(),
+            stale_snapshot_records: Mutex::default(),
             notifier: OnceLock::new(),
             next_inode_number: AtomicU64::new(first_inode_number),
         }
@@ -65,6 +77,16 @@ impl Services {
 
     pub fn allocate_inode_number(&self) -> INodeNo {
         INodeNo(self.next_inode_number.fetch_add(1, Ordering::Relaxed))
+    }
+
+    /// Changes the directory that links give for the snapshot, also after a takeover.
+    pub fn record_stale_file(&self, snapshot_id: SnapshotId, lease_id: LeaseId) {
+        let mut records = self.stale_snapshot_records.lock();
+        let lease_id = self
+            .stale_snapshots
+            .record_stale_file(snapshot_id, lease_id);
+        let record = Record::StaleSnapshot(snapshot_id, lease_id);
+        records.insert(snapshot_id, self.resume_table.add_record(record));
     }
 
     /// Makes the kernel ask for the attributes before its next read, cached or not. Never waits.
