@@ -17,7 +17,7 @@ A node is caught up only with no missing page (crates/metadata/src/service/stora
 
 ## Fix
 
-A node that cannot fetch a page counts the members that answer without it. If all have, the page is *lost*: it no longer counts as missing, and `status` reports `pages_lost` from a new request. Repair keeps asking for it.
+A node that cannot fetch a page counts the members that answer without it. If all have, the page is *lost*: it no longer delays a move, and `status` reports `pages_lost` from a new request. Repair keeps asking for it.
 A member that is down has not answered, so `node remove` still cannot discard the last copy. If its disk is gone, start it with an empty directory.
 A corrupt copy may be [unreadable only for now](transient-read-error-deletes-pages.md), so its node keeps it, and `node remove` of that node waits until it is stopped.
 
@@ -25,4 +25,4 @@ The test's timeout for three corrupt copies was 15 s while it was expected to fa
 
 ## Cost
 
-Protocol: the method `storage.count_lost_pages`. `under_replicated_page_count` omits lost pages.
+Protocol: the method `storage.count_lost_pages`. The first version [hid pages after transient read errors](lost-mark-outlives-read-errors.md).

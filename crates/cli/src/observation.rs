@@ -31,8 +31,8 @@ pub struct Observation {
     pub databases: Vec<DatabaseObservation>,
     /// The error of each storage node that sends heartbeats, but answers no request.
     pub unreachable_nodes: BTreeMap<NodeId, RpcError>,
-    /// The highest count of one storage node.
-    pub lost_page_count: u64,
+    /// Of each storage node that has answered.
+    pub lost_page_counts: Vec<LostPageCounts>,
 }
 
 pub struct DatabaseObservation {
@@ -197,12 +197,12 @@ pub async fn observe_cluster(
             observe_database(cluster, viewer, database, log)
         });
         let databases = databases.buffered(CONCURRENT_DATABASE_COUNT);
-        let (lost_page_count, databases, unreachable_nodes) = tokio::join!(
+        let (lost_page_counts, databases, unreachable_nodes) = tokio::join!(
             count_lost_pages(cluster),
             databases.collect::<Vec<_>>(),
             confirm_storage_reports(cluster, &mut status)
         );
-        Ok((status, databases, unreachable_nodes, lost_page_count))
+        Ok((status, databases, unreachable_nodes, lost_page_counts))
     };
     let (result, (mut reports, _), health) = tokio::join!(
         observe_databases,
@@ -210,7 +210,7 @@ pub async fn observe_cluster(
         collect_health_reports(cluster, database_name)
     );
     reports.history.add_history(&health.history);
-    let (status, mut databases, unreachable_nodes, lost_page_count) = match result {
+    let (status, mut databases, unreachable_nodes, lost_page_counts) = match result {
         Err(ClientError::Unavailable(reason)) => {
             let (_, nodes) = collect_reports(cluster, database_name).await;
             return Err(MetadataOutage { nodes, reason }.into());
@@ -225,17 +225,17 @@ pub async fn observe_cluster(
         reports,
         health_reports: health.processes,
         unreachable_nodes,
-        lost_page_count,
+        lost_page_counts,
         databases,
     })
 }
 
-async fn count_lost_pages(cluster: &Cluster) -> u64 {
+async fn count_lost_pages(cluster: &Cluster) -> Vec<LostPageCounts> {
     let view = cluster.view();
     let nodes = view.storage_nodes.iter().filter(|(_, node)| node.is_up);
     let calls =
         nodes.map(|(node_id, _)| cluster.call_node(*node_id, &CountLostPages, NODE_TIMEOUT));
-    (join_all(calls).await.into_iter().flatten().max()).unwrap_or(0)
+    join_all(calls).await.into_iter().flatten().collect()
 }
 
 /// Asks each storage node for its own count of missing pages, because the leader's report may be

@@ -177,6 +177,7 @@ pub async fn collect_status(
     });
     // Metadata nodes of release 0.2.0 refuse the requests for the services' statements.
     let (service_statements, snapshot_clients) = service_statements.unwrap_or_default();
+    let lost_counts = (observation.lost_page_counts.iter()).map(|counts| counts.total_count);
     Ok(StatusReport {
         database: database.name.clone(),
         observed_at: now.to_string(),
@@ -192,7 +193,7 @@ pub async fn collect_status(
         active_gateway: database.active_gateway.clone(),
         active_since: term.map(|term| now.saturating_sub(term.serving_duration).to_string()),
         is_gateway_recovering: observed.is_recovering(),
-        under_replicated_page_count: count_missing_copies(status),
+        under_replicated_page_count: count_missing_copies(status) + lost_counts.sum::<u64>(),
         metadata_leader: status.leader_name.clone(),
         databases: status.view.databases.keys().cloned().collect(),
         nodes: nodes.chain(list_gateways(observed)).collect(),

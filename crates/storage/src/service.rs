@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use pagelayer_core::disk::Disk;
 use pagelayer_core::{BootId, EncodedPage, Environment, PageId, PageRef};
-use pagelayer_rpc::protocol::metadata::{CountLostPages, GetReport, StorageReport};
+use pagelayer_rpc::protocol::metadata::{CountLostPages, GetReport, LostPageCounts, StorageReport};
 use pagelayer_rpc::protocol::storage::{
     AppendLog, CheckPages, CopyState, FenceLog, GetPageDelta, GetPages, GetUnpopularPage,
     InspectLog, MAX_READ_BYTES, MAX_REQUEST_PAGE_COUNT, PageDelta, PutPages, ReadLog, ReadPriority,
@@ -36,7 +36,7 @@ pub struct ReconciliationStatus {
     pub adopted_version: Option<u64>,
     pub unsettled_pages: PageSet,
     pub missing_page_count: Option<u64>,
-    pub lost_page_count: u64,
+    pub lost_page_counts: LostPageCounts,
     /// The log segments that the node has lost and not yet regained. `None` before the first pass.
     pub missing_segment_count: Option<u64>,
     pub surplus_page_count: u64,
@@ -85,7 +85,7 @@ impl Service {
                 (service.boot_id, service.create_report().await)
             })
             .add_route(self, |service, CountLostPages| async move {
-                service.status.lock().lost_page_count
+                service.status.lock().lost_page_counts
             })
             .add_route(self, Self::put_pages)
             .add_route(self, Self::get_pages)

@@ -53,7 +53,8 @@ pub fn check_nodes(observation: &Observation) -> Vec<Problem> {
         })
     });
     let problems = metadata_problems.chain(check_storage_nodes(observation));
-    let lost_page_count = observation.lost_page_count;
+    let lost_counts = (observation.lost_page_counts.iter()).map(|counts| counts.named_count);
+    let lost_page_count = lost_counts.max().unwrap_or(0);
     let page_problem = (lost_page_count > 0).then(|| Problem {
         code: "pages_lost",
         severity: Severity::Warning,
@@ -61,7 +62,7 @@ pub fn check_nodes(observation: &Observation) -> Vec<Problem> {
         message: format!(
             "no storage node has a valid copy of at least {lost_page_count} pages, so reads of them fail"
         ),
-        remedy: "Run `pagelayer verify` for the affected snapshots, and restore another snapshot or a backup. Untag the affected ones, so that they are deleted.".to_owned(),
+        remedy: "Check the storage nodes' logs for read errors, and replace no disk. Then run `pagelayer verify` for the affected snapshots, and restore another snapshot or a backup. Untag the affected ones, so that they are deleted.".to_owned(),
     });
     problems.chain(page_problem).chain(mount_problems).collect()
 }

@@ -155,9 +155,10 @@ impl Service {
                 )));
             }
             let previous = timers.get_heartbeat(node_id, node);
+            let previous_version = previous.and_then(|heartbeat| heartbeat.complete_version);
             let complete_version = (report.missing_page_count == Some(0))
                 .then_some(report.cluster_version)
-                .max(previous.and_then(|heartbeat| heartbeat.complete_version));
+                .max(previous_version.filter(|_| report.cluster_version > 0));
             let heartbeat = Heartbeat {
                 boot_id,
                 report,

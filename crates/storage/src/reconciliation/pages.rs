@@ -11,7 +11,7 @@ use std::time::Duration;
 use futures::TryStreamExt;
 use pagelayer_client::{ClientError, LayerItem};
 use pagelayer_core::{BootId, LayerRef, PageId};
-use pagelayer_rpc::protocol::metadata::{ClusterView, LiveRoots};
+use pagelayer_rpc::protocol::metadata::{ClusterView, LiveRoots, LostPageCounts};
 use tokio::time::Instant;
 
 use super::ledger::{Assignment, Ledger, list_layers};
@@ -45,6 +45,8 @@ pub struct PageReconciler {
     /// Missing pages of which no member had a valid copy. Repair keeps asking for them. They do not
     /// count as missing, because no change of placement can make them less available.
     lost_pages: PageSet,
+    /// An earlier count has omitted pages that were not lost, and some are still missing.
+    is_count_withdrawn: bool,
     /// The index chunk that the last pass did not find.
     absent_chunk_id: Option<PageId>,
     /// The same, if the pass before did not find it either. So its layer was not just deleted.
@@ -69,6 +71,7 @@ impl PageReconciler {
             missing_unsettled: PageSet::default(),
             possibly_missing_unsettled: PageSet::default(),
             lost_pages: PageSet::default(),
+            is_count_withdrawn: false,
             absent_chunk_id: None,
             missing_chunk_id: None,
             unsettled_polled_at: None,
@@ -120,8 +123,7 @@ impl PageReconciler {
         let missing_pages = self.list_missing_pages();
         self.lost_pages = self.lost_pages.filter(|id| missing_pages.contains(id));
         let missing_page_count = missing_pages.len() - self.lost_pages.len();
-        // An unsettled page may belong to an upload that has failed.
-        let lost_page_count = (self.lost_pages.iter())
+        let named_count = (self.lost_pages.iter())
             .filter(|id| self.ledger.is_named(*id) || Some(*id) == self.missing_chunk_id)
             .count() as u64;
         let is_count_valid = is_complete
@@ -129,9 +131,17 @@ impl PageReconciler {
             && !self.is_near_disconnection(started_at);
         let mut status = self.service.status.lock();
         status.missing_page_count = is_count_valid.then_some(missing_page_count);
-        status.lost_page_count = lost_page_count;
+        status.lost_page_counts = LostPageCounts {
+            total_count: self.lost_pages.len(),
+            named_count,
+        };
         status.surplus_page_count = self.ledger.surplus.len();
-        status.counted_version = view.version;
+        self.is_count_withdrawn &= missing_page_count > 0;
+        status.counted_version = if self.is_count_withdrawn {
+            0
+        } else {
+            view.version
+        };
         metrics::gauge!("pagelayer_storage_missing_pages").set(missing_page_count as f64);
         metrics::gauge!("pagelayer_storage_surplus_pages").set(status.surplus_page_count as f64);
     }
@@ -321,8 +331,13 @@ impl PageReconciler {
             let batch = page_ids.by_ref().take(TRANSFER_BATCH_PAGE_COUNT).collect();
             self.repair_cursor = page_ids.peek().copied().unwrap_or_default();
             let transfer = self.create_transfer(view, deadline);
-            let lost_pages = transfer.fetch_pages(batch).await;
-            self.lost_pages |= &lost_pages;
+            let result = transfer.fetch_pages(batch).await;
+            // A source's read errors have ended, so it may have the other lost pages too.
+            if (result.supplied_pages.iter()).any(|id| self.lost_pages.contains(id)) {
+                self.lost_pages = PageSet::default();
+                self.is_count_withdrawn = true;
+            }
+            self.lost_pages |= &result.denied_pages;
         }
     }
 

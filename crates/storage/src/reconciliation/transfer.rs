@@ -14,6 +14,14 @@ use crate::peer_protocol::{ConfirmPages, CopyPages, ListUnsettledPages};
 use crate::rate_limiter::RateLimiter;
 use crate::service::Service;
 
+#[derive(Default)]
+pub struct FetchResult {
+    /// The pages of which no source that was asked has a valid copy.
+    pub denied_pages: PageSet,
+    /// The pages that a source has sent, also if they could not be stored.
+    pub supplied_pages: PageSet,
+}
+
 /// One pass's transfers. Fetching stops at `deadline`; a later pass finds what is left.
 pub struct Transfer<'a> {
     pub service: &'a Service,
@@ -24,18 +32,19 @@ pub struct Transfer<'a> {
 }
 
 impl Transfer<'_> {
-    /// Asks each page's assigned nodes first, and then every other node. Returns the pages of which
-    /// every other member has answered that it has no valid copy.
-    pub async fn fetch_pages(&self, mut page_ids: Vec<PageId>) -> PageSet {
+    /// Asks each page's assigned nodes first, and then every other node. A page counts as denied
+    /// only if every other member has answered.
+    pub async fn fetch_pages(&self, mut page_ids: Vec<PageId>) -> FetchResult {
         const REPLICA_COUNT: usize = 3;
         let other_ids = self.peers.list_others(self.view);
+        let mut supplied_pages = PageSet::default();
         let mut denial_counts = BTreeMap::<PageId, usize>::new();
         for round in 0..REPLICA_COUNT + other_ids.len() {
             page_ids.retain(|id| !self.service.pages.holds_page(*id));
             let mut requests = BTreeMap::<NodeId, Vec<PageId>>::new();
             for id in &page_ids {
                 let Some(replicas) = self.view.get_replicas(*id) else {
-                    return PageSet::default();
+                    return FetchResult::default();
                 };
                 let source_id = match round.checked_sub(REPLICA_COUNT) {
                     None => Some(replicas[(id.sequence as usize + round) % REPLICA_COUNT]),
@@ -51,19 +60,22 @@ impl Transfer<'_> {
             let mut replies = futures::stream::iter(requests)
                 .map(|(source_id, ids)| self.fetch_from(source_id, ids))
                 .buffer_unordered(CONCURRENT_PEER_COUNT);
-            while let Some(denied_ids) = replies.next().await {
-                for id in denied_ids {
+            while let Some(result) = replies.next().await {
+                supplied_pages |= &result.supplied_pages;
+                for id in result.denied_pages.iter() {
                     *denial_counts.entry(id).or_default() += 1;
                 }
             }
         }
         denial_counts.retain(|_, count| *count + 1 == self.view.storage_nodes.len());
-        denial_counts.into_keys().collect()
+        FetchResult {
+            denied_pages: denial_counts.into_keys().collect(),
+            supplied_pages,
+        }
     }
 
-    /// Returns the pages of which the source has no valid copy.
-    async fn fetch_from(&self, source_id: NodeId, mut page_ids: Vec<PageId>) -> Vec<PageId> {
-        let mut denied_ids = Vec::new();
+    async fn fetch_from(&self, source_id: NodeId, mut page_ids: Vec<PageId>) -> FetchResult {
+        let mut fetched = FetchResult::default();
         while !page_ids.is_empty() && Instant::now() < self.deadline {
             let request = CopyPages {
                 page_ids: page_ids.clone(),
@@ -72,8 +84,12 @@ impl Transfer<'_> {
                 break;
             };
             let answered_ids = page_ids.drain(..batch.len().min(page_ids.len()));
-            let denials = answered_ids.zip(&batch).filter(|(_, page)| page.is_none());
-            denied_ids.extend(denials.map(|(id, _)| id));
+            for (id, page) in answered_ids.zip(&batch) {
+                match page {
+                    Some(_) => fetched.supplied_pages.insert(id),
+                    None => fetched.denied_pages.insert(id),
+                };
+            }
             let pages: Vec<_> = batch.into_iter().flatten().collect();
             let page_count = pages.len() as u64;
             let byte_count = pages.iter().map(|(_, encoded)| encoded.0.len()).sum();
@@ -91,7 +107,7 @@ impl Transfer<'_> {
             metrics::counter!("pagelayer_storage_repaired_bytes_total")
                 .increment(byte_count as u64);
         }
-        denied_ids
+        fetched
     }
 
     /// Returns the pages that all three assigned nodes have read back under this view.

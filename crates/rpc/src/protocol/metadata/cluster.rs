@@ -76,7 +76,7 @@ pub struct StorageReport {
     pub missing_page_count: Option<u64>,
     /// Pages that the node holds outside its placement groups.
     pub surplus_page_count: u64,
-    /// The cluster view that the two counts are based on.
+    /// The cluster view that the two counts are based on. 0 withdraws the node's earlier counts.
     pub cluster_version: u64,
 }
 
@@ -97,11 +97,18 @@ impl StorageReport {
 pub struct GetReport;
 crate::define_request!(GetReport => (BootId, StorageReport), "storage.get_report", Reader, Control);
 
-/// Asks a storage node how many pages of layers it is assigned of which no member has a valid copy.
-/// `missing_page_count` omits them.
+/// The pages that a node is assigned, and of which no member has a valid copy. `missing_page_count`
+/// omits them.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct LostPageCounts {
+    pub total_count: u64,
+    /// Without the unsettled pages, which may belong to an upload that has failed.
+    pub named_count: u64,
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CountLostPages;
-crate::define_request!(CountLostPages => u64, "storage.count_lost_pages", Reader, Control);
+crate::define_request!(CountLostPages => LostPageCounts, "storage.count_lost_pages", Reader, Control);
 
 /// Sent every 500 ms. The leader keeps it in memory.
 #[derive(Clone, Debug, Serialize, Deserialize)]
