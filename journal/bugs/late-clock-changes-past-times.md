@@ -17,9 +17,11 @@ The gateway's clock was an hour behind for two seals. `at/TIME` of the hour befo
 
 ## Fix
 
-If a new snapshot's time is before the previous one's, and that is not in the metadata leader's future, two clocks contradict the gateway. The leader then stores its own time. It does so before the proposal, so followers of 0.3.0 apply the same record.
+If a new snapshot's time is before the previous one's, and that is not in the metadata leader's future, two clocks contradict the gateway. The leader then stores its own time, [unless that is ahead](leader-clock-erases-history.md). It does so before the proposal, so followers of 0.3.0 apply the same record.
 Raising the time to the previous one's was not chosen: one seal with a clock that is a year ahead would then fix all times for a year.
 A clock that is behind by less than the time since the previous seal has only the leader's against it, and either may be wrong. That time is kept.
+
+A corrected time is in the late gateway's future, so each failover restarted the seal interval, as a model that tested this fix found. A term that starts behind the newest snapshot now seals at once.
 
 ## Cost
 

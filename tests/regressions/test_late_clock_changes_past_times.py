@@ -4,6 +4,7 @@ import datetime
 
 import pytest
 
+from harness import wait_until
 from tests.regressions.availability_support import create_arguments
 
 
@@ -44,3 +45,13 @@ def test_clock_that_was_ahead_does_not_move_later_seals(start_cluster):
     seal_version(cluster, 0)
     set_gateway_clocks(cluster, 0)
     assert seal_version(cluster, 1)["sealed_at"] < get_current_time()
+
+
+def test_failover_with_late_clocks_does_not_restart_the_seal_interval(start_cluster):
+    cluster = start_cluster(*create_arguments(), seal_interval="30m")
+    seal_version(cluster, 0)
+    set_gateway_clocks(cluster, -3600)
+    snapshot_id = seal_version(cluster, 1)["snapshot_id"]
+    cluster.execute("INSERT INTO versions VALUES (2)")
+    cluster.kill_process(cluster.get_active_gateway())
+    wait_until(lambda: cluster.get_status()["latest_snapshot_id"] > snapshot_id, "it seals", 30)

@@ -34,17 +34,26 @@ impl Service {
     }
 
     /// A `sealed_at` before that of the previous snapshot means that one of the two is wrong. If
-    /// the previous one is not in the leader's future, the leader's time replaces the new one.
+    /// the previous one is not in the leader's future, the new one is replaced: by the leader's
+    /// time, unless the previous snapshot's monotonic age shows that clock to be ahead.
     fn correct_seal_time(&self, database_id: DatabaseId, record: &mut SnapshotRecord) {
-        let previous_time = self.state_machine.read(|applied| {
+        let previous = self.state_machine.read(|applied| {
             let database = applied.state.get_database(database_id).ok()?;
             let previous = database.history.get_newest()?;
-            (previous.id < record.id).then_some(previous.sealed_at)
+            let age = (self.timers.lock().snapshots).get_elapsed((database_id, previous.id));
+            (previous.id < record.id).then_some((previous.sealed_at, age))
         });
         let now = self.context.environment.wall_time();
-        if previous_time.is_some_and(|time| record.sealed_at < time && time <= now) {
-            tracing::warn!(%database_id, snapshot_id = %record.id, sealed_at = %record.sealed_at, "the gateway's clock is behind: the snapshot gets this node's time");
-            record.sealed_at = now;
+        if let Some((previous_time, age)) = previous
+            && record.sealed_at < previous_time
+            && previous_time <= now
+        {
+            tracing::warn!(%database_id, snapshot_id = %record.id, sealed_at = %record.sealed_at, "the gateway's clock is behind: correcting sealed_at");
+            let min_time = previous_time.saturating_add(age);
+            record.sealed_at = match now.duration_since(min_time) <= MAX_SEAL_DURATION {
+                true => now,
+                false => min_time,
+            };
         }
     }
 

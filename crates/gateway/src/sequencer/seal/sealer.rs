@@ -91,7 +91,12 @@ impl Sealer<'_> {
     ) -> impl Future<Output = Result<()>> + use<> {
         let (runtime, backlog) = (&context.runtime, &context.applier.backlog);
         let (snapshot, interval) = (runtime.store.get_newest_snapshot(), runtime.seal_interval);
-        let age = get_snapshot_age(runtime);
+        // A clock that is behind the snapshot cannot tell its age, so a seal is due.
+        let now = runtime.environment.wall_time();
+        let age = match snapshot.is_some_and(|snapshot| snapshot.sealed_at > now) {
+            true => interval,
+            false => get_snapshot_age(runtime),
+        };
         let size_bytes = backlog.get_size_bytes() + runtime.store.get_load().wal_bytes as usize;
         let (mut pause, mut apply_suspension) = (None, None);
         if size_bytes > FIRST_STEP_BYTES && age / OVERDUE_INTERVAL_COUNT >= interval {
