@@ -109,52 +109,35 @@ Each comes from reading, or from one run. None has a test.
 
 | Rank | Id | Bug |
 | --- | --- | --- |
-| 2 | new | [After an upgrade, the retry of a write that 0.3.0 committed is refused as a different request](key-of-an-earlier-release-is-refused.md) |
-| 2 | writes-30 | [`nextval` around a large UPDATE stores wrong values, repeats ids or crashes the engine](nextval-around-a-large-update.md) |
+| 1 | new | [A filter on the date of a TIMESTAMPTZ_NS loses rows on every day](zoned-cast-filter-skips-rows.md) |
+| 2 | new | [During an upgrade, a gateway of 0.3.0 refuses the retry of a load that a newer one has stored](load-retry-is-refused-after-a-failback.md) |
 | 2 | writes-38 | [A proxy that retries applies an HTTP write without a key twice](proxy-repeats-http-write.md) |
-| 2 | new | [`recover` rewinds a sequence that a checkpointed commit has advanced](recover-rewinds-a-checkpointed-sequence.md) |
-| 2 | new | [An acknowledged update from `'1 month'` to `'30 days'` is not stored](update-to-an-equal-interval-is-lost.md) |
-| 2 | new | [A date filter whose bound comes from a list or a struct still drops the rows of a day's 25th hour](computed-date-bound-drops-the-25th-hour.md) |
 | 2 | new | [`timestamptz::DATE = day` drops the rows of a day's 25th hour](date-filter-drops-the-25th-hour.md) |
 | 2 | new | [A filter on the date of a TIMESTAMPTZ column makes a join in WHERE a cross product](date-filter-makes-a-join-a-cross-product.md) |
 | 2 | new | [`extract(year FROM x) = 2020` matches no row of a TIMESTAMP_NS column](extract-from-nanoseconds-matches-no-row.md) |
 | 2 | answers-21 | [Another token's failed allocation arrives as a value](failed-allocation-arrives-as-a-value.md) |
-| 2 | new | [A JSON number of over 15 digits compares with a quoted literal as text](long-json-number-compares-as-text.md) |
 | 2 | answers-22 | [POSITIONAL JOIN of a partitioned table pairs the wrong rows](positional-join-of-partitions-pairs-wrong-rows.md) |
 | 2 | new | [A semi join on inequalities turns NULLs into other values](semi-join-on-inequalities-loses-nulls.md) |
 | 2 | answers-25 | [Snapshots of two databases share size and mtime](two-databases-share-an-mtime.md) |
 | 2 | clients-27 | [A load guesses numbers and separators](load-guesses-numbers-and-separators.md) |
 | 2 | clients-28 | [A load takes a row for the header, or a total for a row](load-mistakes-headers-and-totals.md) |
 | 2 | clients-22 | [The Python package of 0.2.0 reports a stored write as failed](old-package-denies-a-stored-write.md) |
-| 2 | availability-12 | [Clients take a query service's process far above its memory limit](clients-exceed-the-services-memory-limit.md) |
 | 2 | new | [A commit that loads more index pages than its memory reserve causes a failover](commit-that-loads-a-large-index-fails-over.md) |
 | 2 | availability-7 | [A vacuum that runs out of memory causes a failover](failing-vacuum-causes-failovers.md) |
 | 2 | availability-4 | [A failover beside a long transaction stops writes until the whole WAL is replayed](large-wal-stops-writes-after-failover.md) |
 | 2 | availability-6 | [One statement's memory fails other clients' commits and connections](memory-of-one-statement-fails-others.md) |
-| 2 | availability-11 | [One query passes an engine's memory ceiling](one-query-exceeds-the-memory-ceiling.md) |
-| 2 | availability-8 | [A crash of the gateway's engine repeats, because the quarantine misses it](quarantine-misses-repeated-crashes.md) |
+| 3 | new | [A table with a default of over 38 digits refuses every INSERT statement](bignum-default-refuses-inserts.md) |
 | 3 | new | [A MERGE on a partitioned table fails if an old row no longer passes a CHECK](partitioned-merge-checks-old-rows-again.md) |
 | 3 | new | [An explicit decimal cast in a macro, a lambda or a reused alias is refused as an implicit one](explicit-decimal-cast-is-refused.md) |
 | 3 | new | [The check for rounded decimals refuses queries whose results were exact](rounding-check-refuses-exact-results.md) |
-| 3 | clients-33 | [A load refuses ordinary files](load-refuses-ordinary-files.md) |
-| 3 | new | [A load stores a row of totals if the subtotals above it have unknown labels](load-stores-a-total-below-named-subtotals.md) |
-| 3 | new | [`--mode replace` makes a TIMESTAMPTZ column text if a later file has only `infinity`](replace-makes-infinite-timestamps-text.md) |
-| 3 | new | [Each stock DuckDB connection counts as three refreshes](connection-counts-as-three-refreshes.md) |
-| 3 | new | [One crashing ingest gets ingests of other rows into its table refused](crashing-ingest-blocks-other-rows.md) |
 | 3 | availability-35 | [Full or failing disks fail queries on the gateway, or are reported as `invalid`](disk-faults-fail-gateway-requests.md) |
 | 3 | new | [A temporary table stays at the limit of temporary indexes after `DROP INDEX`](dropped-temporary-index-keeps-its-memory.md) |
 | 3 | availability-27 | [An innocent statement is refused for 10 minutes](innocent-statement-is-quarantined.md) |
-| 3 | new | [A page without a valid copy blocks `node add`, also after the runbook's `restore`](lost-page-blocks-membership-changes.md) |
-| 3 | availability-41 | [Many concurrent scans exceed a mount's memory bound](many-scans-exceed-the-mounts-memory.md) |
-| 3 | availability-34 | [A restart of the metadata nodes forgets a dead mount](metadata-restart-forgets-dead-mount.md) |
+| 3 | new | [An index chunk without a valid copy stops collection and membership changes](lost-index-chunk-stops-reconciliation.md) |
+| 3 | availability-11 | [One query passes an engine's memory ceiling](one-query-exceeds-the-memory-ceiling.md) |
 | 3 | availability-28 | [One token takes all engines, sessions, transactions or idempotency keys](one-token-takes-shared-limits.md) |
-| 3 | availability-38 | [An open file blocks without a metadata leader, although its lease lives](open-file-blocks-without-a-leader.md) |
 | 3 | availability-22 | [One open transaction makes snapshots over a minute old](open-transaction-delays-snapshots.md) |
-| 3 | new | [Pins does not name a client that keeps an old snapshot with autocommit queries](pins-omit-autocommit-client.md) |
-| 3 | availability-40 | [Reconnecting does not cure a lost lease](reconnect-stays-stale.md) |
 | 3 | availability-33 | [With two of three metadata nodes up, a restarted one does not vote](restarted-metadata-node-does-not-vote.md) |
-| 3 | new | [One slow call raises the reported latency quantiles for a minute](slow-call-distorts-latency-quantiles.md) |
-| 3 | availability-39 | [A mount's takeover drops live files, or keeps its old address](takeover-drops-files-or-keeps-old-address.md) |
 | 3 | availability-23 | [An unrelated transaction fails or stalls a write to another table](unrelated-transaction-fails-a-write.md) |
 
 ## Fixed bugs
@@ -171,6 +154,7 @@ Each comes from reading, or from one run. None has a test.
 | 1 | writes-12 | [An imported view without SQL text hid its tables from the guard](imported-view-without-text-hides-tables.md) |
 | 1 | writes-8 | [Index keys that bound differently later halted the database or crashed the engine](index-keys-bind-differently.md) |
 | 1 | new | [A MERGE that sets an INTERVAL stores a row twice, or keeps a deleted one](interval-merge-repeats-rows.md) |
+| 1 | new | [A long `CREATE TABLE AS` or `INSERT ... SELECT` stores wrong rows](long-query-skips-planner-workarounds.md) |
 | 1 | writes-22 | [`/ready` and the count of missing pages allow the next step of a disk roll too early](nodes-report-safety-too-early.md) |
 | 1 | new | [Before storage version 2.0, a keyed table's new rows have other rows' STRUCT values](old-format-shifts-structs-of-keyed-table.md) |
 | 1 | writes-7 | [The comments that the gateway copies to a new partition cannot be replayed, and halt the database](partition-comments-halt-failover.md) |
@@ -194,6 +178,7 @@ Each comes from reading, or from one run. None has a test.
 | 1 | answers-10 | [An Arrow result that fails late looks complete](failed-arrow-result-looks-complete.md) |
 | 1 | answers-11 | [A limited token read any table through Flight SQL's GetTables](flight-metadata-reads-any-table.md) |
 | 1 | answers-3 | [A generated query met faults of DuckDB that the client's SQL did not](generated-query-meets-duckdb-faults.md) |
+| 1 | new | [Over HTTP, `code IN ?` with an array matches every substring of the array's text](json-array-parameter-matches-substrings.md) |
 | 1 | answers-6 | [A JSON parameter of 16 digits was rounded to an integer](json-parameter-is-rounded.md) |
 | 1 | answers-4 | [A bare `::numeric` rounded the values beside it, and overflowed in products](numeric-cast-rounds-other-values.md) |
 | 1 | answers-9 | [DuckDB 1.5 readers share a spill directory, and answer wrongly](old-readers-share-a-spill-directory.md) |
@@ -203,12 +188,15 @@ Each comes from reading, or from one run. None has a test.
 | 1 | answers-12 | [A pooled connection kept one token's PIVOT values for the next](pivot-values-stay-on-pooled-connection.md) |
 | 1 | answers-8 | [A `Reader` loses its schema at a refresh, and reads another table](reader-refresh-resets-schema.md) |
 | 1 | answers-1 | [The analysis substituted parameters as text, so a dashboard changed its answer, and another token's](reuse-substitutes-parameters-as-text.md) |
+| 1 | new | [On the PostgreSQL port, a lookup by a composite key compares text, and finds no row](row-equality-compares-text.md) |
 | 1 | answers-15 | [One stored object of any writer stopped other tokens' queries](stored-object-stops-other-tokens-queries.md) |
 | 1 | answers-2 | [`ORDER BY ... LIMIT` returned the wrong row after a DELETE or an UPDATE](top-row-is-wrong-after-delete.md) |
+| 1 | new | [Triggers, generated columns and enums miss the workarounds for DuckDB's planner](trigger-or-generated-column-skips-workarounds.md) |
 | 1 | clients-8 | [`commit()` returns, but has rolled back inserts that DuckDB commits](commit-returns-after-a-rollback.md) |
 | 1 | clients-2 | [With `ignore_errors`, `connect` drops CSV rows that DuckDB keeps](ignore-errors-drops-valid-rows.md) |
 | 1 | clients-10 | [`Writer.ingest` drops index levels, and stores addresses and ordinals](ingest-changes-dataframe-values.md) |
 | 1 | clients-13 | [Typed and JSON values escape the precision check of a load](load-changes-typed-and-json-values.md) |
+| 1 | new | [A load drops escapes and quotes inside a cell's list, and the end of an interval](load-garbles-escapes-in-cells.md) |
 | 1 | clients-12 | [A load rounds values to types from another file or another moment](load-rounds-values-to-other-types.md) |
 | 1 | new | [A load silently skips a CSV row that is far above the size limit](load-skips-oversized-rows.md) |
 | 1 | clients-11 | [A load succeeds with rows missing](load-succeeds-with-rows-missing.md) |
@@ -224,19 +212,29 @@ Each comes from reading, or from one run. None has a test.
 | 1 | availability-1 | [Restarted metadata nodes refuse the tokens that are newer than their Raft snapshot](metadata-restart-refuses-new-tokens.md) |
 | 2 | writes-26 | [A backup succeeds but cannot be restored, also after `--full`](backup-reuses-a-corrupt-pack.md) |
 | 2 | new | [A transaction that reuses a key and reads another schema's table is acknowledged, and not stored](commit-key-ignores-the-read-schema.md) |
+| 2 | new | [Concurrent transactions store a row whose foreign key references a deleted row](concurrent-transactions-break-a-foreign-key.md) |
 | 2 | new | [Storage nodes that were moved by copying their directories return with the originals, and acknowledged rows are lost](copied-storage-directory-returns.md) |
+| 2 | new | [The count of missing pages omits the newest unsealed pages, so a disk roll loses acknowledged rows](count-omits-newest-unsealed-pages.md) |
 | 2 | new | [A backup that is delayed before it has a name counts as the newest, so a prune deletes newer data](delayed-backup-counts-as-newest.md) |
 | 2 | writes-31 | [A dense union whose type ids are not its members' indexes is stored as NULL](dense-union-values-become-null.md) |
 | 2 | new | [After a rename and a `table restore`, a discarded script is acknowledged as a duplicate](discarded-script-is-a-duplicate-after-a-rename.md) |
 | 2 | writes-34 | [`executemany` of an upsert differs from running it row by row](executemany-differs-from-row-by-row.md) |
 | 2 | new | [A UNIQUE index is lost if its rebuild at an engine's start fails](failed-index-rebuild-admits-duplicates.md) |
 | 2 | writes-32 | [A failover drops a UNIQUE index that names a temporary type](failover-drops-unique-index.md) |
+| 2 | new | [A gateway halts on old failures although another gateway has served since](halt-outlives-another-gateways-term.md) |
 | 2 | writes-29 | [After a timed-out begin or commit, ADBC's ingests are lost or stored wrongly](ingest-after-timed-out-begin-or-commit.md) |
+| 2 | new | [`UPDATE t SET interval_column = ? WHERE id = ?` fails, or is lost, on a referenced table](interval-update-misnumbers-parameters.md) |
+| 2 | new | [The workaround for equal intervals repeats rows in a trigger's MERGE, and checks other columns again](interval-workaround-changes-other-results.md) |
 | 2 | writes-28 | [A key's fingerprint ignores the session's schema, so a write to another table is skipped](key-fingerprint-ignores-the-schema.md) |
+| 2 | new | [After an upgrade, the retry of a write that 0.3.0 committed is refused as a different request](key-of-an-earlier-release-is-refused.md) |
+| 2 | new | [A keyed transaction that uses two schemas is skipped if its key is reused after another `USE`](keyed-transaction-over-two-schemas-is-skipped.md) |
 | 2 | writes-35 | [A large ingest fires a statement trigger several times](large-ingest-fires-statement-trigger-twice.md) |
+| 2 | new | [A metadata leader whose clock is ahead erases the hourly history](leader-clock-erases-history.md) |
+| 2 | new | [Pages stay lost after read errors have ended, so replication is reported complete too early](lost-mark-outlives-read-errors.md) |
 | 2 | new | [A lost session can go unnoticed beyond 262,144 records](lost-session-is-unnoticed-beyond-the-record-limit.md) |
 | 2 | new | [A volatile subquery in a macro runs once for each partition](macro-subquery-repeats-per-partition.md) |
 | 2 | new | [A new partition loses the collation inside a struct or list, so a DELETE misses rows](new-partition-loses-nested-collation.md) |
+| 2 | writes-30 | [`nextval` around a large UPDATE stores wrong values, repeats ids or crashes the engine](nextval-around-a-large-update.md) |
 | 2 | new | [`node remove` takes the metadata node of an ambiguous name, and can leave one voter without a warning](node-remove-weakens-the-metadata-quorum.md) |
 | 2 | new | [One large MERGE or UPDATE that calls `nextval` repeats ids or crashes the engine](one-statement-evicts-its-sequence.md) |
 | 2 | new | [A VALUES list in parentheses stores other values if the gateway rewrites its INSERT](parenthesized-values-lose-column-types.md) |
@@ -244,6 +242,7 @@ Each comes from reading, or from one run. None has a test.
 | 2 | new | [A `table.*` in a subquery of a partitioned write has two internal columns](partitioned-update-sees-internal-columns.md) |
 | 2 | new | [A prune inside the copy of a manifest leaves a listed backup that cannot be restored](prune-leaves-a-damaged-backup-listed.md) |
 | 2 | new | [`recover` drops the unsealed fences, so an attempt commits although `unused` was answered](recover-forgets-fences.md) |
+| 2 | new | [`recover` rewinds a sequence that a checkpointed commit has advanced](recover-rewinds-a-checkpointed-sequence.md) |
 | 2 | writes-27 | [A backup that a prune restarts counts as the newest, so the next prune deletes newer data](restarted-backup-counts-as-newest.md) |
 | 2 | new | [The retry of a committed transaction is told to use a new key once a view reads another schema](retry-is-refused-after-a-view-change.md) |
 | 2 | new | [A true retry is refused as a different request, although the search path does not change its tables](retry-is-refused-for-its-session-state.md) |
@@ -251,35 +250,47 @@ Each comes from reading, or from one run. None has a test.
 | 2 | writes-37 | [`range(nextval('s'))` stores other rows than DuckDB](sequence-advances-in-each-binding.md) |
 | 2 | writes-33 | [A failover or reopen loses `OWNED BY`, and a sequence that owns itself crashes the seal](sequence-ownership-is-lost.md) |
 | 2 | new | [After `recover`, a sequence repeats the ids that the saved appends hold](sequence-repeats-after-recover.md) |
+| 2 | new | [A restore forgets the fences if the previous snapshot opens slowly](slow-restore-forgets-fences.md) |
 | 2 | writes-24 | [`table restore` across a `restore` repeats or drops keyed writes](table-restore-across-a-restore.md) |
 | 2 | new | [`table restore` from a snapshot that records a dropped UNIQUE index loses the constraint](table-restore-loses-dropped-unique-index.md) |
 | 2 | writes-25 | [`table restore` matches idempotency keys to tables by name](table-restore-matches-keys-by-name.md) |
 | 2 | new | [`table restore` after an undone `restore` of an old snapshot repeats and drops keyed writes](table-restore-takes-recent-keys-for-expired.md) |
 | 2 | writes-23 | [A torn block of `raft.log` destroys committed entries](torn-raft-block-loses-commits.md) |
 | 2 | new | [A storage node deletes the pages that it could not read at its start](transient-read-error-deletes-pages.md) |
+| 2 | new | [An acknowledged update from `'1 month'` to `'30 days'` is not stored](update-to-an-equal-interval-is-lost.md) |
+| 2 | new | [A `Writer` writes to another database that has taken over a gateway's address](writer-follows-a-reused-address.md) |
 | 2 | writes-36 | [Three writes that DuckDB refuses succeed, and change stored tables](writes-that-duckdb-refuses-succeed.md) |
 | 2 | answers-26 | [An error shows another token's SQL](checkpoint-error-shows-other-tokens-sql.md) |
+| 2 | new | [A date filter whose bound comes from a list or a struct still drops the rows of a day's 25th hour](computed-date-bound-drops-the-25th-hour.md) |
 | 2 | answers-32 | [A cut-off query service accepts a revoked token without end](cut-off-service-accepts-a-revoked-token.md) |
 | 2 | new | [A decimal sum over joins was 100 times too large](decimal-sum-over-joins-loses-scale.md) |
+| 2 | new | [On the PostgreSQL port, the search path `"$user", public` skips a stored schema `public`](default-search-path-skips-public.md) |
 | 2 | new | [`/v1/snapshot` names a snapshot for a write that `recover` has dropped](dropped-write-is-reported-as-visible.md) |
 | 2 | answers-23 | [`latest` over HTTP stays old under DuckDB's metadata cache](http-metadata-cache-keeps-old-latest.md) |
+| 2 | new | [One seal while the gateway's clock is behind changes the snapshot of past times](late-clock-changes-past-times.md) |
 | 2 | answers-28 | [A limited token's ingest probes a forbidden table's keys](limited-ingest-probes-a-foreign-key.md) |
 | 2 | answers-27 | [A limited token drops an administrator's trigger](limited-token-drops-a-trigger.md) |
 | 2 | answers-30 | [A limited token reads a view outside its patterns](limited-token-reads-a-view-of-values.md) |
 | 2 | answers-29 | [A limited token's view comes to read a forbidden table](limited-view-changes-its-target.md) |
+| 2 | new | [A JSON number of over 15 digits compares with a quoted literal as text](long-json-number-compares-as-text.md) |
 | 2 | answers-31 | [Mounts send their token to any reader's address](mount-sends-its-token-to-any-reader.md) |
 | 2 | new | [A percentile of a bare cast to `numeric` is truncated to the operand's scale](percentile-of-numeric-cast-is-truncated.md) |
 | 2 | new | [A JDBC script that reads an older snapshot cannot reset it, and leaves its connection there](pipeline-cannot-reset-its-snapshot.md) |
 | 2 | answers-33 | [A reader token can run `node forget` and `token list`](reader-token-runs-administrator-commands.md) |
 | 2 | answers-24 | [`at/TIME` changes its snapshot for a time just past](recent-time-names-an-older-snapshot.md) |
+| 2 | new | [A server that restarts without a metadata leader accepts a revoked token of `init`](restart-accepts-a-revoked-bootstrap-token.md) |
 | 2 | answers-20 | [Reuse answers where DuckDB fails](reuse-answers-where-duckdb-fails.md) |
 | 2 | answers-19 | [Reuse changed the result type of `equi_width_bins`](reuse-changes-result-type.md) |
 | 2 | answers-18 | [ROLLBACK does not undo SET on the PostgreSQL port](rollback-keeps-postgres-setting.md) |
+| 2 | new | [On the PostgreSQL port, `lag` rounds the decimals of a struct default without a refusal](struct-default-rounds-its-decimals.md) |
 | 2 | new | [The PostgreSQL port drops the time after a lowercase `t`, a `PM` before an offset, and the `ago` of an interval literal](time-text-loses-its-time-or-sign.md) |
+| 2 | new | [On the PostgreSQL port, an untyped timestamp is rounded to the precision of its column](timestamp-bound-is-rounded-to-its-column.md) |
 | 2 | answers-16 | [Timestamp parameters with PM or a zone abbreviation become other times](timestamp-parameter-text-has-another-meaning.md) |
 | 2 | answers-17 | [`to_timestamp` after a comparison inverts AT TIME ZONE](to-timestamp-after-comparison-inverts-time-zone.md) |
+| 2 | new | [On the PostgreSQL port, `DECIMAL '0.087226'` is rounded to three places](typed-literal-keeps-duckdb-meaning.md) |
 | 2 | new | [A value after `max(COLUMNS(...))` or `unnest` in a set operation gets another column's type](value-after-expanded-columns-gets-wrong-type.md) |
 | 2 | new | [A value between two `unnest` calls in a set operation is refused, or makes its column text](value-between-unnest-calls-has-no-type.md) |
+| 2 | new | [A `?` in a WINDOW clause takes the value of an earlier `?`](window-clause-reorders-parameters.md) |
 | 2 | new | [A transaction's reads of an attached database have no snapshot, so a concurrent update is lost](attached-read-is-outside-the-transaction.md) |
 | 2 | new | [In a transaction, `now()` in an attached view is the time of an earlier transaction](attached-view-reads-an-earlier-transactions-time.md) |
 | 2 | new | [`close()` and the exit of a process wait for the statement of another thread](close-waits-for-another-threads-statement.md) |
@@ -290,17 +301,24 @@ Each comes from reading, or from one run. None has a test.
 | 2 | clients-18 | [A download loses a nested collation](download-loses-a-nested-collation.md) |
 | 2 | clients-30 | [An escaped partition directory leaves its column NULL](escaped-partition-directory-leaves-null.md) |
 | 2 | new | [`executemany` gives `None` the type of other rows' values, so `coalesce(?, column)` changes stored values](executemany-gives-null-the-type-of-other-rows.md) |
+| 2 | new | [The repeat of an ingest with a new reader of an exhausted generator stores nothing](exhausted-generator-empties-a-table.md) |
 | 2 | clients-23 | [Forked workers hang](forked-worker-hangs.md) |
 | 2 | clients-19 | [`SET GLOBAL TimeZone` misses open cursors](global-time-zone-misses-open-cursors.md) |
 | 2 | clients-20 | [The key `0` is ignored, and a key that is not ASCII never loads](idempotency-key-is-ignored-or-unsendable.md) |
+| 2 | new | [`Writer.ingest` of a dictionary truncates a datetime beside a date](ingest-truncates-values-of-a-dictionary.md) |
+| 2 | new | [A type that one file has decided strips the codes or merges the versions of another](later-file-loses-codes-and-versions.md) |
 | 2 | clients-15 | [`LIMIT?` becomes an alias, so a DELETE of one batch deletes every row](limit-marker-becomes-an-alias.md) |
+| 2 | new | [A load drops a pandas index, and changes durations, periods, INT96 and binary text](load-changes-parquet-values.md) |
 | 2 | new | [A load skips a row of data above the header if it alone starts with a word such as `Export`](load-drops-first-row-with-a-title-word.md) |
 | 2 | new | [A load skips rows of data above the header if their first word is one of a title](load-drops-rows-with-title-words.md) |
 | 2 | clients-29 | [A load garbles text](load-garbles-text.md) |
 | 2 | clients-31 | [A load's key repeats a file, or refuses its own retry](load-key-repeats-or-refuses-a-file.md) |
 | 2 | clients-26 | [A load misreads dates](load-misreads-dates.md) |
+| 2 | new | [A load reads `BST` as the time zone of Bangladesh](load-misreads-zone-abbreviations.md) |
 | 2 | new | [A key that 0.3.0 used for `./a.csv` does not skip that file after the upgrade](load-repeats-a-file-after-the-upgrade.md) |
 | 2 | new | [`load` succeeds with part of a file that is rewritten during its upload](load-stores-a-file-that-changed-during-its-upload.md) |
+| 2 | new | [A load stores a file twice if a link gives it a second path](load-stores-a-linked-file-twice.md) |
+| 2 | new | [A load stores a row of totals if a footer with a number follows it](load-stores-a-total-above-a-footer.md) |
 | 2 | new | [A row of totals is stored if its sum is rounded or a footer follows it](load-stores-rounded-totals.md) |
 | 2 | clients-14 | [`COPY FROM DATABASE` and ATTACH confuse the cluster with a local database](local-database-is-confused-with-the-cluster.md) |
 | 2 | new | [`executemany` or a script of `connect` reports "no effect" in a failover although it has stored rows](lost-session-denies-stored-part-of-a-call.md) |
@@ -309,12 +327,18 @@ Each comes from reading, or from one run. None has a test.
 | 2 | new | [A JSON key that only some rows lack becomes NULL, not the default](missing-json-key-ignores-the-default.md) |
 | 2 | clients-17 | [`connect` resolves a name on the wrong side](name-is-resolved-on-the-wrong-side.md) |
 | 2 | new | [`connect` loses rows of a pipe that `file_search_path` or a URI names](pipe-behind-a-search-path-loses-rows.md) |
+| 2 | new | [`connect` loses the first rows of a pipe that an attached view or macro reads](pipe-in-an-attached-view-loses-rows.md) |
+| 2 | new | [In SQLAlchemy's pool, one checkout's `USE` reaches later checkouts](pool-keeps-a-checkouts-schema.md) |
 | 2 | new | [`**` follows a link such as `latest`, and its files are stored twice](recursive-pattern-loads-linked-files-twice.md) |
 | 2 | new | [`**` silently omits the files below a linked directory](recursive-pattern-omits-linked-directories.md) |
+| 2 | new | [A relation of one database reads the table of that name in another](relation-of-another-database-reads-this-one.md) |
 | 2 | new | [A relation of `UNPIVOT`, `PIVOT`, `TABLE`, `SUMMARIZE` or a parenthesized `WITH` query keeps the rows of its creation](relation-of-unpivot-keeps-old-rows.md) |
+| 2 | new | [A relation of `connect` reads the later values of its list parameter](relation-reads-later-parameter-values.md) |
+| 2 | new | [A second `commit()` succeeds after the commit of an attached database has failed](repeated-commit-hides-a-failed-local-commit.md) |
 | 2 | new | [`--mode replace` of several files picks a type that rounds values or compares them as text](replace-combines-types-with-loss.md) |
 | 2 | new | [`--mode replace` reads times without an offset as UTC if the first file has offsets](replace-reads-local-times-as-utc.md) |
 | 2 | new | [Repeating a `load` as its error advises stores the refused code `01234` as 1234](resumed-load-strips-a-refused-code.md) |
+| 2 | new | [A script whose first INSERT is stored is told to run again](script-is-repeated-after-a-stored-statement.md) |
 | 2 | clients-24 | [`SharedReader` deadlocks if the garbage collector returns a connection](shared-reader-deadlocks-in-garbage-collection.md) |
 | 2 | new | [Readers see a SQLMesh model without its rows while it is restated](sqlmesh-publishes-half-of-a-model-run.md) |
 | 2 | new | [A stream that queries the connection that reads it deadlocks](stream-that-queries-its-connection-deadlocks.md) |
@@ -323,6 +347,7 @@ Each comes from reading, or from one run. None has a test.
 | 2 | clients-21 | [An unpickled `SessionLostError` says that the call had no effect](unpickled-error-says-no-effect.md) |
 | 2 | new | [In a transaction, a Python variable hides the stored table if `USE` spells the schema in another case](variable-hides-table-in-transaction.md) |
 | 2 | new | [`Writer.execute` drops the offset of a time, and the time of day in a list that starts with a date](writer-changes-parameter-values.md) |
+| 2 | availability-12 | [Clients take a query service's process far above its memory limit](clients-exceed-the-services-memory-limit.md) |
 | 2 | new | [A comment on a column of a referenced table that calls a macro causes a failover](column-comment-breaks-the-checkpoint.md) |
 | 2 | new | [A commit that conflicts on a definition causes a failover if its transaction has replaced a key](commit-conflict-after-key-replacement-fails-over.md) |
 | 2 | availability-5 | [A gateway that is cut off from the cluster keeps its term, and its clients hang](cut-off-gateway-hangs-its-clients.md) |
@@ -340,6 +365,7 @@ Each comes from reading, or from one run. None has a test.
 | 2 | availability-17 | [A storage node is "catching up" for ever after transient read errors](node-catches-up-for-ever-after-read-errors.md) |
 | 2 | availability-16 | [`node remove` of a dead storage node hangs beside an idle clone](node-remove-hangs-beside-an-idle-clone.md) |
 | 2 | availability-20 | [A pinned or retained snapshot is deleted early](pinned-or-retained-snapshot-is-deleted-early.md) |
+| 2 | availability-8 | [A crash of the gateway's engine repeats, because the quarantine misses it](quarantine-misses-repeated-crashes.md) |
 | 2 | new | [A renamed child table leaves a stale foreign key, and a DELETE from its parent causes a failover](renamed-child-table-causes-failover.md) |
 | 2 | new | [`restore` of an intact snapshot hangs if the gateway needs a page without a valid copy](restore-hangs-if-the-gateway-needs-a-lost-page.md) |
 | 2 | new | [An ALTER TABLE blocks the gateway while a slow view of its table is bound](slow-view-blocks-alter-checkpoint.md) |
@@ -349,10 +375,13 @@ Each comes from reading, or from one run. None has a test.
 | 2 | availability-9 | [Valid values panic in the engine's conversions to and from Arrow](valid-values-panic-in-conversions.md) |
 | 2 | availability-10 | [A view that has lost a commented column causes a failover](view-comment-causes-failover.md) |
 | 3 | new | [An INSERT with RETURNING is refused because it qualifies a column with its table](column-qualifier-counts-as-late-scan.md) |
+| 3 | new | [Valid updates of a referenced table are refused as inexact](interval-workaround-refuses-updates.md) |
 | 3 | new | [A small transaction cannot use a sequence after another session has spilled](other-sessions-spill-refuses-a-sequence.md) |
 | 3 | new | [A MERGE into a partitioned table cannot bind some columns of a table function](partitioned-merge-loses-function-columns.md) |
 | 3 | new | [A READ ONLY transaction refuses statements that change no stored object](read-only-script-refuses-reads.md) |
+| 3 | new | [After `recover`, a sequence with CYCLE returns values that it has just returned](recover-misplaces-a-cycling-sequence.md) |
 | 3 | new | [After `log_lost`, `recover` gives new writes the commit sequences of lost ones](recover-reuses-commit-sequences.md) |
+| 3 | new | [The true retry of a keyed transaction with `DROP INDEX IF EXISTS` is refused](retry-that-drops-an-index-is-refused.md) |
 | 3 | new | [A semi or anti join with a residual condition makes the statement's range joins nested loops](anti-join-makes-range-joins-nested-loops.md) |
 | 3 | answers-38 | [The PostgreSQL catalog drops a partitioned table's constraints](catalog-drops-constraints-of-partitioned-table.md) |
 | 3 | new | [A column's name counts as a view or table of `main`, and gets a limited token refused](column-name-counts-as-view-or-table.md) |
@@ -384,14 +413,19 @@ Each comes from reading, or from one run. None has a test.
 | 3 | new | [`Writer.ingest` of over 4 MiB with a union or list view column always fails](large-union-ingest-has-an-unknown-outcome.md) |
 | 3 | new | [A limited token cannot `COPY` a file into a table with a generated column](limited-token-cannot-copy-into-generated-columns.md) |
 | 3 | new | [A key that is reused with a corrected option reports success and keeps the old values](load-key-ignores-corrected-options.md) |
+| 3 | clients-33 | [A load refuses ordinary files](load-refuses-ordinary-files.md) |
 | 3 | new | [A header such as `Origin,Destination` is refused for a new table of only text](load-refuses-ordinary-text-headers.md) |
 | 3 | new | [A title row is refused as data if a row of the file is sparse](load-refuses-title-rows.md) |
+| 3 | new | [A load stores a row of totals if the subtotals above it have unknown labels](load-stores-a-total-below-named-subtotals.md) |
 | 3 | new | [A name that contains `sum` makes a load refuse a last row of data as a total](load-takes-a-name-for-a-subtotal.md) |
 | 3 | new | [A last row of data is refused as a total because of one column](load-takes-a-row-number-for-a-total.md) |
 | 3 | new | [A last row of data is refused as a total if it is half the sum of the others](load-takes-half-a-sum-for-a-total.md) |
 | 3 | new | [The WAL limit cancels a long time-range model of SQLMesh](long-sqlmesh-model-is-cancelled.md) |
 | 3 | new | [`connect` refuses a pipe that 0.3.0 loaded exactly](pipe-with-explicit-columns-is-refused.md) |
+| 3 | new | [`--mode replace` makes a TIMESTAMPTZ column text if a later file has only `infinity`](replace-makes-infinite-timestamps-text.md) |
+| 3 | new | [`--mode replace` refuses a later JSON file whose values the first file's type holds](replace-refuses-a-mixed-json-list.md) |
 | 3 | new | [The relation of a `RETURNING` clause cannot be queried after its table has been dropped or renamed](returned-rows-need-their-table.md) |
+| 3 | new | [A script of `connect` returns a later row count instead of the rows of its PIVOT](script-drops-the-rows-of-a-pivot.md) |
 | 3 | clients-36 | [`pagelayer sql` refuses a script for a key that nobody gave](sql-command-blames-a-key-never-given.md) |
 | 3 | new | [A stored table with a UUID, JSON, BIT, BIGNUM or TIMETZ column cannot be read by a local statement](table-with-uuid-cannot-be-downloaded.md) |
 | 3 | new | [A title row is refused as data if any row below the header starts with a word such as `Export`](title-word-in-data-refuses-a-title.md) |
@@ -401,30 +435,48 @@ Each comes from reading, or from one run. None has a test.
 | 3 | new | [ADD COLUMN IF NOT EXISTS of an existing column fails beside an open transaction](alter-without-effect-needs-a-checkpoint.md) |
 | 3 | availability-30 | [The analysis of a query, or a burst of joins, fails queries for memory](analysis-or-burst-exhausts-query-memory.md) |
 | 3 | new | [`pagelayer certificate` writes an invalid certificate if `ca.pem` starts with another authority](certificate-is-issued-with-another-authoritys-name.md) |
+| 3 | new | [A gateway whose clock is ahead delays a publication beyond 15 s](clock-offset-delays-publication.md) |
 | 3 | availability-37 | [A clone keeps its parent's later pages for ever](clone-keeps-later-pages.md) |
 | 3 | new | [Two updates of one table fail at their commit if the session cannot bind a generated column](commit-binds-generated-columns.md) |
+| 3 | new | [Each stock DuckDB connection counts as three refreshes](connection-counts-as-three-refreshes.md) |
+| 3 | new | [One crashing ingest gets ingests of other rows into its table refused](crashing-ingest-blocks-other-rows.md) |
 | 3 | availability-24 | [A `CREATE TABLE IF NOT EXISTS` without effect fails other jobs](create-if-not-exists-fails-other-jobs.md) |
 | 3 | new | [A compacting node that cannot reach the other storage nodes is never replaced](cut-off-compactor-is-never-replaced.md) |
 | 3 | availability-36 | [A storage node or mount does not start on a damaged or full disk](damaged-or-full-disk-prevents-a-start.md) |
 | 3 | availability-31 | [A dead client's query goes on](dead-clients-query-keeps-running.md) |
 | 3 | availability-32 | [A dictionary is spooled again for each batch](dictionary-is-spooled-for-each-batch.md) |
+| 3 | new | [The gateway of a dropped database is reported as down for a new clone of that name](dropped-databases-gateway-is-reported-down.md) |
 | 3 | new | [The record of a dropped UNIQUE index outlives its table, and refuses a new table of that name](dropped-index-record-outlives-its-table.md) |
 | 3 | new | [`import` refuses a valid file with a small block size](import-refuses-a-small-block-size.md) |
 | 3 | new | [After `node remove`, `pagelayer up` no longer starts on its directory](local-cluster-fails-after-node-remove.md) |
 | 3 | new | [A storage node that closes an idle clone's log is reported as a gateway that is down](log-repair-is-reported-as-a-gateway.md) |
+| 3 | new | [An idle clone's log never leaves a removed node if the first possible target is full](log-replica-moves-to-a-full-node.md) |
+| 3 | new | [A page without a valid copy blocks `node add`, also after the runbook's `restore`](lost-page-blocks-membership-changes.md) |
+| 3 | availability-41 | [Many concurrent scans exceed a mount's memory bound](many-scans-exceed-the-mounts-memory.md) |
 | 3 | new | [The default memory limits ignore systemd's `MemoryMax`](memory-limit-ignores-the-units-cgroup.md) |
+| 3 | availability-34 | [A restart of the metadata nodes forgets a dead mount](metadata-restart-forgets-dead-mount.md) |
+| 3 | new | [After a power loss, `node remove` of a lost host hangs beside a stopped clone](node-remove-hangs-after-a-power-loss.md) |
+| 3 | availability-38 | [An open file blocks without a metadata leader, although its lease lives](open-file-blocks-without-a-leader.md) |
 | 3 | availability-42 | [A partitioned table never rolls, or is unreadable in a clone](partitioned-table-keeps-qualified-names.md) |
+| 3 | new | [A paused HTTP/2 download ends after 11 minutes](paused-http2-download-ends.md) |
+| 3 | new | [Pins does not name a client that keeps an old snapshot with autocommit queries](pins-omit-autocommit-client.md) |
+| 3 | availability-40 | [Reconnecting does not cure a lost lease](reconnect-stays-stale.md) |
 | 3 | availability-26 | [A commit that is refused for its key keeps the transaction's locks](refused-commit-keeps-its-locks.md) |
 | 3 | new | [`table restore` refuses the only table with TIMESTAMPTZ_NS](restore-refuses-nanosecond-timestamps.md) |
 | 3 | new | [A script with a temporary table fails with `session_lost` after a conflict, although it has no session](script-with-temporary-table-is-not-retried.md) |
+| 3 | new | [One slow call raises the reported latency quantiles for a minute](slow-call-distorts-latency-quantiles.md) |
 | 3 | new | [A staged load into a partitioned table makes other jobs' valid statements on that table fail as `invalid`](staged-load-fails-statements-on-partitioned-table.md) |
+| 3 | new | [A stalled S3 request is never retried](stalled-s3-request-is-not-retried.md) |
 | 3 | new | [The indexes of stored tables block writes to small temporary tables with a key while a transaction is open](stored-index-blocks-temporary-writes.md) |
 | 3 | availability-43 | [`table restore` fails on a self-referencing key, or another block size](table-restore-fails-on-valid-snapshots.md) |
 | 3 | new | [After a gateway's restart, `table restore` refuses snapshots whose keys have only expired](table-restore-refuses-expired-keys.md) |
+| 3 | availability-39 | [A mount's takeover drops live files, or keeps its old address](takeover-drops-files-or-keeps-old-address.md) |
 | 3 | new | [`DROP INDEX` on a temporary table is refused once indexes take three quarters of the memory limit](temporary-index-cannot-be-dropped.md) |
 | 3 | new | [Another session's temporary table makes a commit fail with "disks are nearly full"](temporary-table-counts-as-commit-size.md) |
 | 3 | availability-29 | [A temporary view blocks other limited tokens](temporary-view-blocks-other-tokens.md) |
 | 3 | new | [A timeout during a slow binding drops the temporary tables of its session](timeout-in-a-binding-ends-the-session.md) |
 | 3 | availability-25 | [Timeouts and cancellations are ignored in a queue, or while binding](timeout-is-ignored-in-queue-or-binding.md) |
 | 3 | new | [With five or more storage nodes, two that are down stop the statements that write pages, and make the gateways fail over in a loop](two-storage-nodes-down-stop-writes.md) |
+| 3 | new | [A type inference on the PostgreSQL port ran for up to 256 statement timeouts](type-inference-ignores-the-timeout.md) |
 | 3 | new | [A storage node that sends heartbeats but accepts no connection causes no problem in `status`](unreachable-storage-node-is-no-problem.md) |
+| 3 | new | [A publication waits 1.75 times `--warm-up-time`](warm-up-time-is-no-hard-limit.md) |
