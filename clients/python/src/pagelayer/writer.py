@@ -44,6 +44,7 @@ DATABASE_OPTION = f"adbc.flight.sql.rpc.call_header.{DATABASE_HEADER}"
 KEY_AGE_OPTION = "adbc.flight.sql.rpc.call_header.idempotency-key-age"
 FENCE_OPTION = "adbc.flight.sql.rpc.call_header.idempotency-fence"
 TIMEOUT_OPTION_PREFIX = "adbc.flight.sql.rpc.timeout_seconds."
+ROOT_CERTIFICATES_OPTION = "adbc.flight.sql.client_option.tls_root_certs"
 SESSION_OPTIONS_OPTION = "adbc.flight.sql.session.options"
 MAXIMUM_MESSAGE_BYTES = 256 << 20
 # An ingest's timeout grows with its size, and doubles each time that it expires.
@@ -163,9 +164,7 @@ class Writer:
         self._uncertain_row_counts: dict[str, int] = {}
         # Returns the current gateways, or none if they are unknown.
         self._discover_uris: Callable[[], list[str]] = list
-        self._writer_factory: Callable[..., Writer] = functools.partial(
-            Writer, token=token, ca_file=ca_file
-        )
+        self._writer_factory: Callable[..., Writer] = functools.partial(Writer, token=token)
         self._options = {
             AUTHORIZATION_OPTION: f"Bearer {token}",
             "adbc.flight.sql.client_option.with_max_msg_size": str(MAXIMUM_MESSAGE_BYTES),
@@ -174,9 +173,7 @@ class Writer:
         for name in ["query", "fetch", "update"]:
             self._options[TIMEOUT_OPTION_PREFIX + name] = str(call_timeout_seconds)
         if ca_file is not None:
-            self._options["adbc.flight.sql.client_option.tls_root_certs"] = Path(
-                ca_file
-            ).read_text()
+            self._options[ROOT_CERTIFICATES_OPTION] = Path(ca_file).read_text()
         self._connection: flight_sql.Connection | None = None
         self._is_database_selected = False
         self._shared_cursor: flight_sql.Cursor | None = None
@@ -385,8 +382,8 @@ class Writer:
         writer = self._writer_factory(self._uris, **timeouts)
         writer._uncertain_writes = self._uncertain_writes
         writer._discover_uris = self._discover_uris
-        if DATABASE_OPTION in self._options:
-            writer._options[DATABASE_OPTION] = self._options[DATABASE_OPTION]
+        for name in self._options.keys() & {DATABASE_OPTION, ROOT_CERTIFICATES_OPTION}:
+            writer._options[name] = self._options[name]
         return writer
 
     def _fence_attempts(self, key: str) -> None:
