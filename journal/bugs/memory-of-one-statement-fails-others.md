@@ -29,7 +29,8 @@ session cannot refuse the others' small variables. The first version could be in
 It stays a race, because DuckDB cannot reserve memory for one connection.
 
 The first version had two faults. It read its measurement as a HUGEINT, which that connection exports as bytes, so indexes and operators both counted 0, and the protection of indexes was off. The tests of temporary indexes showed that.
-And overlapping commits each added to the other's limit, without a bound. With those faults, `runaway_script_causes_failover` passed two of three runs, and the 20 s test eight of nine, against none of three for each before.
+And overlapping commits each added to the other's limit, without a bound. With those faults, `runaway_script_causes_failover` passed two of three runs, and the 20 s test eight of nine, against none of two and none of three before.
+Without them, each passed its one run.
 
 ## Cost
 
