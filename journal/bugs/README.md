@@ -7,11 +7,6 @@ Each file records one bug: who found it, how it showed, its cause, its fix or wh
 
 Each has its line in the README. A test would take too long, or would depend on speed.
 
-### A stalled S3 request is never retried: reproduced, but takes 600 s
-
-- Ran: `backup create` of 98 MiB against s3_mock_support.py, which read the first PUT and never answered. It exited with 1 after 600 s ("operation timed out"). `AWS_TIMEOUT=5s` changes nothing, as the fixed `REQUEST_TIMEOUT` overrides it. With `AWS_READ_TIMEOUT=5s`, the backup succeeded in 6 s. One run each.
-- No test: the only setting that shortens the wait also avoids the bug. That setting was not tried on a slow link, where it must presumably exceed one pack's upload.
-
 ### A query service that joins, pauses or is cut off: not reproduced at a small scale
 
 - Ran once: six services on one core each, 2 million rows, 40 templates with unique constants, at 70% of the measured 14 queries a second, 20 s for each phase. Healthy hosts refused 0 of 198 undisturbed, 0 of 198 with one paused, and 0 of 166 after its restart. A cut was not tried.
@@ -22,29 +17,24 @@ Each has its line in the README. A test would take too long, or would depend on 
 - Ran once, unchanged: `taskset -c 0-7 .venv/bin/python -m tests.history --faults 1 --seed 9100 --duration 120`. Exit 0: 91 faults, 8 snapshots, 136,266 rows/s, longest write gap 16.7 s, 0 violations.
 - That shows no fix: a seed does not fix the interleaving, and journal/starved-statements.md has passes and failures of the same code. No test: it takes over 120 s and cannot be forced.
 
-### A paused HTTP/2 download ends after 11 minutes: reproduced, but takes 700 s
-
-- Ran: curl on a gateway's `/v1/files` (103 MB), stopped with SIGSTOP for 700 s. With HTTP/2 it exited with 18 after 6 MB. With HTTP/1.1, and with HTTP/2 and a pause of 5 s, it got the whole file. One run each. An earlier attempt was void: both curls died of SIGHUP, presumably when their shell ended.
-- No test: the keep-alive times are constants (crates/rpc/src/http.rs).
-
 ## Untried leads
 
 Each comes from reading, or from one run. None has a test.
 
 **Nodes and the log**
 
-- `FailureHistory` survives another gateway's working term at the same recovery point, so `recover` could save appends that the table already has.
-- One seal while the gateway's clock is behind makes `at/TIME` name that later snapshot for earlier times (`find_by_time`; seen once).
-- A query service aborts if it cannot start a thread in `Drop` (`query/src/engines/instance.rs`; seen once, on a machine without free process ids).
 - `statement cancel` at a reused address, `node add` of a member at a new address, `node remove` during a halt, and `table restore` or `import` near the space reserve.
-- A lost index chunk stops all collection, `recover` may fail if an unsealed WAL page is lost, and an unsettled page whose only holder is lost stays missing for 12 hours. With a lost page, `status` may advise `recover`, which cannot cure it.
-- `plan_move` always picks the first target, also a full one. Not run: two hung disks, and a restarted node that closes a log during a failover.
-- A `Writer`, a stock client or a load balancer names no database, so it follows a reused address.
+- `recover` may fail if an unsealed WAL page is lost, and an unsettled page whose only holder is lost stays missing for 12 hours. With a lost index chunk, `restore` failed and `status` advised `recover`, which cannot cure it (seen once).
+- `node remove` may wait while one full node lacks pages that it is assigned, although others have space (inferred from one run).
+- A metadata node with an empty disk and a rotated token, a replacement in another node's failure domain, and two concurrent prunes.
+- A gateway's failure while two disks are still empty, a lost unsealed page that a seal then names, and an `apply_rejected` halt, for which no plain trigger is known.
+- Not run: two hung disks, and a restarted node that closes a log during a failover.
+- A stock client or a load balancer names no database, so it follows a reused address.
 
 **Commits and restores**
 
 - A commit can overtake an abandoned upload behind a proxy that spreads one client's calls over several connections.
-- A restored term skips the inheritance of fences if it cannot read the previous snapshot within `--stall-timeout`. Not run: that on full disks, and an idle failover that commits expired fences again.
+- A restored term skips the inheritance of fences if its second engine fails to start or is killed. The counters of a dropped log are only in memory, so they are lost if `recover` is killed and all gateways restart.
 - The second engine that checks an import has no memory reserve. A WAL of 152 MB at a limit of 64 MB took 34 s instead of 5 s (one run).
 - The engine's reserve of three memory limits against its memory ceiling, at limits above 2 GiB.
 - The rebuild of an index at an engine's start counts against the recovery timeout.
@@ -52,14 +42,15 @@ Each comes from reading, or from one run. None has a test.
 - `recover` with two rejected tables, session records after `recover`, and an imported WAL with volatile defaults.
 - `backup restore` without `--backup` should start again whenever a newer backup has appeared. An abandoned import holds its pages for 12 hours.
 - No command removes the session records of vanished clients, so at `--max-idempotency-keys` new transactions stay refused.
-- A keyed transaction that uses both of two schemas is taken for a duplicate if its key is reused after another `USE`.
+- Two keyed transactions match if they write the same tables, and read different ones of the same schemas.
+- `table restore` in a database that is named like one of its schemas.
+- A replay changes a self-referencing key's text from `REFERENCES p.b` to `REFERENCES b` (seen once; its enforcement was not checked).
+- A transaction that only inserts into an indexed table is aborted with "another transaction is changing the definition" beside an update of a nullable string (16 times in 60 s of contention).
 - No test covers the quarantine of a commit whose file check fails, since its only known trigger is fixed.
 - Three crashing commits would quarantine the template of their transaction's last statement, for all jobs.
-- After `recover`, a CYCLE sequence takes its highest logged counter, not its last (seen once). `load --wait` may lack the check for dropped writes.
-- The binding of a keyed request's search path has no timeout. A skipped `CREATE IF NOT EXISTS` may confuse names that differ in the case of a non-ASCII letter.
-- Concurrent transactions that insert a child and delete its parent both commit, as seen twice. `table restore` of the orphan was not run, nor was a stored type of over 100 levels.
-- A time-dependent CHECK should also block the merging of partitions, and `unpartition`.
-- The engine's partition test lost a column comment after `unpartition` and a kill, at seed 12. Its fixture may skip the gateway's checkpoint.
+- The binding of a keyed request's search path has no timeout.
+- `table restore` of a table with an orphaned row, or with a stored type of over 100 levels.
+- A time-dependent CHECK should also block the merging of partitions, and `unpartition`. Such a table grows towards DuckDB's expression depth of 1,000; no test had more than a few partitions.
 - Restoring a table from a snapshot with an index on `levenshtein` failed as a retryable conflict (seen once).
 - Backups read back the packs that they reuse: not run with an archive storage class, or without the right to read them.
 - A suspended client may understate `idempotency-key-age`.
@@ -70,7 +61,8 @@ Each comes from reading, or from one run. None has a test.
 
 **Queries**
 
-- `lag` with a struct default rounds without a refusal, and `system.main.date_part` of a TIMESTAMP_NS column matched no row. Each was seen once.
+- `system.main.date_part` of a TIMESTAMP_NS column bypasses the workaround, and matched no row (seen twice). The package's readers do not apply that workaround to generated columns.
+- On the PostgreSQL port, `'abcd'::char` is not truncated, and `FETCH 0` returns no row. Over HTTP, a JSON array that is compared with a list after a parameter in arithmetic should still compare as text.
 - Any view that calls `nextval` makes a query service refuse `histogram(...)` as a write, as in 0.3.0. On a gateway, such a query skips the workarounds for DuckDB's planner.
 - While the metadata leader runs 0.3.0, a query service assumes a `lease_duration` of 60 s for its tokens.
 - `RESET snapshot` after a temporary table or `setseed` in a script fails, and leaves the connection on the old snapshot, as in 0.3.0.
@@ -79,20 +71,19 @@ Each comes from reading, or from one run. None has a test.
 
 **Loads**
 
-- `Export,5` directly above the header is still skipped as a title, and `Period ending,2026-01-01` is refused.
-- `Total,30` above a footer `Rows,2` is stored. A file loads twice through `**/*/*.csv` with a `latest` link, through a link to the file itself, or in a keyed rerun after a new link that sorts earlier. Each was seen once, and 0.3.0 does the same.
-- Unlike 0.3.0, `-2.5` with a later file's `+3` gives VARCHAR, the title `Week,12` is refused for an existing table, and so is a later JSON file with the list `[1,"a"]`.
+- A row with a title word and a date, such as `Export,2026-01-05,`, is skipped above the header if it is sparser than the usual row.
+- `--decimal comma` also applies to directories, so `k=1.500` is 1500. In a new table, a nested JSON string `3:10` becomes a TIME, and an uppercase UUID lowercase. Each was seen once.
+- Appends do not compare versions across files (`1.10`, then `1.1`). The rerun of a keyed load that 0.3.0 made of a file with a range index, durations or INT96 nanoseconds should get `key_reused`.
 
 **Clients**
 
 - `narrow_integers` (`flight/jdbc.rs`) turns JDBC's `setLong` values into INTEGER, which may overflow `? * ?`.
-- A pipe inside an attached view or macro, and a new reader over an exhausted generator, are not detected.
+- A pipe whose path an attached view computes is not detected.
 - After a change of authority, an open `connect` takes 120 s to raise `OutcomeUnknownError`, although no handshake has succeeded (seen once).
-- A script `INSERT; BEGIN; ...; COMMIT` that loses its gateway says to run it again, although its first INSERT is stored.
+- In `connect`, `SELECT ?.upper()` raises `KeyError`, `l.t.id` of an attached table fails beside a stored table, and the tables of `store_rejects` cannot be read. Two of SQLMesh's Python models differed from a local file, for a reason that was not found. Each was seen once.
 - A really full `TMPDIR`, dbt's Python and microbatch models at a lost commit, and dlt after an outage of over 120 s.
-- In SQLAlchemy's pool, one checkout's `USE` now reaches later checkouts across seals.
 - A second Ctrl-C during a commit, gevent, Python 3.12 and later, SQLMesh's unique-key and SCD models, and a mount's restart with two DuckDB 1.5 instances.
-- A load's 409 on a partitioned table. A gateway of 0.3.0 answers the retry of a newer gateway's load with `key_reused`.
+- A load's 409 on a partitioned table.
 
 **Large commits and `ALTER`**
 
@@ -103,7 +94,7 @@ Each comes from reading, or from one run. None has a test.
 
 - JDBC writes: the Flight SQL driver was in no reachable registry.
 - Mounts that are not root: the machine had no `fusermount3`, and `/dev/fuse` was root's.
-- Upgrades under systemd or with faults, the alert rules in Prometheus, and a kill at `intermediate.after_checkpoint` under a history checker.
+- Upgrades under systemd, the alert rules in Prometheus, and a kill at `intermediate.after_checkpoint` under a history checker.
 
 ## Open bugs
 
@@ -293,6 +284,7 @@ Each comes from reading, or from one run. None has a test.
 | 2 | new | [A `?` in a WINDOW clause takes the value of an earlier `?`](window-clause-reorders-parameters.md) |
 | 2 | new | [A transaction's reads of an attached database have no snapshot, so a concurrent update is lost](attached-read-is-outside-the-transaction.md) |
 | 2 | new | [In a transaction, `now()` in an attached view is the time of an earlier transaction](attached-view-reads-an-earlier-transactions-time.md) |
+| 2 | new | [After a `chdir`, a `Writer` cannot fence its cancelled write](cancelled-write-is-not-fenced-after-chdir.md) |
 | 2 | new | [`close()` and the exit of a process wait for the statement of another thread](close-waits-for-another-threads-statement.md) |
 | 2 | clients-32 | [A command's error hides its commit and its key](command-error-hides-its-commit-and-key.md) |
 | 2 | clients-25 | [A connection never finds a gateway that was down when it opened](connection-never-finds-the-new-gateway.md) |
