@@ -30,9 +30,11 @@ Each comes from reading, or from one run. None has a test.
 - A gateway's failure while two disks are still empty, a lost unsealed page that a seal then names, and an `apply_rejected` halt, for which no plain trigger is known.
 - Not run: two hung disks, and a restarted node that closes a log during a failover.
 - A stock client or a load balancer names no database, so it follows a reused address.
+- A takeover after two lost leases may choose a stale name. An older report of a process can replace a newer `Stopped` while a metadata peer hangs. A node that resumes from a pause may report `pages_lost` for one pass.
 
 **Commits and restores**
 
+- A suspension of spilling during a checkpoint, an index's commit or the vacuum. The marking of equal intervals on partitioned tables. The last key of 0.3.0 after `backup restore`, `import` or a clone.
 - A commit can overtake an abandoned upload behind a proxy that spreads one client's calls over several connections.
 - A restored term skips the inheritance of fences if its second engine fails to start or is killed. The counters of a dropped log are only in memory, so they are lost if `recover` is killed and all gateways restart.
 - The second engine that checks an import has no memory reserve. A WAL of 152 MB at a limit of 64 MB took 34 s instead of 5 s (one run).
