@@ -106,7 +106,11 @@ def test_crashes_beside_other_writers_blame_only_their_statements(start_cluster)
     assert count_terms(cluster) == term_count + CRASH_COUNT
 
 
-def test_query_that_is_rewritten_with_the_current_time_is_quarantined(cluster):
+@pytest.mark.parametrize(("has_fills", "attempt_count"), [(False, 5), (True, 7)])
+def test_query_that_is_rewritten_with_the_current_time_is_quarantined(
+    start_cluster, has_fills, attempt_count
+):
+    cluster = start_cluster(*["--query-arg=--reuse-min-rows=1000000000"] * (not has_fills))
     cluster.execute(
         "CREATE TABLE t AS SELECT range AS id, now()::TIMESTAMP AS ts FROM range(1e6::INT)"
     )
@@ -116,8 +120,9 @@ def test_query_that_is_rewritten_with_the_current_time_is_quarantined(cluster):
         WHERE a.ts > now() - INTERVAL 1 DAY"""
     # Up to three crashes end the rewriting. The next one refuses the client's text, unless another
     # call, such as a background fill, was a suspect too. Then it takes up to three.
-    crash_counts = [crash_engines_of_query(cluster, client, sql) for _ in range(7)]
+    crash_counts = [crash_engines_of_query(cluster, client, sql) for _ in range(attempt_count)]
     assert (crash_counts[0], crash_counts[-1]) == (1, 0)
+    assert "Rewrite" in cluster.read_log("query-0")
     suspect_counts = re.findall(r"suspect_count=(\d+)", cluster.read_log("query-0"))
     assert suspect_counts and "1" not in suspect_counts[3:-1]
     assert "has crashed the engine" in get_error(client, sql)

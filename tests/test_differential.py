@@ -28,6 +28,17 @@ def test_generated_programs_give_the_results_of_embedded_duckdb(runner):
     assert required_names <= counts.keys()
 
 
+def test_crashes_in_commits_and_beside_a_held_transaction(runner):
+    counts, required_names = collections.Counter(), {"crashed_commits", "crashes_beside_holder"}
+    for seed in range(7, 12):
+        outcome = runner.run_seed(seed, 200, crash_fraction=1)
+        assert outcome.difference is None, f"seed {seed}\n{outcome.format_report()}"
+        counts += outcome.counts
+        if required_names <= counts.keys():
+            break
+    assert required_names <= counts.keys()
+
+
 def test_a_difference_is_found_and_shrunk(runner):
     steps = [
         Step("sql", "CREATE TABLE log_0 (id BIGINT)"),

@@ -7,6 +7,7 @@ import struct
 import threading
 import time
 import urllib.parse
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import adbc_driver_manager
 import pyarrow as pa
@@ -235,6 +236,52 @@ def test_gateway_that_is_active_again_does_not_assume_autocommit(cluster):
         connection.rollback()
         cursor.adbc_ingest("events", pa.table({"id": [2]}), mode="append")
         connection.commit()
+    assert cluster.execute("FROM events") == [(2,)]
+
+
+def test_woken_gateway_answers_nothing_from_its_old_state(cluster):
+    """The calls wait in its sockets, so it receives them before it has noticed the fence."""
+    cluster.execute("CREATE TABLE events (id BIGINT)")
+    first_name = cluster.get_active_gateway()
+
+    def read_events(connection):
+        with connection.cursor() as cursor:
+            cursor.execute("FROM events")
+            return cursor.fetchall() == [(2,)]
+
+    def list_tables(connection):
+        return "added" in str(connection.adbc_get_objects(depth="tables").read_all().to_pylist())
+
+    def describe_table(connection):
+        return connection.adbc_get_table_schema("renamed").names == ["new_name"]
+
+    def roll_back_ingest(connection):
+        connection.adbc_connection.set_autocommit(False)
+        with connection.cursor() as cursor:
+            cursor.adbc_ingest("events", ROWS, mode="append")
+        connection.rollback()
+        return True
+
+    cluster.execute("CREATE TABLE renamed (old_name BIGINT)")
+    calls = [read_events, list_tables, describe_table, roll_back_ingest] * 2
+    with contextlib.ExitStack() as stack, ThreadPoolExecutor(len(calls)) as executor:
+        connections = [cluster.connect_writer() for _ in calls]
+        for connection in connections:
+            stack.enter_context(contextlib.suppress(adbc_driver_manager.Error))
+            stack.enter_context(connection)
+            assert can_reach_gateway(connection)
+        cluster.pause_process(first_name)
+        try:
+            wait_until(lambda: cluster.get_active_gateway() != first_name, "a failover")
+            script = "INSERT INTO events VALUES (2); CREATE TABLE added (id BIGINT)"
+            cluster.execute(script, "ALTER TABLE renamed RENAME old_name TO new_name")
+            futures = [executor.submit(*pair) for pair in zip(calls, connections, strict=True)]
+            wait(futures, timeout=1)
+        finally:
+            cluster.resume_process(first_name)
+        for call, future in zip(calls, futures, strict=True):
+            with contextlib.suppress(adbc_driver_manager.Error, OSError):
+                assert future.result(), call.__name__
     assert cluster.execute("FROM events") == [(2,)]
 
 

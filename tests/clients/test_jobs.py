@@ -10,6 +10,7 @@ import pyarrow as pa
 import pytest
 
 from tests.clients.jobs.faults import WORKER, raise_sigint_at
+from tests.clients.jobs.generator import JobGenerator
 from tests.clients.jobs.runner import REFUSAL_REASONS, run_job
 from tests.clients.support import connect
 
@@ -19,6 +20,18 @@ def test_generated_jobs_equal_duckdb(cluster):
     assert counts["signals"] > 0
     assert counts["lost_replies"] > 0
     assert counts["refusals"] + counts["errors_on_both_sides"] < counts["statements"] / 4
+
+
+def test_inserts_of_unions_with_returning_equal_duckdb_or_are_refused(cluster, monkeypatch):
+    """Few steps of an ordinary job have both. DuckDB can insert such rows twice."""
+
+    def generate_step(generator):
+        inserts = iter(generator.generate_insert, None)
+        return next(sql for sql in inserts if "UNION ALL" in sql and "RETURNING" in sql)
+
+    monkeypatch.setattr(JobGenerator, "generate_step", generate_step)
+    counts = run_job(cluster, 1, 40)
+    assert counts["refusals"] + counts["errors_on_both_sides"] < counts["statements"] / 2
 
 
 def test_refusal_reasons_are_documented():

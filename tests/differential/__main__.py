@@ -22,6 +22,12 @@ def parse_arguments():
     add("--timeout", type=float, default=60, help="seconds without an answer that are an outage")
     add("--shrink-seconds", type=float, default=60, help="for each program with a difference")
     add("--without", action="append", default=[], help="a generator function not to use")
+    add(
+        "--transaction-crashes",
+        type=float,
+        default=0,
+        help="the fraction of commits, and of writes beside a held transaction, that crash",
+    )
     add("--replay", type=Path, help="run the steps of this report instead")
     add("--output-directory", type=Path, default=Path("target/differential"), help="for reports")
     return parser.parse_args()

@@ -16,13 +16,18 @@ from harness import wait_until
 from tests.differential import state
 from tests.differential.sessions import KEY_OPTION, Sessions, get_grpc_code, run_sql
 from tests.differential.snapshots import SnapshotChecker
-from tests.differential.steps import LONG_CONDITION, DifferenceError
+from tests.differential.steps import LONG_CONDITION, DifferenceError, Step
 from tests.differential.values import connect_scratch, create_batch
 
 INGEST_MODES = ("append", "create", "create_append", "replace")
-DUCKDB_BUGS = (duckdb.InternalException, duckdb.FatalException)
 # Refusals of what DuckDB accepts on a plain table. They must have no effect.
-PARTITION_REFUSALS = re.compile(r"partitioned|partition of|cannot partition")
+PARTITION_REFUSALS = re.compile(
+    r"is partitioned, so (it cannot have (a key|an index or a trigger)|it has no rowid"
+    r"|a volatile function or a sample cannot choose its rows|CASCADE cannot drop it"
+    r"|a trigger cannot (read|write to) it)"
+    r"|is partitioned, and its new definition has a collation inside"
+    r"|cannot be partitioned: it (has (a key|an index|a collation inside)|is temporary)"
+)
 OTHER_REFUSALS = re.compile(
     r"an index or a generated column cannot call scale\(\)|does not store OWNED BY"
 )
@@ -50,6 +55,8 @@ class Executor(Sessions):
             self.counts["statements"] += 1
             if step.kind == "begin":
                 self.begin_transaction()
+            elif step.kind == "commit" and step.crash_point and self.is_in_transaction:
+                self.commit_with_crash(step.crash_point)
             elif step.kind in ("commit", "rollback"):
                 self.end_transaction(step.kind)
             elif step.kind == "hold":
@@ -83,15 +90,41 @@ class Executor(Sessions):
         name = self.cluster.get_active_gateway()
         trigger = self.cluster.arm_crash_point(name, step.crash_point, "kill")
         key = step.key or uuid.uuid4().hex
-        result = self.send_statement(step, batch, key)
+        with self.limit_hold():
+            result = self.send_statement(step, batch, key)
         try:
             trigger.unlink()
             return result
         except FileNotFoundError:
             self.cluster.restart_process(name)
             self.counts["failovers"] += 1
+            self.counts["crashes_beside_holder"] += bool(self.holder)
             self.reconnect()
             return self.send_statement(step, batch, key) if result[1] else result
+
+    def commit_with_crash(self, crash_point):
+        """Kills the gateway inside the commit. A marker row then shows the outcome."""
+        # Held transactions add 1 to the ids, so the markers are far apart.
+        marker = self.counts["statements"] * 10**6
+        self.run_statement(Step("sql", f"INSERT INTO main.held VALUES ({marker})"))
+        if not self.is_in_transaction:
+            return
+        name = self.cluster.get_active_gateway()
+        trigger = self.cluster.arm_crash_point(name, crash_point, "kill")
+        error = self.end_gateway_transaction("commit", should_resume_autocommit=False)
+        try:
+            trigger.unlink()
+        except FileNotFoundError:
+            self.cluster.restart_process(name)
+            self.counts.update(["failovers", "crashed_commits"])
+            with contextlib.closing(self.connect_gateway()) as connection:
+                is_stored = run_sql(connection, f"FROM main.held WHERE id = {marker} LIMIT 1")
+            if not (is_stored or error):
+                raise DifferenceError("lost commit", crash_point) from None
+            self.finish_reference(self.reference, "commit" if is_stored else "rollback", None)
+            self.reconnect()
+        else:
+            self.finish_reference(self.reference, "commit", error)
 
     def send_with_seals(self, step, key):
         """Only a session without state has its queries moved."""
@@ -179,8 +212,7 @@ class Executor(Sessions):
     def run_statement(self, step):
         batch = create_batch(step) if step.kind == "ingest" else None
         key = None if self.is_in_transaction else step.key
-        can_crash = not (self.is_in_transaction or self.holder)
-        if step.crash_point and can_crash:
+        if step.crash_point and not self.is_in_transaction:
             rows, error = self.send_with_crash(step, batch)
         elif step.is_long and not (self.is_in_transaction or self.holder):
             with self.count_paths(step):
@@ -192,16 +224,14 @@ class Executor(Sessions):
             get_grpc_code(error) in ("Unavailable", "Internal")
             or getattr(error, "status_code", None) == AdbcStatusCode.TIMEOUT
         ):
-            # A bug of DuckDB that also occurs in the embedded one may end the engine.
-            if not isinstance(self.run_reference(step, batch)[1], DUCKDB_BUGS):
-                raise DifferenceError("outage", error)
-            self.counts["internal_errors"] += 1
-            return self.reconnect()
+            raise DifferenceError("outage", error)
         if key in self.keyed_writes:
             return self.check_repeated_key(step, error)
         if error and self.is_refusal(step, error):
             self.counts["refusals"] += 1
             return self.abort_transaction("rollback")
+        if step.kind == "partition" and error:
+            raise DifferenceError("unexpected error", error)
         if step.kind == "partition":
             return None
         expected_rows, expected_error = self.run_reference(step, batch)
@@ -224,9 +254,13 @@ class Executor(Sessions):
         return None
 
     def is_refusal(self, step, error):
-        is_blocked = self.holder and get_grpc_code(error) == "Aborted"
         is_documented = PARTITION_REFUSALS.search(str(error)) or OTHER_REFUSALS.search(str(error))
-        return is_blocked or step.kind == "partition" or is_documented
+        if step.kind == "partition" and "there are entries that depend on it" in str(error):
+            # Another table's trigger uses the table.
+            table_name = step.sql.split()[2].split(".")[-1]
+            triggers = self.reference.execute("SELECT sql FROM duckdb_triggers()").fetchall()
+            is_documented = any(re.search(rf"\b{table_name}\b", sql) for (sql,) in triggers)
+        return is_documented or self.is_blocked_by_holder(error)
 
     def check_repeated_key(self, step, error):
         first_step = self.keyed_writes[step.key]

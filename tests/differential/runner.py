@@ -4,11 +4,13 @@ import collections
 import contextlib
 import dataclasses
 import time
+from random import Random
 
 import adbc_driver_manager
 import duckdb
 
 from harness import Cluster
+from tests.crash_points import find_crash_points
 from tests.differential.executor import Executor
 from tests.differential.generator import Generator
 from tests.differential.steps import DifferenceError, Step, parse_program
@@ -26,6 +28,7 @@ CLUSTER_ARGUMENTS = [
 PROGRAMS_PER_CLUSTER = 8
 # Every program whose seed is a multiple of this stages its loads.
 STAGING_SEED_INTERVAL = 3
+COMMIT_CRASH_POINTS = find_crash_points("statement", "commit")
 
 
 @dataclasses.dataclass
@@ -40,6 +43,19 @@ class Outcome:
         comments = [*str(self.difference).splitlines()[:12], *self.log_lines]
         lines = [f"# {line[:1600]}" for line in comments] + [step.format() for step in self.steps]
         return "\n".join(lines) + "\n"
+
+
+def add_transaction_crashes(steps, executor, generator, fraction):
+    """Gives a crash point to `fraction` of the commits, and of the writes beside a holder."""
+    for step in steps:
+        if executor.is_in_transaction:
+            can_crash = step.kind == "commit" and not executor.holder
+        else:
+            can_crash = step.kind in ("sql", "ingest") and executor.holder
+        if can_crash and generator.random() < fraction:
+            yield dataclasses.replace(step, crash_point=generator.choice(COMMIT_CRASH_POINTS))
+        else:
+            yield step
 
 
 class Runner:
@@ -66,12 +82,15 @@ class Runner:
             self.cluster.start()
             self.empty_snapshot_id = self.cluster.seal()
 
-    def run_seed(self, seed, statement_count, excluded_names=()):
+    def run_seed(self, seed, statement_count, excluded_names=(), crash_fraction=0):
         stages_loads = seed % STAGING_SEED_INTERVAL == 0
 
         def generate_steps(executor):
             generator = Generator(seed, executor, excluded_names, stages_loads)
-            return generator.generate_program(statement_count)
+            steps = generator.generate_program(statement_count)
+            return add_transaction_crashes(
+                steps, executor, Random(f"{seed}-crashes"), crash_fraction
+            )
 
         return self.run_program(generate_steps, stages_loads)
 
@@ -130,7 +149,9 @@ def run_seeds(arguments, seeds):
     counts, failures = collections.Counter(), {}
     with contextlib.closing(Runner(arguments.timeout)) as runner:
         for seed in seeds:
-            outcome = runner.run_seed(seed, arguments.statements, arguments.without)
+            outcome = runner.run_seed(
+                seed, arguments.statements, arguments.without, arguments.transaction_crashes
+            )
             counts += outcome.counts
             if outcome.difference:
                 failures[seed] = outcome.difference.category

@@ -16,6 +16,8 @@ from tests.differential.values import DUCKDB_CONFIG
 
 KEY_OPTION = "adbc.flight.sql.rpc.call_header.idempotency-key"
 TIMEOUT_OPTION = "adbc.flight.sql.rpc.call_header.statement-timeout"
+# The held transaction uses no table of the other statements, so no other conflict is expected.
+HOLDER_CONFLICTS = re.compile(r"this change needs a checkpoint")
 
 
 def get_grpc_code(error):
@@ -95,7 +97,7 @@ class Sessions:
             self.reference.begin()
             self.is_in_transaction = True
 
-    def end_gateway_transaction(self, verb):
+    def end_gateway_transaction(self, verb, should_resume_autocommit=True):
         """Returns the error, after which the driver cannot use its connection."""
         self.is_in_transaction = False
         try:
@@ -103,7 +105,8 @@ class Sessions:
                 getattr(self.gateway.adbc_connection, verb)()
         except adbc_driver_manager.Error as error:
             return error
-        self.gateway.adbc_connection.set_autocommit(True)
+        if should_resume_autocommit:
+            self.gateway.adbc_connection.set_autocommit(True)
         return None
 
     def reopen_session(self):
@@ -130,8 +133,12 @@ class Sessions:
             if error:
                 self.reopen_session()
 
+    def is_blocked_by_holder(self, error):
+        is_conflict = self.holder and get_grpc_code(error) == "Aborted"
+        return bool(is_conflict and HOLDER_CONFLICTS.search(str(error)))
+
     def finish_reference(self, reference, verb, error):
-        if error and self.holder and get_grpc_code(error) == "Aborted":
+        if error and self.is_blocked_by_holder(error):
             self.counts["refusals"] += 1
             verb, error = "rollback", None
         try:

@@ -59,8 +59,8 @@ def refresh_panels(emit, period, description, workload, index, tokens):
             reply = QueryClient(cluster, index, tokens[allowed_table]).send(text, requested_id)
         except ERRORS as error:
             is_denied = isinstance(error, QueryError) and error.status == 403
-            # An old snapshot can have been collected.
-            if requested_id is None and not (is_denied and allowed_table != table_name):
+            is_collected = f"snapshot {requested_id} is no longer retained" in str(error)
+            if not is_collected and not (is_denied and allowed_table != table_name):
                 times = (started_at, started_at, time.time())
                 emit(ServiceAnswer(index, "http", *times, None, None, error=repr(error)))
         else:

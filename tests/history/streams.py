@@ -15,6 +15,7 @@ import pyarrow.compute as pc
 from harness.endpoints import connect_flight
 from harness.query import QueryClient
 from tests.history import query_clients
+from tests.history.records import Fault
 from tests.history.sessions import OPTIONS, open_cursor
 
 # A gateway replies once it has 16 MiB, a quarter of this result.
@@ -26,6 +27,8 @@ PAUSE_MILLISECONDS = 100
 # Half of the queries get a statement timeout in this range, which ends them while they stream.
 SHORT_TIMEOUT_MILLISECONDS = (600, 1200)
 LONG_TIMEOUT_MILLISECONDS = 60_000
+# After a fault, the gateways may refuse queries for this long.
+FAILOVER_SECONDS = 20
 ERRORS = (*query_clients.ERRORS, pa.ArrowException)
 
 
@@ -39,6 +42,11 @@ class StreamedResult(NamedTuple):
     # More than one means that the rows come from different executions.
     move_counts: set[int]
     error: str | None
+    timeout_ms: int
+    started_at: float
+    finished_at: float
+    # Whether `read_complete_gateway_streams` sent it.
+    is_repeated: bool = False
 
 
 def format_query(row_count, is_slow):
@@ -100,6 +108,7 @@ def draw_timeout_ms(generator):
 def read_result(server, protocol, uri, token, timeout_ms, is_slow=True):
     expected_row_count = GATEWAY_ROW_COUNT if server == "gateway" else SERVICE_ROW_COUNT
     row_count, is_in_order, move_counts, error = 0, True, set(), None
+    started_at = time.time()
     try:
         sql = format_query(expected_row_count, is_slow)
         for batch in FETCH_FUNCTIONS[protocol](uri, token, sql, timeout_ms):
@@ -109,8 +118,9 @@ def read_result(server, protocol, uri, token, timeout_ms, is_slow=True):
             row_count += len(batch)
     except ERRORS as cause:
         error = repr(cause)[:300]
+    outcome = (row_count, is_in_order, move_counts, error)
     return StreamedResult(
-        server, protocol, expected_row_count, row_count, is_in_order, move_counts, error
+        server, protocol, expected_row_count, *outcome, timeout_ms, started_at, time.time()
     )
 
 
@@ -139,7 +149,7 @@ def read_complete_gateway_streams(emit, period, endpoints):
             if protocol not in completed_protocols:
                 uri, token = uris[index % len(uris)], endpoints.token
                 result = read_result("gateway", protocol, uri, token, LONG_TIMEOUT_MILLISECONDS)
-                emit(result)
+                emit(result._replace(is_repeated=True))
                 if not result.error:
                     completed_protocols.add(protocol)
 
@@ -166,3 +176,21 @@ def check_streams(history):
     completed_sources = {(result.server, result.protocol) for result in results if not result.error}
     for server, protocol in sorted(SOURCES - completed_sources):
         yield f"no result of a {server} over {protocol} was complete"
+    # A repeated query may stand in for the drawn ones only if faults or timeouts have ended those.
+    drawn_results = [result for result in results if not result.is_repeated]
+    completed_sources = {result[:2] for result in drawn_results if not result.error}
+    for result in drawn_results:
+        if (
+            result[:2] not in completed_sources
+            and result.timeout_ms == LONG_TIMEOUT_MILLISECONDS
+            and not any(can_interrupt_gateway(fault, result) for fault in history.select(Fault))
+        ):
+            yield f"{result} failed without a fault"
+
+
+def can_interrupt_gateway(fault, result):
+    return (
+        not all(name.startswith(("mount", "query")) for name in fault.targets)
+        and fault.started_at < result.finished_at
+        and result.started_at < fault.ended_at + FAILOVER_SECONDS
+    )

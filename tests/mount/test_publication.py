@@ -1,6 +1,7 @@
 """An unpublished snapshot opens only under its private name, and publication waits for mounts."""
 
 import os
+import time
 import tomllib
 from concurrent.futures import ThreadPoolExecutor
 
@@ -16,6 +17,7 @@ from tests.mount.support import (
 )
 
 DATABASE_ID = 1
+DEFAULT_READINESS_SECONDS = 1
 
 
 def compute_private_name(token, snapshot_id):
@@ -57,3 +59,19 @@ def test_snapshot_is_prefetched_when_it_is_published(start_cluster):
         create_random_table(cluster, "events", 32, seed)
         snapshot_id = cluster.seal()
         assert get_counter(cluster, "mount_prefetched_snapshot_id") == snapshot_id
+
+
+def test_default_publication_waits_for_the_prefetch(start_cluster):
+    """It may end earlier only after `--readiness-timeout`, which a busy machine can exceed."""
+    cluster = start_cluster(publication_delay=None)
+    publish_version(cluster, "versions", 1)
+    cluster.endpoints.get_database_path().open("rb").close()
+    for seed in range(3):
+        create_random_table(cluster, "events", 32, seed)
+        started_at = time.monotonic()
+        snapshot_id = cluster.seal()
+        seal_seconds = time.monotonic() - started_at
+        if get_counter(cluster, "mount_prefetched_snapshot_id") != snapshot_id:
+            assert seal_seconds >= DEFAULT_READINESS_SECONDS
+            # The next publications do not wait for a mount that was late.
+            break

@@ -19,6 +19,8 @@ from tests.mount.support import publish_version
 
 from .support import ENDLESS_QUERY, create_client, get_metric, list_engines
 
+# More than an engine needs to open a snapshot.
+MIN_BULK_CPU_SECONDS = 0.5
 TYPED_EXTRACT = """
 SELECT range, ['a', 'b'][range % 2 + 1]::ENUM('a', 'b'), [range, NULL], repeat('x', 200)
 FROM range(40000)
@@ -119,6 +121,16 @@ def test_long_query_moves_to_a_bulk_engine_beside_another_token(cluster, stack):
     expected = min(10, 19 - psutil.Process().nice())
     wait_until(lambda: list_busy_priorities() == [expected], "only a bulk engine is busy")
     assert get_metric(cluster, "running") == 1
+
+    def has_bulk_engine_progressed():
+        with contextlib.suppress(psutil.NoSuchProcess, ProcessLookupError):
+            return any(
+                os.sched_getscheduler(engine.pid) != os.SCHED_OTHER
+                and engine.cpu_times().user > MIN_BULK_CPU_SECONDS
+                for engine in list_engines(cluster)
+            )
+
+    wait_until(has_bulk_engine_progressed, "a bulk engine runs the query on its snapshot", 120)
     stack.close()
     wait_for_metric(cluster, "running", 0)
 

@@ -1,6 +1,7 @@
 """P3, P4 and I12 through the query service."""
 
 import os
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -11,6 +12,8 @@ from tests.mount.support import publish_version, wait_until_deleted
 
 from .support import get_error, get_metric, list_engines
 
+DEFAULT_WARM_UP_SECONDS = 0.5
+
 
 def test_new_snapshot_is_warm_and_visible_once_sealed(start_cluster):
     cluster = start_cluster("--readiness-timeout=10s", "--query-arg=--warm-up-time=10s")
@@ -20,6 +23,23 @@ def test_new_snapshot_is_warm_and_visible_once_sealed(start_cluster):
         assert client.query_value("FROM t") == version
         assert client.send("FROM t")["snapshot_id"] == snapshot_id
     assert get_metric(cluster, "cache_misses_total") == 1
+
+
+def test_default_publication_waits_for_the_warm_up(cluster):
+    """A cold snapshot is allowed only after `--warm-up-time`, which a busy machine can exceed."""
+    client = QueryClient(cluster)
+    publish_version(cluster, "t", 0)
+    assert client.query_value("FROM t") == 0
+    for version in range(1, 5):
+        cluster.execute(f"UPDATE t SET version = {version}")
+        started_at = time.monotonic()
+        cluster.seal()
+        seal_seconds = time.monotonic() - started_at
+        assert client.query_value("FROM t") == version
+        if get_metric(cluster, "cache_misses_total") > 1:
+            assert seal_seconds >= DEFAULT_WARM_UP_SECONDS
+            # The next publications do not wait for a service that was late.
+            break
 
 
 def test_warmed_engine_serves_at_the_normal_priority(cluster):

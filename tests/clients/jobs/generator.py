@@ -139,11 +139,9 @@ class JobGenerator:
         partial_table = self.choose("@numbered", "@stamped", table)
         query = self.generate_select()
         extension = self.choose("csv", "parquet", "json")
-        # With RETURNING, DuckDB 2.0.1 may let a union's second branch read the inserted rows.
-        returning = "" if "UNION ALL" in query else " RETURNING id, code"
         return self.choose(
             *[f"INSERT INTO {table} {query}"] * 3,
-            f"INSERT INTO {table} {query}{returning}",
+            f"INSERT INTO {table} {query} RETURNING id, code",
             f"INSERT INTO {partial_table} (id, code, amount) {query}",
             f"INSERT INTO {partial_table} BY NAME ({query})",
             f"WITH incoming AS ({query}) INSERT INTO {table} FROM incoming",

@@ -3,6 +3,7 @@
 import contextlib
 import dataclasses
 import itertools
+import re
 import sys
 import tempfile
 import traceback
@@ -34,6 +35,8 @@ REFUSAL_REASONS = [
         "cannot call the Python function",
     ),
 ]
+# The gateway's refusal of an INSERT that may read its own rows, in docs/guide/writing.md.
+LATE_SCAN_REFUSAL = "can insert rows twice"
 TABLES_QUERY = " UNION ALL ".join(
     f"SELECT {index}, typeof(stored_row), stored_row::VARCHAR FROM {table} stored_row"
     for index, table in enumerate(COMPARED_TABLES)
@@ -139,6 +142,9 @@ class JobRun:
         reasons = [reason for reason in REFUSAL_REASONS if reason in str(actual)]
         if isinstance(actual, duckdb.NotImplementedException) and reasons:
             self.counts.update(["refusals", f"refusal: {reasons[0]}"])
+            self._roll_back()
+        elif LATE_SCAN_REFUSAL in str(actual) and re.search("UNION ALL.*RETURNING", step):
+            self.counts.update(["refusals", f"refusal: {LATE_SCAN_REFUSAL}"])
             self._roll_back()
         elif isinstance(actual, KeyboardInterrupt):
             self.counts["signals"] += 1
