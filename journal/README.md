@@ -114,6 +114,7 @@ The [manual](../README.md#documentation) describes the product as it is now. The
 | [contradictions](contradictions.md) | Settle each disagreement between the documents of 0.3.0 for the stronger promise |
 | [differential-test](differential-test.md) | Generate SQL from embedded DuckDB's catalog, and compare the gateway with it |
 | [reuse-differential](reuse-differential.md) | Compare reused answers exactly with embedded DuckDB on the same snapshot |
+| [restored-tests](restored-tests.md) | Restore each loosened test, or replace it with one that asserts no speed |
 | [request-fuzzing](request-fuzzing.md) | Fuzz a running cluster with raw protocol messages |
 
 ## Measurements

@@ -138,3 +138,7 @@ Each write stores one row. The model knows each row's commit sequence, and so wh
 | `import`, `backup_restore` | A repeated key got no reply in 60 s |
 | `memory` | Another job's valid INSERT was refused as `invalid`, with "Current transaction is aborted". The round ends at its first violation, so it did not reach a repeated write |
 | `addresses` | A table was missing, together with its acknowledged rows |
+
+At 775040e4, `--seed 1 --seeds 3 --cycles 4` passed the 15 rounds that fitted into 270 s, all but the last three scenarios of seed 3.
+Two runs of one seed had different steps, because the sample of keys drew from the steps' generator. It now has its own, so the messages above can differ today.
+`make test` omits `memory`: it passed its 3 runs, but it requires that no term ends, which the open [bug of one statement's memory](bugs/memory-of-one-statement-fails-others.md) can break.

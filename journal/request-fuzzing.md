@@ -27,3 +27,4 @@ Three cases now send values of up to 1.1 million characters, a grammar of casts,
 | --- | --- | --- |
 | `--seed 0 --seconds 30 --cases http_long_values postgres_long_values postgres_rewriters` | 0.3.0 | Case 67 aborts the service in `numeric::remove_exponent`, one of the four. `make test` runs these cases with that seed |
 | `--seed 340000`, with every case, `postgres_long_values` twice and `postgres_rewriters` six times | 85ab03af, stopped after 14 minutes | No exit. Two requests had no reply in 60 s (seed 340000, case 216; seed 340001, case 1699): [a type inference ignored the timeout](bugs/type-inference-ignores-the-timeout.md) |
+| The same, `--seconds 1800` | 775040e4 with that fix, built by `scripts/plant-bugs` with no bug enabled | 25,140 cases, 11,313 of them new ones, without an exit or a timeout. The port accepted 16% of the rewriters' statements |

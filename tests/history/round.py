@@ -122,9 +122,8 @@ def create_feature_tasks(cluster, workload):
         tasks.append(Task(table_restores.run_restore_job, arguments))
     tokens = shared_work.create_tokens(cluster, workload)
     for index in range(len(QUERY_MOUNT_NAMES)):
-        tasks.append(
-            Task(shared_work.refresh_panels, (cluster.description, workload, index, tokens))
-        )
+        arguments = (cluster.description, workload, index, tokens, first_snapshot_id)
+        tasks.append(Task(shared_work.refresh_panels, arguments))
         # Not the service's own mount, if there are enough.
         mount_index = len(endpoints.mounts) - 1 - index
         tasks.append(Task(queries.record_mount_answers, (endpoints, workload, mount_index)))

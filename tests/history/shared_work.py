@@ -39,8 +39,11 @@ def create_tokens(cluster, workload):
     }
 
 
-def refresh_panels(emit, period, description, workload, index, tokens):
-    """All tokens send the same texts, so a cache or an owner could leak another token's answer."""
+def refresh_panels(emit, period, description, workload, index, tokens, first_snapshot_id):
+    """All tokens send the same texts, so a cache or an owner could leak another token's answer.
+
+    The tables exist from snapshot `first_snapshot_id` on.
+    """
     generator = random.Random(f"{workload.seed}-{index}-panels")
     cluster, latest_id = types.SimpleNamespace(description=description), None
     request_numbers = itertools.count(1)
@@ -60,7 +63,9 @@ def refresh_panels(emit, period, description, workload, index, tokens):
         except ERRORS as error:
             is_denied = isinstance(error, QueryError) and error.status == 403
             is_collected = f"snapshot {requested_id} is no longer retained" in str(error)
-            if not is_collected and not (is_denied and allowed_table != table_name):
+            is_before_tables = requested_id is not None and requested_id < first_snapshot_id
+            is_missing = is_before_tables and isinstance(error, QueryError) and error.status == 400
+            if not (is_collected or is_missing or (is_denied and allowed_table != table_name)):
                 times = (started_at, started_at, time.time())
                 emit(ServiceAnswer(index, "http", *times, None, None, error=repr(error)))
         else:

@@ -1,5 +1,6 @@
 """Repeats earlier keys after each kind of restore. Jobs stop for a restore, as the manual says."""
 
+import random
 import tempfile
 from pathlib import Path
 
@@ -25,9 +26,10 @@ def repeat_keys(jobs, generator, description):
     if generator.random() < 0.25:
         jobs.cluster.restart_process(jobs.cluster.get_active_gateway())
         jobs.model.counts["failovers"] += 1
-    keys = sorted(jobs.sent_keys)
+    # The number of keys depends on timing, and must not change the later steps.
+    keys, key_generator = sorted(jobs.sent_keys), random.Random(generator.random())
     try:
-        jobs.write_rows(generator.sample(keys, min(len(keys) // 2, REPEATED_KEY_COUNT)))
+        jobs.write_rows(key_generator.sample(keys, min(len(keys) // 2, REPEATED_KEY_COUNT)))
     except ViolationError as error:
         raise ViolationError(f"after {description}: {error}") from error
     jobs.check_gateway(f"after {description} and the repeated keys")
