@@ -1,7 +1,7 @@
 # Tests that had become less strict
 
 A review of 0.3.0 listed tests that had been loosened after a failure, or that tolerated whole kinds of errors. A model that had written none of them restored each, or replaced it.
-No other model has checked these verdicts yet. All runs were on 32 cores with a load average of 50 to 150.
+Another model [has checked these verdicts](changed-tests.md#the-restored-tests). All runs were on 32 cores with a load average of 50 to 150.
 
 | Change | What passed that should not | Verdict | Test now |
 | --- | --- | --- | --- |
@@ -14,7 +14,7 @@ No other model has checked these verdicts yet. All runs were on 32 cores with a 
 | d38994d | A woken gateway's answers before it notices the fence | A new test forces that window: reads, catalog calls and a rolled-back ingest wait in the paused gateway's sockets. The old test keeps its wait, which is its setup | `test_woken_gateway_answers_nothing_from_its_old_state`; for writes, `tests/regressions/test_replaced_gateway_acknowledges_a_duplicate.py` |
 | Engine crashes in the differential test | An outage, if embedded DuckDB had an internal error too | Removed: every outage is a difference | `tests/differential/executor.py` |
 | Refusals in the differential test | Any conflict beside a held transaction, any message about partitions, any error of a partition step | Only "this change needs a checkpoint", and a list of documented refusals | The same |
-| Crashes in the differential test | None was injected in a transaction, or beside a held one | Added as `--transaction-crashes`, with its own random generator, so the programs of existing seeds are unchanged | `tests/test_differential.py` |
+| Crashes in the differential test | None was injected in a transaction, or beside a held one | Added as `--transaction-crashes`, with its own random generator, so existing seeds gain only the crashes that a held transaction had suppressed | `tests/test_differential.py` |
 | Old snapshots in the history checker | Any error of a panel's query | Only "is no longer retained", and status 400 for a snapshot from before the tables. Other errors need a fault, as on `latest` | `tests/history/shared_work.py` |
 
 ## Failures on the way

@@ -20,6 +20,8 @@ The guarantees allow wall clocks to jump, but the architecture page asked for cl
 The gateway already reports each seal's start every 250 ms. The leader now also measures the time since the first such report on its monotonic clock, and uses the larger age.
 A leader that is elected during a seal, or one with a gateway of 0.3.0, lacks the earlier reports. It can still wait up to `readiness_timeout` too long, if the clocks also differ.
 
+[What remains of this](new-leader-delays-a-publication.md) is open.
+
 ## Cost
 
 The age now includes the time before the cut, so the readers of a seal that has taken over 11 s in all get less time to prepare. No format or protocol changed.

@@ -22,6 +22,8 @@ A column that the binder sets to its own value no longer counts, and such a `MER
 
 An upsert, a statement with a volatile expression, a partitioned table, and a table with a `CHECK` on the interval itself still evaluate the other checks. The two updates would take the whole table, or could fail themselves.
 
+[What remains of this](interval-update-checks-other-columns.md) is open.
+
 ## Cost
 
 Such a statement evaluates its filter twice. Not measured.

@@ -24,6 +24,8 @@ Fixed: a tie asks for `delimiter`, a possible list asks for `decimal`, numeric d
 
 Open: the versions `1.10`, `1.11` and `2.10` have the same bytes as prices, so no rule can tell them apart. DOUBLE stays, because it stores no wrong value for either: at a fixed scale, distinct versions stay distinct and in order, and `printf('%.2f')` restores their text. With mixed scales that fails, and the file is refused. Refusing this form too would refuse most small price lists. Inferring DECIMAL would keep `1.10`, but would change the types of existing jobs and refuse a later file with more decimals.
 
+[What remains of this](load-refuses-three-decimal-places.md) is open.
+
 ## Cost
 
 A comma-separated file in which every fraction has three decimals and lies between 1 and 1,000 needs `--decimal point`.

@@ -19,6 +19,8 @@ The metadata nodes keep the mounts' reports only in memory.
 
 A metadata node copies the reports of the other members before it is ready. That covers gateways and query services too. A restart of all metadata nodes at once still forgets them.
 
+[What remains of this](metadata-outage-forgets-dead-mount.md) is open.
+
 ## Cost
 
 While a member is paused, a restarted node is ready 1 s later. No protocol change.

@@ -39,6 +39,8 @@ Earlier attempts:
 Rejected from reading DuckDB's source: no SQL pins an undo block or enlarges the tiny buffer. Refusing every late use would break each script that creates a sequence after its first few statements.
 A function that shadows `nextval` and runs on another connection would not see such a sequence.
 
+[What remains of this](late-sequence-is-refused-beside-a-spill.md) is open.
+
 ## Cost
 
 A transaction that changes rows or alters a table makes two more engine calls for each such sequence, including those of the defaults of an updated table, and may wait 100 ms for its lock. With unknown later statements it makes up to three more.

@@ -20,6 +20,8 @@ A gateway that stops leaves its log segment open. Two replicas that have restart
 A replica now closes the segment once its database has had no gateway for 30 to 45 s (`a_segment_without_a_gateway_is_closed` in crates/testing).
 After a power loss within that time, the end cannot be proved: the lost node may only be down, and another may have an old disk. `node remove` then says to start the node with an empty directory, and ends once that is done. The finder's script cuts the power at once and takes no such step, so it still times out.
 
+[What remains of this](node-remove-waits-after-an-early-power-loss.md) is open.
+
 ## Cost
 
 Three calls to the metadata leader every 15 s for each open segment. A gateway without a standby that reaches no metadata leader for 30 s, while the storage nodes do, is fenced.

@@ -23,6 +23,8 @@ Two existing tests needed a failover for each of several statements, and now var
 Each gateway saves its records in its data directory, and reads them at its start.
 A gateway that was down from the crash until its takeover has no record of it, so the request causes one more failover, and is refused after that. The tests therefore wait for the standby before each crash.
 
+[What remains of this](absent-gateway-repeats-a-crash.md) is open.
+
 ## Cost
 
 A job whose rows crash the engine three times gets the same statement refused for all jobs, for 10 minutes. A restart no longer ends a refusal.

@@ -20,6 +20,8 @@ The link gives the same path under the new lease, so DuckDB returns its cached i
 If a lease ends, or cannot be resumed, while a file of a snapshot is open, links name that snapshot `<id>~<lease id>` from then on. All callers get that name, so they share an instance again, and the check for shared spill directories treats it like the plain one.
 Other snapshots keep their plain names. A path with `snapshots/<id>` passes no link, and a mount that was stopped remembers nothing, so those cases still need the old connections closed.
 
+[What remains of this](reconnect-to-a-snapshot-id-stays-stale.md) is open.
+
 ## Cost
 
 One entry in the mount's memory and resume table for each such snapshot. The first version had only the former, and a model that tested it found that a second takeover forgot the name.

@@ -20,6 +20,8 @@ An inference asks the backend for up to 256 descriptions. The backend applies th
 The timeout of the session or of its token limits each whole inference, and the statement above fails after 1.0 s. A statement can need a few inferences before its execution, each with the full timeout.
 The service's own `--statement-timeout` is not known to the port, so without one of the other two it still limits only each description.
 
+[What remains of this](type-inference-ignores-the-services-timeout.md) is open.
+
 ## Cost
 
 One timer for each inference in a session with a timeout. Not measured.

@@ -37,6 +37,8 @@ Setting NULL first does not help, because DuckDB compares with the stored value 
 
 The test of triggers found a third case. An `INSERT` of literal rows reused the analysis of its template without the workarounds, so its trigger's update was lost on any table. Such a statement now gets its own analysis.
 
+[What remains of this](interval-update-of-a-referenced-table-is-refused.md) is open.
+
 ## Cost
 
 Rows that are deleted and inserted move to the end of their table or partition, and all of their columns are written. An upsert into a referenced table that sets an `INTERVAL` updates that whole column twice.

@@ -20,6 +20,8 @@ A `Writer` is given addresses and no database, so it did not send the header of 
 A gateway names its database in the Flight session options. A `Writer` reads them when it first connects, and sends the name from then on.
 A stock client's request is the same bytes whichever database it means, so no server can tell. It is protected only if it sends `pagelayer-database`.
 
+[What remains of this](stock-client-follows-a-reused-address.md) is open.
+
 ## Cost
 
 One more call for each `Writer`, or for each connection to a gateway of 0.3.0, which is not protected.

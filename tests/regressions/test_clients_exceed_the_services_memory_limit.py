@@ -58,13 +58,11 @@ def test_result_with_long_text(cluster):
 
 def test_variables_of_idle_sessions(cluster):
     client = create_service_client(cluster)
-    refusal_count = 0
     for index in range(1000):
-        reply = client.send_sql(
+        client.send_sql(
             f"SET VARIABLE ids = repeat('{index:09},', 100000)", {SESSION_HEADER: "new"}
         )
-        refusal_count += reply.reason == "resource_exhausted"
-        if refusal_count == 50 or get_service_peak(cluster) >= LIMIT_BYTES:
+        if get_service_peak(cluster) >= LIMIT_BYTES:
             break
     check_service_peak(cluster)
     other_client = create_service_client(cluster, issue_token(cluster, "dashboard", "reader"))

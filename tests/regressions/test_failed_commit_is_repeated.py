@@ -44,8 +44,11 @@ def test_writes_are_stored_once_beside_a_query_that_runs_out_of_memory(start_clu
         while time.monotonic() < deadline:
             bit_count = 999_000_000 + len(reasons) * QUERY_COUNT + index
             sql = f"SELECT bit_count(bitstring_agg(range, 0, {bit_count})) FROM range(1)"
-            # It can succeed while a commit raises the limit.
-            reasons.append(post_sql(cluster, sql).get("reason"))
+            reply = post_sql(cluster, sql)
+            if "reason" not in reply:
+                # It can succeed while a commit raises the limit.
+                assert [list(row.values()) for row in reply["rows"]] == [[1]]
+            reasons.append(reply.get("reason"))
         return reasons
 
     with ThreadPoolExecutor(JOB_COUNT + QUERY_COUNT) as executor:

@@ -20,6 +20,7 @@ ZONED_TYPE = "TIMESTAMP WITH TIME ZONE"
 def test_later_file_decides_the_timestamp_type(shared_cluster, tmp_path, values, expected):
     later_rows = "".join(f"2,{value}\n" for value in values)
     files = ["id,valid_to\n1,2027-01-08 10:30:00+02\n", f"id,valid_to\n{later_rows}"]
+    expected_rows = [(expected,)] * (1 + len(values))
     Loader(shared_cluster, tmp_path).check(
-        None, files, [(expected,)], "--mode", "replace", columns="DISTINCT typeof(valid_to)"
+        None, files, expected_rows, "--mode", "replace", columns="typeof(valid_to)"
     )

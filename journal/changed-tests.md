@@ -1,0 +1,70 @@
+# Check of the changed tests
+
+A model that wrote none of the changes compared every test that existed at 85ab03af with its later form, and read the fixed entries of the [bug journal](bugs/README.md) for failures that remain.
+The verdicts come from reading the diffs, unless a row names a run.
+
+## Tests that changed since 85ab03af
+
+Names are in `tests/regressions/` unless they have a directory.
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| `test_variables_of_idle_sessions` | Stopped after 50 refusals | **Needlessly weaker**: a leak at each refusal could pass. Restored to 1,000 sessions, and passed in 47 s |
+| `test_failed_commit_is_repeated` | Accepted a reply without a reason | The query may succeed, but any such reply passed. **Tightened**: it must hold the right value. Workload and the checks of the writes are unchanged |
+| `test_replace_makes_infinite_timestamps_text` | `DISTINCT` in the query | **Weaker**: a lost row passed. The row count is restored |
+| `test_load_refuses_title_rows`, `test_title_word_in_data_refuses_a_title` | Seven files got a third column | **No fault of the tests**: 0.3.0 promises that titles are ignored. Three of the original files are the test of [an open bug](bugs/load-refuses-a-title-of-two-columns.md) |
+| `crates/engine/tests/engine/files.rs` | Expects a refusal for `12.500` and `1.125` | **No fault of the test**: 0.3.0 promises fractions. The original file is the test of [an open bug](bugs/load-refuses-three-decimal-places.md) |
+| `test_nextval_around_a_large_update` | An expected failure was deleted | **Restored**, as [an open bug](bugs/late-sequence-is-refused-beside-a-spill.md) |
+| `test_quarantine_misses_repeated_crashes` | Waits until both gateways have saved the record | Right for a test of the restart, but it avoids a gateway without the record, which is [an open bug](bugs/absent-gateway-repeats-a-crash.md) |
+| `test_load_refuses_ordinary_files` | The prices 3.5 and 12.50 expect a refusal | Right. The manual of 0.3.0 documents it, and the proof holds: a number merges the versions 12.5 and 12.50, and text sorts the prices wrongly |
+| `tests/query/test_limits.py` | 1,500 small buffers instead of 24 large ones | As strict. The old query no longer ends an engine, and `test_one_query_exceeds_the_memory_ceiling` requires that of 24 large buffers. The new trigger is that file's open bug, so its fix will need another |
+| `test_lost_page_blocks_membership_changes` | A timeout of 120 s instead of 15 s | As strict: 15 s only shortened an expected failure, and the other case had 120 s. The whole case took 6 s in one run, and it has more assertions |
+| `tests/reuse/checker.py` | The reference gets `$n` for `?` beside `WINDOW` | As strict. The reference had DuckDB's wrong order. The service still gets `?`, and the comparison is unchanged |
+| `test_innocent_statement_is_quarantined` | SIGABRT ends the engine | As strict, and still an expected failure. Its first trigger is fixed |
+| `test_failed_allocation_arrives_as_a_value` | The mark covers only errors | Stricter: a wrong value now fails |
+| `test_date_filter_drops_the_25th_hour` | Expects the optimizer on for the long day | As strict: the rows are still checked, and so is the plan |
+| `test_date_filter_makes_a_join_a_cross_product`, `test_explicit_decimal_cast_is_refused`, `test_rounding_check_refuses_exact_results`, `test_one_query_exceeds_the_memory_ceiling`, `test_memory_of_one_statement_fails_others` | The expected failure has another case | Stricter. The old case, or one of its form, must pass, and each bug stays open |
+| The readers' tests of planner faults | The expected failures use `reader.connection` | Stricter. Three kinds of reader must pass, and the bugs stay open |
+| `test_update_to_an_equal_interval_is_lost` | The mark was removed, and a new test asserts two refusals | The old test is stricter. The refusals are [an open bug](bugs/interval-update-of-a-referenced-table-is-refused.md) |
+| `test_pins_omit_autocommit_client` | Also reads `snapshot_clients` | As strict: the status page reads the same two lists |
+| `tests/test_long_queries.py` | Looks in `spill/queries` | As strict: the second engines' files have moved there |
+| `tests/test_endpoints.py` | Two more methods for readers | Right. One only counts, and the other needs the lease's secret |
+| `tests/test_fuzz.py`, `tests/test_query_access.py` | A second group of cases; lists became constants | As strict. The old cases keep their seeds and statements |
+| `binding/template.rs` | A fractional timestamp needs inference | As strict: the old value is asserted the other way, and the test concerns only a shortcut |
+| `mount/src/aliases.rs`, `mount/src/memory.rs`, `decoded_size.rs`, the simulation's model engine | Follow a nonce's flag, a smaller allowance, a moved file and a new query | As strict |
+| All others | Marks were removed, or cases and assertions added | Stricter |
+
+## Failures that remained in fixed entries
+
+Besides the five above, each of these now has an open entry.
+
+| Open bug | Test |
+| --- | --- |
+| [A pipe with a computed path loses rows](bugs/pipe-with-a-computed-path-loses-rows.md) | Fails as expected |
+| [A JSON array after arithmetic matches no list](bugs/json-array-after-arithmetic-compares-as-text.md) | The same |
+| [A keyed transaction with other sources is skipped](bugs/keyed-transaction-with-other-sources-is-skipped.md) | The same |
+| [A restore of a damaged database forgets fences](bugs/restore-of-a-damaged-database-forgets-fences.md) | The same |
+| [A stock client follows a reused address](bugs/stock-client-follows-a-reused-address.md) | The same |
+| [An INTERVAL update checks other columns](bugs/interval-update-checks-other-columns.md) | The same |
+| [A metadata outage forgets a dead mount](bugs/metadata-outage-forgets-dead-mount.md) | The same |
+| [A connection to `snapshots/<id>` stays stale](bugs/reconnect-to-a-snapshot-id-stays-stale.md) | The same |
+| [A type inference ignores the service's timeout](bugs/type-inference-ignores-the-services-timeout.md) | The same, not strict |
+| [`node remove` waits after an early power loss](bugs/node-remove-waits-after-an-early-power-loss.md) | The same, not strict |
+| [A new leader delays a publication](bugs/new-leader-delays-a-publication.md) | None; not reproduced |
+
+## The restored tests
+
+Each verdict of [restored-tests](restored-tests.md) was compared with the original commit. Its runs were not repeated.
+
+| Change | Verdict |
+| --- | --- |
+| 46e8116 | Restored. The generator draws as before, and the accepted refusal needs a union with `RETURNING` |
+| 084c2eb | Restored: the function has its earlier text, and the default seed is 1 |
+| 6777df5 | Partly restored. Five attempts apply only without background fills, although the original had the default settings. With those, a query can still crash six engines |
+| 8599cfa | Partly replaced. The new tests use the defaults, but cannot fail on a machine whose seals are slow |
+| e657d6f | Replaced. A starved engine now fails, with no assertion of a share |
+| 23e6ac8 | Replaced. Weaker than the original only where a fault or a short timeout explains each failed stream |
+| d38994d | Replaced. The new test accepts an error from each call, but no old state |
+| Crashes and refusals in the differential test | Stricter. Existing seeds gain faults: a crash point beside a held transaction, which was skipped, now kills the gateway |
+| Old snapshots in the history checker | Stricter |
+| Seeds of the history checker | Unchanged since 85ab03af. The fault injector, the rounds' arguments and the list of tasks are the same, and no random draw was added or moved. The clients only record more |
