@@ -21,12 +21,15 @@ WORKAROUND_SETTINGS = ["disabled_optimizers", "nested_loop_join_threshold"]
 PLANNED_STATEMENT_TYPES = {
     *("COPY", "CREATE", "DELETE", "EXECUTE", "INSERT", "MERGE_INTO", "MULTI", "SELECT", "UPDATE"),
 }
+RETURN_PATTERN = re.compile(r"\breturn(ing|_files|_stats)\b", re.IGNORECASE)
 PLAN_QUERY = """SELECT system.main.current_setting('TimeZone'), system.main.json_serialize_plan(
     ?::VARCHAR, skip_null := true, skip_empty := true, skip_default := true)"""
 
 # Each can move a filter into a scan.
 PUSHDOWN_OPTIMIZERS = [
     *("cte_filter_pusher", "filter_pushdown", "partitioned_execution", "statistics_propagation"),
+    # Without them, its join with a long IN list would leave a join in WHERE a cross product.
+    "in_clause",
 ]
 ZONED_TYPES = ("TIMESTAMP WITH TIME ZONE", "TIMESTAMPTZ_NS")
 SCAN_BOUND_PATTERN = re.compile(
@@ -74,29 +77,39 @@ class StatementExecutor:
         statements = self._connection.extract_statements(script) if is_text else [script]
         if not statements or not isinstance(statements[0], duckdb.Statement):
             return self._connection.execute(script, parameters)
-        for statement in statements[:-1]:
+        result_index = find_result_index(statements)
+        for statement in statements[:result_index]:
             if statement.type.name in ("CALL", "SELECT"):
                 # Its rows are discarded. Only a later statement makes DuckDB run it to its end.
                 self._connection.execute(f"{statement.query}\n;SELECT 1")
             else:
-                self._execute_statement(statement, None)
-        statement = statements[-1]
-        if parameters and "window" in statement.query.lower():
-            [statement] = self._connection.extract_statements(number_parameters(statement.query))
-        return self._execute_statement(statement, parameters)
+                self._execute_statements([statement], None)
+        last_sql = statements[-1].query
+        if parameters is not None and "window" in last_sql.lower():
+            [statements[-1]] = self._connection.extract_statements(number_parameters(last_sql))
+        return self._execute_statements(statements[result_index:], parameters)
 
-    def _execute_statement(
-        self, statement: duckdb.Statement, parameters: object
+    def _execute_statements(
+        self, statements: list[duckdb.Statement], parameters: object
     ) -> duckdb.DuckDBPyConnection:
+        """Runs them in one call, since another call would close the result of the first."""
         # A reset fails in an aborted transaction. A workaround that stays changes no result.
         with contextlib.suppress(duckdb.TransactionException):
             while self._reset_statements:
                 self._connection.execute(self._reset_statements[-1])
                 self._reset_statements.pop()
         with contextlib.ExitStack() as stack:
-            if can_plan_again(statement, parameters):
-                self._apply_workarounds(stack, statement.query, parameters)
-            return self._connection.execute(statement, parameters)
+            for index, statement in enumerate(statements):
+                values = parameters if index == len(statements) - 1 else None
+                # A later statement may name a table that does not exist yet.
+                if can_plan_again(statement, values) and (
+                    index == 0 or self._list_bound_nodes(statement.query)[1]
+                ):
+                    self._apply_workarounds(stack, statement.query, values)
+            if len(statements) == 1:
+                return self._connection.execute(statements[0], parameters)
+            script = "\n;".join(statement.query for statement in statements)
+            return self._connection.execute(script, parameters)
 
     def _apply_workarounds(self, stack: contextlib.ExitStack, sql: str, parameters: object) -> None:
         time_zone, nodes = self._list_bound_nodes(sql)
@@ -161,6 +174,18 @@ def number_parameters(sql: str) -> str:
         for (start, end), name in tokens.list_parameters()
         if tokens.source[start:end] == b"?"
     )
+
+
+def find_result_index(statements: list[duckdb.Statement]) -> int:
+    """DuckDB returns the last result that has rows. No statement before this index gives it."""
+    first_possible_index = len(statements) - 1
+    for index, statement in reversed(list(enumerate(statements))):
+        type_name = statement.type.name
+        if type_name in ("CALL", "EXPLAIN", "SELECT"):
+            return index
+        if type_name in ("EXECUTE", "MULTI", "PRAGMA") or RETURN_PATTERN.search(statement.query):
+            first_possible_index = index
+    return first_possible_index
 
 
 def can_plan_again(statement: duckdb.Statement, parameters: object) -> bool:
