@@ -25,6 +25,9 @@ pub const WORKAROUND_SETTINGS: [&str; 3] = [
     "enable_optimizer",
     "nested_loop_join_threshold",
 ];
+/// They bound the size of the statement that is planned instead of one with PIVOT.
+const MAX_NULL_COLUMN_COUNT: usize = 1000;
+const MAX_PIVOT_COUNT: usize = 16;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Fault {
@@ -108,7 +111,8 @@ impl Workarounds {
             return Ok(None);
         };
         let mut faults = suspected.faults.clone();
-        let zone_sql = "SELECT 1 WHERE system.main.current_setting('TimeZone') = 'UTC'";
+        let zone_sql =
+            "SELECT 1 WHERE system.main.current_setting('TimeZone') IN ('UTC', 'Etc/UTC')";
         if faults.contains(&Fault::ZonedCast) && connection.has_rows(zone_sql, &[])? {
             faults.retain(|fault| *fault != Fault::ZonedCast);
         }
@@ -142,7 +146,14 @@ impl Workarounds {
                 (Fault::ZonedCast, None, Some(sql))
                     if approved.statement.get_type()? == DUCKDB_V2_STATEMENT_TYPE_MULTI =>
                 {
-                    match planner.plan_statement(&remove_pivots(connection, sql)?)? {
+                    let plan = match planner.plan_statement(&remove_pivots(connection, sql, "")?)? {
+                        None => {
+                            let columns = format_null_columns(connection, sql)?;
+                            planner.plan_statement(&remove_pivots(connection, sql, &columns)?)?
+                        }
+                        plan => plan,
+                    };
+                    match plan {
                         Some(plan) => !list_faulty_comparisons(connection, &plan)?.is_empty(),
                         None => true,
                     }
@@ -182,7 +193,8 @@ fn create_replacement(
     };
     // The prefix is that of an EXPLAIN. The excluded statements also run as other SQL.
     let text = approved.statement.get_text()?;
-    let Some(prefix) = (trim_statement(&text)?.strip_suffix(trim_statement(sql)?))
+    let numbered_sql = connection.number_parameters(sql);
+    let Some(prefix) = (trim_statement(&text)?.strip_suffix(trim_statement(&numbered_sql)?))
         .filter(|_| approved.partition_statement.is_none() && approved.interval_update.is_none())
     else {
         return Ok(None);
@@ -203,10 +215,11 @@ fn create_replacement(
     Ok(is_equivalent.then_some(statement))
 }
 
-/// `sql` with `FROM source` for each `PIVOT source ON ...`, whose plan depends on the source's rows.
-fn remove_pivots(connection: &Connection, sql: &str) -> EngineResult<String> {
+/// `sql` with `FROM source` and `suffix` for each `PIVOT source ON ...`, whose plan depends on the
+/// source's rows.
+fn remove_pivots(connection: &Connection, sql: &str, suffix: &str) -> EngineResult<String> {
     let cursor = TokenCursor::new(connection, sql)?;
-    let mut bytes = sql.as_bytes().to_vec();
+    let (mut bytes, mut suffix_offsets) = (sql.as_bytes().to_vec(), BTreeSet::new());
     for index in (0..cursor.len()).filter(|index| cursor.is_at(*index, &["pivot"])) {
         if let Some(start) = cursor.find_clause(index, &["on"])
             && let Some(last) = cursor.iterate_level(start).last()
@@ -214,9 +227,39 @@ fn remove_pivots(connection: &Connection, sql: &str) -> EngineResult<String> {
             bytes[cursor[index].range.clone()].copy_from_slice(b"FROM ");
             bytes[cursor[start].range.start..cursor[cursor.skip_group(last) - 1].range.end]
                 .fill(b' ');
+            suffix_offsets.insert(cursor[start].range.start);
         }
     }
+    for offset in suffix_offsets.into_iter().take(MAX_PIVOT_COUNT).rev() {
+        bytes.splice(offset..offset, suffix.bytes());
+    }
     Ok(String::from_utf8_lossy(&bytes).into_owned())
+}
+
+/// An item of FROM with a column for each name in `sql` that could be one that a PIVOT creates. The
+/// columns of an earlier item keep their names.
+fn format_null_columns(connection: &Connection, sql: &str) -> EngineResult<String> {
+    let cursor = TokenCursor::new(connection, sql)?;
+    let (mut names, mut aliases) = (BTreeSet::new(), BTreeSet::new());
+    for (index, token) in cursor.iter().enumerate() {
+        let name = match token.text.chars().next() {
+            Some('"') => token.text.to_ascii_lowercase(),
+            Some(first) if first.is_alphabetic() || first == '_' => {
+                format!(
+                    "\"{}\"",
+                    token.text.to_ascii_lowercase().replace('"', "\"\"")
+                )
+            }
+            _ => continue,
+        };
+        match index > 0 && cursor.is_at(index - 1, &["as"]) {
+            true => aliases.insert(name),
+            false => names.insert(name),
+        };
+    }
+    let names = names.difference(&aliases).take(MAX_NULL_COLUMN_COUNT);
+    let columns = Vec::from_iter(names.map(|name| format!("NULL AS {name}")));
+    Ok(format!(", (SELECT {})", columns.join(", ")))
 }
 
 fn has_node(root: &Value, matches: fn(&Value) -> bool) -> bool {

@@ -221,7 +221,8 @@ fn get_hidden_expression(node: &Value) -> Option<&Value> {
     path.eq(IDENTITY_FUNCTION.split('.')).then_some(argument)
 }
 
-/// Ignores the locations in the text, and calls of the identity function.
+/// Ignores the locations in the text, calls of the identity function, and aliases, which such a call
+/// takes from its argument.
 pub fn is_same_plan(left: &Value, right: &Value) -> bool {
     match (left, right) {
         _ if let Some(left) = get_hidden_expression(left) => is_same_plan(left, right),
@@ -231,7 +232,11 @@ pub fn is_same_plan(left: &Value, right: &Value) -> bool {
             .chain(right_fields.keys())
             .collect::<BTreeSet<_>>()
             .into_iter())
-        .all(|key| key.starts_with("query_location") || is_same_plan(&left[key], &right[key])),
+        .all(|key| {
+            key.starts_with("query_location")
+                || key == "alias"
+                || is_same_plan(&left[key], &right[key])
+        }),
         (Value::Array(left), Value::Array(right)) => {
             left.len() == right.len()
                 && (left.iter().zip(right)).all(|(left, right)| is_same_plan(left, right))
