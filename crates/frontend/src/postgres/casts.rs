@@ -342,7 +342,7 @@ impl Rewriter<'_, '_> {
         mut operand: Range<usize>,
         target: &TypeName,
     ) -> Result<Option<String>> {
-        let whole_operand = operand.clone();
+        let (whole_operand, is_typed_literal) = (operand.clone(), operand.end == range.end);
         while operand.len() > 2
             && self.tokens[operand.start].is("(")
             && self.opening_indexes[operand.end - 1] == Some(operand.start)
@@ -375,6 +375,14 @@ impl Rewriter<'_, '_> {
                 "[]".repeat(target.dimension_count)
             )
         };
+        let format_truncation = |length: &str| match target.dimension_count {
+            0 => format!("left({}, {length})", format_cast("VARCHAR")),
+            count => format_lambda_call(
+                &format_cast("VARCHAR"),
+                &format!("left(_value, {length})"),
+                count,
+            ),
+        };
         let rest = &self.tokens[range.end..];
         let is_divided = (self.follows(range.start, "/")
             && !self.follows(range.start, "/ /")
@@ -393,14 +401,10 @@ impl Rewriter<'_, '_> {
             }
             (Scalar::Float8, [], _) => format_cast("DOUBLE"),
             (Scalar::Jsonb, ..) => format_cast("JSON"),
-            (Scalar::Varchar | Scalar::Bpchar, [length], _) if target.dimension_count == 0 => {
-                format!("left({}, {})", format_cast("VARCHAR"), length.text)
+            (Scalar::Varchar | Scalar::Bpchar, [length], _) => format_truncation(length.text),
+            (Scalar::Bpchar, [], _) if has_other_meaning(target) && !is_typed_literal => {
+                format_truncation("1")
             }
-            (Scalar::Varchar | Scalar::Bpchar, [length], _) => format_lambda_call(
-                &format_cast("VARCHAR"),
-                &format!("left(_value, {})", length.text),
-                target.dimension_count,
-            ),
             _ => format!("{function}({text} AS {})", join_tokens(target.tokens)),
         }))
     }
@@ -443,6 +447,8 @@ fn has_other_meaning(name: &TypeName) -> bool {
     match (name.scalar, name.modifiers) {
         (Scalar::Numeric | Scalar::Jsonb, []) | (Scalar::Varchar | Scalar::Bpchar, [_]) => true,
         (Scalar::Float8, []) => name.tokens[0].is("float"),
+        // Unlike `bpchar`, `char` and `character` have the length 1.
+        (Scalar::Bpchar, []) => !name.tokens[0].is("bpchar"),
         _ => false,
     }
 }

@@ -9,12 +9,18 @@ use super::time_suffix::{convert_suffix, has_words_after_time};
 use super::types::Scalar;
 use super::zone::parse_zone;
 
+pub const MICROSECOND_DIGITS: usize = 6;
+
 /// Whether DuckDB's cast of `text` to some type could differ from PostgreSQL's: it would round a
 /// fraction, and has other formats for bytes, arrays, eras, and times with an offset or a word.
 pub fn is_ambiguous(text: &str) -> bool {
+    has_ambiguous_format(text) || has_fractional_seconds(text)
+}
+
+/// Like [`is_ambiguous`], but ignores fractional seconds.
+pub fn has_ambiguous_format(text: &str) -> bool {
     let is_fraction = text.contains(['.', 'e', 'E']) && text.trim().parse::<f64>().is_ok();
     is_fraction
-        || has_fractional_seconds(text)
         || starts_with_month(text)
         || has_words_after_time(text)
         || (text.contains('\\') && parse_bytea(text).is_some())
@@ -26,16 +32,21 @@ pub fn is_ambiguous(text: &str) -> bool {
 /// Whether `text` is a timestamp that a column of seconds or milliseconds would round. With more
 /// than 6 digits it is left to DuckDB, because PostgreSQL's type would round it beside nanoseconds.
 fn has_fractional_seconds(text: &str) -> bool {
-    text.split_once('.').is_some_and(|(whole, rest)| {
-        let digits = rest.split(|next: char| !next.is_ascii_digit()).next();
-        let digit_count = digits.unwrap_or_default().trim_end_matches('0').len();
+    text.split_once('.').is_some_and(|(whole, _)| {
         whole
             .trim_start()
             .starts_with(|first: char| first.is_ascii_digit())
             && whole.contains('-')
             && whole.contains(':')
-            && (1..=6).contains(&digit_count)
+            && (1..=MICROSECOND_DIGITS).contains(&count_fraction_digits(text))
     })
+}
+
+/// Counts the digits after the first point in `text`, without trailing zeros.
+pub fn count_fraction_digits(text: &str) -> usize {
+    let rest = text.split_once('.').unwrap_or_default().1;
+    let digits = rest.split(|next: char| !next.is_ascii_digit()).next();
+    digits.unwrap_or_default().trim_end_matches('0').len()
 }
 
 /// PostgreSQL reads `01/02/03` as January 2, 2003, and DuckDB as a day of the year 1.

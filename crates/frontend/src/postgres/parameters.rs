@@ -24,6 +24,8 @@ enum Value {
 pub struct Parameter {
     /// `None` until the type is declared or inferred. The value is then the client's text.
     pub value_type: Option<Type>,
+    /// Its context has nanoseconds, which PostgreSQL's timestamps would round.
+    pub has_nanosecond_context: bool,
     value: Value,
 }
 
@@ -31,6 +33,7 @@ impl Parameter {
     pub fn create_null(value_type: Option<Type>) -> Self {
         Self {
             value_type,
+            has_nanosecond_context: false,
             value: Value::Scalar(None),
         }
     }
@@ -38,6 +41,7 @@ impl Parameter {
     pub fn from_untyped_text(text: String) -> Self {
         Self {
             value_type: None,
+            has_nanosecond_context: false,
             value: Value::Scalar(Some(text)),
         }
     }
@@ -57,7 +61,11 @@ impl Parameter {
             (Some(Type::Array(scalar)), true) => Value::Array(decode_binary_array(scalar, bytes)?),
             (Some(Type::Array(scalar)), false) => Value::Array(parse_array(scalar, text?)?),
         };
-        Some(Self { value_type, value })
+        Some(Self {
+            value_type,
+            has_nanosecond_context: false,
+            value,
+        })
     }
 
     /// Whether it reaches DuckDB without a cast. DuckDB then reads it like a string literal.
@@ -75,14 +83,28 @@ impl Parameter {
 
     /// Whether it is a numeric value with decimal places, or an array that has one.
     pub fn has_decimal_places(&self) -> bool {
+        matches!(
+            self.value_type,
+            Some(Type::Scalar(Scalar::Numeric) | Type::Array(Scalar::Numeric))
+        ) && self.iterate_texts().any(|text| text.contains('.'))
+    }
+
+    /// Whether it is ambiguous only beside a timestamp of seconds or milliseconds.
+    pub fn is_ambiguous_only_in_precision(&self) -> bool {
+        self.is_string() && self.is_ambiguous() && !self.iterate_texts().any(has_ambiguous_format)
+    }
+
+    fn keeps_nanoseconds(&self) -> bool {
+        self.has_nanosecond_context
+            && (self.iterate_texts()).any(|text| count_fraction_digits(text) > MICROSECOND_DIGITS)
+    }
+
+    fn iterate_texts(&self) -> impl Iterator<Item = &str> {
         let texts = match &self.value {
             Value::Scalar(text) => std::slice::from_ref(text),
             Value::Array(texts) => texts,
         };
-        matches!(
-            self.value_type,
-            Some(Type::Scalar(Scalar::Numeric) | Type::Array(Scalar::Numeric))
-        ) && texts.iter().flatten().any(|text| text.contains('.'))
+        texts.iter().filter_map(Option::as_deref)
     }
 
     fn exceeds_decimal(&self) -> bool {
@@ -112,6 +134,8 @@ impl Parameter {
                 choose_numeric_type(std::slice::from_ref(text))?
             }
             (Scalar::Numeric, Value::Array(texts)) => choose_numeric_type(texts)?,
+            (Scalar::Timestamp, _) if self.keeps_nanoseconds() => "TIMESTAMP_NS".to_owned(),
+            (Scalar::TimestampTz, _) if self.keeps_nanoseconds() => "TIMESTAMPTZ_NS".to_owned(),
             // On this port, FLOAT means DOUBLE.
             (Scalar::Float4, _) => "FLOAT4".to_owned(),
             (Scalar::Jsonb, _) => "JSON".to_owned(),

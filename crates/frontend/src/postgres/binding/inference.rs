@@ -1,8 +1,8 @@
 //! Asks DuckDB's binder for the types of slots.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use arrow::datatypes::DataType;
+use arrow::datatypes::{DataType, TimeUnit};
 
 use super::probe::Probe;
 use super::template::{Context, Slot, Template};
@@ -39,6 +39,8 @@ pub struct Inference<'a> {
     pub probe: &'a Probe,
     /// The result so far, by the index of the slot.
     pub types: BTreeMap<usize, Type>,
+    /// The indexes of the slots for which DuckDB infers a timestamp of nanoseconds.
+    pub nanosecond_indexes: BTreeSet<usize>,
     pub call_count: usize,
 }
 
@@ -57,7 +59,7 @@ pub fn format_sample(value_type: Option<Type>) -> Result<String> {
 impl Inference<'_> {
     /// Returns the types of the slots at `indexes`, except those that have none with which the
     /// statement binds.
-    pub async fn infer_types(mut self, indexes: Vec<usize>) -> Result<BTreeMap<usize, Type>> {
+    pub async fn infer_types(&mut self, indexes: Vec<usize>) -> Result<BTreeMap<usize, Type>> {
         // DuckDB stops at the first parameter that it cannot infer, so this bisects the rest.
         let (mut groups, mut unresolved) = (vec![indexes], Vec::new());
         while let Some(mut group) = groups.pop()
@@ -93,7 +95,7 @@ impl Inference<'_> {
                 self.choose_preferred_type(&[index]).await?;
             }
         }
-        Ok(self.types)
+        Ok(std::mem::take(&mut self.types))
     }
 
     /// The untyped slots among `candidates` that have the value of the slot at `index`, sorted.
@@ -192,6 +194,9 @@ impl Inference<'_> {
                         .probe
                         .convert_type(index, slots[index].context, inferred);
                     self.types.insert(index, converted);
+                    if let DataType::Timestamp(TimeUnit::Nanosecond, _) = field.data_type() {
+                        self.nanosecond_indexes.insert(index);
+                    }
                 }
             }
         }

@@ -200,24 +200,32 @@ impl Binder<'_> {
                 );
                 return Err(Error::new(PROGRAM_LIMIT_EXCEEDED, message));
             }
-            let inference = Inference {
+            let mut inference = Inference {
                 backend: self.backend,
                 context: self.context,
                 template,
                 probe: &self.probes.get_or_insert(sql, template)?.probe.clone(),
                 types: BTreeMap::new(),
+                nanosecond_indexes: BTreeSet::new(),
                 call_count: 0,
             };
             let sources =
                 BTreeSet::from_iter(indexes.iter().map(|index| template.get_type_source(*index)));
             let types = inference.infer_types(Vec::from_iter(sources));
             let types = apply_statement_timeout(self.context, types).await?;
+            let nanosecond_indexes = inference.nanosecond_indexes;
             for index in indexes {
-                match (
-                    types.get(&template.get_type_source(index)),
-                    template.slots[index].parameter_index,
-                ) {
-                    (Some(inferred), _) => convert_slot(&mut template.slots[index], *inferred)?,
+                let source = template.get_type_source(index);
+                match (types.get(&source), template.slots[index].parameter_index) {
+                    (Some(inferred), _) => {
+                        let slot = &mut template.slots[index];
+                        let is_string = slot.value.is_string();
+                        convert_slot(slot, *inferred)?;
+                        slot.value.has_nanosecond_context =
+                            is_string && nanosecond_indexes.contains(&source);
+                    }
+                    // DuckDB has found no operand to whose precision it would round the value.
+                    (None, _) if template.slots[index].needs_inference_only_for_precision() => {}
                     (None, Some(index)) => {
                         return Err(self.explain_missing_type(template, index).await?);
                     }
@@ -406,15 +414,21 @@ fn create_template<'a>(sql: &'a str, parameters: &[Parameter]) -> Result<Templat
     Ok(template)
 }
 
-/// A literal that is not PostgreSQL's input for `target` keeps its meaning in DuckDB.
+/// A literal that is not PostgreSQL's input for `target` keeps its meaning in DuckDB, except that a
+/// fraction is not rounded to an integer.
 fn convert_slot(slot: &mut Slot, target: Type) -> Result<()> {
+    use Scalar::{Int2, Int4, Int8, Numeric};
     match (
         contain_panic(|| Ok(slot.value.convert_to(target)))?,
         slot.parameter_index,
     ) {
         (Some(value), _) => slot.value = value,
         (None, Some(index)) => return Err(create_value_error(index, Some(target), false)),
-        (None, None) => {}
+        (None, None) => match target {
+            Type::Scalar(Int2 | Int4 | Int8) => convert_slot(slot, Type::Scalar(Numeric))?,
+            Type::Array(Int2 | Int4 | Int8) => convert_slot(slot, Type::Array(Numeric))?,
+            _ => {}
+        },
     }
     Ok(())
 }

@@ -47,6 +47,8 @@ pub struct Slot {
     /// `None` for a literal.
     pub parameter_index: Option<usize>,
     pub context: Context,
+    /// Whether DuckDB may cast it to the type of another operand.
+    has_typed_context: bool,
     pub value: Parameter,
 }
 
@@ -61,8 +63,13 @@ impl Slot {
             (Context::Arithmetic | Context::RowField | Context::SetColumn { .. }, None) => true,
             // DuckDB compares a list of strings only with a string, and refuses every other type.
             (Context::Array | Context::Cast(_), _) => false,
+            _ if self.needs_inference_only_for_precision() => self.has_typed_context,
             _ => self.value.is_ambiguous(),
         }
+    }
+
+    pub fn needs_inference_only_for_precision(&self) -> bool {
+        self.context == Context::Other && self.value.is_ambiguous_only_in_precision()
     }
 }
 
@@ -223,14 +230,14 @@ fn create_slot(
         None => find_context(tokens, token_index, &token_range, get_caller(0)),
     };
     let slot = Slot {
+        has_typed_context: has_typed_context(tokens, &token_range, get_caller(depth)),
         token_range,
         token_index,
         parameter_index,
         context,
         value,
     };
-    (parameter_index.is_some() || literal_needs_type(&slot, tokens, get_caller(depth)))
-        .then_some(slot)
+    (parameter_index.is_some() || literal_needs_type(&slot, tokens)).then_some(slot)
 }
 
 /// A label such as 'Total' keeps DuckDB's meaning in a set operation, and makes its column text.
@@ -240,17 +247,20 @@ fn starts_with_number(literal: &Token) -> bool {
         .starts_with(|first: char| first.is_ascii_digit())
 }
 
+fn has_typed_context(tokens: &[Token], range: &Range<usize>, caller: Option<&Token>) -> bool {
+    let before = &tokens[..range.start];
+    let (previous, next) = (before.last(), tokens.get(range.end));
+    is_any(previous, "= < > & between and in when then else")
+        || (is_any(previous, "from") && is_any(before.iter().nth_back(1), "distinct"))
+        || is_any(next, "= < > ! between in is not")
+        || is_any(caller, UNIFYING_CALLERS)
+        || (is_any(caller, "[") && is_any(previous, "[ ,") && is_any(next, ", ]"))
+}
+
 /// Whether DuckDB could refuse a literal, or read it differently from PostgreSQL, without a cast.
-fn literal_needs_type(slot: &Slot, tokens: &[Token], caller: Option<&Token>) -> bool {
-    let before = &tokens[..slot.token_range.start];
-    let (previous, next) = (before.last(), tokens.get(slot.token_range.end));
-    let has_typed_context = || {
-        is_any(previous, "= < > & between and in when then else")
-            || (is_any(previous, "from") && is_any(before.iter().nth_back(1), "distinct"))
-            || is_any(next, "= < > ! between in is")
-            || is_any(caller, UNIFYING_CALLERS)
-            || (is_any(caller, "[") && is_any(previous, "[ ,") && is_any(next, ", ]"))
-    };
+fn literal_needs_type(slot: &Slot, tokens: &[Token]) -> bool {
+    let previous = tokens[..slot.token_range.start].last();
+    let next = tokens.get(slot.token_range.end);
     match slot.context {
         // With a cast to a type of DuckDB, such as BLOB, it has DuckDB's format.
         _ if is_any(next, ":") => false,
@@ -271,7 +281,7 @@ fn literal_needs_type(slot: &Slot, tokens: &[Token], caller: Option<&Token>) -> 
             slot.value.is_ambiguous()
                 || !tokens[slot.token_index].text.contains(char::is_alphabetic)
         }
-        Context::Other => slot.value.is_ambiguous() && has_typed_context(),
+        Context::Other => slot.value.is_ambiguous() && slot.has_typed_context,
     }
 }
 
