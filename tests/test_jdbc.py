@@ -119,3 +119,18 @@ def test_a_write_needs_consent_to_autocommit(shared_cluster, table_name):
         with pytest.raises(pa.ArrowException, match=r"rollback\(\).*autocommit=true"):
             driver.execute(sql.format(table_name))
     assert driver.execute(f"FROM {table_name}").to_pylist() == [{"id": 1}]
+
+
+@pytest.mark.xfail(strict=True, raises=pa.ArrowInvalid, reason="small longs become INTEGERs")
+def test_product_of_longs_has_64_bits(shared_cluster):
+    sql = "SELECT (? * ?)::BIGINT"
+    driver, values = Driver(shared_cluster), [pa.array([100_000], pa.int64())] * 2
+    body = encode_command(b"ActionCreatePreparedStatementRequest", sql.encode())
+    (reply,) = driver.client.do_action(("CreatePreparedStatement", body), driver.options)
+    handle = decode_message(decode_message(reply.body)[2])[1]
+    batch = pa.record_batch(values, names=["1", "2"])
+    handle = driver.upload(b"CommandPreparedStatementQuery", handle, batch)[1]
+    command = encode_command(b"CommandPreparedStatementQuery", handle)
+    descriptor = flight.FlightDescriptor.for_command(command)
+    ticket = driver.client.get_flight_info(descriptor, driver.options).endpoints[0].ticket
+    assert driver.client.do_get(ticket, driver.options).read_all()[0].to_pylist() == [10**10]

@@ -22,4 +22,4 @@ A nested parameter that is compared, and that DuckDB describes as a list or a st
 
 ## Cost
 
-One description for a statement that compares a nested parameter. The name of a result column without an alias shows the cast. A keyed write of that form is another request than on 0.3.0, so its retry across the upgrade is refused.
+One description for a statement that compares a nested parameter. The name of a result column without an alias shows the cast. Two regressions followed: [rounded items](json-list-parameter-is-rounded.md) and [refused retries](http-retry-is-refused-after-the-upgrade.md).

@@ -62,6 +62,8 @@ pub struct RequestContext {
     pub transaction_id: Option<TransactionId>,
     /// Makes a retry of an autocommit write or of a commit safe. Other requests ignore it.
     pub idempotency_key: Option<String>,
+    /// The SQL and the parameters that the key covers, if a front end rewrites those that it executes.
+    pub keyed_request: Option<Arc<(String, RecordBatch)>>,
     /// A snapshot id, tag or time, as the client wrote it.
     pub snapshot: Option<String>,
     /// Otherwise a query service runs the SQL on plain DuckDB, without any cache.

@@ -28,6 +28,7 @@ pub fn convert_context(context: &RequestContext) -> Result<sequencer::RequestCon
         session: context.get_session::<sequencer::Session>().clone(),
         transaction_id: context.transaction_id,
         idempotency_key: context.idempotency_key.clone(),
+        keyed_request: context.keyed_request.clone(),
     })
 }
 

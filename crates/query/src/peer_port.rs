@@ -179,6 +179,7 @@ impl PeerPort {
             snapshot: None,
             may_reuse: true,
             input_tables: Vec::new(),
+            keyed_request: None,
         };
         let statement =
             self.service

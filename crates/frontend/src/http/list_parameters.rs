@@ -1,10 +1,13 @@
 //! Makes DuckDB read a JSON array as a list where it would search or compare the array's text.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
+use arrow::datatypes::DataType;
+use serde::Deserialize;
 use serde_json::value::RawValue;
 
+use super::parameter_probe::is_number;
 use crate::postgres::tokens::{Token, TokenKind, is_any, tokenize_sql};
 
 pub(super) fn is_nested(json_text: &str) -> bool {
@@ -106,18 +109,75 @@ pub(super) fn list_compared_parameters(sql: &str, values: &[&str]) -> BTreeSet<u
     ))
 }
 
-/// The text that DuckDB casts to the list or the struct that `json_text` holds. Its strings have no
-/// escapes other than those of quotes and backslashes. `None` if a string is not valid Unicode.
-pub(super) fn format_nested_literal(mut json_text: &str) -> Option<String> {
-    let mut output = String::new();
-    while let Some(start) = json_text.find('"') {
-        let mut values =
-            serde_json::Deserializer::from_str(&json_text[start..]).into_iter::<&RawValue>();
-        let quoted = values.next()?.ok()?.get();
-        let text = serde_json::from_str::<String>(quoted).ok()?;
-        let escaped = text.replace('\\', r"\\").replace('"', "\\\"");
-        output.extend([&json_text[..start], "\"", &escaped, "\""]);
-        json_text = &json_text[start + quoted.len()..];
+/// The text that DuckDB casts to the value of `data_type` that `json_text` holds. Fails if that cast
+/// would round a number.
+pub(super) fn format_nested_literal(
+    json_text: &str,
+    data_type: &DataType,
+) -> Result<String, String> {
+    use DataType::*;
+    let parse_object = || parse_json::<BTreeMap<String, &RawValue>>(json_text);
+    let mut items = Vec::new();
+    match (json_text.chars().next(), data_type) {
+        (Some('['), List(item) | LargeList(item) | FixedSizeList(item, _)) => {
+            for value in parse_json::<Vec<&RawValue>>(json_text)? {
+                items.push(format_nested_literal(value.get(), item.data_type())?);
+            }
+            return Ok(format!("[{}]", items.join(", ")));
+        }
+        (Some('{'), Struct(fields)) => {
+            for (name, value) in parse_object()? {
+                let field = (fields
+                    .iter()
+                    .find(|field| field.name().eq_ignore_ascii_case(&name)))
+                .ok_or_else(|| format!("the compared struct has no field {name:?}"))?;
+                let text = format_nested_literal(value.get(), field.data_type())?;
+                items.push(format!("{}: {text}", quote_item(field.name())));
+            }
+        }
+        (Some('{'), Map(entry, _))
+            if let Struct(fields) = entry.data_type()
+                && let [_, field] = &fields[..] =>
+        {
+            // DuckDB compares the order of a map's entries, so they keep that of `json_text`.
+            let mut entries = Vec::from_iter(parse_object()?);
+            entries.sort_by_key(|(_, value)| value.get().as_ptr());
+            for (key, value) in entries {
+                let text = format_nested_literal(value.get(), field.data_type())?;
+                items.push(format!("{}={text}", quote_item(&key)));
+            }
+        }
+        (Some('"'), _) => return Ok(quote_item(&parse_json::<String>(json_text)?)),
+        (Some('[' | '{'), _) => return Ok(quote_item(json_text)),
+        _ if is_number(json_text) && !can_hold_number(data_type, json_text) => {
+            return Err(format!(
+                "the number {json_text:.50} has more decimal places than the list or struct that it is compared with: cast the parameter"
+            ));
+        }
+        _ => return Ok(json_text.to_owned()),
     }
-    Some(output + json_text)
+    Ok(format!("{{{}}}", items.join(", ")))
+}
+
+fn parse_json<'a, T: Deserialize<'a>>(json_text: &'a str) -> Result<T, String> {
+    serde_json::from_str(json_text).map_err(|error| error.to_string())
+}
+
+/// DuckDB's nested literals have no escapes other than those of quotes and backslashes.
+fn quote_item(text: &str) -> String {
+    format!("\"{}\"", text.replace('\\', r"\\").replace('"', "\\\""))
+}
+
+/// Whether `data_type` has the decimal places of the JSON number `text`.
+fn can_hold_number(data_type: &DataType, text: &str) -> bool {
+    use DataType::*;
+    let scale = match data_type {
+        _ if data_type.is_floating() || data_type.is_string() => return true,
+        Decimal32(_, scale) | Decimal64(_, scale) | Decimal128(_, scale) => i64::from(*scale),
+        _ => 0,
+    };
+    let (mantissa, exponent) = text.split_once(['e', 'E']).unwrap_or((text, "0"));
+    let fraction = mantissa.split_once('.').unwrap_or_default().1;
+    let digit_count = fraction.trim_end_matches('0').len() as i64;
+    (exponent.parse::<i32>()).is_ok_and(|exponent| digit_count - i64::from(exponent) <= scale)
 }

@@ -1,5 +1,6 @@
 //! SQL over HTTP. Each request needs a [`crate::Backend`] and a [`Client`] in its extensions.
 
+mod keyed_request;
 mod list_parameters;
 mod parameter_probe;
 mod sql;

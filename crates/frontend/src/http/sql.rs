@@ -25,13 +25,15 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 
 use super::HttpError;
+use super::keyed_request::{convert_key_value, needs_expected_type};
 use super::list_parameters::{
     cast_searched_arrays, format_nested_literal, is_nested, list_compared_parameters,
 };
 use super::parameter_probe::{format_probe, is_number, remove_quoted_numbers};
 use crate::protocol::EXECUTION_HEADER;
 use crate::{
-    Backend, ExecutionReport, Outcome, Reply, RequestContext, RequestError, Rows, SNAPSHOT_HEADER,
+    Backend, Description, ExecutionReport, Outcome, Reply, RequestContext, RequestError, Rows,
+    SNAPSHOT_HEADER,
 };
 
 const ARROW_STREAM_TYPE: &str = "application/vnd.apache.arrow.stream";
@@ -78,7 +80,7 @@ pub(super) async fn execute_sql(
             .is_some_and(|value| value.contains(media_type))
     };
     let (sql, parameters) = if names_type(header::CONTENT_TYPE, JSON_TYPE) {
-        parse_json_request(&*backend, &context, &body).await?
+        parse_json_request(&*backend, &mut context, &body).await?
     } else {
         (body, Vec::new())
     };
@@ -121,9 +123,10 @@ pub(super) async fn execute_sql(
     Ok(response)
 }
 
+/// Also sets `context.keyed_request`.
 async fn parse_json_request(
     backend: &dyn Backend,
-    context: &RequestContext,
+    context: &mut RequestContext,
     body: &str,
 ) -> Result<(String, Vec<RecordBatch>), HttpError> {
     let mut request: JsonRequest = serde_json::from_str(body).map_err(|error| {
@@ -135,6 +138,7 @@ async fn parse_json_request(
         return Ok((request.sql, Vec::new()));
     }
     let values = Vec::from_iter(request.parameters.iter().map(|raw_value| raw_value.get()));
+    let keyed_sql = (context.idempotency_key.is_some()).then(|| request.sql.clone());
     request.sql = cast_searched_arrays(request.sql, &values);
     let is_long_number =
         |text: &str| is_number(text) && convert_number(text, MAX_EXACT_DIGIT_COUNT).is_none();
@@ -149,8 +153,7 @@ async fn parse_json_request(
             }
             result => result?,
         };
-        let fields = description.parameter_schema.fields();
-        expected_types.extend(fields.iter().map(|field| field.data_type().clone()));
+        expected_types = list_parameter_types(&description);
     }
     // DuckDB describes no type after a parameter in arithmetic. As a DECIMAL, an identifier would
     // make it cast a text column.
@@ -180,9 +183,12 @@ async fn parse_json_request(
         .map(|(index, raw_value)| {
             let expected_type = expected_types.get(index);
             if compared_indexes.contains(&index)
-                && expected_type.is_some_and(DataType::is_nested)
-                && let Some(text) = format_nested_literal(raw_value.get())
+                && let Some(data_type) = expected_type.filter(|data_type| data_type.is_nested())
             {
+                let text =
+                    format_nested_literal(raw_value.get(), data_type).map_err(|message| {
+                        HttpError::invalid(format!("parameter {}: {message}", index + 1))
+                    })?;
                 let column: ArrayRef = Arc::new(StringArray::from(vec![text]));
                 return Ok((Field::new(index.to_string(), DataType::Utf8, true), column));
             }
@@ -190,7 +196,32 @@ async fn parse_json_request(
         })
         .collect::<Result<_, _>>()?;
     let batch = RecordBatch::try_new(Arc::new(Schema::new(fields)), columns);
-    Ok((request.sql, vec![batch.map_err(HttpError::invalid)?]))
+    let batch = batch.map_err(HttpError::invalid)?;
+    if let Some(sql) = keyed_sql {
+        let is_described = !expected_types.is_empty() && probe_sql.is_none() && sql == request.sql;
+        if !is_described && values.iter().any(|text| needs_expected_type(text)) {
+            expected_types = match backend.describe(context, &sql).await {
+                Err(RequestError::Invalid(_)) => Vec::new(),
+                result => list_parameter_types(&result?),
+            };
+        }
+        let columns = (values.iter().enumerate()).map(|(index, text)| {
+            let column = convert_key_value(text, expected_types.get(index));
+            (
+                index.to_string(),
+                column.unwrap_or_else(|| batch.column(index).clone()),
+                true,
+            )
+        });
+        let keyed_batch = RecordBatch::try_from_iter_with_nullable(columns);
+        context.keyed_request = Some(Arc::new((sql, keyed_batch.map_err(HttpError::invalid)?)));
+    }
+    Ok((request.sql, vec![batch]))
+}
+
+fn list_parameter_types(description: &Description) -> Vec<DataType> {
+    let fields = description.parameter_schema.fields();
+    Vec::from_iter(fields.iter().map(|field| field.data_type().clone()))
 }
 
 fn is_integer(number_text: &str) -> bool {

@@ -85,6 +85,7 @@ impl Session {
             snapshot: None,
             may_reuse: true,
             input_tables: Vec::new(),
+            keyed_request: None,
         };
         Self {
             backend,

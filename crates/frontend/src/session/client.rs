@@ -165,6 +165,7 @@ impl Client {
             snapshot: self.snapshot.clone(),
             may_reuse: self.may_reuse,
             input_tables: Vec::new(),
+            keyed_request: None,
         }
     }
 

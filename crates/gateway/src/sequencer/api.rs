@@ -1,5 +1,8 @@
 //! The requests and replies of the front ends.
 
+use std::sync::Arc;
+
+use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
 pub use pagelayer_frontend::{
     BatchStream, Description, IngestMode, IngestTarget, KeyLifetime, KeyPin, Outcome, Rows,
@@ -19,6 +22,8 @@ pub struct RequestContext {
     pub transaction_id: Option<TransactionId>,
     /// Makes a retry of an autocommit write or of a commit safe. Other requests ignore it.
     pub idempotency_key: Option<String>,
+    /// See [`pagelayer_frontend::RequestContext::keyed_request`].
+    pub keyed_request: Option<Arc<(String, RecordBatch)>>,
 }
 
 /// The uploaded files from which the rows of an ingest were parsed.

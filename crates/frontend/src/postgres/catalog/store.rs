@@ -175,6 +175,7 @@ impl<'a> RelationLoader<'a> {
             idempotency_key: None,
             snapshot: Some(self.snapshot_id.0.to_string()),
             input_tables,
+            keyed_request: None,
         };
         let reply = self.backend.execute(&context, &sql, Vec::new()).await?;
         let rows = reply.outcome.rows.expect("a definition is a query");

@@ -347,9 +347,15 @@ impl Requests {
     ) -> Result<Outcome> {
         let parameters = prepare_parameters(parameters)?;
         let is_keyed = context.idempotency_key.is_some() && context.transaction_id.is_none();
-        let values_hash = is_keyed.then(|| hash_parameters(&parameters)).transpose()?;
+        let (keyed_sql, keyed_parameters) = match context.keyed_request.as_deref() {
+            Some((sql, batch)) => (&**sql, std::slice::from_ref(batch)),
+            None => (sql, &parameters[..]),
+        };
+        let values_hash = is_keyed
+            .then(|| hash_parameters(keyed_parameters))
+            .transpose()?;
         let parameter_row_count: usize = parameters.iter().map(RecordBatch::num_rows).sum();
-        let key_request = format!("execute {parameter_row_count} {sql}");
+        let key_request = format!("execute {parameter_row_count} {keyed_sql}");
         let inherited_path_count = (statements.iter())
             .filter(|statement| statement.control_kind.is_none())
             .take_while(|statement| !statement.sets_search_path)
