@@ -12,7 +12,7 @@ use crate::duckdb::Connection;
 const SELF_REFERENCE: &str = "FK_TYPE_SELF_REFERENCE_TABLE";
 
 /// `node` is the operator of an INSERT, UPDATE, DELETE or MERGE. Returns the tables with a foreign key
-/// to rows that it may delete.
+/// to keys that it may delete.
 pub fn check_referencing_tables(
     connection: &Connection,
     node: &Value,
@@ -22,10 +22,12 @@ pub fn check_referencing_tables(
         return Ok(referencing_tables);
     };
     let actions = (get_items(&node["actions"]).iter()).flat_map(|entry| get_items(&entry["value"]));
-    let deletes_rows = node["type"] == "LOGICAL_DELETE"
-        || actions.chain([node]).any(|action| {
-            action["update_is_del_and_insert"] == true || action["action_type"] == "MERGE_DELETE"
-        });
+    let deleting_actions = Vec::from_iter(actions.chain([node]).filter(|action| {
+        action["type"] == "LOGICAL_DELETE"
+            || action["update_is_del_and_insert"] == true
+            || action["action_type"] == "MERGE_DELETE"
+    }));
+    let deletes_rows = !deleting_actions.is_empty();
     for constraint in get_items(&node["table_info"]["constraints"]) {
         let is_self_reference = constraint["fk_type"] == SELF_REFERENCE;
         let is_checked = match is_self_reference {
@@ -34,7 +36,12 @@ pub fn check_referencing_tables(
         };
         let name = constraint["table"].as_str().unwrap_or_default();
         let other = TableName::new(&table.catalog, &table.schema, name);
-        if is_checked && deletes_rows {
+        let keeps_keys = !is_self_reference
+            && (deleting_actions.iter()).all(|action| {
+                (get_items(&constraint["pk_keys"]).iter())
+                    .all(|key| keeps_column(node, action, key))
+            });
+        if is_checked && deletes_rows && !keeps_keys {
             referencing_tables.push(if is_self_reference {
                 table.clone()
             } else {
@@ -63,6 +70,31 @@ pub fn check_referencing_tables(
         }
     }
     Ok(referencing_tables)
+}
+
+/// Whether `action` of `node` is an update that inserts each deleted row again with its value of `column`.
+///
+/// DuckDB appends the unassigned columns to the update's, and scans them directly before the row id.
+/// Unlike a statement's references, theirs have no alias.
+fn keeps_column(node: &Value, action: &Value, column: &Value) -> bool {
+    let get_index = |reference: &Value| {
+        (reference["expression_class"] == "BOUND_REF")
+            .then(|| reference["index"].as_u64().unwrap_or(0))
+    };
+    let (columns, projection) = (get_items(&action["columns"]), &node["children"][0]);
+    let is_kept = || {
+        let position = columns.iter().position(|other| other == column)?;
+        let inputs = get_items(&projection["expressions"]);
+        let input = inputs.get(get_index(&action["expressions"][position])? as usize)?;
+        let row_id_index = get_index(inputs.last().filter(|input| input["alias"] == "rowid")?)?;
+        let has_alias = input["alias"]
+            .as_str()
+            .is_some_and(|alias| !alias.is_empty());
+        Some(!has_alias && get_index(input)? + (columns.len() - position) as u64 == row_id_index)
+    };
+    action["update_is_del_and_insert"] == true
+        && projection["type"] == "LOGICAL_PROJECTION"
+        && is_kept() == Some(true)
 }
 
 /// With a trigger, the operator that writes to `table` is not the root.
