@@ -195,6 +195,7 @@ impl Session {
             Request::Begin | Request::Analyze(_) | Request::Execute(_)
         ) {
             self.executor.drop_pivot_types()?;
+            (self.executor.variable_charge).remove_previous_copy(&self.executor.connection)?;
         }
         let connection = &self.executor.connection;
         let require_rows = |rows: Option<Rows>| {
