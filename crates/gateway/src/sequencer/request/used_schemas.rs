@@ -27,12 +27,19 @@ impl UsedSchemas {
         self.all.extend(list_schemas(footprint.get_used()));
         let written = footprint.get_written();
         // What `IF EXISTS` and `IF NOT EXISTS` change depends on whether an earlier attempt has committed.
-        let is_conditional = footprint.changes_catalog
-            && sql.is_some_and(|sql| sql.to_ascii_lowercase().contains("exists"));
+        let is_conditional = footprint.changes_catalog && sql.is_some_and(has_existence_condition);
         if !written.is_empty() && !is_conditional {
             self.written.push(list_schemas(written));
         }
     }
+}
+
+/// Whether `sql` has `IF EXISTS` or `IF NOT EXISTS`.
+fn has_existence_condition(sql: &str) -> bool {
+    let sql = sql.to_ascii_lowercase();
+    let words = sql.split(|letter: char| !letter.is_alphanumeric() && letter != '_');
+    let words = Vec::from_iter(words.filter(|word| !matches!(*word, "" | "not")));
+    words.windows(2).any(|pair| pair == ["if", "exists"])
 }
 
 /// The hash of an explicit transaction, which has used `schemas` in a session with or without state.
