@@ -21,4 +21,4 @@ The path is normalized lexically; a relative and an absolute path stay different
 
 ## Cost
 
-A key that is misused for other data is taken for a duplicate with a probability of 2^-31 instead of 2^-44. A gateway of 0.3.0 answers a retry of a newer gateway's load with `key_reused`. The key of a path that starts with `./` changes, so the command [also sends the earlier key](load-repeats-a-file-after-the-upgrade.md). Speed was not measured.
+A key that is misused for other data is taken for a duplicate with a probability of 2^-31 instead of 2^-44. A gateway of 0.3.0 answered a retry of a newer gateway's load with `key_reused`, until [a later fix](load-retry-is-refused-after-a-failback.md). The key of a path that starts with `./` changes, so the command [also sends the earlier key](load-repeats-a-file-after-the-upgrade.md). Speed was not measured.

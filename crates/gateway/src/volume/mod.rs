@@ -13,6 +13,7 @@
 mod files;
 mod fork;
 mod fuse;
+pub mod key_extension;
 mod logger;
 mod page;
 pub(crate) mod record;

@@ -2,11 +2,12 @@
 //! multiple of 64 bytes, and for an append an Arrow IPC stream.
 
 use bytes::Bytes;
-use pagelayer_core::Checksum;
 use pagelayer_core::encoding::{DecodeError, StoredFormat};
+use pagelayer_core::{Checksum, CommitSequence};
 use pagelayer_rpc::protocol::gateway::AppendRange;
 use serde::{Deserialize, Serialize};
 
+use super::key_extension::{merge_extensions, read_body_extension};
 use super::record::SequencerRecord;
 use crate::engine::TableName;
 
@@ -38,12 +39,21 @@ pub struct KeyRecord {
     pub row_count: u64,
     /// The key clock at the commit.
     pub clock_seconds: u64,
+    /// The bits of `fingerprint` that the request's schemas and files invert. They are stored apart,
+    /// because release 0.3.0 compares all bits of a fingerprint.
+    #[serde(skip)]
+    pub extension: u64,
 }
 
 impl RecordHeader {
     /// Returns the start of a record, to which the body is appended.
     pub fn encode(&self) -> Vec<u8> {
-        let header = FORMAT.encode(self);
+        let header = match self {
+            Self::Commit { keys } => FORMAT.encode(&Self::Commit {
+                keys: Vec::from_iter(keys.iter().flat_map(|key| key.split_extension())),
+            }),
+            _ => FORMAT.encode(self),
+        };
         let mut record = (header.len() as u32).to_le_bytes().to_vec();
         record.extend(header);
         record.resize(record.len().next_multiple_of(BODY_ALIGNMENT_BYTES), 0);
@@ -59,8 +69,16 @@ impl RecordHeader {
         if body_offset > record.len() {
             return Err(create_error());
         }
-        let header = FORMAT.decode(&record[4..header_end])?;
-        Ok((header, record.slice(body_offset..)))
+        let mut header = FORMAT.decode(&record[4..header_end])?;
+        let body = record.slice(body_offset..);
+        match &mut header {
+            Self::Commit { keys } => merge_extensions(keys, |key| (key, CommitSequence(0))),
+            Self::Append { key: Some(key), .. } => {
+                key.extension = read_body_extension(&body).unwrap_or(0);
+            }
+            _ => {}
+        }
+        Ok((header, body))
     }
 }
 

@@ -21,6 +21,7 @@ use crate::sequencer::error::{Result, SequencerError};
 use crate::sequencer::rows::{Spool, encode_batches, get_decoded_bytes, get_min_cell_bytes};
 use crate::sequencer::runtime::Runtime;
 use crate::sequencer::session::{Session, Sessions};
+use crate::volume::key_extension::create_body_schema;
 use crate::volume::sequencer_record::RecordHeader;
 use crate::volume::store::{MAX_RECORD_BYTES, SequencerRecord};
 
@@ -279,7 +280,8 @@ impl Appender {
                 key,
             }
             .encode();
-            let (body_offset, schema) = (header.len(), description.schema.clone());
+            let (body_offset, schema) =
+                (header.len(), create_body_schema(&description.schema, key));
             let compress = match self.runtime.options.zstd_log {
                 true => SequencerRecord::encode_with_zstd,
                 false => SequencerRecord::encode,

@@ -55,7 +55,12 @@ impl KeyRecord {
             fingerprint: compute_fingerprint(FACT_REQUEST),
             row_count: 0,
             clock_seconds,
+            extension: 0,
         }
+    }
+
+    pub fn get_full_fingerprint(self) -> u64 {
+        self.fingerprint ^ self.extension
     }
 
     pub fn to_committed(self, commit_sequence: CommitSequence) -> CommittedKey {
@@ -98,7 +103,7 @@ pub enum AcceptedAttempts {
 }
 
 impl ValuesHash {
-    /// The bits of a stored fingerprint that [`Self::get_tag`] inverts.
+    /// The bits of a full fingerprint that [`Self::get_tag`] inverts.
     const TAG_BITS: u64 = (1 << 21) - 1;
 
     fn get_tag(self) -> u64 {
@@ -126,8 +131,8 @@ impl From<u64> for ValuesHash {
 /// A stored fingerprint is the hash of the request's description, with its low bits replaced by
 /// those of the values' hash. Release 0.1.0 stored it without that replacement.
 ///
-/// The values of a file depend on its table's types, so a hash of its bytes replaces the high half.
-/// Either half identifies a duplicate.
+/// The values of a file depend on its table's types, so in the full fingerprint a hash of its bytes
+/// replaces the high half. Either half identifies a duplicate.
 struct Fingerprint {
     file_hash: Option<u64>,
     request_hash: u64,
@@ -145,9 +150,14 @@ impl Fingerprint {
         }
     }
 
-    fn to_stored(&self) -> u64 {
+    /// The fingerprint without its extension, which release 0.3.0 computes for the same request.
+    fn to_base(&self) -> u64 {
         let low_bits = self.values_hash.unwrap_or(self.request_hash) & Self::VALUE_BITS;
-        let stored = (self.request_hash & !Self::VALUE_BITS) | low_bits;
+        (self.request_hash & !Self::VALUE_BITS) | low_bits
+    }
+
+    fn to_stored(&self) -> u64 {
+        let stored = self.to_base();
         (self.file_hash).map_or(stored, |hash| (hash & FILE_BITS) | (stored & !FILE_BITS))
     }
 
@@ -397,7 +407,7 @@ impl Keys {
     pub async fn find_loaded_files(&self, key: &str, file_hash: u64) -> Option<Outcome> {
         self.wait_until_unclaimed(key).await;
         let committed = *(self.state.lock().committed).get(&Checksum::compute(key.as_bytes()))?;
-        if (committed.record.fingerprint ^ file_hash) & FILE_BITS != 0 {
+        if (committed.record.get_full_fingerprint() ^ file_hash) & FILE_BITS != 0 {
             return None;
         }
         metrics::counter!("pagelayer_gateway_duplicate_writes_total").increment(1);
@@ -431,7 +441,8 @@ impl Keys {
             {
                 let mut state = self.state.lock();
                 if let Some(committed) = state.committed.get(&hash) {
-                    let tag = committed.record.fingerprint ^ fingerprint.to_stored();
+                    let stored = committed.record.get_full_fingerprint();
+                    let tag = stored ^ fingerprint.to_stored();
                     let is_same_text = file_hash.is_none() && tag <= ValuesHash::TAG_BITS;
                     let is_untagged =
                         tag == 0 && committed.commit_sequence <= self.last_untagged_sequence;
@@ -445,7 +456,7 @@ impl Keys {
                             ))
                             .with_unknown_outcome());
                         }
-                        None => fingerprint.matches(committed.record.fingerprint),
+                        None => fingerprint.matches(stored),
                     };
                     if !is_duplicate {
                         return Err(SequencerError::KeyReused(format!(
@@ -467,7 +478,9 @@ impl Keys {
                     return Ok(KeyCheck::New(Some(KeyClaim {
                         keys,
                         hash,
-                        fingerprint: fingerprint.to_stored()
+                        fingerprint: fingerprint.to_base(),
+                        extension: fingerprint.to_base()
+                            ^ fingerprint.to_stored()
                             ^ values_hash.map_or(0, ValuesHash::get_tag),
                         restore: None,
                     })));
@@ -544,6 +557,7 @@ pub struct KeyClaim {
     keys: Arc<Keys>,
     hash: Checksum,
     fingerprint: u64,
+    extension: u64,
     /// The table that the write restores, and the snapshot's commit sequence.
     restore: Option<(TableName, CommitSequence)>,
 }
@@ -561,6 +575,7 @@ impl KeyClaim {
         let record = KeyRecord {
             hash: create_restore_hash(self.hash),
             fingerprint: hash_name(&table.name),
+            extension: 0,
             ..self.create_record(snapshot_sequence.0)
         };
         vec![
@@ -581,6 +596,7 @@ impl KeyClaim {
         KeyRecord {
             hash: compute_detail_hash(hash),
             fingerprint: value,
+            extension: 0,
             ..self.create_record(0)
         }
     }
@@ -599,6 +615,7 @@ impl KeyClaim {
             fingerprint: self.fingerprint,
             row_count,
             clock_seconds: self.keys.get_clock_seconds(),
+            extension: self.extension,
         }
     }
 }

@@ -25,6 +25,7 @@ use crate::engine::{
 };
 use crate::sequencer::connections::ConnectionPool;
 use crate::sequencer::error::{Result, SequencerError};
+use crate::volume::key_extension::merge_extensions;
 
 const MAX_IDS_PER_DELETE: usize = 1000;
 /// A marker has this position minus [`Keys::last_untagged_sequence`]. That is above every log position,
@@ -219,7 +220,9 @@ impl ProtectedTables {
         &self,
         connection: &mut dyn EngineConnection,
     ) -> Result<Vec<CommittedKey>> {
-        self.select_keys(connection, "").await
+        let mut keys = self.select_keys(connection, "").await?;
+        merge_extensions(&mut keys, |key| (&mut key.record, key.commit_sequence));
+        Ok(keys)
     }
 
     /// `clauses` follow the table's name in the query.
@@ -253,6 +256,9 @@ impl ProtectedTables {
         if keys.is_empty() {
             return Ok(());
         }
+        let keys = Vec::from_iter(keys.iter().flat_map(|key| {
+            (key.record.split_extension()).map(|record| record.to_committed(key.commit_sequence))
+        }));
         let columns = KEY_COLUMNS.iter().enumerate().map(|(index, name)| {
             (
                 name,
@@ -343,6 +349,7 @@ fn decode_key(values: [u64; 6]) -> CommittedKey {
             fingerprint,
             row_count,
             clock_seconds,
+            extension: 0,
         },
         commit_sequence: CommitSequence(commit_sequence),
     }

@@ -72,6 +72,7 @@ mod tests {
             fingerprint: 0,
             row_count: 0,
             clock_seconds: index as u64,
+            extension: 0,
         };
         let mut keys = SessionKeys::default();
         for index in (0..=KEY_COUNT).chain([1]) {

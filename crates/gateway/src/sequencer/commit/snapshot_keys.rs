@@ -6,6 +6,7 @@ use super::keys::{CommittedKey, FACT_REQUEST, compute_fingerprint};
 use super::protected::ProtectedTables;
 use crate::engine::SecondEngine;
 use crate::sequencer::error::Result;
+use crate::volume::key_extension::EXTENSION_HASH_PREFIX;
 
 pub struct SnapshotKeys(pub SecondEngine);
 
@@ -36,8 +37,10 @@ impl SnapshotKeys {
     /// The key of the last write that the snapshot holds.
     pub async fn find_newest_write(&self) -> Result<Option<CommittedKey>> {
         let fingerprint = compute_fingerprint(FACT_REQUEST);
-        let clauses =
-            format!("WHERE fingerprint <> {fingerprint} ORDER BY commit_sequence DESC LIMIT 1");
+        let prefix = u64::from_be_bytes(EXTENSION_HASH_PREFIX);
+        let clauses = format!(
+            "WHERE fingerprint <> {fingerprint} AND hash_high <> {prefix} ORDER BY commit_sequence DESC LIMIT 1"
+        );
         Ok(self.select_keys(&clauses).await?.pop())
     }
 

@@ -31,8 +31,9 @@ impl WriteRequest {
             ..Outcome::default()
         };
         let record = self.create_key_record(&outcome)?;
-        ((record.hash, record.fingerprint) == (earlier.hash, earlier.fingerprint))
-            .then_some(outcome)
+        (record.hash == earlier.hash
+            && record.get_full_fingerprint() == earlier.get_full_fingerprint())
+        .then_some(outcome)
     }
 
     pub async fn commit(
