@@ -3,6 +3,7 @@
 import datetime
 import http.client
 import json
+import re
 import urllib.parse
 
 import adbc_driver_manager
@@ -12,6 +13,11 @@ from psycopg.types.numeric import Int8
 
 from harness.query import SESSION_HEADER, QueryClient
 from tests.reuse.results import Result, convert_table, find_difference
+
+BOUND = r"(?:TIMESTAMP )?'[-\d]+ [:.\d]+'|\$\d+"
+COARSE_COMPARISON = re.compile(
+    rf"\btime_m?s (?:[<>=]+|BETWEEN (?:{BOUND}) AND) (?:{BOUND})|(?:{BOUND}) [<>=]+ time_m?s\b"
+)
 
 
 class Session:
@@ -29,6 +35,10 @@ class Session:
         if snapshot != self.snapshot:
             self.execute(f"SET snapshot = '{snapshot}'")
             self.snapshot = snapshot
+
+    def translate_sql(self, sql):
+        """Returns the SQL that has the same meaning in embedded DuckDB."""
+        return sql
 
     def adapt_parameters(self, parameters):
         """Returns the values that the protocol can send."""
@@ -126,6 +136,12 @@ class PostgresSession(Session):
         names, types = [item.name for item in columns], [item.type_display for item in columns]
         (execution,) = self.execute("SHOW pagelayer.last_query").fetchone()
         return Result(names, types, rows, execution=execution)
+
+    def translate_sql(self, sql):
+        """Unlike DuckDB, the port does not round a string to its column's precision."""
+        return COARSE_COMPARISON.sub(
+            lambda match: re.sub(BOUND, r"(\g<0>)::TIMESTAMP", match[0]), sql
+        )
 
     def get_postgres_type(self, duckdb_type):
         if duckdb_type not in self.postgres_types:

@@ -110,7 +110,7 @@ class Run:
         actual = session.run_query(query.sql, parameters)
         for second in range(first_second, int(time.time()) + 1):
             sql = query.sql.replace(CLOCK, f"to_timestamp({second})")
-            expected = reference.run_query(sql, parameters, session.settings)
+            expected = reference.run_query(session.translate_sql(sql), parameters, session.settings)
             is_denied = token and any(name in sql for name in DENIED_TABLES)
             # The refusal precedes an error of the execution, but not one of the binding.
             if is_denied and (not expected.error or "is limited to" in (actual.error or "")):
