@@ -19,6 +19,8 @@ The key covered the SQL and the parameters after the HTTP front end had rewritte
 
 The key covers the client's SQL, and the parameters in one fixed form, which is that of 0.3.0 (crates/frontend/src/http/keyed_request.rs). The test retries 21 writes on data that 0.3.0 wrote.
 
+The key of a Flight SQL commit had the same fault for a statement whose `?` markers are numbered beside a WINDOW clause. It covers the client's text too (`keyed_sql` in crates/gateway/src/sequencer/request/script.rs).
+
 ## Cost
 
 One more description for some keyed writes with a long number.

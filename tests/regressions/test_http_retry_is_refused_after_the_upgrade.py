@@ -7,6 +7,8 @@ import contextlib
 
 from harness import REPOSITORY_ROOT, Cluster
 from tests.format_fixture import archive_killed_cluster, extract_archive
+from tests.regressions.guard_support import execute
+from tests.regressions.search_path_support import KEY_OPTION
 from tests.test_http import send
 
 ARCHIVE_PATH = REPOSITORY_ROOT / "tests/data/http-parameter-keys-0.3.0.tar.gz"
@@ -38,6 +40,23 @@ def send_write(cluster, index, sql, parameters):
     return send(cluster, "/v1/sql", body, headers)[1]
 
 
+def commit_window_statement(cluster):
+    sql = "INSERT INTO sums SELECT sum(?::BIGINT) OVER frame WINDOW frame AS (ORDER BY ?::BIGINT)"
+    with cluster.connect_writer() as connection:
+        connection.adbc_connection.set_autocommit(False)
+        execute(connection, sql, [1, 1])
+        connection.adbc_connection.set_options(**{KEY_OPTION: "commit"})
+        connection.adbc_connection.commit()
+
+
+def test_retry_of_a_commit_with_a_window_clause_is_a_duplicate():
+    with contextlib.closing(Cluster(mounts=0)) as cluster:
+        extract_archive(ARCHIVE_PATH, cluster.data_directory)
+        cluster.start()
+        commit_window_statement(cluster)
+        assert cluster.execute("FROM sums") == [(1,)]
+
+
 def test_retry_after_an_upgrade_is_a_duplicate():
     with contextlib.closing(Cluster(mounts=0)) as cluster:
         extract_archive(ARCHIVE_PATH, cluster.data_directory)
@@ -54,7 +73,9 @@ def create_archive():
             """CREATE TABLE items AS SELECT 0 AS visit_count, 'a' AS code, ['a'] AS tags,
                 0.1::DOUBLE AS weight, 0.1::DECIMAL(38, 2) AS price""",
             "CREATE TABLE totals (total BIGINT)",
+            "CREATE TABLE sums (total BIGINT)",
         )
+        commit_window_statement(cluster)
         for index, write in enumerate(WRITES):
             reply = send_write(cluster, index, *write)
             assert "commit_sequence" in reply, (write, reply)

@@ -360,7 +360,7 @@ impl Requests {
             .filter(|statement| statement.control_kind.is_none())
             .take_while(|statement| !statement.sets_search_path)
             .count();
-        let mut blocks = create_blocks(&self.get_grant(context), statements, parameters)?;
+        let mut blocks = create_blocks(&self.get_grant(context), sql, statements, parameters)?;
         if let [block] = &mut blocks[..]
             && !block.is_explicit
             && let [Operation::Statement(statement)] = &mut block.operations[..]

@@ -19,8 +19,10 @@ pub struct Block {
     pub ends_with_rollback: bool,
 }
 
+/// `statements` are those of `sql`.
 pub fn create_blocks(
     grant: &Grant,
+    sql: &str,
     statements: Vec<ScriptStatement>,
     parameters: Vec<RecordBatch>,
 ) -> Result<Vec<Block>> {
@@ -35,7 +37,11 @@ pub fn create_blocks(
         if statement.control_kind.is_some() {
             is_read_only = statement.begins_read_only;
         }
+        // With parameters, `sql` is one statement.
+        let is_numbered =
+            !parameters.is_empty() && statement.sql.matches('$').count() > sql.matches('$').count();
         let operation = Operation::Statement(Statement {
+            keyed_sql: is_numbered.then(|| sql.to_owned()),
             row_insert: statement.row_insert.filter(|_| !is_read_only),
             is_read_only,
             parameters: parameters.clone(),

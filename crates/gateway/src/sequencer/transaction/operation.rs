@@ -30,6 +30,8 @@ pub enum Operation {
 #[derive(Clone)]
 pub struct Statement {
     pub sql: String,
+    /// The client's text, which a commit's key covers, if the engine has numbered the markers of `sql`.
+    pub keyed_sql: Option<String>,
     /// The statement runs once for each row.
     pub parameters: Vec<RecordBatch>,
     /// Set if the request's reply may leave before the statement has ended, provided that it only reads.
@@ -45,6 +47,7 @@ impl Statement {
     pub fn new(sql: String, grant: Grant) -> Self {
         Self {
             sql,
+            keyed_sql: None,
             parameters: Vec::new(),
             result_sender: None,
             grant,
@@ -428,7 +431,11 @@ impl Load {
 pub fn hash_operation(previous: Option<u64>, operation: &Operation) -> Result<u64> {
     let (text, values) = match operation {
         Operation::Statement(statement) => (
-            statement.sql.clone(),
+            statement
+                .keyed_sql
+                .as_ref()
+                .unwrap_or(&statement.sql)
+                .clone(),
             hash_parameters(&statement.parameters)?,
         ),
         Operation::Load(load) => (
