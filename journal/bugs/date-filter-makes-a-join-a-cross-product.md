@@ -6,7 +6,7 @@
 - Status: open
 - Found by: a model that tested the fixes of DuckDB's planner faults
 - Test: `tests/regressions/test_date_filter_makes_a_join_a_cross_product.py`
-- Known issue: If a view, a PIVOT or a write to a partitioned table compares `column::DATE` with a 25-hour day or a bound from a list, or with any day for a TIMESTAMPTZ_NS, a server runs the statement without the optimizer, so a join in WHERE may never finish. Write JOIN ... ON, or compare the column with the day's bounds.
+- Known issue: If a view, a PIVOT, a write to a partitioned table, a result column without an alias, `nullif`, `IS TRUE` or `CASE ... WHEN day` compares `column::DATE` with a 25-hour day or a bound from a list or from a function such as `split_part`, or with any day for a TIMESTAMPTZ_NS, a server runs the statement without the optimizer, so a join in WHERE may never finish. Write JOIN ... ON, or compare the column with the day's bounds.
 
 ## Symptom
 
@@ -23,7 +23,7 @@ Partly fixed. The plan omits the zero fields of an interval, which the reader of
 DuckDB's rule (`TryPushdownTemporalCastFilter`) needs a comparison at the top of a filter. So the engine now encloses each suspect comparison in `least(...)`, which returns its only argument, and keeps the optimizer (crates/engine/src/planner_faults/zoned_casts.rs).
 That also covers a cast in a view or a macro. It runs the new text only if its plan equals the old one apart from those calls, has no suspect comparison left, and has the same column names.
 
-Still open where that fails: the comparison is in a view's text, in a PIVOT, in a write to a partitioned table, or in a result column without an alias. The statement then runs without the optimizer. These were considered:
+Still open where that fails: the comparison is in a view's text, in a PIVOT, in a write to a partitioned table, in a result column without an alias, or in `nullif`, `IS TRUE` or a simple CASE (`tests/regressions/test_workaround_makes_a_cross_product.py` has two). The statement then runs without the optimizer. These were considered:
 
 - `disabled_optimizers` is safe to change in 2.0.1, but it is global. One client's slow binding would take filter pushdown from all others, or block them behind a lock.
 - `disable_timestamptz_casts` makes the rule's cast fail, but as an exception, and the statement's own cast too.

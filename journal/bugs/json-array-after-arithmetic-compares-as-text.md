@@ -6,7 +6,7 @@
 - Status: open
 - Found by: a model that checked the changed tests and the fixed entries
 - Test: `tests/regressions/test_json_array_after_arithmetic_compares_as_text.py`
-- Known issue: Over HTTP, a comparison of a list or struct with a JSON array or object parameter can match no row if an earlier parameter is in arithmetic, as in `? + 1 = 2 AND ids = ?`. Cast the parameter, as in `?::INTEGER[]`.
+- Known issue: Over HTTP, with named markers, a comparison of a list or struct with a JSON array or object can match no row if an earlier parameter is in arithmetic, as in `$id + 1 = 2 AND ids = $ids`. Use `?` or `$1`, or cast the parameter.
 
 ## Symptom
 
@@ -18,8 +18,8 @@ DuckDB describes no type after a parameter in arithmetic, so the array is bound 
 
 ## Fix
 
-The earlier fix left this case out. A probe without the arithmetic, as for long numbers, was not attempted.
+Partly fixed. As for long integers, a variant of the statement with constants for the other parameters is described (crates/frontend/src/http/sql.rs).
 
 ## Cost
 
-None.
+One description for each such parameter. With named markers, or from the 33rd such parameter on, there is none, and the array still needs a cast.

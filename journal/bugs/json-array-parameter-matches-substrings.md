@@ -18,7 +18,7 @@ An array is bound as JSON, which is text to DuckDB. DuckDB binds `x IN ?` as `co
 ## Fix
 
 A nested parameter after `IN`, or as the first argument of `contains`, is cast to `VARCHAR[]` (crates/frontend/src/http/list_parameters.rs). Beside a column of another type the statement fails, as before.
-A nested parameter that is compared, and that DuckDB describes as a list or a struct, is sent as an untyped string in DuckDB's syntax. After a parameter in arithmetic DuckDB describes no type, so there it stays JSON and needs a cast.
+A nested parameter that is compared, and that DuckDB describes as a list or a struct, is sent as an untyped string in DuckDB's syntax. After a parameter in arithmetic DuckDB describes no type, so there a variant of the statement with constants for the other parameters is described.
 
 ## Cost
 

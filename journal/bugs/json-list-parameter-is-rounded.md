@@ -19,6 +19,8 @@ The parameter was sent as text, which DuckDB casts to the column's type with rou
 
 The text is built for the described type, and a number with more decimal places than its item's type is refused (crates/frontend/src/http/list_parameters.rs).
 
+The same text keeps the spaces in the objects of `json_column IN ?`, which DuckDB compares as text. Parentheses around the parameter, BETWEEN, a simple CASE and `?.contains(x)` are now recognized too.
+
 ## Cost
 
 Such a comparison fails, where 0.3.0 compared JSON texts.

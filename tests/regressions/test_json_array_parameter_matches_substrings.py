@@ -14,6 +14,9 @@ CONDITIONS = [
     "code IN $codes",
     "NOT code NOT IN ?",
     "contains(?, code)",
+    "contains((?), code)",
+    "?.contains(code)",
+    "($codes).contains(code)",
 ]
 
 

@@ -25,6 +25,14 @@ def test_delete_keeps_an_unequal_row(shared_cluster, table_name, stored, paramet
     ("stored", "condition", "parameter"),
     [
         ("MAP {'a': 1}", "value = ?", {"a": 1}),
+        ("""'{"a": 1}'::JSON""", "value IN ?", [{"a": 1}]),
+        (r"""'[\"é"'""", "value IN ?", [None, '[\\"é"']),
+        ("MAP {'b': [1], 'a': NULL}", "value = ?", {"b": [1], "a": None}),
+        ("[{'a': 12.5, 'b': true}]", "value = ?", [{"B": True, "a": 12.5}]),
+        ("[1, 2]", "value = ?", [1.0, 2]),
+        ("[1, 2]", "(value) = (?)", [1, 2]),
+        ("[1, 2]", "value BETWEEN $1 AND $1", [1, 2]),
+        ("[1, 2]", "CASE value WHEN ? THEN true END", [1, 2]),
         pytest.param("{'a': 1}", "value = ?", {"a": 1}, id="control"),
     ],
 )
@@ -33,3 +41,11 @@ def test_equal_row_is_found(shared_cluster, table_name, stored, condition, param
     uri = shared_cluster.endpoints.http_uris[0]
     sql = f"SELECT 1 AS id FROM {table_name} WHERE {condition}"
     assert post_sql(shared_cluster, uri, sql, [parameter]) == [{"id": 1}]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="DuckDB casts the field to text")
+def test_row_of_strings_compares_by_value(shared_cluster):
+    sql = "SELECT id FROM (SELECT 1 AS id, TIMESTAMP '2026-01-01' AS time) "
+    sql += "WHERE (id, time) = (?, ?)"
+    uri = shared_cluster.endpoints.http_uris[0]
+    assert post_sql(shared_cluster, uri, sql, [1, "2026-01-01T00:00:00"]) == [{"id": 1}]

@@ -84,3 +84,18 @@ def test_comparison_in_the_statement_is_hidden(cluster, day, sql):
     with QueryClient(cluster).connect_flight() as connection:
         execute(connection, "SET TimeZone = 'America/New_York'")
         assert len(execute(connection, sql, [day])) == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the optimizer is disabled")
+@pytest.mark.parametrize(
+    "sql",
+    [
+        f"SELECT count(*) {JOIN} AND nullif(time::DATE, '2025-11-02') IS NULL",
+        f"SELECT count(*) FILTER (time::DATE = split_part('2025-06-01 x', ' ', 1)::DATE) {JOIN}",
+    ],
+    ids=["nullif", "column_without_alias"],
+)
+def test_other_comparison_leaves_a_hash_join(cluster, sql):
+    with cluster.connect_writer() as connection:
+        execute(connection, "SET TimeZone = 'America/New_York'")
+        assert "HASH_JOIN" in str(execute(connection, f"EXPLAIN (FORMAT JSON) {sql}"))

@@ -8,7 +8,10 @@ use serde::Deserialize;
 use serde_json::value::RawValue;
 
 use super::parameter_probe::is_number;
-use crate::postgres::tokens::{Token, TokenKind, is_any, tokenize_sql};
+use crate::postgres::tokens::{Token, TokenKind, is_any, strip_phrase, tokenize_sql};
+
+/// The keywords after which a parenthesis is no argument list.
+const OPERAND_KEYWORDS: &str = "and between case else from having not on or select then when where";
 
 pub(super) fn is_nested(json_text: &str) -> bool {
     json_text.starts_with(['[', '{'])
@@ -47,22 +50,38 @@ pub(super) fn cast_searched_arrays(sql: String, values: &[&str]) -> String {
         return sql;
     }
     let tokens = tokenize_sql(&sql);
-    let marker_ends = BTreeSet::from_iter(
-        (list_nested_markers(&tokens, values).into_iter())
-            .filter(|(range, _)| is_searched(&tokens[..range.start], &tokens[range.end..]))
-            .map(|(range, _)| range.end),
-    );
-    if marker_ends.is_empty() {
+    // By the index of a token, the texts before and after it.
+    let mut insertions = BTreeMap::<usize, (&str, &str)>::new();
+    for (range, _) in list_nested_markers(&tokens, values) {
+        let outer = include_parentheses(&tokens, range.clone());
+        let (before, after) = (&tokens[..outer.start], &tokens[outer.end..]);
+        let (opening, cast) = match strip_phrase(after, ". contains (") {
+            Some(_) => ("(", "::VARCHAR[])"),
+            None if is_searched(before, after) => ("", "::VARCHAR[] "),
+            None => continue,
+        };
+        insertions.entry(range.start).or_default().0 = opening;
+        insertions.entry(range.end - 1).or_default().1 = cast;
+    }
+    if insertions.is_empty() {
         return sql;
     }
     String::from_iter(tokens.iter().enumerate().flat_map(|(index, token)| {
-        let cast = if marker_ends.contains(&(index + 1)) {
-            "::VARCHAR[] "
-        } else {
-            ""
-        };
-        [token.prefix, token.text, cast]
+        let (opening, cast) = insertions.get(&index).copied().unwrap_or_default();
+        [token.prefix, opening, token.text, cast]
     }))
+}
+
+/// `range` with the parentheses around it, except those of a call or of an IN list.
+fn include_parentheses(tokens: &[Token], mut range: Range<usize>) -> Range<usize> {
+    while let [.., previous, opening] = &tokens[..range.start]
+        && opening.is("(")
+        && is_any(tokens.get(range.end), ")")
+        && (previous.kind == TokenKind::Symbol || is_any(Some(previous), OPERAND_KEYWORDS))
+    {
+        range = range.start - 1..range.end + 1;
+    }
+    range
 }
 
 fn is_searched(before: &[Token], after: &[Token]) -> bool {
@@ -97,14 +116,21 @@ pub(super) fn list_compared_parameters(sql: &str, values: &[&str]) -> BTreeSet<u
         }
         let (is_in_list, is_assignment) = level;
         follows_comparison[index + 1] = (is_any(Some(token), "= < >") && !is_assignment)
+            // Any other operand of these is a BOOLEAN.
+            || is_any(Some(token), "between and when")
             || (is_any(Some(token), "( ,") && is_in_list)
             || (token.is("from") && is_any(previous, "distinct"));
     }
     BTreeSet::from_iter(list_nested_markers(&tokens, values).into_iter().filter_map(
         |(range, index)| {
+            let range = include_parentheses(&tokens, range);
             let next = tokens.get(range.end);
-            let is_compared = follows_comparison[range.start] || is_any(next, "= < > !");
-            (is_compared && !is_any(next, ": [ . -")).then_some(index)
+            let is_compared = follows_comparison[range.start] || is_any(next, "= < > ! between");
+            // The cast from JSON would remove the spaces in an item that is an array or an object.
+            let has_nested_items = is_any(tokens[..range.start].last(), "in")
+                && strip_phrase(&tokens[range.end..], ": : varchar [ ]").is_some()
+                && values[index][1..].contains(['[', '{']);
+            ((is_compared && !is_any(next, ": [ . -")) || has_nested_items).then_some(index)
         },
     ))
 }

@@ -45,7 +45,7 @@ const JSON_THREAD_COUNT: usize = 3;
 const JSON_CHUNK_BYTES: usize = 1 << 20;
 /// A number with at most this many digits converts between DECIMAL and DOUBLE without loss.
 const MAX_EXACT_DIGIT_COUNT: usize = f64::DIGITS as usize;
-/// The most descriptions that a request takes for long integers without a described type.
+/// The most descriptions that a request takes for long integers and compared arrays without a described type.
 const MAX_PROBE_COUNT: usize = 32;
 
 #[derive(Deserialize)]
@@ -156,13 +156,15 @@ async fn parse_json_request(
         expected_types = list_parameter_types(&description);
     }
     // DuckDB describes no type after a parameter in arithmetic. As a DECIMAL, an identifier would
-    // make it cast a text column.
-    let untyped_integers =
-        (expected_types.iter_mut().zip(&values).enumerate()).filter(|(_, (data_type, text))| {
-            data_type.is_null() && is_long_number(text) && is_integer(text)
-        });
-    let untyped_integers = Vec::from_iter(untyped_integers.take(MAX_PROBE_COUNT));
-    for (index, (expected_type, _)) in untyped_integers {
+    // make it cast a text column. As JSON, an array would compare with a list as text.
+    let untyped_values = (expected_types.iter_mut().zip(&values).enumerate()).filter(
+        |(index, (data_type, text))| {
+            data_type.is_null()
+                && (compared_indexes.contains(index) || (is_long_number(text) && is_integer(text)))
+        },
+    );
+    let untyped_values = Vec::from_iter(untyped_values.take(MAX_PROBE_COUNT));
+    for (index, (expected_type, _)) in untyped_values {
         let Some(sql) = format_probe(probe_sql.as_ref().unwrap_or(&request.sql), &values, index)
         else {
             break;
@@ -170,7 +172,8 @@ async fn parse_json_request(
         match backend.describe(context, &sql).await {
             Ok(description) => {
                 if let [field] = &description.parameter_schema.fields()[..]
-                    && field.data_type().is_string()
+                    && (field.data_type().is_string()
+                        || (compared_indexes.contains(&index) && field.data_type().is_nested()))
                 {
                     *expected_type = field.data_type().clone();
                 }
