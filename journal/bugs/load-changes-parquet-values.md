@@ -19,6 +19,8 @@ The checks saw only what DuckDB's reader returned, and that ignores the keys `pa
 
 A named range index of the file's length becomes a column, unless an existing table lacks it. Durations get their type back, at any depth. Periods are refused, as in `Writer.ingest`. If an INT96 value has nanoseconds, the file's INT96 columns are read as TIMESTAMP_NS, and a year beyond that type is refused. A binary value whose cast to VARCHAR would escape a byte is refused.
 
+Later fixes [refuse the range index](load-pairs-a-range-index-with-the-wrong-rows.md), and [keep durations as integers](load-refuses-durations-for-a-numeric-column.md) in an existing column.
+
 ## Cost
 
 A new table gets the index as another column, and INTERVAL for a duration; a BIGINT column refuses one. A file with INT96 columns has them read once more, and an Arrow file with a named range index is read twice. Speed was not measured.

@@ -28,4 +28,4 @@ Open: the versions `1.10`, `1.11` and `2.10` have the same bytes as prices, so n
 
 ## Cost
 
-A comma-separated file in which every fraction has three decimals and lies between 1 and 1,000 needs `--decimal point`.
+A comma-separated file in which every fraction has three decimals and lies between 1 and 1,000 needs `--decimal point`, unless it goes into existing columns for fractions.

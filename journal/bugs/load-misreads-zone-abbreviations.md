@@ -17,7 +17,7 @@ The loader passed any zone name to DuckDB, whose names of three letters are Java
 
 ## Fix
 
-A name of three letters is refused unless it has one meaning, as `UTC`, `EST` and `JST` have. `CET`, `EET`, `MET`, `PST` and `WET` have one only in the winter, and load from 8 November to 7 March.
+A name of three letters is refused unless it has one meaning, as `UTC`, `EST` and `JST` have. `CET`, `EET`, `MET`, `PST` and `WET` have one only in the winter, and load from 8 November to 7 March. A [later fix](load-refuses-cet-in-standard-time.md) uses the exact dates.
 
 ## Cost
 

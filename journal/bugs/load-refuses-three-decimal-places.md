@@ -6,7 +6,7 @@
 - Status: open
 - Found by: a model that checked the changed tests and the fixed entries
 - Test: `tests/regressions/test_load_refuses_three_decimal_places.py`
-- Known issue: `load` refuses a comma-separated file in which every fraction has three decimal places and lies between 1 and 1,000, such as `1.125`. Set `--decimal point`.
+- Known issue: `load` refuses a comma-separated file in which every fraction has three decimal places and lies between 1 and 1,000, such as `1.125`, if it creates the table. Set `--decimal point`, or create the table first.
 
 ## Symptom
 
@@ -18,7 +18,7 @@ The file has the same bytes whether it holds fractions or grouped integers. This
 
 ## Fix
 
-None is possible for both readings: the default of 0.3.0 stores grouped integers too small by a factor of 1,000, without a message. The refusal stays, because it stores nothing wrong.
+None is possible for both readings: the default of 0.3.0 stores grouped integers too small by a factor of 1,000, without a message. The refusal stays, because it stores nothing wrong. An existing FLOAT, DOUBLE or DECIMAL column with a scale decides it as in 0.3.0, which `test_load_guesses_numbers_and_separators.py` tests.
 
 ## Cost
 

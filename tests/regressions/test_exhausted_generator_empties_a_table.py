@@ -30,8 +30,26 @@ def test_empty_stream_after_a_failure_is_refused(shared_cluster, table_name, has
             ingest_batches(shared_cluster, table_name, batches, mode)
     assert shared_cluster.execute(f"FROM {table_name}") == [(1,)]
     ingest_batches(shared_cluster, table_name, ROWS.to_batches(), "append")
-    ingest_batches(shared_cluster, table_name, [], "replace")
+    ingest_batches(shared_cluster, table_name, [], "append")
+    with pytest.raises(ValueError, match="may be exhausted"):
+        ingest_batches(shared_cluster, table_name, batches, "replace")
+    with create_writer(shared_cluster) as writer:
+        writer.ingest(table_name, ROWS.slice(0, 0), "replace")
     assert shared_cluster.execute(f"FROM {table_name}") == []
+
+
+@pytest.mark.parametrize("mode", ["replace", "append"])
+def test_other_ingest_or_spelling_does_not_hide_the_failure(shared_cluster, table_name, mode):
+    shared_cluster.execute(f"CREATE TABLE {table_name} (id BIGINT)")
+    batches = iter(ROWS.to_batches())
+    with pytest.raises(Error):
+        ingest_batches(shared_cluster, table_name, batches, "create")
+    with create_writer(shared_cluster) as writer:
+        writer.ingest(table_name, pa.table({"id": [2]}))
+    for name in [table_name, f"main.{table_name}", table_name.upper()]:
+        with pytest.raises(ValueError, match="may be exhausted"):
+            ingest_batches(shared_cluster, name, batches, mode)
+    assert shared_cluster.execute(f"FROM {table_name}") == [(2,)]
 
 
 def test_failed_empty_stream_can_be_repeated(shared_cluster, table_name):

@@ -46,10 +46,19 @@ def test_pandas_period_is_refused(loader, encode):
 @pytest.mark.parametrize("definition", [None, "id INTEGER, v INTEGER"])
 @pytest.mark.parametrize("ids", [range(100, 300_000), range(7, -6, -3), [100, 101, 105]], ids=str)
 def test_named_pandas_index_is_stored(loader, encode, definition, ids):
-    """A RangeIndex is only in the file's metadata."""
-    table = pa.Table.from_pandas(pd.DataFrame({"v": ids}, pd.Index(ids, name="id")))
+    frame = pd.DataFrame({"v": ids}, pd.Index(ids, name="id"))
+    table = pa.Table.from_pandas(frame, preserve_index=True)
     expected = [(str(len(ids)),)]
     loader.check(definition, encode(table), expected, columns="count(*) FILTER (id = v)")
+
+
+@with_both_formats
+@pytest.mark.parametrize("definition", [None, "id INTEGER, v INTEGER"])
+@pytest.mark.parametrize("ids", [range(100, 300_000), range(7, -6, -3)], ids=str)
+def test_named_range_index_is_refused(loader, encode, definition, ids):
+    """A RangeIndex is only in the file's metadata, which a sort of the rows does not change."""
+    table = pa.Table.from_pandas(pd.DataFrame({"v": ids}, pd.Index(ids, name="id")))
+    loader.check(definition, encode(table.sort_by("v")), Refusal("index=True"))
 
 
 @with_both_formats
@@ -88,3 +97,31 @@ def test_text_without_an_annotation_is_not_escaped(loader, text, expected):
     """Impala and old Hive write strings as plain BYTE_ARRAY."""
     table = pa.table({"v": pa.array([text], pa.binary())})
     loader.check("v VARCHAR", encode_parquet(table), expected)
+
+
+@pytest.mark.parametrize(
+    ("text", "expected"),
+    [('{"a":1}', Refusal("as a string")), ("[1]", Refusal("as a string")), ("a", [('"a"',)])],
+)
+def test_json_without_an_annotation_does_not_become_a_string(loader, text, expected):
+    loader.check("v JSON", encode_parquet(pa.table({"v": pa.array([text], pa.binary())})), expected)
+
+
+@pytest.mark.parametrize(
+    ("definition", "expected"),
+    [
+        ("v BIGINT", [("1234567891",)]),
+        ("v DOUBLE", [("1234567891.0",)]),
+        ("v VARCHAR", [("1234567891",)]),
+        (None, Refusal("into a BIGINT column")),
+    ],
+)
+def test_duration_is_an_integer_for_a_column_without_intervals(loader, definition, expected):
+    table = pa.table({"v": pa.array([1234567891], pa.duration("ns"))})
+    loader.check(definition, encode_parquet(table), expected)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an INTERVAL has no nanoseconds")
+def test_duration_with_nanoseconds_creates_a_table(loader):
+    table = pa.table({"v": pa.array([1234567891], pa.duration("ns"))})
+    loader.check(None, encode_parquet(table), [("1234567891",)])

@@ -46,7 +46,16 @@ def test_the_nested_word_epoch_is_not_a_date(loader):
 
 
 def test_a_point_that_may_group_digits_is_refused(loader):
-    loader.check("id INT, weight DOUBLE", "id,weight\n1,1.234\n2,12.567\n", Refusal("`decimal`"))
+    contents = "id,weight\n1,1.234\n2,12.567\n"
+    loader.check(None, contents, Refusal("`decimal`"))
+    loader.check(None, [contents, contents], Refusal("`decimal`"), "--mode", "replace")
+    loader.check("id INT, weight DECIMAL(9, 0)", contents, Refusal("`decimal`"))
+
+
+@pytest.mark.parametrize("column_type", ["DOUBLE", "FLOAT", "DECIMAL(6, 3)"])
+def test_a_fractional_column_decides_the_point(loader, column_type):
+    contents, expected = "id,lat\n1,59.913\n2,41.903\n", [("1", "59.913"), ("2", "41.903")]
+    loader.check(f"id INT, lat {column_type}", contents, expected)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a fixed scale makes a DOUBLE")

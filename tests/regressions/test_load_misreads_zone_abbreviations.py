@@ -28,3 +28,32 @@ REFUSAL = Refusal("abbreviation with several meanings")
 def test_abbreviation(shared_cluster, tmp_path, file_format, text, expected):
     contents = ENCODERS[file_format](text)
     Loader(shared_cluster, tmp_path).check("id INT, v TIMESTAMPTZ", contents, expected, columns="v")
+
+
+@pytest.mark.parametrize(
+    ("time", "zone", "utc_hour"),
+    [
+        ("2026-03-15 12:00", "CET", 11),
+        ("2026-03-29 01:30", "CET", 0),
+        ("2026-03-29 03:00", "CET", None),
+        ("2026-10-25 01:30", "CET", None),
+        ("2026-10-25 02:30", "CET", 1),
+        ("2024-03-30 12:00", "EET", 10),
+        ("2024-10-27 02:30", "EET", None),
+        ("2027-10-30 12:00", "WET", None),
+        ("2027-10-31 01:30", "WET", 1),
+        ("2027-03-13 12:00", "PST", 20),
+        ("2027-03-14 12:00", "PST", None),
+        ("2026-11-01 00:30", "PST", None),
+        ("2026-11-01 01:30", "PST", 9),
+    ],
+)
+def test_standard_time_follows_the_dates_of_its_zone(
+    shared_cluster, tmp_path, time, zone, utc_hour
+):
+    Loader(shared_cluster, tmp_path).check(
+        "id INT, v TIMESTAMPTZ",
+        ENCODERS["csv"](f"{time}:00 {zone}"),
+        REFUSAL if utc_hour is None else [(str(utc_hour),)],
+        columns="hour(v AT TIME ZONE 'UTC')",
+    )

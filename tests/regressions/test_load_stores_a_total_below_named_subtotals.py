@@ -47,3 +47,20 @@ def test_name_below_equal_values_is_data(shared_cluster, tmp_path, row_count):
     contents = f"name,price\n{rows}Total,1.80\n"
     expected = [(str(row_count + 1),)]
     Loader(shared_cluster, tmp_path).check(None, contents, expected, columns="count(*)")
+
+
+def test_name_beside_half_of_the_sum_is_data(shared_cluster, tmp_path):
+    contents = (
+        "name,price,pumps\nShell,1.79,4\nAral,1.82,6\nEsso,1.8,4\nJet,1.75,6\nTotal,1.81,10\n"
+    )
+    Loader(shared_cluster, tmp_path).check(None, contents, [("5",)], columns="count(*)")
+
+
+def test_label_that_a_later_row_repeats_is_data(shared_cluster, tmp_path):
+    rows = "".join(
+        f"2026-01-0{day},{channel},{count}\n"
+        for day in (1, 2, 3)
+        for channel, count in [("web", day * 3), ("app", day + 1), ("Total", day * 4 + 1)]
+    )
+    contents = f"day,channel,visits\n{rows}"
+    Loader(shared_cluster, tmp_path).check(None, contents, [("9",)], columns="count(*)")

@@ -68,3 +68,24 @@ def test_pipe_that_is_bound_once_or_not_sampled_is_read(connection, tmp_path, ta
             (link := tmp_path / "rows.csv").unlink()
             link.symlink_to(path)
             assert connection.execute(sql).fetchall() == [(3,)]
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT '/dev/zero' AS v",
+        "SELECT v FROM (SELECT '/dev/zero' AS v) WHERE v = '/dev/zero'",
+    ],
+)
+def test_device_name_as_data_is_stored(connection, table_name, query):
+    connection.execute(f"CREATE VIEW jobs.devices AS {query}")
+    connection.execute(f"CREATE TABLE {table_name} AS FROM jobs.devices")
+    assert connection.execute(f"FROM {table_name}").fetchall() == [("/dev/zero",)]
+
+
+@pytest.mark.xfail(strict=True, raises=duckdb.NotImplementedException, reason="it may be a table")
+def test_device_name_in_a_list_is_data(connection, table_name):
+    query = "FROM (SELECT 'a' AS v) WHERE v IN ('a', '/dev/zero')"
+    connection.execute(f"CREATE VIEW jobs.devices AS {query}")
+    connection.execute(f"CREATE TABLE {table_name} AS FROM jobs.devices")
+    assert connection.execute(f"FROM {table_name}").fetchall() == [("a",)]

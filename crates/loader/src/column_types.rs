@@ -119,7 +119,12 @@ impl ColumnType {
     }
 
     pub fn has_union(&self) -> bool {
-        matches!(self, Self::Union(_)) || self.list_children().into_iter().any(Self::has_union)
+        self.contains(|inner| matches!(inner, Self::Union(_)))
+    }
+
+    /// Whether `is_match` accepts the type, or one inside it.
+    pub fn contains(&self, is_match: fn(&Self) -> bool) -> bool {
+        is_match(self) || (self.list_children().into_iter()).any(|child| child.contains(is_match))
     }
 
     /// Returns the types without fields, depth first.

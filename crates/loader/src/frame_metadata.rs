@@ -1,15 +1,16 @@
-//! Restores what pandas and Arrow keep only in a file's metadata: a range index, and in Parquet the
+//! Reads what pandas and Arrow keep only in a file's metadata: a range index, and in Parquet the
 //! unit of a duration.
 
 use std::sync::Arc;
 
-use arrow::array::{Int64Array, RecordBatch};
+use arrow::array::RecordBatch;
 use arrow::datatypes::{DataType, Field, FieldRef, Fields, Schema, SchemaRef};
 use pagelayer_duckdb::convert_rows;
 use pagelayer_engine_protocol::types::*;
 use serde::Deserialize;
 
 use super::Batches;
+use super::column_types::ColumnType;
 use super::csv_layout::find_column;
 
 pub const PANDAS_KEY: &str = "pandas";
@@ -65,12 +66,25 @@ fn restore_field(field: &FieldRef, original: &FieldRef) -> FieldRef {
     Arc::new(Field::clone(field).with_data_type(data_type))
 }
 
-/// Gives the integers that are durations in the writer's schema `original` that type again.
+/// Gives the integers that are durations in the writer's schema `original` that type again,
+/// unless their column in `table` has no INTERVAL.
 pub fn restore_durations(
     (schema, batches): (SchemaRef, Batches),
     original: &Schema,
+    table: Option<&TableDefinition>,
 ) -> (SchemaRef, Batches) {
-    let fields = restore_fields(schema.fields(), original.fields());
+    let accepts_intervals = |field: &FieldRef| {
+        (table.and_then(|table| find_column(table, field.name()))).is_none_or(|column| {
+            (ColumnType::parse(&column.duckdb_type).list_leaves()).contains(&"INTERVAL")
+        })
+    };
+    let restored_fields = restore_fields(schema.fields(), original.fields());
+    let fields = Fields::from_iter((schema.fields().iter().zip(&restored_fields)).map(
+        |(field, restored)| match accepts_intervals(field) {
+            true => restored.clone(),
+            false => field.clone(),
+        },
+    ));
     if fields == *schema.fields() {
         return (schema, batches);
     }
@@ -91,14 +105,15 @@ struct RangeIndex {
     step: i64,
 }
 
-/// Adds a named range index as a column, unless an existing table lacks that. As in pandas, an index
-/// of another length than the file is left out: the file's writer has filtered the frame's rows.
-pub fn add_range_index(
-    (schema, batches): (SchemaRef, Batches),
+/// Refuses a named range index, unless an existing table lacks its column. The metadata outlives a
+/// sort of the rows, so it does not tell which row has which value. As in pandas, an index of another
+/// length than the file is ignored: the file's writer has filtered the frame's rows.
+pub fn check_range_index(
+    schema: &Schema,
     pandas_metadata: Option<&str>,
     table: Option<&TableDefinition>,
     count_rows: impl FnOnce() -> EngineResult<usize>,
-) -> EngineResult<(SchemaRef, Batches)> {
+) -> EngineResult<()> {
     let index = pandas_metadata.and_then(|text| {
         let metadata: serde_json::Value = serde_json::from_str(text).ok()?;
         let index = RangeIndex::deserialize(&metadata["index_columns"][0]).ok()?;
@@ -111,24 +126,14 @@ pub fn add_range_index(
         (is_new && !name.is_empty() && index.step != 0).then_some(RangeIndex { name, ..index })
     });
     let Some(index) = index else {
-        return Ok((schema, batches));
+        return Ok(());
     };
-    let [mut value, stop, step] = [index.start, index.stop, index.step].map(i128::from);
-    if ((stop - value + step - step.signum()) / step).max(0) != count_rows()? as i128 {
-        return Ok((schema, batches));
+    let [start, stop, step] = [index.start, index.stop, index.step].map(i128::from);
+    if ((stop - start + step - step.signum()) / step).max(0) != count_rows()? as i128 {
+        return Ok(());
     }
-    let field = Arc::new(Field::new(index.name, DataType::Int64, true));
-    let schema = Arc::new(Schema::new([schema.fields(), &[field][..]].concat()));
-    let target = schema.clone();
-    let add_column = move |batch: EngineResult<RecordBatch>| {
-        let (_, mut arrays, row_count) = batch?.into_parts();
-        arrays.push(Arc::new(Int64Array::from_iter_values((0..row_count).map(
-            |_| {
-                value += step;
-                (value - step) as i64
-            },
-        ))));
-        Ok(RecordBatch::try_new(target.clone(), arrays)?)
-    };
-    Ok((schema, Box::new(batches.map(add_column))))
+    Err(EngineError::invalid(format!(
+        "the pandas index {} is only a range in the file's metadata, which may not match the order of the rows: write the file with index=True or after reset_index(), or create the table first without that column",
+        quote_identifier(&index.name)
+    )))
 }

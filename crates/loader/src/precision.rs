@@ -22,10 +22,20 @@ const MAX_ALWAYS_EXACT_LENGTH: usize = 7;
 const UNAMBIGUOUS_ZONES: [&str; 12] = [
     "CAT", "EAT", "EST", "GMT", "HST", "JST", "MST", "PRC", "ROC", "ROK", "UCT", "UTC",
 ];
-/// Each names a standard time, and a zone that leaves that in the summer.
-const SEASONAL_ZONES: [&str; 5] = ["CET", "EET", "MET", "PST", "WET"];
-/// None of those zones has summer time outside these months and days.
-const SUMMER_DAYS: std::ops::Range<&str> = "03-08".."11-08";
+/// Each names a standard time, and a zone that leaves that in the summer. The number is the hour of
+/// standard time at which the clocks change.
+const EUROPEAN_ZONES: [(&str, u32); 4] = [("WET", 1), ("CET", 2), ("MET", 2), ("EET", 3)];
+/// Europe's and America's rules for summer time date from these years.
+const EUROPEAN_RULE_YEAR: u32 = 1996;
+const AMERICAN_RULE_YEAR: u32 = 2007;
+/// The prefix of an interval's unit, and how many months or days DuckDB makes of it.
+const CALENDAR_UNITS: [(&str, f64); 5] = [
+    ("y", 12.0),
+    ("dec", 120.0),
+    ("c", 1200.0),
+    ("mil", 12000.0),
+    ("q", 90.0),
+];
 
 /// A value that its column would change.
 pub struct InvalidValue {
@@ -248,6 +258,15 @@ fn check_interval(text: &str) -> Result<(), &'static str> {
         {
             return Err("has more fractional seconds than an INTERVAL: round it to microseconds");
         }
+        let factor = (CALENDAR_UNITS.iter())
+            .find(|(prefix, _)| unit.starts_with(prefix) && !unit.starts_with("millis"));
+        if let (Some((_, factor)), Ok(fraction)) = (factor, format!("0.{fraction}").parse::<f64>())
+            && (fraction * factor - (fraction * factor).round()).abs() > 1e-9
+        {
+            return Err(
+                "has a fraction that an INTERVAL would round to months or days: write it in a smaller unit",
+            );
+        }
     }
     Ok(())
 }
@@ -268,17 +287,45 @@ pub fn check_blob_text(text: &str) -> Result<(), &'static str> {
 fn has_ambiguous_zone(text: &str) -> bool {
     let time = text.trim_end_matches(|character: char| character.is_ascii_alphabetic());
     let zone = &text[time.len()..];
-    let is_among = |names: &[&str]| names.iter().any(|name| name.eq_ignore_ascii_case(zone));
-    let is_winter = || {
-        let day = text.get(5..10).filter(|day| day.as_bytes()[2] == b'-');
-        day.is_some_and(|day| !SUMMER_DAYS.contains(&day))
-    };
     zone.len() == 3
         && time
             .trim_end()
             .ends_with(|character: char| character.is_ascii_digit())
-        && !is_among(&UNAMBIGUOUS_ZONES)
-        && !(is_among(&SEASONAL_ZONES) && is_winter())
+        && !(UNAMBIGUOUS_ZONES.iter()).any(|name| name.eq_ignore_ascii_case(zone))
+        && is_standard_time(text, zone) != Some(true)
+}
+
+/// `None` if the abbreviation `zone` has no known summer time, or `text` has no ISO date.
+fn is_standard_time(text: &str, zone: &str) -> Option<bool> {
+    let parse_field = |range: std::ops::Range<usize>| text.get(range)?.parse::<u32>().ok();
+    let european_hour = (EUROPEAN_ZONES.iter())
+        .find_map(|(name, hour)| name.eq_ignore_ascii_case(zone).then_some(*hour));
+    if (european_hour.is_none() && !zone.eq_ignore_ascii_case("PST")) || text.get(7..8)? != "-" {
+        return None;
+    }
+    let (year, month, day) = (parse_field(0..4)?, parse_field(5..7)?, parse_field(8..10)?);
+    let hour = text
+        .get(11..)?
+        .split(':')
+        .next()?
+        .trim()
+        .parse::<u32>()
+        .ok()?;
+    // The last Sunday up to `max_day`. `month_offset` is the month's in Sakamoto's weekday formula.
+    let find_sunday = |month_offset: u32, max_day: u32| {
+        max_day - (year + year / 4 - year / 100 + year / 400 + month_offset + max_day) % 7
+    };
+    // DuckDB takes the hour that occurs twice for standard time.
+    let summer = match european_hour {
+        Some(hour) if year >= EUROPEAN_RULE_YEAR => {
+            (3, find_sunday(2, 31), hour)..(10, find_sunday(6, 31), hour)
+        }
+        None if year >= AMERICAN_RULE_YEAR => {
+            (3, find_sunday(2, 14), 2)..(11, find_sunday(2, 7), 1)
+        }
+        _ => (3, 8, 0)..(11, 8, 0),
+    };
+    Some(!summer.contains(&(month, day, hour)))
 }
 
 fn fits_scale(number: &Number, scale: usize) -> bool {

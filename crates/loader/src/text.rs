@@ -587,7 +587,13 @@ fn settle_columns(
                 "may be a version or a date: create the table first with a VARCHAR column, or set the option `date_order` to read it as a date",
             ));
         }
-        let is_integer = Category::from_type(&column.target.duckdb_type) == Category::Integer;
+        let category = Category::from_type(&column.target.duckdb_type);
+        // A type that this load has inferred may itself rest on the ambiguous value.
+        let has_fractional_type = !source.has_inferred_table
+            && matches!(
+                category,
+                Category::Float { .. } | Category::Decimal { scale: 1.. }
+            );
         column.separator = match (options.decimal, &profile.ambiguous_number) {
             _ if !profile.holds_numbers() => DecimalSeparator::Point,
             (Some(separator), _) => separator,
@@ -600,12 +606,15 @@ fn settle_columns(
             _ if file_has_comma && !file_has_point && delimiter != Some(b',') => {
                 DecimalSeparator::Comma
             }
-            // Where commas separate fields, 1,234 in an integer column has a group of digits.
+            // Where commas separate fields, 1.234 is a fraction and 1,234 is an integer, if the
+            // type of an existing column and its other values agree.
             (None, Some(example))
                 if !file_has_comma
                     && delimiter == Some(b',')
-                    && is_integer
-                    && !example.text.contains('.') =>
+                    && match example.text.contains('.') {
+                        true => has_fractional_type && !profile.suggests_digit_groups(),
+                        false => category == Category::Integer,
+                    } =>
             {
                 DecimalSeparator::Point
             }

@@ -53,6 +53,10 @@ struct Summary {
     group: (f64, usize),
     /// The sum of the numbers that are the sum of their group, if there is one.
     subtotal_sum: Option<f64>,
+    /// The first number other than zero.
+    first_number: Option<f64>,
+    /// Whether the first numbers may be a group with a subtotal, above or below them.
+    may_start_with_group: bool,
 }
 
 fn is_label(text: &str) -> bool {
@@ -86,6 +90,14 @@ fn parse_float(text: &str, separator: DecimalSeparator) -> Option<(f64, usize)> 
 
 impl Summary {
     fn add_number(&mut self, number: f64, scale: usize) {
+        if number != 0.0 {
+            let is_near =
+                |sum: f64, total: f64| (sum - total).abs() <= total.abs() * MAX_ROUNDING_ERROR;
+            let first = *self.first_number.get_or_insert(number);
+            self.may_start_with_group |= is_near(self.sum, number)
+                || (1..MAX_LEVEL_COUNT)
+                    .any(|factor| is_near(self.sum + number - first, factor as f64 * first));
+        }
         self.sum += number;
         self.nonzero_count += usize::from(number != 0.0);
         self.scale = self.scale.max(scale);
@@ -205,8 +217,12 @@ impl Sums<'_> {
         let has_subtotals = self.label_counts[&label_index] > 1
             || self.empty_label_count > 1
             || summary.subtotal_sum.is_some();
+        let max_level_count = match has_subtotals || summary.may_start_with_group {
+            true => MAX_LEVEL_COUNT,
+            false => 1,
+        };
         let level_count = ((summary.nonzero_count - 1) / MIN_LABELED_ROW_COUNT)
-            .clamp(1 + usize::from(has_subtotals), MAX_LEVEL_COUNT);
+            .clamp(1 + usize::from(has_subtotals), max_level_count);
         (1..=level_count).any(|factor| is_multiple(summary.sum - total, factor))
             // Only some groups may have a subtotal.
             || (summary.subtotal_sum).is_some_and(|sum| is_multiple(summary.sum - sum - total, 1))
@@ -240,7 +256,14 @@ pub fn find_total<'a>(
     let last_index = last_rows.iter().rposition(has_number);
     let candidates = Vec::from_iter(last_rows.iter().enumerate().filter_map(|(index, row)| {
         let candidate = Candidate::from_row(row, number_columns, Some(index) == last_index)?;
-        Some((row, candidate))
+        // A label that a later row repeats is a category, such as the total of each day.
+        let is_repeated = candidate.label_index.is_some_and(|column_index| {
+            (last_rows[index + 1..].iter()).any(|later_row| {
+                has_number(later_row)
+                    && later_row.0.column(column_index) == row.0.column(column_index)
+            })
+        });
+        (!is_repeated).then_some((row, candidate))
     }));
     if candidates.is_empty() {
         return Ok(None);

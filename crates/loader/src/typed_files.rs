@@ -16,7 +16,7 @@ use pagelayer_engine_protocol::types::*;
 
 use super::column_types::ColumnType;
 use super::frame_metadata::{
-    PANDAS_KEY, add_range_index, check_extension_types, restore_durations,
+    PANDAS_KEY, check_extension_types, check_range_index, restore_durations,
 };
 use super::typed_precision::{find_changed_value, find_truncated_value};
 use super::{Batches, FileRows, convert_io_error, describe_schema, read_prefix, stream_query};
@@ -66,13 +66,14 @@ pub fn read_parquet(
     let mut rows = stream_query(connection, &query)?;
     if let Some(schema) = original_schema {
         check_extension_types(&schema)?;
-        rows = restore_durations(rows, &schema);
+        rows = restore_durations(rows, &schema, table);
     }
-    add_range_index(rows, pandas_metadata.as_deref(), table, || {
+    check_range_index(&rows.0, pandas_metadata.as_deref(), table, || {
         let sql = format!("SELECT count(*)::VARCHAR FROM ({query})");
         let count = instance.connect()?.query_value(&sql, &[])?;
         Ok(count.and_then(|count| count.parse().ok()).unwrap_or(0))
-    })
+    })?;
+    Ok(rows)
 }
 
 /// The schema that Arrow's Parquet writers store beside the file's own. `path` is a literal.
@@ -133,11 +134,12 @@ pub fn read_arrow(
     let (schema, batches) = open_arrow(path)?;
     check_extension_types(&schema)?;
     let pandas_metadata = schema.metadata().get(PANDAS_KEY).cloned();
-    add_range_index((schema, batches), pandas_metadata.as_deref(), table, || {
+    check_range_index(&schema, pandas_metadata.as_deref(), table, || {
         (open_arrow(path)?.1)
             .map(|batch| Ok(batch?.num_rows()))
             .sum()
-    })
+    })?;
+    Ok((schema, batches))
 }
 
 fn open_arrow(path: &Path) -> EngineResult<(SchemaRef, Batches)> {

@@ -13,7 +13,7 @@ use pagelayer_engine_protocol::types::*;
 
 use super::column_types::{ColumnType, NULL_TYPE, find_member};
 use super::json_columns::check_json_values;
-use super::nested_text::check_quoting;
+use super::nested_text::NestedSyntax;
 use super::numbers::has_code_prefix;
 use super::precision::{CODE_PROBLEM, Category, InvalidValue, check_blob_text};
 
@@ -137,11 +137,11 @@ fn check_values(
     if source == target || values.array.is_empty() || source.is_leaf(NULL_TYPE) {
         return Ok(None);
     }
+    if source.is_leaf("BLOB") && (target.is_leaf("VARCHAR") || target.is_leaf("JSON")) {
+        return find_changed_bytes(values, target);
+    }
     if target.is_leaf("VARCHAR") {
-        return match source.is_leaf("BLOB") {
-            true => find_escaped_bytes(values),
-            false => Ok(None),
-        };
+        return Ok(None);
     }
     let sources: Vec<(&str, &ColumnType)> = match source {
         Leaf(name, _) if name == "JSON" => {
@@ -222,14 +222,28 @@ fn check_values(
     Ok(None)
 }
 
-/// The cast of a BLOB to text does not decode it, and writes these bytes as `\xC3`.
-fn find_escaped_bytes(values: &Values) -> EngineResult<Option<InvalidValue>> {
+/// The cast of a BLOB to text does not decode it, and writes some bytes as `\xC3`. The cast to JSON
+/// makes a string of that text, even if it is an array or an object.
+fn find_changed_bytes(values: &Values, target: &ColumnType) -> EngineResult<Option<InvalidValue>> {
     let is_escaped = |byte: &u8| !matches!(byte, b' '..=b'~') || b"\\'\"".contains(byte);
+    let is_container = |blob: &[u8]| {
+        serde_json::from_slice::<serde_json::Value>(blob)
+            .is_ok_and(|value| value.is_array() || value.is_object())
+    };
+    let is_json = target.is_leaf("JSON");
     let blobs = cast(&values.array, &DataType::LargeBinary)?;
     let mut blobs = blobs.as_binary::<i64>().iter().flatten();
-    let problem = "is binary, and the type VARCHAR would store some of its bytes as escapes: write the column as text, or use a BLOB column and decode()";
-    Ok((blobs.position(|blob| blob.iter().any(is_escaped)))
-        .map(|index| values.describe_value(index, problem)))
+    let problem = match is_json {
+        true => {
+            "is binary, and the type JSON would store it as a string: write the column as text, or use a BLOB column and decode()"
+        }
+        false => {
+            "is binary, and the type VARCHAR would store some of its bytes as escapes: write the column as text, or use a BLOB column and decode()"
+        }
+    };
+    let index =
+        blobs.position(|blob| blob.iter().any(is_escaped) || (is_json && is_container(blob)));
+    Ok(index.map(|index| values.describe_value(index, problem)))
 }
 
 fn check_texts(
@@ -238,13 +252,11 @@ fn check_texts(
     target: &ColumnType,
     is_inferred_target: bool,
 ) -> EngineResult<Option<InvalidValue>> {
-    let depth = match target {
-        // Only a text member takes text.
-        ColumnType::Union(_) => return Ok(None),
-        // DuckDB reads this type's text as JSON.
-        ColumnType::List(element, length) if element.is_leaf("JSON") && length.is_empty() => 0,
-        _ => target.get_depth(),
-    };
+    // Only a text member takes text.
+    if matches!(target, ColumnType::Union(_)) {
+        return Ok(None);
+    }
+    let nested_syntax = NestedSyntax::new(target);
     let check_text = |text: &str| match target {
         ColumnType::Leaf(name, _) if name == "BLOB" => check_blob_text(text),
         ColumnType::Leaf(_, category)
@@ -253,7 +265,7 @@ fn check_texts(
             Err(CODE_PROBLEM)
         }
         ColumnType::Leaf(_, category) => category.check_precision(text),
-        _ => check_quoting(text, depth),
+        _ => nested_syntax.check_text(text),
     };
     let texts = cast(&values.array, &DataType::Utf8View)?;
     let invalid_value = (texts.as_string_view().iter().enumerate()).find_map(|(index, text)| {
@@ -364,8 +376,14 @@ pub fn find_truncated_value(batch: RecordBatch) -> EngineResult<Option<InvalidVa
             _ => None,
         };
         if let Some(index) = index {
+            let advice = match array.data_type() {
+                DataType::Duration(_) => {
+                    ": round it to microseconds, or load it from Parquet into a BIGINT column"
+                }
+                _ => "",
+            };
             let problem = format!(
-                "is more precise than DuckDB's type for {}",
+                "is more precise than DuckDB's type for {}{advice}",
                 array.data_type()
             );
             return Ok(Some(values.describe_value(index, &problem)));

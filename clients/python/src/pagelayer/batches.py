@@ -214,12 +214,17 @@ def get_spool(data: Any) -> Spool:
     return spool
 
 
-# The targets whose last ingest has failed, and may have consumed rows of a stream.
-_failed_targets: set[Hashable] = set()
+# The targets of the failed ingests that may have consumed rows of a stream. Each value is whether
+# a stream with rows has been stored in that target since.
+_failed_targets: dict[Hashable, bool] = {}
 
 
 def ingest_replayable(
-    data: Any, target: Hashable, ingest: Callable[[Replayable, int], None], checks_row_count: bool
+    data: Any,
+    target: Hashable,
+    ingest: Callable[[Replayable, int], None],
+    checks_row_count: bool,
+    replaces_rows: bool,
 ) -> None:
     """Calls `ingest` with all rows of `data` and their count, also if an earlier call has failed.
 
@@ -239,17 +244,22 @@ def ingest_replayable(
         spool = None
         try:
             spool = get_spool(data)
-            if spool.row_count == 0 and target in _failed_targets and not checks_row_count:
+            # The stream that was stored since the failure may have had another source.
+            may_be_exhausted = target in _failed_targets and (
+                replaces_rows or not _failed_targets[target]
+            )
+            if spool.row_count == 0 and may_be_exhausted and not checks_row_count:
                 raise ValueError(
-                    "data has no rows, and its source may be exhausted, because the last ingest of "
+                    "data has no rows, and its source may be exhausted, because an ingest of "
                     "a stream into this table has failed: repeat that with the same reader or a "
                     "new source, or pass an empty table"
                 )
             ingest(Replayable(spool.open_stream, spool.estimate_size_bytes), spool.row_count)
         except BaseException:
             if spool is None or spool.row_count:
-                _failed_targets.add(target)
+                _failed_targets[target] = False
             raise
         if isinstance(data, pa.RecordBatchReader):
             _spools_by_reader[data] = None
-    _failed_targets.discard(target)
+        if spool.row_count and target in _failed_targets:
+            _failed_targets[target] = True

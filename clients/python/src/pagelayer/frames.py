@@ -2,7 +2,7 @@
 
 import datetime
 import sys
-from collections.abc import Iterable, Mapping, Sequence, Sized
+from collections.abc import Iterable, Iterator, Mapping, Sequence, Sized
 from typing import Any
 
 import pyarrow as pa
@@ -41,13 +41,26 @@ def convert_to_table(data: Any) -> pa.Table:
 
 
 def convert_columns(columns: Mapping[str, Any]) -> pa.Table:
+    # The conversion would exhaust an iterator before its values are checked.
+    columns = {
+        name: list(source) if isinstance(source, Iterator) else source
+        for name, source in columns.items()
+    }
     table = pa.table(columns)
     for (name, source), column in zip(columns.items(), table.columns, strict=True):
-        if isinstance(source, list | tuple) and (
-            pa.types.is_temporal(column.type) or pa.types.is_nested(column.type)
-        ):
+        value_type = column.type.value_type if pa.types.is_dictionary(column.type) else column.type
+        may_change = pa.types.is_temporal(value_type) or pa.types.is_nested(value_type)
+        if may_change and has_python_objects(source):
             check_column_values(name, source, column)
     return table
+
+
+def has_python_objects(source: Any) -> bool:
+    """Whether Arrow infers the type of the column `source` from its values."""
+    if (dtype := getattr(source, "dtype", None)) is not None:
+        return str(getattr(getattr(dtype, "categories", None), "dtype", dtype)) == "object"
+    protocols = ("__arrow_array__", "__arrow_c_array__", "__arrow_c_stream__")
+    return not any(hasattr(source, protocol) for protocol in protocols)
 
 
 def check_column_values(name: str, source: Iterable[Any], column: pa.ChunkedArray) -> None:

@@ -245,8 +245,10 @@ class Writer:
                 if key not in self._uncertain_writes:
                     self._uncertain_row_counts.pop(key, None)
 
-        target = self._options[AUTHORIZATION_OPTION], catalog, schema, table
-        ingest_replayable(data, target, ingest_rows, key in self._uncertain_row_counts)
+        # Only the gateway knows which schema an unqualified name is in.
+        target = self._options[AUTHORIZATION_OPTION], table.lower()
+        checks_row_count = key in self._uncertain_row_counts
+        ingest_replayable(data, target, ingest_rows, checks_row_count, mode == "replace")
 
     def execute(
         self,

@@ -15,6 +15,8 @@ from pagelayer.dbapi.tokens import Tokens
 
 PATH_SETTINGS = ("file_search_path", "home_directory")
 FILE_URI_PATTERN = re.compile(r"^file:(//localhost(?=/))?")
+FILE_FUNCTION_PREFIXES = ("read_", "sniff_", "query")
+TABLE_KEYWORDS = ("from", "join", "table", "pivot", "unpivot", "describe", "summarize")
 FALSE_LITERALS = ("false", "0")
 
 
@@ -92,6 +94,28 @@ def may_read_during_bind(call: str, paths: Any) -> bool:
     records = values.get("records", "true" if has_several_columns else "auto")
     is_detected = values.get("auto_detect", "false") not in FALSE_LITERALS
     return is_detected or records not in ("true", "false")
+
+
+def has_file_function(sql: str) -> bool:
+    """Whether `sql` calls a function that may read the file that its argument names."""
+    tokens = Tokens(sql)
+    return any(
+        tokens.get_word(index).strip('"').startswith(FILE_FUNCTION_PREFIXES)
+        and tokens.get_word(index + 1) == "("
+        for index in range(len(tokens))
+    )
+
+
+def list_quoted_tables(sql: str) -> list[str]:
+    """Returns the strings and quoted names in `sql` that may stand in the place of a table."""
+    tokens, texts, has_from = Tokens(sql), [], False
+    for index in range(len(tokens)):
+        previous = tokens.get_word(index - 1)
+        has_from |= previous == "from"
+        may_be_table = previous in TABLE_KEYWORDS or (has_from and previous in (",", "("))
+        if may_be_table and tokens.get_word(index).startswith(("'", '"')):
+            texts.append(tokens.read_name(index)[0][0])
+    return texts
 
 
 def list_possible_paths(sql: str, is_executed_once: bool) -> tuple[list[str], bool]:

@@ -328,8 +328,14 @@ class Router:
                 if not is_executed_once or pipes.may_read_during_bind(call, argument):
                     self.instance.pipes.check_has_no_pipe(argument)
         if names := self._list_attached_reads(request):
-            for definition in self.instance.list_attached_definitions(names):
-                self._check_definition_reads_no_pipe(request, definition, is_executed_once)
+            definitions = self.instance.list_attached_definitions(names)
+            # One definition may pass its strings to a function in another.
+            has_file_function = any(map(pipes.has_file_function, definitions))
+            for definition in definitions:
+                if has_file_function:
+                    self._check_definition_reads_no_pipe(request, definition, is_executed_once)
+                else:
+                    self.instance.pipes.check_has_no_pipe(pipes.list_quoted_tables(definition))
 
     def _check_definition_reads_no_pipe(
         self, request: Request, definition: str, is_executed_once: bool
