@@ -6,7 +6,7 @@
 - Status: open
 - Found by: a model that tested overload and resource limits
 - Test: `tests/regressions/test_failing_vacuum_causes_failovers.py`
-- Known issue: If a table's last row groups hold more than `--engine-memory-limit`, as with values of several MB, the vacuum causes one failover of each gateway, and then rests for an hour or more. Set `--vacuum-percent=0`.
+- Known issue: If values of several MB are inside a STRUCT, LIST or MAP, or in a table of over 16 million rows, the vacuum can run out of memory. That causes one failover of each gateway, and then the vacuum rests for an hour or more. Set `--vacuum-percent=0`.
 
 ## Symptom
 
@@ -18,11 +18,28 @@ The vacuum merges those row groups and pins a vector of up to 2,048 values. Runn
 
 ## Fix
 
-Partly fixed. After a vacuum has run out of memory, its gateway runs none for an hour, and for twice as long after each further failure (`VacuumBackoff`). So each gateway fails once in that time, instead of at nearly every seal.
+Fixed for text and BLOB columns. Before a vacuum, the engine estimates the largest vector that DuckDB's merge rule would write, from each segment's total string length, or its block count before storage version 2.0
+(`vacuum/large_values.rs`). Above three quarters of the limit it checkpoints without a vacuum, and logs the table. In plain DuckDB the vacuum failed at 1.01 to 1.34 times the limit (8 runs: values of 0.1 to 4 MB, two storage versions).
+The script now passes, with no failover during the load or after it.
 
-The first failover remains. Predicting it was rejected on paper: DuckDB has one vacuum setting for all tables, so one table of large values that is never merged would stop the vacuum of every table for good.
-Suggested: estimate each mergeable row group's vectors from the checkpoint's metadata, with DuckDB's merge rules.
+The estimate misses these. Only the first was run:
+
+- Nested columns, if the table has no large top-level value. `stats()` on every nested type at each seal seemed too likely to meet an internal error of DuckDB. The next attempt should query their text fields by path.
+- Tables of over 2^24 rows, or with a column named `rowid`.
+- Tables that the 200 ms of one checkpoint do not reach.
+- Compressed values before storage version 2.0, values that an UPDATE or a bulk load writes unnoticed, and merges that only uneven deletes allow.
+
+For those, a gateway whose vacuum has run out of memory runs none for an hour, and for twice as long after each further failure (`VacuumBackoff`).
+
+Rejected:
+
+- A checkpoint without a vacuum and then one with it, so that a failure needs only a reopen. DuckDB's second checkpoint did nothing, because the WAL was empty.
+- A reopen with the WAL. It worked in plain DuckDB, but would have to repeat a failover's preparation of the replay (I13) within a term.
+- A higher limit for the vacuum. A merged row group of 250 values of 1 MB could not be read under a limit of 128 MiB.
 
 ## Cost
 
-While the vacuum is suspended, no table's small or partly deleted row groups are merged. `status` does not report that.
+While the vacuum is suspended, no table's small or partly deleted row groups are merged, because DuckDB has one setting for all tables. `status` does not report that. The suspension starts at three quarters of the limit, where a vacuum could still succeed.
+
+Each checkpoint runs one `duckdb_memory()` query. Changed tables are examined after an engine's start, after writes of strings of 4 KiB or more, and while a table has large values. No further table is begun after 200 ms.
+With such strings written to 50 tables before each seal, the checkpoint took 83 to 206 ms instead of 31 to 89 ms (three alternating runs of five seals, on a loaded machine).

@@ -7,6 +7,7 @@ import pyarrow as pa
 import pytest
 from adbc_driver_manager import Error
 
+from harness import wait_until
 from tests.regressions.availability_support import (
     CheckError,
     check_condition,
@@ -14,8 +15,10 @@ from tests.regressions.availability_support import (
     create_gateway_client,
     list_log_lines,
 )
+from tests.test_row_groups import get_row_group_sizes
 
 VACUUM_FAILURE = "the sequencer failed: outcome unknown: seal failed: IO Error: Checkpoint failed"
+DOCUMENT = "repeat(md5(range::TEXT), 31250)"
 
 
 def list_term_ends(start_cluster, text, batch_count, max_count):
@@ -43,9 +46,6 @@ def list_term_ends(start_cluster, text, batch_count, max_count):
     return term_ends
 
 
-@pytest.mark.xfail(
-    strict=True, raises=CheckError, reason="the checkpoint's vacuum runs out of memory"
-)
 def test_seals_of_large_documents_keep_the_term(start_cluster):
     term_ends = list_term_ends(start_cluster, "the term has ended", 42, 0)
     check_condition(not term_ends, term_ends)
@@ -54,3 +54,75 @@ def test_seals_of_large_documents_keep_the_term(start_cluster):
 def test_each_gateway_fails_at_most_once(start_cluster):
     term_ends = list_term_ends(start_cluster, VACUUM_FAILURE, 60, 2)
     assert len(term_ends) <= 2, term_ends
+
+
+def start_with_documents(start_cluster, column_type, storage_version="v2.0.0"):
+    arguments = ["--vacuum-percent=90", f"--storage-version={storage_version}"]
+    cluster = start_cluster(*create_arguments(*arguments, engine_memory="64MiB", mounts=1))
+    cluster.execute(f"CREATE TABLE documents (body {column_type})")
+    return cluster
+
+
+def insert_documents(cluster, expression, batch_count):
+    """Seals each batch of 8 MB, and returns the failures of vacuums."""
+    for _ in range(batch_count):
+        client = create_gateway_client(cluster)
+        client.send_sql(f"INSERT INTO documents SELECT {expression} FROM range(8)")
+        cluster.run_cli("seal", check=False)
+    return list_log_lines(cluster, "gateway", VACUUM_FAILURE)
+
+
+def wait_for_vacuum(cluster):
+    """Creates three row groups, and waits until a vacuum has merged them."""
+    cluster.execute(
+        "CREATE OR REPLACE TABLE numbers AS FROM range(300000)",
+        "DELETE FROM numbers WHERE range % 4 > 0",
+    )
+
+    def is_merged():
+        cluster.execute("CREATE OR REPLACE TABLE marker AS SELECT 1")
+        return get_row_group_sizes(cluster, "numbers") == [75000]
+
+    wait_until(is_merged, "the row groups are merged", 60)
+
+
+@pytest.mark.parametrize("storage_version", ["v2.0.0", "v1.0.0"])
+def test_vacuum_is_suspended_until_the_documents_are_deleted(start_cluster, storage_version):
+    cluster = start_with_documents(start_cluster, "TEXT", storage_version)
+    assert not insert_documents(cluster, DOCUMENT, 12)
+    assert list_log_lines(cluster, "gateway", "vacuums are suspended, because")
+    # The next engine finds the documents only in the file.
+    cluster.kill_process(cluster.get_active_gateway())
+    for _ in range(3):
+        create_gateway_client(cluster).execute("CREATE OR REPLACE TABLE marker AS SELECT 1")
+        cluster.seal()
+    assert not list_log_lines(cluster, "gateway", VACUUM_FAILURE)
+    assert cluster.execute("SELECT count(*) FROM documents") == [(96,)]
+    cluster.execute("DELETE FROM documents")
+    wait_for_vacuum(cluster)
+
+
+def test_few_documents_among_short_values_suspend_no_vacuum(start_cluster):
+    cluster = start_with_documents(start_cluster, "TEXT")
+    cluster.execute("INSERT INTO documents SELECT range::TEXT FROM range(5000)")
+    assert not insert_documents(cluster, DOCUMENT, 2)
+    wait_for_vacuum(cluster)
+    assert not list_log_lines(cluster, "gateway", "vacuums are suspended")
+
+
+@pytest.mark.parametrize(
+    "max_failure_count",
+    [
+        2,
+        pytest.param(
+            0,
+            marks=pytest.mark.xfail(
+                strict=True, raises=CheckError, reason="the estimate omits nested columns"
+            ),
+        ),
+    ],
+)
+def test_failovers_of_nested_documents_are_limited(start_cluster, max_failure_count):
+    cluster = start_with_documents(start_cluster, "STRUCT(content TEXT)")
+    failures = insert_documents(cluster, f"{{content: {DOCUMENT}}}", 14)
+    check_condition(len(failures) <= max_failure_count, failures)

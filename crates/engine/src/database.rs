@@ -150,7 +150,11 @@ impl Database {
                         },
                         instance: Mutex::default(),
                     },
-                    vacuum: Vacuum::new(options.vacuum_share, settings.thread_count),
+                    vacuum: Vacuum::new(
+                        options.vacuum_share,
+                        settings.thread_count,
+                        settings.memory_limit_bytes,
+                    ),
                     view_comments: ViewComments::default(),
                 })
             };

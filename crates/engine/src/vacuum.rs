@@ -5,6 +5,8 @@
 
 #![allow(clippy::disallowed_methods, reason = "the engine is never simulated")]
 
+mod large_values;
+
 use std::collections::BTreeMap;
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::{Duration, Instant};
@@ -14,6 +16,7 @@ use pagelayer_engine_protocol::frame::Rows;
 use pagelayer_engine_protocol::types::{EngineError, EngineResult, TableName, VacuumMode};
 use parking_lot::Mutex;
 
+use self::large_values::LargeValues;
 use crate::duckdb::{Connection, Input, Instance};
 use crate::tables::find_insert_target;
 
@@ -34,6 +37,7 @@ pub struct Vacuum {
     /// For one table in one checkpoint, so that they all run at once.
     task_count: usize,
     schedule: Mutex<Schedule>,
+    large_values: Mutex<LargeValues>,
     /// Where the search for each table's last row starts.
     row_id_hints: Mutex<BTreeMap<TableName, u64>>,
 }
@@ -46,7 +50,7 @@ struct Schedule {
 }
 
 impl Vacuum {
-    pub fn new(share: f64, thread_count: Option<usize>) -> Self {
+    pub fn new(share: f64, thread_count: Option<usize>, memory_limit_bytes: u64) -> Self {
         let core_count = std::thread::available_parallelism().map_or(1, usize::from);
         Self {
             share,
@@ -56,6 +60,7 @@ impl Vacuum {
                 last_started_at: Instant::now(),
                 last_duration: Duration::ZERO,
             }),
+            large_values: Mutex::new(LargeValues::new(memory_limit_bytes)),
             row_id_hints: Mutex::default(),
         }
     }
@@ -71,7 +76,7 @@ impl Vacuum {
         let set_task_count = |connection: &Connection, task_count: usize| {
             connection.run(&format!("SET GLOBAL {VACUUM_SETTING} = {task_count}"))
         };
-        if mode == VacuumMode::Skip {
+        if !self.admit_vacuum(instance, connection, mode) {
             set_task_count(connection, 0)?;
             return connection.run("CHECKPOINT").map(drop);
         }
@@ -107,6 +112,16 @@ impl Vacuum {
             };
         }
         result
+    }
+
+    /// Returns whether the checkpoint that follows may vacuum.
+    fn admit_vacuum(&self, instance: &Instance, connection: &Connection, mode: VacuumMode) -> bool {
+        if self.task_count == 0 {
+            return false;
+        }
+        let mut large_values = self.large_values.lock();
+        large_values.detect_new_values(connection);
+        mode == VacuumMode::Run && !large_values.has_unmergeable_table(instance)
     }
 
     /// Deletes the rows with the last `row_count` row ids and inserts them again, in order, and
