@@ -23,7 +23,17 @@ An INSERT into a unique index loads its pages in the statement, which can fail a
 The commit's reserve ([growing-index-halts-the-database.md](growing-index-halts-the-database.md)) covers indexes up to 2.5 times the limit. Two further fixes were rejected on paper.
 A refusal by row count would also refuse large deletes of adjacent keys, which load few pages and work today. A commit without a limit could be acknowledged and then not fit in the replay, which halts the database.
 
-Suggested: look up the changed keys before the commit, so that the pages load while a failure is harmless. DuckDB has no call for that.
+Looking up the changed keys before the commit loads the pages while a failure is harmless. That was tried in plain DuckDB, one run each, with 2.5 million text keys and about 25,000 deleted rows:
+
+| Lookup on a second connection | Index memory before the commit | After it | Lookup time |
+| --- | --- | --- | --- |
+| None | 4 MiB | 328 MiB | |
+| `INSERT ... ON CONFLICT DO NOTHING` | 4 MiB | 328 MiB | 0.4 s |
+| `WHERE id IN (...)`, 1,000 keys each | 332 MiB | 328 MiB | 1.0 s |
+| The same, for adjacent keys | 8 MiB | 2 MiB | 0.5 s |
+
+So index scans work, and tell scattered keys from adjacent ones. It was not built: the engine would have to capture the old keys of every DELETE, UPDATE and MERGE, and the lookups took several times as long as the commit that followed.
+The next attempt should do that only if the stored index exceeds the commit's reserve, and under that reserve. Composite and non-unique indexes were not tried.
 
 ## Cost
 

@@ -23,6 +23,9 @@ The staging table has no CHECK any more, so a `MERGE` can delete such a row, or 
 It stays open for a row that remains: it moves to the newest partition, and DuckDB checks each insert. Refusing to partition the table would also refuse `CHECK (ts <= now())`, which old rows always pass.
 A cure must update the rows in their own partitions, and merging partitions has none.
 
+Two ways were tried in plain DuckDB 2.0.1. A CHECK cannot be suspended for the move, because `ALTER TABLE` neither drops nor adds one. Copying whole rows back with an UPDATE fails too, because assigning a checked column its own value runs the CHECK.
+An UPDATE of only other columns passes, unless one is a list. So the next attempt must keep each staged row's partition and row id, and assign only the columns that its `WHEN` clause sets.
+
 ## Cost
 
 Not measured.
