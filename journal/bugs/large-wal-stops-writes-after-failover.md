@@ -23,6 +23,9 @@ The engine's reads would not show progress, because it builds indexes without an
 
 The whole WAL is still replayed. Starting from the last fork needs another recovery point: the engine's later WAL refers to row ids and blocks of its own file, not of the fork's. That was not attempted.
 
+The index takes nearly all of the time. In plain DuckDB, a WAL of 2 million random text keys (72 MB) opened in 6.4 s with a primary key and in 0.3 s without; the load itself took 9.1 s (one run, on a loaded machine).
+So reading the WAL faster gains little. The next attempt should have the standby replay the WAL ahead of a failover, or recover from the fork and log statements from there on. Each is a redesign.
+
 Both scripts still miss their bound of 15 s: in one run each on a loaded machine, writes resumed after 33 s with 3.9 million rows, and after 34 s with 8 million. The tests do not port that bound.
 
 ## Cost
