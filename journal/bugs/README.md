@@ -103,34 +103,59 @@ Each comes from reading, or from one run. None has a test.
 | Rank | Id | Bug |
 | --- | --- | --- |
 | 1 | new | [A filter on the date of a TIMESTAMPTZ_NS loses rows on every day](zoned-cast-filter-skips-rows.md) |
-| 2 | new | [During an upgrade, a gateway of 0.3.0 refuses the retry of a load that a newer one has stored](load-retry-is-refused-after-a-failback.md) |
+| 2 | new | [A keyed conditional definition is skipped if its key is reused after another `USE`](keyed-definition-with-exists-is-skipped.md) |
+| 2 | new | [A keyed transaction is skipped if its key is reused after a `USE` that changes only its sources](keyed-transaction-with-other-sources-is-skipped.md) |
 | 2 | writes-38 | [A proxy that retries applies an HTTP write without a key twice](proxy-repeats-http-write.md) |
+| 2 | new | [A restore forgets the fences if the replaced snapshot cannot be read](restore-of-a-damaged-database-forgets-fences.md) |
+| 2 | new | [A stock client writes to another database that has taken over a gateway's address](stock-client-follows-a-reused-address.md) |
 | 2 | new | [`timestamptz::DATE = day` drops the rows of a day's 25th hour](date-filter-drops-the-25th-hour.md) |
 | 2 | new | [A filter on the date of a TIMESTAMPTZ column makes a join in WHERE a cross product](date-filter-makes-a-join-a-cross-product.md) |
 | 2 | new | [`extract(year FROM x) = 2020` matches no row of a TIMESTAMP_NS column](extract-from-nanoseconds-matches-no-row.md) |
 | 2 | answers-21 | [Another token's failed allocation arrives as a value](failed-allocation-arrives-as-a-value.md) |
+| 2 | new | [Over HTTP, an equality of rows compares a string parameter as text](http-row-of-strings-compares-as-text.md) |
+| 2 | new | [Over HTTP, a list does not equal a JSON array after a parameter in arithmetic](json-array-after-arithmetic-compares-as-text.md) |
 | 2 | answers-22 | [POSITIONAL JOIN of a partitioned table pairs the wrong rows](positional-join-of-partitions-pairs-wrong-rows.md) |
+| 2 | new | [A reader's join in WHERE becomes a cross product on a 25-hour day](reader-join-beside-a-subquery-is-a-cross-product.md) |
 | 2 | new | [A semi join on inequalities turns NULLs into other values](semi-join-on-inequalities-loses-nulls.md) |
 | 2 | answers-25 | [Snapshots of two databases share size and mtime](two-databases-share-an-mtime.md) |
 | 2 | clients-27 | [A load guesses numbers and separators](load-guesses-numbers-and-separators.md) |
 | 2 | clients-28 | [A load takes a row for the header, or a total for a row](load-mistakes-headers-and-totals.md) |
 | 2 | clients-22 | [The Python package of 0.2.0 reports a stored write as failed](old-package-denies-a-stored-write.md) |
+| 2 | new | [`connect` loses the rows of a pipe whose path an attached view computes](pipe-with-a-computed-path-loses-rows.md) |
 | 2 | new | [A commit that loads more index pages than its memory reserve causes a failover](commit-that-loads-a-large-index-fails-over.md) |
 | 2 | availability-7 | [A vacuum that runs out of memory causes a failover](failing-vacuum-causes-failovers.md) |
 | 2 | availability-4 | [A failover beside a long transaction stops writes until the whole WAL is replayed](large-wal-stops-writes-after-failover.md) |
 | 2 | availability-6 | [One statement's memory fails other clients' commits and connections](memory-of-one-statement-fails-others.md) |
 | 3 | new | [A table with a default of over 38 digits refuses every INSERT statement](bignum-default-refuses-inserts.md) |
+| 3 | new | [An update of an INTERVAL can fail on the CHECK of another column](interval-update-checks-other-columns.md) |
+| 3 | new | [Some valid updates of an INTERVAL are refused as inexact](interval-update-of-a-referenced-table-is-refused.md) |
+| 3 | new | [The retry of a write that 0.3.0 committed during a failback is refused](key-of-a-failback-is-refused.md) |
+| 3 | new | [A transaction that first uses a sequence after a change is refused beside a spill](late-sequence-is-refused-beside-a-spill.md) |
 | 3 | new | [A MERGE on a partitioned table fails if an old row no longer passes a CHECK](partitioned-merge-checks-old-rows-again.md) |
+| 3 | new | [Any spill refuses scripts that create a sequence, and a late sequence fails other clients' commits](spill-refuses-scripts-with-a-new-sequence.md) |
 | 3 | new | [An explicit decimal cast in a macro, a lambda or a reused alias is refused as an implicit one](explicit-decimal-cast-is-refused.md) |
+| 3 | new | [Over JDBC, `? * ?` with two small longs overflows](jdbc-product-of-longs-overflows.md) |
+| 3 | new | [On the PostgreSQL port, `FETCH 0` returns no row](postgres-fetch-zero-returns-no-row.md) |
 | 3 | new | [The check for rounded decimals refuses queries whose results were exact](rounding-check-refuses-exact-results.md) |
+| 3 | new | [`connect` refuses an attached view that has the name of a device as data](device-name-in-an-attached-view-is-refused.md) |
+| 3 | new | [A keyed load stops at a file that 0.3.0 loaded and the new rules refuse](keyed-load-stops-at-a-file-of-the-previous-release.md) |
+| 3 | new | [A load refuses a title such as `Generated,2026-01-05` above a header of two columns](load-refuses-a-title-of-two-columns.md) |
+| 3 | new | [A load refuses Parquet durations for the BIGINT column of an earlier load](load-refuses-durations-for-a-numeric-column.md) |
+| 3 | new | [A load refuses a comma-separated file whose numbers all have three decimal places](load-refuses-three-decimal-places.md) |
+| 3 | new | [A gateway that was down during an engine crash repeats that crash](absent-gateway-repeats-a-crash.md) |
 | 3 | availability-35 | [Full or failing disks fail queries on the gateway, or are reported as `invalid`](disk-faults-fail-gateway-requests.md) |
 | 3 | new | [A temporary table stays at the limit of temporary indexes after `DROP INDEX`](dropped-temporary-index-keeps-its-memory.md) |
 | 3 | availability-27 | [An innocent statement is refused for 10 minutes](innocent-statement-is-quarantined.md) |
 | 3 | new | [An index chunk without a valid copy stops collection and membership changes](lost-index-chunk-stops-reconciliation.md) |
+| 3 | new | [A restart of all metadata nodes at once forgets a dead mount](metadata-outage-forgets-dead-mount.md) |
+| 3 | new | [A leader that is elected during a slow seal can delay its publication, if the gateway's clock is ahead](new-leader-delays-a-publication.md) |
+| 3 | new | [`node remove` of a lost host waits, if the power failed directly after a clone had stopped](node-remove-waits-after-an-early-power-loss.md) |
 | 3 | availability-11 | [One query passes an engine's memory ceiling](one-query-exceeds-the-memory-ceiling.md) |
 | 3 | availability-28 | [One token takes all engines, sessions, transactions or idempotency keys](one-token-takes-shared-limits.md) |
 | 3 | availability-22 | [One open transaction makes snapshots over a minute old](open-transaction-delays-snapshots.md) |
+| 3 | new | [Reconnecting to `snapshots/<id>` does not cure a lost lease](reconnect-to-a-snapshot-id-stays-stale.md) |
 | 3 | availability-33 | [With two of three metadata nodes up, a restarted one does not vote](restarted-metadata-node-does-not-vote.md) |
+| 3 | new | [A service's `--statement-timeout` does not limit a whole type inference](type-inference-ignores-the-services-timeout.md) |
 | 3 | availability-23 | [An unrelated transaction fails or stalls a write to another table](unrelated-transaction-fails-a-write.md) |
 
 ## Fixed bugs
@@ -180,6 +205,7 @@ Each comes from reading, or from one run. None has a test.
 | 1 | answers-7 | [A JDBC script or a pipeline read several snapshots](pipeline-reads-several-snapshots.md) |
 | 1 | answers-12 | [A pooled connection kept one token's PIVOT values for the next](pivot-values-stay-on-pooled-connection.md) |
 | 1 | answers-8 | [A `Reader` loses its schema at a refresh, and reads another table](reader-refresh-resets-schema.md) |
+| 1 | new | [A reader's script returns no rows if its query is not its last statement](reader-script-drops-its-rows.md) |
 | 1 | answers-1 | [The analysis substituted parameters as text, so a dashboard changed its answer, and another token's](reuse-substitutes-parameters-as-text.md) |
 | 1 | new | [On the PostgreSQL port, a lookup by a composite key compares text, and finds no row](row-equality-compares-text.md) |
 | 1 | answers-15 | [One stored object of any writer stopped other tokens' queries](stored-object-stops-other-tokens-queries.md) |
@@ -215,6 +241,7 @@ Each comes from reading, or from one run. None has a test.
 | 2 | new | [A UNIQUE index is lost if its rebuild at an engine's start fails](failed-index-rebuild-admits-duplicates.md) |
 | 2 | writes-32 | [A failover drops a UNIQUE index that names a temporary type](failover-drops-unique-index.md) |
 | 2 | new | [A gateway halts on old failures although another gateway has served since](halt-outlives-another-gateways-term.md) |
+| 2 | new | [The retry of an HTTP write with an array or a long number is refused after the upgrade](http-retry-is-refused-after-the-upgrade.md) |
 | 2 | writes-29 | [After a timed-out begin or commit, ADBC's ingests are lost or stored wrongly](ingest-after-timed-out-begin-or-commit.md) |
 | 2 | new | [`UPDATE t SET interval_column = ? WHERE id = ?` fails, or is lost, on a referenced table](interval-update-misnumbers-parameters.md) |
 | 2 | new | [The workaround for equal intervals repeats rows in a trigger's MERGE, and checks other columns again](interval-workaround-changes-other-results.md) |
@@ -223,6 +250,7 @@ Each comes from reading, or from one run. None has a test.
 | 2 | new | [A keyed transaction that uses two schemas is skipped if its key is reused after another `USE`](keyed-transaction-over-two-schemas-is-skipped.md) |
 | 2 | writes-35 | [A large ingest fires a statement trigger several times](large-ingest-fires-statement-trigger-twice.md) |
 | 2 | new | [A metadata leader whose clock is ahead erases the hourly history](leader-clock-erases-history.md) |
+| 2 | new | [During an upgrade, a gateway of 0.3.0 refuses the retry of a write that a newer one has stored](load-retry-is-refused-after-a-failback.md) |
 | 2 | new | [Pages stay lost after read errors have ended, so replication is reported complete too early](lost-mark-outlives-read-errors.md) |
 | 2 | new | [A lost session can go unnoticed beyond 262,144 records](lost-session-is-unnoticed-beyond-the-record-limit.md) |
 | 2 | new | [A volatile subquery in a macro runs once for each partition](macro-subquery-repeats-per-partition.md) |
@@ -254,12 +282,14 @@ Each comes from reading, or from one run. None has a test.
 | 2 | new | [A `Writer` writes to another database that has taken over a gateway's address](writer-follows-a-reused-address.md) |
 | 2 | writes-36 | [Three writes that DuckDB refuses succeed, and change stored tables](writes-that-duckdb-refuses-succeed.md) |
 | 2 | answers-26 | [An error shows another token's SQL](checkpoint-error-shows-other-tokens-sql.md) |
+| 2 | new | [On the PostgreSQL port, a composite key with a TIMESTAMP_NS matches no row](composite-key-loses-its-nanoseconds.md) |
 | 2 | new | [A date filter whose bound comes from a list or a struct still drops the rows of a day's 25th hour](computed-date-bound-drops-the-25th-hour.md) |
 | 2 | answers-32 | [A cut-off query service accepts a revoked token without end](cut-off-service-accepts-a-revoked-token.md) |
 | 2 | new | [A decimal sum over joins was 100 times too large](decimal-sum-over-joins-loses-scale.md) |
 | 2 | new | [On the PostgreSQL port, the search path `"$user", public` skips a stored schema `public`](default-search-path-skips-public.md) |
 | 2 | new | [`/v1/snapshot` names a snapshot for a write that `recover` has dropped](dropped-write-is-reported-as-visible.md) |
 | 2 | answers-23 | [`latest` over HTTP stays old under DuckDB's metadata cache](http-metadata-cache-keeps-old-latest.md) |
+| 2 | new | [Over HTTP, the numbers of a compared array or object are rounded](json-list-parameter-is-rounded.md) |
 | 2 | new | [One seal while the gateway's clock is behind changes the snapshot of past times](late-clock-changes-past-times.md) |
 | 2 | answers-28 | [A limited token's ingest probes a forbidden table's keys](limited-ingest-probes-a-foreign-key.md) |
 | 2 | answers-27 | [A limited token drops an administrator's trigger](limited-token-drops-a-trigger.md) |
@@ -269,6 +299,8 @@ Each comes from reading, or from one run. None has a test.
 | 2 | answers-31 | [Mounts send their token to any reader's address](mount-sends-its-token-to-any-reader.md) |
 | 2 | new | [A percentile of a bare cast to `numeric` is truncated to the operand's scale](percentile-of-numeric-cast-is-truncated.md) |
 | 2 | new | [A JDBC script that reads an older snapshot cannot reset it, and leaves its connection there](pipeline-cannot-reset-its-snapshot.md) |
+| 2 | new | [A PIVOT with the word DATE, or an aliased comparison, runs without the optimizer](pivot-with-a-date-literal-is-a-cross-product.md) |
+| 2 | new | [On the PostgreSQL port, `round(id) > '1.6'` rounds the literal](postgres-literal-is-rounded-to-an-integer.md) |
 | 2 | answers-33 | [A reader token can run `node forget` and `token list`](reader-token-runs-administrator-commands.md) |
 | 2 | answers-24 | [`at/TIME` changes its snapshot for a time just past](recent-time-names-an-older-snapshot.md) |
 | 2 | new | [A server that restarts without a metadata leader accepts a revoked token of `init`](restart-accepts-a-revoked-bootstrap-token.md) |
@@ -296,23 +328,28 @@ Each comes from reading, or from one run. None has a test.
 | 2 | clients-30 | [An escaped partition directory leaves its column NULL](escaped-partition-directory-leaves-null.md) |
 | 2 | new | [`executemany` gives `None` the type of other rows' values, so `coalesce(?, column)` changes stored values](executemany-gives-null-the-type-of-other-rows.md) |
 | 2 | new | [The repeat of an ingest with a new reader of an exhausted generator stores nothing](exhausted-generator-empties-a-table.md) |
+| 2 | new | [An exhausted generator empties a table after another ingest, or under another spelling](exhausted-generator-passes-after-another-ingest.md) |
 | 2 | clients-23 | [Forked workers hang](forked-worker-hangs.md) |
 | 2 | clients-19 | [`SET GLOBAL TimeZone` misses open cursors](global-time-zone-misses-open-cursors.md) |
 | 2 | clients-20 | [The key `0` is ignored, and a key that is not ASCII never loads](idempotency-key-is-ignored-or-unsendable.md) |
+| 2 | new | [`Writer.ingest` truncates datetimes in a dict's Series, array or generator](ingest-changes-object-columns-of-a-dict.md) |
 | 2 | new | [`Writer.ingest` of a dictionary truncates a datetime beside a date](ingest-truncates-values-of-a-dictionary.md) |
 | 2 | new | [A type that one file has decided strips the codes or merges the versions of another](later-file-loses-codes-and-versions.md) |
 | 2 | clients-15 | [`LIMIT?` becomes an alias, so a DELETE of one batch deletes every row](limit-marker-becomes-an-alias.md) |
 | 2 | new | [A load drops a pandas index, and changes durations, periods, INT96 and binary text](load-changes-parquet-values.md) |
 | 2 | new | [A load skips a row of data above the header if it alone starts with a word such as `Export`](load-drops-first-row-with-a-title-word.md) |
+| 2 | new | [A load drops quotes beside `=` or `:` in a cell, and rounds fractional years](load-drops-quotes-after-a-colon-or-equals-sign.md) |
 | 2 | new | [A load skips rows of data above the header if their first word is one of a title](load-drops-rows-with-title-words.md) |
 | 2 | clients-29 | [A load garbles text](load-garbles-text.md) |
 | 2 | clients-31 | [A load's key repeats a file, or refuses its own retry](load-key-repeats-or-refuses-a-file.md) |
 | 2 | clients-26 | [A load misreads dates](load-misreads-dates.md) |
 | 2 | new | [A load reads `BST` as the time zone of Bangladesh](load-misreads-zone-abbreviations.md) |
+| 2 | new | [A load pairs the ids of a pandas range index with the wrong rows](load-pairs-a-range-index-with-the-wrong-rows.md) |
 | 2 | new | [A key that 0.3.0 used for `./a.csv` does not skip that file after the upgrade](load-repeats-a-file-after-the-upgrade.md) |
 | 2 | new | [`load` succeeds with part of a file that is rewritten during its upload](load-stores-a-file-that-changed-during-its-upload.md) |
 | 2 | new | [A load stores a file twice if a link gives it a second path](load-stores-a-linked-file-twice.md) |
 | 2 | new | [A load stores a row of totals if a footer with a number follows it](load-stores-a-total-above-a-footer.md) |
+| 2 | new | [A load stores JSON without the UTF8 annotation as a string](load-stores-binary-json-as-a-string.md) |
 | 2 | new | [A row of totals is stored if its sum is rounded or a footer follows it](load-stores-rounded-totals.md) |
 | 2 | clients-14 | [`COPY FROM DATABASE` and ATTACH confuse the cluster with a local database](local-database-is-confused-with-the-cluster.md) |
 | 2 | new | [`executemany` or a script of `connect` reports "no effect" in a failover although it has stored rows](lost-session-denies-stored-part-of-a-call.md) |
@@ -376,6 +413,8 @@ Each comes from reading, or from one run. None has a test.
 | 3 | new | [After `recover`, a sequence with CYCLE returns values that it has just returned](recover-misplaces-a-cycling-sequence.md) |
 | 3 | new | [After `log_lost`, `recover` gives new writes the commit sequences of lost ones](recover-reuses-commit-sequences.md) |
 | 3 | new | [The true retry of a keyed transaction with `DROP INDEX IF EXISTS` is refused](retry-that-drops-an-index-is-refused.md) |
+| 3 | new | [Each SET VARIABLE formats all variables of its session, and a failed one leaves a copy](set-variable-formats-all-variables.md) |
+| 3 | new | [An UPDATE that changes no key fails every open transaction that inserts a child](update-of-an-unrelated-parent-fails-inserts.md) |
 | 3 | new | [A semi or anti join with a residual condition makes the statement's range joins nested loops](anti-join-makes-range-joins-nested-loops.md) |
 | 3 | answers-38 | [The PostgreSQL catalog drops a partitioned table's constraints](catalog-drops-constraints-of-partitioned-table.md) |
 | 3 | new | [A column's name counts as a view or table of `main`, and gets a limited token refused](column-name-counts-as-view-or-table.md) |
@@ -383,8 +422,10 @@ Each comes from reading, or from one run. None has a test.
 | 3 | answers-36 | [A cursor WITH HOLD is accepted, and lost](cursor-with-hold-is-lost.md) |
 | 3 | answers-40 | [A numeric parameter below 1 prints as `.5`](decimal-parameter-loses-leading-zero.md) |
 | 3 | new | [A JSON integer above 64 bits fails beside a text column, after a parameter in arithmetic](long-json-integer-fails-beside-text.md) |
+| 3 | new | [On the PostgreSQL port, a statement with 130 untyped timestamps fails](many-fractional-timestamps-are-refused.md) |
 | 3 | new | [The median of a timestamp fails if its expression has a bare cast to `numeric`](median-of-timestamp-arithmetic-fails.md) |
 | 3 | answers-35 | [A parameter in both the select list and GROUP BY is refused](parameter-repeated-in-group-by-is-refused.md) |
+| 3 | new | [On the PostgreSQL port, `'abcd'::char` keeps all characters](postgres-char-cast-is-not-truncated.md) |
 | 3 | answers-37 | [`RESET snapshot` fails for good after a snapshot that lacks the session's schema](reset-snapshot-is-refused.md) |
 | 3 | answers-34 | [A rewritten extract fails where DuckDB answers](rewritten-extract-fails-late.md) |
 | 3 | new | [Untyped values after a `*` in a set operation are matched with the wrong columns of other branches](set-column-is-misaligned-after-star.md) |
@@ -407,11 +448,13 @@ Each comes from reading, or from one run. None has a test.
 | 3 | new | [`Writer.ingest` of over 4 MiB with a union or list view column always fails](large-union-ingest-has-an-unknown-outcome.md) |
 | 3 | new | [A limited token cannot `COPY` a file into a table with a generated column](limited-token-cannot-copy-into-generated-columns.md) |
 | 3 | new | [A key that is reused with a corrected option reports success and keeps the old values](load-key-ignores-corrected-options.md) |
+| 3 | new | [A load refuses `CET` in some weeks of standard time](load-refuses-cet-in-standard-time.md) |
 | 3 | clients-33 | [A load refuses ordinary files](load-refuses-ordinary-files.md) |
 | 3 | new | [A header such as `Origin,Destination` is refused for a new table of only text](load-refuses-ordinary-text-headers.md) |
 | 3 | new | [A title row is refused as data if a row of the file is sparse](load-refuses-title-rows.md) |
 | 3 | new | [A load stores a row of totals if the subtotals above it have unknown labels](load-stores-a-total-below-named-subtotals.md) |
 | 3 | new | [A name that contains `sum` makes a load refuse a last row of data as a total](load-takes-a-name-for-a-subtotal.md) |
+| 3 | new | [A load takes a name or a category for a row of totals](load-takes-a-name-or-category-for-a-total.md) |
 | 3 | new | [A last row of data is refused as a total because of one column](load-takes-a-row-number-for-a-total.md) |
 | 3 | new | [A last row of data is refused as a total if it is half the sum of the others](load-takes-half-a-sum-for-a-total.md) |
 | 3 | new | [The WAL limit cancels a long time-range model of SQLMesh](long-sqlmesh-model-is-cancelled.md) |
