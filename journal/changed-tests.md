@@ -1,6 +1,6 @@
 # Check of the changed tests
 
-A model that wrote none of the changes compared every test that existed at 85ab03af with its later form, and read the fixed entries of the [bug journal](bugs/README.md) for failures that remain.
+A model that wrote none of the changes compared every test that existed at 85ab03af with its form at 60048213, and read the fixed entries of the [bug journal](bugs/README.md) for failures that remain.
 The verdicts come from reading the diffs, unless a row names a run.
 
 ## Tests that changed since 85ab03af
@@ -32,11 +32,16 @@ Names are in `tests/regressions/` unless they have a directory.
 | `tests/test_fuzz.py`, `tests/test_query_access.py` | A second group of cases; lists became constants | As strict. The old cases keep their seeds and statements |
 | `binding/template.rs` | A fractional timestamp needs inference | As strict: the old value is asserted the other way, and the test concerns only a shortcut |
 | `mount/src/aliases.rs`, `mount/src/memory.rs`, `decoded_size.rs`, the simulation's model engine | Follow a nonce's flag, a smaller allowance, a moved file and a new query | As strict |
+| `test_exhausted_generator_empties_a_table` | An empty stream that had to succeed is now refused | Its loss is prevented, but a valid request fails. The original steps are the test of [an open bug](bugs/empty-stream-is-refused-after-a-failure.md) |
+| `test_load_changes_parquet_values` | A named range index expects a refusal | Right: the file cannot show whether the range is stale, and 0.3.0 dropped the ids without a message |
+| `test_load_guesses_numbers_and_separators` | `1.234` loads into an existing DOUBLE column | Right: 0.3.0 promises that. The refusal is still required for a new table |
+| `tests/reuse/runner.py` | For the PostgreSQL port, the reference casts the bounds of coarse timestamps | As strict. The reference gets the exact bound, and the service gets the same text as before |
+| `test_failing_vacuum_causes_failovers`, `test_json_array_after_arithmetic_compares_as_text` | The expected failure has another case | Stricter. The old case must pass, and each bug stays open |
 | All others | Marks were removed, or cases and assertions added | Stricter |
 
 ## Failures that remained in fixed entries
 
-Besides the five above, each of these now has an open entry.
+Besides the six above, each of these now has an open entry.
 
 | Open bug | Test |
 | --- | --- |
@@ -51,6 +56,8 @@ Besides the five above, each of these now has an open entry.
 | [A type inference ignores the service's timeout](bugs/type-inference-ignores-the-services-timeout.md) | The same, not strict |
 | [`node remove` waits after an early power loss](bugs/node-remove-waits-after-an-early-power-loss.md) | The same, not strict |
 | [A new leader delays a publication](bugs/new-leader-delays-a-publication.md) | None; not reproduced |
+
+One was not reproduced and has no entry: by [its fix](bugs/update-of-an-unrelated-parent-fails-inserts.md), an update of a table with a foreign key to itself, or some MERGE statements, can still fail a concurrent commit of child rows.
 
 ## The restored tests
 
