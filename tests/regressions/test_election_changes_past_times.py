@@ -1,0 +1,31 @@
+"""With a late gateway clock, a seal after an election keeps the snapshot of a past time."""
+
+import time
+
+import pytest
+
+from tests.regressions.availability_support import CheckError, check_condition, create_arguments
+from tests.regressions.nodes_support import wait_until_ready
+from tests.regressions.test_late_clock_changes_past_times import (
+    get_current_time,
+    seal_version,
+    set_gateway_clocks,
+)
+
+
+@pytest.mark.xfail(strict=True, raises=CheckError, reason="an election resets the snapshot age")
+def test_past_time_keeps_its_snapshot(start_cluster):
+    cluster = start_cluster(*create_arguments(mounts=1))
+    seal_version(cluster, 0)
+    time.sleep(20)
+    past_time = get_current_time()
+    assert cluster.query("FROM versions", f"at/{past_time}") == [(0,)]
+    leader = cluster.get_status()["metadata_leader"]
+    cluster.restart_process(leader)
+    wait_until_ready(cluster, leader)
+    set_gateway_clocks(cluster, -3600)
+    sealed_times = [seal_version(cluster, version)["sealed_at"] for version in (1, 2)]
+    set_gateway_clocks(cluster, 0)
+    seal_version(cluster, 3)
+    rows = cluster.query("FROM versions", f"at/{past_time[:-1]}0Z")
+    check_condition(rows == [(0,)], (rows, past_time, sealed_times))

@@ -1,0 +1,30 @@
+"""After `restore` replaces a snapshot with a lost page, a failover needs only two storage nodes."""
+
+import pytest
+
+from tests.regressions.availability_support import (
+    CheckError,
+    check_condition,
+    create_arguments,
+    is_command_successful,
+    list_log_lines,
+)
+from tests.regressions.lost_page_support import corrupt_pages
+
+TABLE_NAME = "qzjxkvwmpfh7"
+
+
+@pytest.mark.xfail(strict=True, raises=CheckError, reason="the term waits for the lost page")
+def test_gateway_starts(start_cluster):
+    cluster = start_cluster(*create_arguments("--stall-timeout=3s"))
+    cluster.execute("CREATE TABLE orders AS SELECT 1 AS id")
+    intact_id = cluster.seal()
+    cluster.execute(f"CREATE TABLE {TABLE_NAME} AS SELECT 1 AS id")
+    cluster.seal()
+    corrupt_pages(cluster, 3, TABLE_NAME.encode())
+    cluster.run_cli("restore", intact_id)
+    cluster.kill_process("storage-2")
+    cluster.kill_process(cluster.get_active_gateway())
+    sql = "INSERT INTO orders VALUES (2)"
+    is_written = is_command_successful(cluster, "sql", sql, timeout_seconds=30)
+    check_condition(is_written, list_log_lines(cluster, "gateway", "WARN")[-5:])
