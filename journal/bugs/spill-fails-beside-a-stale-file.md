@@ -3,10 +3,9 @@
 - Id: new
 - Section: availability
 - Rank: 3
-- Status: open
+- Status: fixed
 - Found by: a model that tested the fixes of nodes and mounts
 - Test: `tests/regressions/test_spill_fails_beside_a_stale_file.py`
-- Known issue: After a mount loses its lease, a new connection can fail to spill with "Failed to create directory" while its process has a stale file of that snapshot open. Close the old connections, or set `temp_directory`.
 
 ## Symptom
 
@@ -18,7 +17,7 @@ After `lease revoke`, a process kept a stale connection and opened a new one. In
 
 ## Fix
 
-None.
+The header is read from a file whose lease is live. Stale files still count as instances, so a file that DuckDB 1.5 can open is refused as before.
 
 ## Cost
 

@@ -4,12 +4,10 @@ import contextlib
 import os
 
 import duckdb
-import pytest
 
 from harness import wait_until
 from tests.regressions.availability_support import (
     EMBEDDED_CONFIG,
-    CheckError,
     check_condition,
     create_arguments,
     list_log_lines,
@@ -20,7 +18,6 @@ SPILLING_QUERY = "SELECT count(*) FROM (SELECT DISTINCT value, r FROM events, ra
 STALE_FILE_COUNT = 300
 
 
-@pytest.mark.xfail(strict=True, raises=CheckError, reason="the mount reads a stale file")
 def test_new_connection_spills(start_cluster):
     cluster = start_cluster(*create_arguments(mounts=1), lease_duration="8s")
     cluster.execute("CREATE TABLE events AS SELECT hash(i) AS value FROM range(1000000) t(i)")

@@ -251,15 +251,18 @@ impl Namespace {
         snapshot_id: SnapshotId,
         process: Option<ProcessId>,
     ) -> Result<bool, Errno> {
-        let second_file = (self.open_files.read().values())
+        let files: Vec<_> = (self.open_files.read().values())
             .filter(|file| (file.database.id, file.pin.snapshot_id()) == (database_id, snapshot_id))
             .filter(|file| (file.reader.as_ref()).is_some_and(|reader| reader.process == process))
-            .nth(1)
-            .cloned();
-        match second_file {
-            Some(file) => file.allows_old_readers(&self.services).await,
-            None => Ok(false),
+            .cloned()
+            .collect();
+        if files.len() < 2 {
+            return Ok(false);
         }
+        // A file whose lease has ended counts, but its header cannot be read.
+        let live_file =
+            (files.iter().find(|file| file.pin.check().is_ok())).ok_or(Errno::ESTALE)?;
+        live_file.allows_old_readers(&self.services).await
     }
 
     pub async fn list_directory(&self, node: &Node) -> Result<Vec<(String, FileType)>, Errno> {
