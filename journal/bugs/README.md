@@ -29,11 +29,11 @@ Each comes from reading, or from one run. None has a test.
 - A metadata node with an empty disk and a rotated token, a replacement in another node's failure domain, and two concurrent prunes.
 - A gateway's failure while two disks are still empty, a lost unsealed page that a seal then names, and an `apply_rejected` halt, for which no plain trigger is known.
 - Not run: two hung disks, and a restarted node that closes a log during a failover.
-- A stock client or a load balancer names no database, so it follows a reused address.
 - A takeover after two lost leases may choose a stale name. An older report of a process can replace a newer `Stopped` while a metadata peer hangs. A node that resumes from a pause may report `pages_lost` for one pass.
 
 **Commits and restores**
 
+- An update of a table with a foreign key to itself, or a MERGE with several updates, still counts as a deletion, so it should fail a concurrent transaction that inserts a child.
 - A suspension of spilling during a checkpoint, an index's commit or the vacuum. The marking of equal intervals on partitioned tables. The last key of 0.3.0 after `backup restore`, `import` or a clone.
 - A commit can overtake an abandoned upload behind a proxy that spreads one client's calls over several connections.
 - A restored term skips the inheritance of fences if its second engine fails to start or is killed. The counters of a dropped log are only in memory, so they are lost if `recover` is killed and all gateways restart.
@@ -44,7 +44,6 @@ Each comes from reading, or from one run. None has a test.
 - `recover` with two rejected tables, session records after `recover`, and an imported WAL with volatile defaults.
 - `backup restore` without `--backup` should start again whenever a newer backup has appeared. An abandoned import holds its pages for 12 hours.
 - No command removes the session records of vanished clients, so at `--max-idempotency-keys` new transactions stay refused.
-- Two keyed transactions match if they write the same tables, and read different ones of the same schemas.
 - `table restore` in a database that is named like one of its schemas.
 - A replay changes a self-referencing key's text from `REFERENCES p.b` to `REFERENCES b` (seen once; its enforcement was not checked).
 - A transaction that only inserts into an indexed table is aborted with "another transaction is changing the definition" beside an update of a nullable string (16 times in 60 s of contention).
@@ -64,7 +63,6 @@ Each comes from reading, or from one run. None has a test.
 **Queries**
 
 - `system.main.date_part` of a TIMESTAMP_NS column bypasses the workaround, and matched no row (seen twice). The package's readers do not apply that workaround to generated columns.
-- On the PostgreSQL port, `'abcd'::char` is not truncated, and `FETCH 0` returns no row. Over HTTP, a JSON array that is compared with a list after a parameter in arithmetic should still compare as text.
 - Any view that calls `nextval` makes a query service refuse `histogram(...)` as a write, as in 0.3.0. On a gateway, such a query skips the workarounds for DuckDB's planner.
 - While the metadata leader runs 0.3.0, a query service assumes a `lease_duration` of 60 s for its tokens.
 - `RESET snapshot` after a temporary table or `setseed` in a script fails, and leaves the connection on the old snapshot, as in 0.3.0.
@@ -79,8 +77,8 @@ Each comes from reading, or from one run. None has a test.
 
 **Clients**
 
-- `narrow_integers` (`flight/jdbc.rs`) turns JDBC's `setLong` values into INTEGER, which may overflow `? * ?`.
-- A pipe whose path an attached view computes is not detected.
+- A reader's check for DuckDB's planner faults binds a statement once more, which advances a `nextval` in a table function's argument (seen once). Not run: a `SharedReader`'s other threads while a workaround disables an optimizer rule.
+- On a temporary table, the package's local DuckDB may repeat the rows of an `INSERT ... UNION ALL ... RETURNING` that reads its own table.
 - After a change of authority, an open `connect` takes 120 s to raise `OutcomeUnknownError`, although no handshake has succeeded (seen once).
 - In `connect`, `SELECT ?.upper()` raises `KeyError`, `l.t.id` of an attached table fails beside a stored table, and the tables of `store_rejects` cannot be read. Two of SQLMesh's Python models differed from a local file, for a reason that was not found. Each was seen once.
 - A really full `TMPDIR`, dbt's Python and microbatch models at a lost commit, and dlt after an outage of over 120 s.

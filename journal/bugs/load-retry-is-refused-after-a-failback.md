@@ -19,7 +19,7 @@ Earlier fixes put a hash of [the file](load-key-repeats-or-refuses-a-file.md) an
 
 ## Fix
 
-A key stores the fingerprint of 0.3.0. The bits that the file and the schemas invert are its *extension* (`crates/gateway/src/volume/key_extension.rs`).
+A key stores the fingerprint of 0.3.0. The bits that the file and the schemas invert are its *extension* (`crates/gateway/src/volume/sequencer_record/key_extension.rs`).
 In the key table and in a commit's log record, that is a second key record. An append's log record holds only one, so there it is in the metadata of the Arrow schema. 0.3.0 ignores both.
 
 | Rejected option | Why |

@@ -254,3 +254,26 @@ pub fn visit_nodes<'a>(node: &'a Value, visit: &mut impl FnMut(&'a Value)) {
 pub fn get_type(expression: &Value) -> &Value {
     (expression.get("return_type")).unwrap_or(&expression["value"]["type"])
 }
+
+/// The indexes of the stored columns that this write operator updates in place.
+pub fn list_updated_columns(node: &Value) -> impl Iterator<Item = &Value> {
+    let actions = (get_items(&node["actions"]).iter()).flat_map(|entry| get_items(&entry["value"]));
+    (actions.chain([node]))
+        .filter(|update| update["update_is_del_and_insert"] != true)
+        .flat_map(|update| get_items(&update["columns"]))
+}
+
+/// The columns that this operator updates in place, with their indexes among all columns.
+pub fn list_updated_definitions(node: &Value) -> Vec<(usize, &Value)> {
+    let stored_columns: Vec<_> = (get_items(&node["table_info"]["columns"]["columns"])
+        .iter()
+        .enumerate())
+    .filter(|(_, column)| column["category"] != "GENERATED")
+    .collect();
+    list_updated_columns(node)
+        .filter_map(|index| stored_columns.get(index.as_u64()? as usize).copied())
+        .collect()
+}
+
+/// The row id of the first row that a transaction inserts into a table, until it commits.
+pub const FIRST_UNCOMMITTED_ROW_ID: u64 = 36_028_797_018_960_000;

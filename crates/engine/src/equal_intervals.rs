@@ -8,10 +8,12 @@ use pagelayer_engine_protocol::constraints::CONSTRAINTS_SQL;
 use pagelayer_engine_protocol::types::*;
 use serde_json::Value;
 
-use crate::catalog::{create_table_name, get_items, get_path, get_plan, list_columns, visit_nodes};
+use crate::catalog::{
+    FIRST_UNCOMMITTED_ROW_ID, create_table_name, get_items, get_path, get_plan, list_columns,
+    list_updated_definitions, visit_nodes,
+};
 use crate::duckdb::{Connection, Parameters};
-use crate::partition::{Modification, number_parameters};
-use crate::replay::{FIRST_UNCOMMITTED_ROW_ID, list_updated_definitions};
+use crate::sql::clauses::{Modification, number_parameters};
 use crate::sql::{TokenCursor, unquote};
 
 const VALUES_TABLE: &str = "temp.main.__pagelayer_interval_values";

@@ -35,6 +35,7 @@ mod sql;
 mod staging;
 mod statement_cache;
 mod stored_types;
+mod suspected_faults;
 mod tables;
 mod vacuum;
 mod variables;

@@ -18,6 +18,7 @@ use crate::duckdb::{Connection, Statement};
 use crate::guard::ApprovedStatement;
 use crate::replay::updates_interval_in_place;
 use crate::sql::TokenCursor;
+use crate::suspected_faults::Fault;
 
 /// The guard denies them to clients.
 pub const WORKAROUND_SETTINGS: [&str; 3] = [
@@ -28,20 +29,6 @@ pub const WORKAROUND_SETTINGS: [&str; 3] = [
 /// They bound the size of the statement that is planned instead of one with PIVOT.
 const MAX_NULL_COLUMN_COUNT: usize = 1000;
 const MAX_PIVOT_COUNT: usize = 16;
-
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Fault {
-    /// With a residual condition, the IEJoin of a semi or anti join loses NULLs and rows.
-    SemiJoin,
-    /// `date_part` reads the statistics of a TIMESTAMP_NS value as microseconds.
-    NanosecondPart,
-    /// For a filter such as `column::DATE <= day` on a time with a zone, the scan skips matching rows.
-    ZonedCast,
-    /// An update in place skips an INTERVAL that equals the stored one, as '30 days' equals '1 month'.
-    EqualInterval,
-    /// An allocation that the memory limit refuses becomes the value of `json_serialize_sql`.
-    CaughtAllocation,
-}
 
 impl Fault {
     fn get_workaround_sql(self) -> &'static str {
@@ -67,7 +54,7 @@ impl Fault {
                         skip_default := skip_default::BOOLEAN, format := format::BOOLEAN)),
                     lambda result: CASE WHEN system.main.regexp_matches(result,
                         '^\{\s*"error":\s*true,\s*"error_type":\s*"out of memory"')
-                    THEN system.main.error('Out of Memory Error: an allocation failed in json_serialize_sql')
+                    THEN system.main.error('Out of Memory Error: an allocation failed in the engine while json_serialize_sql ran')
                     ELSE result END), 1)"#
             }
         }
@@ -84,14 +71,6 @@ impl Fault {
             Self::CaughtAllocation => "DROP MACRO IF EXISTS temp.main.json_serialize_sql",
         }
     }
-}
-
-/// The faults that a statement may trigger, by the words that it reaches.
-#[derive(Clone)]
-pub struct SuspectedFaults {
-    pub faults: Vec<Fault>,
-    /// The statement, as DuckDB can plan it. `None` if its plan is too large to inspect.
-    pub sql: Option<String>,
 }
 
 /// The workarounds that are in effect on one connection.

@@ -12,7 +12,8 @@ use pagelayer_engine_protocol::types::{EngineResult, TableName};
 use serde_json::Value;
 
 use crate::catalog::{
-    INDEXED_TABLES_SQL, create_table_name, get_items, get_path, list_columns, query_number,
+    FIRST_UNCOMMITTED_ROW_ID, INDEXED_TABLES_SQL, create_table_name, get_items, get_path,
+    list_columns, list_updated_definitions, query_number,
 };
 use crate::duckdb::Connection;
 use crate::index_listing::has_index;
@@ -174,26 +175,6 @@ fn has_macro_dependencies(connection: &Connection, path: &[&str]) -> EngineResul
 /// The types that DuckDB may store with `DICT_FSST`, which keeps NULL among the values.
 const STRING_TYPES: [&str; 6] = ["VARCHAR", "BLOB", "BIT", "BIGNUM", "GEOMETRY", "VARIANT"];
 
-/// The indexes of the stored columns that this write operator updates in place.
-pub fn list_updated_columns(node: &Value) -> impl Iterator<Item = &Value> {
-    let actions = (get_items(&node["actions"]).iter()).flat_map(|entry| get_items(&entry["value"]));
-    (actions.chain([node]))
-        .filter(|update| update["update_is_del_and_insert"] != true)
-        .flat_map(|update| get_items(&update["columns"]))
-}
-
-/// The columns that this operator updates in place, with their indexes among all columns.
-pub fn list_updated_definitions(node: &Value) -> Vec<(usize, &Value)> {
-    let stored_columns: Vec<_> = (get_items(&node["table_info"]["columns"]["columns"])
-        .iter()
-        .enumerate())
-    .filter(|(_, column)| column["category"] != "GENERATED")
-    .collect();
-    list_updated_columns(node)
-        .filter_map(|index| stored_columns.get(index.as_u64()? as usize).copied())
-        .collect()
-}
-
 pub fn updates_interval_in_place(node: &Value) -> bool {
     (list_updated_definitions(node).iter())
         .any(|(_, column)| column["type"].to_string().contains("INTERVAL"))
@@ -282,9 +263,6 @@ pub fn inserts_need_checkpoint(connection: &Connection, path: &[&str]) -> Engine
     );
     Ok(path.len() != 3 || connection.has_rows(&sql, path)?)
 }
-
-/// The row id of the first row that a transaction inserts into a table, until it commits.
-pub const FIRST_UNCOMMITTED_ROW_ID: u64 = 36_028_797_018_960_000;
 
 /// The most rows that the connection's transaction has inserted into `name`, or into one of its
 /// partitions. 0 if it is no table.

@@ -53,8 +53,8 @@ use crate::equal_intervals::{
 use crate::index_records::check_unique_indexes;
 use crate::new_views::ViewChange;
 use crate::partition::{self, PartitionStatement, Rewrite};
-use crate::planner_faults::{Fault, SuspectedFaults};
 use crate::sql::TokenCursor;
+use crate::suspected_faults::{Fault, SuspectedFaults};
 
 const SERIALIZING_FUNCTIONS: &[&str] = &["json_serialize_sql", "json_serialize_plan"];
 

@@ -229,7 +229,7 @@ impl<'a> Inspector<'a> {
             !crate::replay::updates_replay_exactly(self.connection, node)?
                 || crate::replay::may_extend_structs(self.connection, node)?;
         self.analysis.updates_in_place |=
-            crate::replay::list_updated_columns(node).next().is_some();
+            crate::catalog::list_updated_columns(node).next().is_some();
         self.interval_columns.extend(list_planned_columns(node));
         self.has_several_matched_actions |= has_several_matched_actions(node);
         let mut path = get_path(&node["table_info"]);

@@ -5,11 +5,11 @@ use std::ops::Range;
 
 use pagelayer_engine_protocol::types::*;
 
-use super::clauses::Modification;
 use super::layout::get_column_names;
 use super::registry::PartitionedTable;
 use crate::catalog::get_plan;
 use crate::duckdb::{Connection, Parameters};
+use crate::sql::clauses::Modification;
 use crate::sql::{TokenCursor, is_string, unquote};
 
 const CHANGES_TABLE: &str = "temp.main.__pagelayer_changes";

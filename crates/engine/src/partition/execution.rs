@@ -7,7 +7,6 @@ use arrow::datatypes::Int64Type;
 use pagelayer_engine_protocol::types::*;
 
 use super::changes::StoredChanges;
-use super::clauses::Modification;
 use super::layout::*;
 use super::registry::{PartitionedTable, find_partitioned_table};
 use super::sizes::TableSizes;
@@ -17,6 +16,7 @@ use crate::catalog::query_number;
 use crate::duckdb::{Connection, Parameters};
 use crate::output::Output;
 use crate::sql::TokenCursor;
+use crate::sql::clauses::Modification;
 
 pub fn execute(
     connection: &Connection,

@@ -10,7 +10,6 @@
 //! - A statement that cannot give the result that it has on a plain table is refused.
 
 mod changes;
-mod clauses;
 mod compaction;
 mod execution;
 mod layout;
@@ -19,7 +18,6 @@ mod sizes;
 mod sources;
 mod statement;
 
-pub use clauses::{Modification, number_parameters};
 pub use compaction::compact_partitions;
 pub use execution::execute;
 pub use layout::{attach_partition, create_empty_copy, drop_table, list_full_tables, roll_table};

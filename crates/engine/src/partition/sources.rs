@@ -5,11 +5,11 @@ use std::ops::Range;
 
 use pagelayer_engine_protocol::types::*;
 
-use super::clauses::{Modification, format_join};
 use super::registry::find_partitioned_table;
 use super::statement::Rewrite;
 use crate::catalog::get_plan;
 use crate::duckdb::{Connection, Parameters};
+use crate::sql::clauses::{Modification, format_join};
 use crate::sql::{TokenCursor, unquote};
 
 /// The words that end an operand of a join.

@@ -2,11 +2,11 @@
 
 use pagelayer_engine_protocol::types::*;
 
-use super::clauses::{Modification, number_parameters, parse_option, split_at_qualifiers};
 use super::registry::{PartitionedTable, find_partitioned_table, find_table, has_registry};
 use crate::catalog::{create_table_name, resolve_new_table};
 use crate::duckdb::Connection;
 use crate::equal_intervals::IntervalUpdate;
+use crate::sql::clauses::{Modification, number_parameters, parse_option, split_at_qualifiers};
 use crate::sql::{Target, TokenCursor, is_string, unquote};
 
 pub enum PartitionStatement {

@@ -3,6 +3,7 @@
 //! DuckDB's parser has accepted the statement, so its top-level keywords delimit its clauses. DuckDB
 //! parses and binds each rewritten statement again.
 
+pub mod clauses;
 mod cursor;
 mod source_query;
 mod statement;

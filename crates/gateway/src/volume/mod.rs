@@ -13,7 +13,6 @@
 mod files;
 mod fork;
 mod fuse;
-pub mod key_extension;
 mod logger;
 mod page;
 pub(crate) mod record;

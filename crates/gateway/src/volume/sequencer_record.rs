@@ -1,13 +1,15 @@
 //! The sequencer's log records: a little-endian `u32` header length, the header, zeros up to a
 //! multiple of 64 bytes, and for an append an Arrow IPC stream.
 
+pub mod key_extension;
+
 use bytes::Bytes;
 use pagelayer_core::encoding::{DecodeError, StoredFormat};
 use pagelayer_core::{Checksum, CommitSequence};
 use pagelayer_rpc::protocol::gateway::AppendRange;
 use serde::{Deserialize, Serialize};
 
-use super::key_extension::{merge_extensions, read_body_extension};
+use self::key_extension::{merge_extensions, read_body_extension};
 use super::record::SequencerRecord;
 use crate::engine::TableName;
 

@@ -21,8 +21,8 @@ use crate::sequencer::error::{Result, SequencerError};
 use crate::sequencer::rows::{Spool, encode_batches, get_decoded_bytes, get_min_cell_bytes};
 use crate::sequencer::runtime::Runtime;
 use crate::sequencer::session::{Session, Sessions};
-use crate::volume::key_extension::create_body_schema;
 use crate::volume::sequencer_record::RecordHeader;
+use crate::volume::sequencer_record::key_extension::create_body_schema;
 use crate::volume::store::{MAX_RECORD_BYTES, SequencerRecord};
 
 /// A larger record is encoded off the async worker threads.

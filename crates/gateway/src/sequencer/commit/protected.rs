@@ -25,7 +25,7 @@ use crate::engine::{
 };
 use crate::sequencer::connections::ConnectionPool;
 use crate::sequencer::error::{Result, SequencerError};
-use crate::volume::key_extension::merge_extensions;
+use crate::volume::sequencer_record::key_extension::merge_extensions;
 
 const MAX_IDS_PER_DELETE: usize = 1000;
 /// A marker has this position minus [`Keys::last_untagged_sequence`]. That is above every log position,

@@ -6,7 +6,7 @@ use super::keys::{CommittedKey, FACT_REQUEST, compute_fingerprint};
 use super::protected::ProtectedTables;
 use crate::engine::SecondEngine;
 use crate::sequencer::error::Result;
-use crate::volume::key_extension::EXTENSION_HASH_PREFIX;
+use crate::volume::sequencer_record::key_extension::EXTENSION_HASH_PREFIX;
 
 pub struct SnapshotKeys(pub SecondEngine);
 

@@ -1,10 +1,10 @@
-//! Divides a statement on a partitioned table into the parts that run on each partition.
+//! Divides an UPDATE, DELETE or MERGE into its clauses, such as those that run on each partition.
 
 use std::ops::Range;
 
 use pagelayer_engine_protocol::types::*;
 
-use crate::sql::{Target, TokenCursor, is_number, unquote};
+use super::{Target, TokenCursor, is_number, unquote};
 
 /// UPDATE, DELETE, TRUNCATE or MERGE.
 pub struct Modification {

@@ -13,7 +13,7 @@ use arrow::datatypes::{Schema, SchemaRef};
 use arrow::ipc::reader::StreamReader;
 use pagelayer_core::{Checksum, CommitSequence};
 
-use super::sequencer_record::KeyRecord;
+use super::KeyRecord;
 
 pub const EXTENSION_HASH_PREFIX: [u8; 8] = *b"\nextends";
 const METADATA_KEY: &str = "pagelayer.key_extension";
