@@ -107,19 +107,22 @@ def test_a_mount_that_is_paused_across_compactions_serves_the_latest_snapshot(st
 
 def test_compaction_continues_when_its_node_crashes_at_each_step(cluster):
     names = cluster.get_process_names("storage")
+    # With one trigger for all nodes, the node that takes a compaction over does not crash too.
+    directory = cluster.create_crash_point_directory(names[0])
+    for name in names[1:]:
+        cluster.create_crash_point_directory(name).rmdir()
+        directory.with_name(name).symlink_to(directory)
+
+    def list_exited_nodes():
+        return [name for name in names if cluster.get_process_state(name) == "exited"]
+
     version = 0
     for step in ["before_merge", "before_commit", "after_commit"]:
-        triggers = {
-            name: cluster.arm_crash_point(name, f"compaction.{step}", "kill") for name in names
-        }
-        while all(path.exists() for path in triggers.values()):
+        trigger = cluster.arm_crash_point(names[0], f"compaction.{step}", "kill")
+        while trigger.exists():
             version += 1
             overwrite_table(cluster, version)
-        for name, path in triggers.items():
-            try:
-                path.unlink()
-            except FileNotFoundError:
-                cluster.wait_for_process_state(name, "exited")
-                restart_storage_node(cluster, name)
+        (name,) = wait_until(list_exited_nodes, "the compacting node has exited")
+        restart_storage_node(cluster, name)
     overwrite_and_collect(cluster)
     assert cluster.query(SUMMARY_QUERY) == cluster.execute(SUMMARY_QUERY)

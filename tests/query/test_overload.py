@@ -120,7 +120,8 @@ def test_long_query_moves_to_a_bulk_engine_beside_another_token(cluster, stack):
 
     expected = min(10, 19 - psutil.Process().nice())
     wait_until(lambda: list_busy_priorities() == [expected], "only a bulk engine is busy")
-    assert get_metric(cluster, "running") == 1
+    # The dashboard's last query releases its slot after its reply.
+    wait_for_metric(cluster, "running", 1)
 
     def has_bulk_engine_progressed():
         with contextlib.suppress(psutil.NoSuchProcess, ProcessLookupError):
