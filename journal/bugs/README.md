@@ -136,6 +136,7 @@ Each comes from reading, or from one run. None has a test.
 | 3 | new | [On the PostgreSQL port, `FETCH 0` returns no row](postgres-fetch-zero-returns-no-row.md) |
 | 3 | new | [The check for rounded decimals refuses queries whose results were exact](rounding-check-refuses-exact-results.md) |
 | 3 | new | [`connect` refuses an attached view that has the name of a device as data](device-name-in-an-attached-view-is-refused.md) |
+| 3 | new | [After a failed ingest, a new stream without rows cannot replace the table](empty-stream-is-refused-after-a-failure.md) |
 | 3 | new | [A keyed load stops at a file that 0.3.0 loaded and the new rules refuse](keyed-load-stops-at-a-file-of-the-previous-release.md) |
 | 3 | new | [A load refuses a title such as `Generated,2026-01-05` above a header of two columns](load-refuses-a-title-of-two-columns.md) |
 | 3 | new | [A load refuses Parquet durations for the BIGINT column of an earlier load](load-refuses-durations-for-a-numeric-column.md) |
