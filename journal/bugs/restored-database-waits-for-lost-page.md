@@ -10,7 +10,7 @@
 
 ## Symptom
 
-All copies of a catalog page were corrupted, and an intact snapshot was restored. One storage node and the active gateway were killed. Every term then ended with "recovery did not complete". With all nodes up, the standby served. This is a regression of [slow-restore-forgets-fences](slow-restore-forgets-fences.md).
+All copies of a catalog page were corrupted, and an intact snapshot was restored. One storage node and the active gateway were killed. Every term then ended with "recovery did not complete". With all nodes up, the standby served. It also did if it had the page in its cache, so the test restarts the gateway. This is a regression of [slow-restore-forgets-fences](slow-restore-forgets-fences.md).
 
 ## Cause
 

@@ -24,7 +24,11 @@ def test_gateway_starts(start_cluster):
     corrupt_pages(cluster, 3, TABLE_NAME.encode())
     cluster.run_cli("restore", intact_id)
     cluster.kill_process("storage-2")
-    cluster.kill_process(cluster.get_active_gateway())
+    # The gateway that wrote the page has it in its cache, and may be the standby by now.
+    gateway_names = cluster.get_process_names("gateway")
+    for name in gateway_names:
+        cluster.kill_process(name)
+    cluster.restart_process(gateway_names[0])
     sql = "INSERT INTO orders VALUES (2)"
     is_written = is_command_successful(cluster, "sql", sql, timeout_seconds=30)
     check_condition(is_written, list_log_lines(cluster, "gateway", "WARN")[-5:])
