@@ -1,5 +1,6 @@
 """Waiting for storage nodes."""
 
+import errno
 import os
 import shutil
 from pathlib import Path
@@ -43,4 +44,16 @@ def move_to_small_disk(cluster: Cluster, name: str) -> Path:
 def fill_disk(directory: Path) -> None:
     """Allocates all free space of a small disk to the file `ballast`."""
     with (directory / "ballast").open("wb") as file:
-        os.posix_fallocate(file.fileno(), 0, shutil.disk_usage(directory).free)
+
+        def allocate_free_space() -> bool:
+            try:
+                os.posix_fallocate(file.fileno(), 0, shutil.disk_usage(directory).free)
+            except OSError as error:
+                # The node may have written since the free space was read.
+                if error.errno != errno.ENOSPC:
+                    raise
+                file.truncate(0)
+                return False
+            return True
+
+        wait_until(allocate_free_space, "the disk is full")

@@ -39,6 +39,18 @@ Names are in `tests/regressions/` unless they have a directory.
 | `test_failing_vacuum_causes_failovers`, `test_json_array_after_arithmetic_compares_as_text` | The expected failure has another case | Stricter. The old case must pass, and each bug stays open |
 | All others | Marks were removed, or cases and assertions added | Stricter |
 
+Later changes were checked by two other models that wrote none of them:
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| `test_compaction_continues_when_its_node_crashes_at_each_step` | The storage nodes share one trigger | The test was wrong: the next compacting node could crash too, leaving one of three. The time for that presumably went to the harness's `status` call, not to a write. As strict |
+| `test_long_query_moves_to_a_bulk_engine_beside_another_token` | It waits for the gauge to be 1 | The test was wrong: the gauge is sampled periodically. As strict |
+| The reuse checker's reference | It casts bounds of TIMESTAMP_S and TIMESTAMP_MS columns for PostgreSQL sessions | As strict |
+| `test_a_point_that_may_group_digits_is_refused` | No refusal for an existing DOUBLE column | Weaker. The difference is now [an open bug](bugs/fractional-column-takes-grouped-digits.md) |
+| The range index and the exhausted generator | Both expect a refusal | As strict, and stricter |
+
+The harness's `fill_disk` now repeats its allocation if the node has written since it read the free space. That race failed a test before any fault was injected.
+
 ## Failures that remained in fixed entries
 
 Besides the six above, each of these now has an open entry.

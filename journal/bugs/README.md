@@ -5,7 +5,7 @@ Each file records one bug: who found it, how it showed, its cause, its fix or wh
 
 ## Open bugs without a test
 
-Each has its line in the README. A test would take too long, or would depend on speed.
+Each has its line in the README. A test would take too long, or would depend on speed. One entry under [Open bugs](#open-bugs), about a leader that is elected during a slow seal, has no test either: it comes from reading.
 
 ### A query service that joins, pauses or is cut off: not reproduced at a small scale
 
@@ -23,6 +23,8 @@ Each comes from reading, or from one run. None has a test.
 
 **Nodes and the log**
 
+- If both gateways are cut off from only the metadata nodes for over 30 s, a storage node should now fence the active one, which used to go on acknowledging.
+- Hundreds of misses of unavailable pages may delay a mount's healthy reads. A `Writer` that first reached 0.3.0 learns no database until it reconnects, and its header cannot tell a clone from a dropped database of that name.
 - `statement cancel` at a reused address, `node add` of a member at a new address, `node remove` during a halt, and `table restore` or `import` near the space reserve.
 - `recover` may fail if an unsealed WAL page is lost, and an unsettled page whose only holder is lost stays missing for 12 hours. With a lost index chunk, `restore` failed and `status` advised `recover`, which cannot cure it (seen once).
 - `node remove` may wait while one full node lacks pages that it is assigned, although others have space (inferred from one run).
@@ -33,6 +35,8 @@ Each comes from reading, or from one run. None has a test.
 
 **Commits and restores**
 
+- At `--max-idempotency-keys`, `USE` and beginning a transaction fail, so such a job cannot confirm its retry. `IF(EXISTS(...))` in a definition counts as a condition for its key.
+- The vacuum's estimate with partitioned tables, forked seals and hundreds of tables. Keys in clones.
 - An update of a table with a foreign key to itself, or a MERGE with several updates, still counts as a deletion, so it should fail a concurrent transaction that inserts a child.
 - A suspension of spilling during a checkpoint, an index's commit or the vacuum. The marking of equal intervals on partitioned tables. The last key of 0.3.0 after `backup restore`, `import` or a clone.
 - A commit can overtake an abandoned upload behind a proxy that spreads one client's calls over several connections.
@@ -62,6 +66,7 @@ Each comes from reading, or from one run. None has a test.
 
 **Queries**
 
+- Over HTTP, quoted items are rounded, so `["12.504"]` equals a `DECIMAL(10, 2)[]` of 12.50, and `[1.5::VARIANT] = ?` and `position('a' IN ?)` with an array are refused. On the PostgreSQL port, `CASE $1 WHEN column` rounds the parameter to a TIMESTAMP_S. Each was seen once.
 - `system.main.date_part` of a TIMESTAMP_NS column bypasses the workaround, and matched no row (seen twice). The package's readers do not apply that workaround to generated columns.
 - Any view that calls `nextval` makes a query service refuse `histogram(...)` as a write, as in 0.3.0. On a gateway, such a query skips the workarounds for DuckDB's planner.
 - While the metadata leader runs 0.3.0, a query service assumes a `lease_duration` of 60 s for its tokens.
@@ -71,6 +76,7 @@ Each comes from reading, or from one run. None has a test.
 
 **Loads**
 
+- `Total,net,75` above `Total,gross,89` is stored as data, and `2026-1-5 09:00:00 CET` is refused. Each was seen once.
 - A row with a title word and a date, such as `Export,2026-01-05,`, is skipped above the header if it is sparser than the usual row.
 - `--decimal comma` also applies to directories, so `k=1.500` is 1500. In a new table, a nested JSON string `3:10` becomes a TIME, and an uppercase UUID lowercase. Each was seen once.
 - Appends do not compare versions across files (`1.10`, then `1.1`). The rerun of a keyed load that 0.3.0 made of a file with a range index, durations or INT96 nanoseconds should get `key_reused`.
@@ -108,22 +114,29 @@ Each comes from reading, or from one run. None has a test.
 | 2 | new | [A stock client writes to another database that has taken over a gateway's address](stock-client-follows-a-reused-address.md) |
 | 2 | new | [`timestamptz::DATE = day` drops the rows of a day's 25th hour](date-filter-drops-the-25th-hour.md) |
 | 2 | new | [A filter on the date of a TIMESTAMPTZ column makes a join in WHERE a cross product](date-filter-makes-a-join-a-cross-product.md) |
+| 2 | new | [With a late gateway clock, a seal after an election changes the snapshot of past times](election-changes-past-times.md) |
 | 2 | new | [`extract(year FROM x) = 2020` matches no row of a TIMESTAMP_NS column](extract-from-nanoseconds-matches-no-row.md) |
 | 2 | answers-21 | [Another token's failed allocation arrives as a value](failed-allocation-arrives-as-a-value.md) |
 | 2 | new | [Over HTTP, an equality of rows compares a string parameter as text](http-row-of-strings-compares-as-text.md) |
+| 2 | new | [A date filter on a table that is joined to a PIVOT drops the 25th hour](join-with-a-pivot-drops-the-25th-hour.md) |
 | 2 | new | [Over HTTP, a list does not equal a JSON array after a parameter in arithmetic](json-array-after-arithmetic-compares-as-text.md) |
 | 2 | answers-22 | [POSITIONAL JOIN of a partitioned table pairs the wrong rows](positional-join-of-partitions-pairs-wrong-rows.md) |
 | 2 | new | [A reader's join in WHERE becomes a cross product on a 25-hour day](reader-join-beside-a-subquery-is-a-cross-product.md) |
+| 2 | new | [The later statements of a reader's script can miss the planner workarounds](reader-script-skips-planner-workarounds.md) |
 | 2 | new | [A semi join on inequalities turns NULLs into other values](semi-join-on-inequalities-loses-nulls.md) |
 | 2 | answers-25 | [Snapshots of two databases share size and mtime](two-databases-share-an-mtime.md) |
+| 2 | new | [An existing fractional column takes `12.500` as a fraction, even if the point groups digits](fractional-column-takes-grouped-digits.md) |
 | 2 | clients-27 | [A load guesses numbers and separators](load-guesses-numbers-and-separators.md) |
 | 2 | clients-28 | [A load takes a row for the header, or a total for a row](load-mistakes-headers-and-totals.md) |
 | 2 | clients-22 | [The Python package of 0.2.0 reports a stored write as failed](old-package-denies-a-stored-write.md) |
+| 2 | new | [Over HTTP, an optional filter compares a JSON array with a list as text](optional-json-array-filter-compares-as-text.md) |
 | 2 | new | [`connect` loses the rows of a pipe whose path an attached view computes](pipe-with-a-computed-path-loses-rows.md) |
 | 2 | new | [A commit that loads more index pages than its memory reserve causes a failover](commit-that-loads-a-large-index-fails-over.md) |
 | 2 | availability-7 | [A vacuum that runs out of memory causes a failover](failing-vacuum-causes-failovers.md) |
 | 2 | availability-4 | [A failover beside a long transaction stops writes until the whole WAL is replayed](large-wal-stops-writes-after-failover.md) |
 | 2 | availability-6 | [One statement's memory fails other clients' commits and connections](memory-of-one-statement-fails-others.md) |
+| 2 | new | [After a restore away from a lost page, no gateway starts while a storage node is down](restored-database-waits-for-lost-page.md) |
+| 2 | new | [The vacuum causes a failover if large text values are adjacent among many short ones](vacuum-of-adjacent-documents-fails-over.md) |
 | 3 | new | [A table with a default of over 38 digits refuses every INSERT statement](bignum-default-refuses-inserts.md) |
 | 3 | new | [An update of an INTERVAL can fail on the CHECK of another column](interval-update-checks-other-columns.md) |
 | 3 | new | [Some valid updates of an INTERVAL are refused as inexact](interval-update-of-a-referenced-table-is-refused.md) |
@@ -142,6 +155,7 @@ Each comes from reading, or from one run. None has a test.
 | 3 | new | [A load refuses Parquet durations for the BIGINT column of an earlier load](load-refuses-durations-for-a-numeric-column.md) |
 | 3 | new | [A load refuses a comma-separated file whose numbers all have three decimal places](load-refuses-three-decimal-places.md) |
 | 3 | new | [A gateway that was down during an engine crash repeats that crash](absent-gateway-repeats-a-crash.md) |
+| 3 | new | [Deleted large values keep every table's vacuum suspended](deleted-documents-suspend-the-vacuum.md) |
 | 3 | availability-35 | [Full or failing disks fail queries on the gateway, or are reported as `invalid`](disk-faults-fail-gateway-requests.md) |
 | 3 | new | [A temporary table stays at the limit of temporary indexes after `DROP INDEX`](dropped-temporary-index-keeps-its-memory.md) |
 | 3 | availability-27 | [An innocent statement is refused for 10 minutes](innocent-statement-is-quarantined.md) |
@@ -153,6 +167,7 @@ Each comes from reading, or from one run. None has a test.
 | 3 | availability-28 | [One token takes all engines, sessions, transactions or idempotency keys](one-token-takes-shared-limits.md) |
 | 3 | availability-22 | [One open transaction makes snapshots over a minute old](open-transaction-delays-snapshots.md) |
 | 3 | new | [Reconnecting to `snapshots/<id>` does not cure a lost lease](reconnect-to-a-snapshot-id-stays-stale.md) |
+| 3 | new | [A storage node that restarts without a metadata leader serves no mount](restart-without-leader-stops-reads.md) |
 | 3 | availability-33 | [With two of three metadata nodes up, a restarted one does not vote](restarted-metadata-node-does-not-vote.md) |
 | 3 | new | [A service's `--statement-timeout` does not limit a whole type inference](type-inference-ignores-the-services-timeout.md) |
 | 3 | availability-23 | [An unrelated transaction fails or stalls a write to another table](unrelated-transaction-fails-a-write.md) |
@@ -501,6 +516,7 @@ Each comes from reading, or from one run. None has a test.
 | 3 | new | [`table restore` refuses the only table with TIMESTAMPTZ_NS](restore-refuses-nanosecond-timestamps.md) |
 | 3 | new | [A script with a temporary table fails with `session_lost` after a conflict, although it has no session](script-with-temporary-table-is-not-retried.md) |
 | 3 | new | [One slow call raises the reported latency quantiles for a minute](slow-call-distorts-latency-quantiles.md) |
+| 3 | new | [A new connection cannot spill while its process has a stale file open](spill-fails-beside-a-stale-file.md) |
 | 3 | new | [A staged load into a partitioned table makes other jobs' valid statements on that table fail as `invalid`](staged-load-fails-statements-on-partitioned-table.md) |
 | 3 | new | [A stalled S3 request is never retried](stalled-s3-request-is-not-retried.md) |
 | 3 | new | [The indexes of stored tables block writes to small temporary tables with a key while a transaction is open](stored-index-blocks-temporary-writes.md) |

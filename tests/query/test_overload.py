@@ -120,7 +120,7 @@ def test_long_query_moves_to_a_bulk_engine_beside_another_token(cluster, stack):
 
     expected = min(10, 19 - psutil.Process().nice())
     wait_until(lambda: list_busy_priorities() == [expected], "only a bulk engine is busy")
-    # The dashboard's last query releases its slot after its reply.
+    # The gauge is sampled periodically, so it can still count the dashboard's last query.
     wait_for_metric(cluster, "running", 1)
 
     def has_bulk_engine_progressed():

@@ -58,6 +58,12 @@ def test_a_fractional_column_decides_the_point(loader, column_type):
     loader.check(f"id INT, lat {column_type}", contents, expected)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the column decides the point")
+def test_grouped_digits_are_refused_for_a_column_of_cents(loader):
+    contents = "id,amount\n1,12.500\n2,1.250\n"
+    loader.check("id INT, amount DECIMAL(12, 2)", contents, Refusal("`decimal`"))
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a fixed scale makes a DOUBLE")
 def test_versions_of_one_length_keep_their_text(loader):
     loader.load(loader.write_file("devices.csv", "id,firmware\n1,1.10\n2,1.11\n3,2.10\n"))
