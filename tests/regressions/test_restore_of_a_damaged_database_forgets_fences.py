@@ -10,7 +10,7 @@ from tests.regressions.test_restore_forgets_sessions_and_fences import HEADERS, 
 
 
 @pytest.mark.xfail(strict=True, raises=WrongOutcomeError, reason="that snapshot is skipped")
-def test_fenced_attempt_does_not_commit(start_cluster):
+def test_fenced_attempt_does_not_commit(start_cluster, tmp_path):
     cluster = start_cluster(**SERVERS_ONLY)
     snapshot_id = cluster.seal()
     retry_headers = {**HEADERS, "idempotency-key-age": "1"}
@@ -23,7 +23,7 @@ def test_fenced_attempt_does_not_commit(start_cluster):
     for function in [cluster.kill_process, cluster.restart_process]:
         for name in cluster.get_process_names("gateway"):
             function(name)
-    cluster.run_cli("restore", snapshot_id)
+    cluster.run_cli("restore", snapshot_id, "--output-dir", tmp_path)
     cluster.run_cli("sql", "CREATE TABLE payments (id INTEGER)")
     _, _, reply = call_gateway(cluster, "/v1/sql", INSERT_PAYMENT, HEADERS)
     check_one_of(reply.get("reason"), "conflict")
