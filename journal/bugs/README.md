@@ -35,6 +35,7 @@ Each comes from reading, or from one run. None has a test.
 
 **Commits and restores**
 
+- A `backup restore` of the fixture of 0.3.0 failed once, without effect, because the engine that checks the file ended ("unexpected end of file"). The machine ran out of process ids within two minutes of that, but the cause is not proven. It passed in 36 further runs.
 - At `--max-idempotency-keys`, `USE` and beginning a transaction fail, so such a job cannot confirm its retry. `IF(EXISTS(...))` in a definition counts as a condition for its key.
 - The vacuum's estimate with partitioned tables, forked seals and hundreds of tables. Keys in clones.
 - An update of a table with a foreign key to itself, or a MERGE with several updates, still counts as a deletion, so it should fail a concurrent transaction that inserts a child.
