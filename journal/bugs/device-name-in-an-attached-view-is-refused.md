@@ -3,10 +3,9 @@
 - Id: new
 - Section: clients
 - Rank: 3
-- Status: open
+- Status: fixed
 - Found by: a model that tested the fixes of the clients and file loads
 - Test: `tests/regressions/test_pipe_in_an_attached_view_loses_rows.py`
-- Known issue: With `connect`, a write from a view or macro of an attached database is refused if that has the path of a device or pipe as data, in a list such as that of `IN` or beside a call of a file reader. Keep the path in a table.
 
 ## Symptom
 
@@ -18,7 +17,8 @@ The [check for pipes](pipe-in-an-attached-view-loses-rows.md) tested every strin
 
 ## Fix
 
-If none of the definitions calls a function that reads files, only the strings that may stand for a table are tested. After a `FROM`, that includes those behind a comma or a parenthesis, so a device in an `IN` list is still refused.
+The check tests only the [evaluated argument of a file reader](pipe-with-a-computed-path-loses-rows.md), and the strings that stand for a table in a FROM clause.
+A first fix tested every string behind a comma or a parenthesis after a `FROM`, and every string of a definition with a file reader, so it still refused a device in an `IN` list.
 
 ## Cost
 

@@ -18,9 +18,7 @@ The [check for pipes](piped-file-loses-rows.md) read only the statement. The pro
 ## Fix
 
 The check follows the definitions of the attached views and macros that the statement names, and tests each string and quoted name in them. If one calls a file reader, it also tests the statement's strings, its parameters and the variables. An attached macro is no longer probed.
-Not covered: a path that such a definition computes, as with `||`.
-
-[What remains of this](pipe-with-a-computed-path-loses-rows.md) is open.
+That missed a path that such a definition computes, as with `||`, so [a later fix](pipe-with-a-computed-path-loses-rows.md) evaluates the arguments instead.
 
 ## Cost
 

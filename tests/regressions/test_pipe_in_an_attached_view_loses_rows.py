@@ -75,6 +75,8 @@ def test_pipe_that_is_bound_once_or_not_sampled_is_read(connection, tmp_path, ta
     [
         "SELECT '/dev/zero' AS v",
         "SELECT v FROM (SELECT '/dev/zero' AS v) WHERE v = '/dev/zero'",
+        "SELECT DISTINCT '/dev/zero' FROM read_csv(getvariable('path'))",
+        "SELECT v FROM (VALUES ('/dev/zero', '/dev/zero')) t(v, w)",
     ],
 )
 def test_device_name_as_data_is_stored(connection, table_name, query):
@@ -83,7 +85,6 @@ def test_device_name_as_data_is_stored(connection, table_name, query):
     assert connection.execute(f"FROM {table_name}").fetchall() == [("/dev/zero",)]
 
 
-@pytest.mark.xfail(strict=True, raises=duckdb.NotImplementedException, reason="it may be a table")
 def test_device_name_in_a_list_is_data(connection, table_name):
     query = "FROM (SELECT 'a' AS v) WHERE v IN ('a', '/dev/zero')"
     connection.execute(f"CREATE VIEW jobs.devices AS {query}")

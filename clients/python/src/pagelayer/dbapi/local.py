@@ -9,6 +9,12 @@ from collections.abc import Iterable, Sequence
 
 import duckdb
 
+from pagelayer.dbapi.definitions import (
+    Definition,
+    Definitions,
+    fetch_definitions,
+    parse_definitions,
+)
 from pagelayer.dbapi.errors import create_unsupported_error
 from pagelayer.dbapi.functions import (
     CLOCK_FUNCTIONS,
@@ -43,11 +49,6 @@ PURE_TABLE_FUNCTIONS = {
 }
 GATEWAY_TABLE_FUNCTIONS = {"histogram", "histogram_values", "query", "query_table", "summary"}
 LOCAL_CATALOG_FUNCTIONS = {"duckdb_extensions", "duckdb_secrets", "duckdb_temporary_files"}
-ATTACHED_DEFINITIONS_QUERY = """
-    SELECT view_name, sql FROM duckdb_views() WHERE NOT internal AND database_name <> 'temp'
-    UNION ALL SELECT function_name, macro_definition FROM duckdb_functions()
-    WHERE NOT internal AND database_name <> 'temp' AND macro_definition IS NOT NULL
-"""
 MAXIMUM_CACHED_SQL_LENGTH = 10_000
 CACHED_STATEMENT_COUNT = 256
 RECENT_STATEMENT_COUNT = 8
@@ -95,8 +96,8 @@ class LocalInstance:
         self._scalar_macros: dict[str, list[Macro]] = {}
         # The attached views and macros that may read the clock. None until they are requested.
         self._clock_readers: set[str] | None = None
-        # The name, the words and the SQL of each attached view and macro, or None likewise.
-        self._attached_definitions: list[tuple[str, set[str], str]] | None = None
+        # The attached views and macros, or None likewise.
+        self._attached_definitions: dict[str, list[Definition]] | None = None
         # The name and the SQL of each attached view or macro that a statement has defined.
         self._created_definitions: list[tuple[str, str]] = []
         # Those of `database_names` that a stored schema has too. None until they are requested.
@@ -155,27 +156,28 @@ class LocalInstance:
         """Returns the names of the attached views and macros that may read the clock."""
         with self._lock:
             if (readers := self._clock_readers) is None:
-                definitions = [(name, words) for name, words, _ in self._load_definitions()]
+                definitions = [
+                    (name, list_words(item.sql))
+                    for name, items in self._load_definitions().items()
+                    for item in items
+                ]
+                definitions += [(name, list_words(sql)) for name, sql in self._created_definitions]
                 self._clock_readers = readers = find_dependents(CLOCK_FUNCTIONS, definitions)
             return readers
 
-    def list_attached_definitions(self, names: set[str]) -> list[str]:
-        """Returns the SQL of the attached views and macros that `names` may use at any depth."""
+    def get_attached_definitions(self) -> Definitions:
         with self._lock:
-            definitions = self._load_definitions()
-        used_names: set[str] = set()
-        while names := names - used_names:
-            used_names |= names
-            names = {word for name, words, _ in definitions if name in names for word in words}
-        return [sql for name, _, sql in definitions if name in used_names]
+            return self._load_definitions()
 
-    def _load_definitions(self) -> list[tuple[str, set[str], str]]:
+    def _load_definitions(self) -> Definitions:
         if (definitions := self._attached_definitions) is None:
-            rows = self._parser.execute(ATTACHED_DEFINITIONS_QUERY).fetchall()
-            self._attached_definitions = definitions = [
-                (name.lower(), list_words(sql or ""), sql or "")
-                for name, sql in rows + self._created_definitions
-            ]
+            items = list(fetch_definitions(self._parser))
+            for name, sql in self._created_definitions:
+                items += [(name, item) for item in parse_definitions(sql)]
+            definitions = {}
+            for name, item in dict.fromkeys(items):
+                definitions.setdefault(name, []).append(item)
+            self._attached_definitions = definitions
         return definitions
 
     def find_gateway_names(self, names: set[str]) -> set[str]:

@@ -15,8 +15,6 @@ from pagelayer.dbapi.tokens import Tokens
 
 PATH_SETTINGS = ("file_search_path", "home_directory")
 FILE_URI_PATTERN = re.compile(r"^file:(//localhost(?=/))?")
-FILE_FUNCTION_PREFIXES = ("read_", "sniff_", "query")
-TABLE_KEYWORDS = ("from", "join", "table", "pivot", "unpivot", "describe", "summarize")
 FALSE_LITERALS = ("false", "0")
 
 
@@ -94,48 +92,6 @@ def may_read_during_bind(call: str, paths: Any) -> bool:
     records = values.get("records", "true" if has_several_columns else "auto")
     is_detected = values.get("auto_detect", "false") not in FALSE_LITERALS
     return is_detected or records not in ("true", "false")
-
-
-def has_file_function(sql: str) -> bool:
-    """Whether `sql` calls a function that may read the file that its argument names."""
-    tokens = Tokens(sql)
-    return any(
-        tokens.get_word(index).strip('"').startswith(FILE_FUNCTION_PREFIXES)
-        and tokens.get_word(index + 1) == "("
-        for index in range(len(tokens))
-    )
-
-
-def list_quoted_tables(sql: str) -> list[str]:
-    """Returns the strings and quoted names in `sql` that may stand in the place of a table."""
-    tokens, texts, has_from = Tokens(sql), [], False
-    for index in range(len(tokens)):
-        previous = tokens.get_word(index - 1)
-        has_from |= previous == "from"
-        may_be_table = previous in TABLE_KEYWORDS or (has_from and previous in (",", "("))
-        if may_be_table and tokens.get_word(index).startswith(("'", '"')):
-            texts.append(tokens.read_name(index)[0][0])
-    return texts
-
-
-def list_possible_paths(sql: str, is_executed_once: bool) -> tuple[list[str], bool]:
-    """Returns the strings and quoted names in `sql`, and whether it calls a file reader.
-
-    With `is_executed_once`, it omits the readers that read nothing while they are bound.
-    """
-    tokens, texts, has_reader, index = Tokens(sql), [], False, 0
-    while index < len(tokens):
-        word, end = tokens.get_word(index), index + 1
-        if word.strip('"').startswith("read_") and tokens.get_word(end) == "(":
-            call = tokens.get_text(index, call_end := tokens.skip_group(end))
-            if is_executed_once and not may_read_during_bind(call, call):
-                end = call_end
-            else:
-                has_reader = True
-        elif word.startswith(("'", '"')):
-            texts.append(tokens.read_name(index)[0][0])
-        index = end
-    return texts, has_reader
 
 
 def get_first_argument(call: str) -> str:

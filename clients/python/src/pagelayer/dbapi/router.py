@@ -9,6 +9,7 @@ A statement that fits neither is refused before it has any effect.
 
 import contextlib
 import dataclasses
+import functools
 import json
 import warnings
 import weakref
@@ -19,6 +20,7 @@ import duckdb
 import pyarrow as pa
 
 from pagelayer.dbapi import equivalence, pipes
+from pagelayer.dbapi.attached_paths import PathFinder
 from pagelayer.dbapi.catalog import copy_attached_rows, rewrite_catalog_reads
 from pagelayer.dbapi.clock import Clock
 from pagelayer.dbapi.errors import (
@@ -70,7 +72,7 @@ STATELESS_VERBS = {
     *("create", "alter", "drop", "comment", "analyze", "vacuum"),
     *("call", "desc", "describe", "explain", "show", "summarize"),
 }
-VARIABLES_QUERY = "SELECT value FROM duckdb_variables()"
+VARIABLES_QUERY = "SELECT name, value, type FROM duckdb_variables()"
 # The statement itself is wrong, and had no effect.
 REFUSAL_ERRORS = (duckdb.ProgrammingError, duckdb.DataError, duckdb.IntegrityError)
 
@@ -328,27 +330,22 @@ class Router:
                 if not is_executed_once or pipes.may_read_during_bind(call, argument):
                     self.instance.pipes.check_has_no_pipe(argument)
         if names := self._list_attached_reads(request):
-            definitions = self.instance.list_attached_definitions(names)
-            # One definition may pass its strings to a function in another.
-            has_file_function = any(map(pipes.has_file_function, definitions))
-            for definition in definitions:
-                if has_file_function:
-                    self._check_definition_reads_no_pipe(request, definition, is_executed_once)
-                else:
-                    self.instance.pipes.check_has_no_pipe(pipes.list_quoted_tables(definition))
+            with contextlib.ExitStack() as stack:
+                get_cursor = functools.cache(lambda: self._open_cursor_with_variables(stack))
+                finder = PathFinder(
+                    request, self.instance.get_attached_definitions(), get_cursor, is_executed_once
+                )
+                for path in finder.list_paths(names):
+                    self.instance.pipes.check_has_no_pipe(path)
 
-    def _check_definition_reads_no_pipe(
-        self, request: Request, definition: str, is_executed_once: bool
-    ) -> None:
-        """An attached view or macro may get its path from `request` or from a variable."""
-        paths: list[Any]
-        paths, has_reader = pipes.list_possible_paths(definition, is_executed_once)
-        if has_reader:
-            paths += pipes.list_possible_paths(request.sql, is_executed_once)[0]
-            paths += request.values.values()
-            paths += [row[0] for row in self.local.sql(VARIABLES_QUERY).fetchall()]
-        for path in paths:
-            self.instance.pipes.check_has_no_pipe(path)
+    def _open_cursor_with_variables(self, stack: contextlib.ExitStack) -> duckdb.DuckDBPyConnection:
+        """Unlike those of `local`, its errors cannot fail the user's transaction."""
+        cursor = stack.enter_context(self.open_cursor())
+        for name, text, type_name in self.local.sql(VARIABLES_QUERY).fetchall():
+            with contextlib.suppress(duckdb.Error):
+                sql = f"SET VARIABLE {quote_identifier(name)} = CAST(? AS {type_name})"
+                cursor.execute(sql, [text])
+        return cursor
 
     def evaluate_constant(self, request: Request, argument: str) -> Any:
         """Returns None unless the expression `argument` of `request` is a constant."""
