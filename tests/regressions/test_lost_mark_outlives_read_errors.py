@@ -2,6 +2,8 @@
 
 import os
 import time
+from functools import partial
+from pathlib import Path
 
 from harness import wait_until
 from harness.storage import restart_storage_node, wait_for_replication
@@ -18,6 +20,18 @@ def inject_read_errors(cluster, name):
     process_id = str(cluster.get_process(name)["pid"])
     command = ["strace", "-f", "-qq", "-o", os.devnull, *injection, "-p", process_id]
     return cluster.spawn_process(f"strace-{name}", command)
+
+
+def is_traced(cluster, name):
+    paths = Path(f"/proc/{cluster.get_process(name)['pid']}/task").glob("*/status")
+    try:
+        return all("TracerPid:\t0\n" not in path.read_text() for path in paths)
+    except OSError:  # A thread has ended.
+        return False
+
+
+def is_loss_reported(cluster):
+    return any(problem["code"] == "pages_lost" for problem in cluster.get_status()["problems"])
 
 
 def test_missing_pages_are_counted(start_cluster):
@@ -46,3 +60,21 @@ def test_missing_pages_are_counted(start_cluster):
     check_condition(
         all(count != 0 and "pages_lost" not in codes for count, _, codes, _ in samples), samples
     )
+
+
+def test_marks_are_cleared_during_a_long_pass(start_cluster):
+    """At this rate, the first repair pass after the read errors takes over 30 s."""
+    cluster = start_cluster(*create_arguments(), "--storage-arg=--repair-rate=64KiB")
+    create_events(cluster, 2_000_000)
+    wait_for_replication(cluster)
+    tracers = [inject_read_errors(cluster, f"storage-{index}") for index in range(2)]
+    for index in range(2):
+        wait_until(partial(is_traced, cluster, f"storage-{index}"), "strace has attached")
+    cluster.wipe_process("storage-2")
+    restart_storage_node(cluster, "storage-2")
+    wait_until(lambda: is_loss_reported(cluster), "pages_lost is reported", 60)
+    for tracer in tracers:
+        tracer.terminate()
+        tracer.wait()
+    wait_until(lambda: not is_loss_reported(cluster), "pages_lost is withdrawn", 20)
+    assert cluster.get_status()["under_replicated_page_count"] > 0

@@ -4,6 +4,7 @@ mod compaction;
 mod ledger;
 mod log;
 mod log_relocation;
+mod lost_pages;
 mod pages;
 mod peers;
 mod transfer;
@@ -38,9 +39,20 @@ pub async fn run_reconciliation(
     let (sender, roots) = watch::channel(fetch_roots(&cluster).await);
     let peers = Peers::new(cluster.clone(), node_id);
     let limiter = Arc::new(RateLimiter::new(repair_rate));
-    let reconciler = PageReconciler::new(service.clone(), peers.clone(), limiter.clone());
+    let lost_pages = Arc::default();
+    let reconciler = PageReconciler::new(
+        service.clone(),
+        peers.clone(),
+        limiter.clone(),
+        Arc::clone(&lost_pages),
+    );
     let _tasks = [
         tokio::spawn(reconciler.run(roots.clone())),
+        tokio::spawn(lost_pages::run_probes(
+            service.clone(),
+            peers.clone(),
+            lost_pages,
+        )),
         tokio::spawn(log::run_trimming(service.clone(), roots.clone())),
         tokio::spawn(log_relocation::run_relocation(
             service.clone(),

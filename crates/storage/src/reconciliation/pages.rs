@@ -12,9 +12,11 @@ use futures::TryStreamExt;
 use pagelayer_client::{ClientError, LayerItem};
 use pagelayer_core::{BootId, LayerRef, PageId};
 use pagelayer_rpc::protocol::metadata::{ClusterView, LiveRoots, LostPageCounts};
+use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use super::ledger::{Assignment, Ledger, list_layers};
+use super::lost_pages::LostPages;
 use super::peers::Peers;
 use super::transfer::Transfer;
 use super::{ROOTS_POLL_INTERVAL, RootsReceiver, wait_for_roots};
@@ -42,11 +44,7 @@ pub struct PageReconciler {
     missing_unsettled: PageSet,
     /// The pages that the last poll found missing. Their writer may still be sending them.
     possibly_missing_unsettled: PageSet,
-    /// Missing pages of which no member had a valid copy. Repair keeps asking for them. They do not
-    /// count as missing, because no change of placement can make them less available.
-    lost_pages: PageSet,
-    /// An earlier count has omitted pages that were not lost, and some are still missing.
-    is_count_withdrawn: bool,
+    lost_pages: Arc<Mutex<LostPages>>,
     /// The index chunk that the last pass did not find.
     absent_chunk_id: Option<PageId>,
     /// The same, if the pass before did not find it either. So its layer was not just deleted.
@@ -61,7 +59,12 @@ pub struct PageReconciler {
 }
 
 impl PageReconciler {
-    pub fn new(service: Arc<Service>, peers: Arc<Peers>, limiter: Arc<RateLimiter>) -> Self {
+    pub fn new(
+        service: Arc<Service>,
+        peers: Arc<Peers>,
+        limiter: Arc<RateLimiter>,
+        lost_pages: Arc<Mutex<LostPages>>,
+    ) -> Self {
         Self {
             service,
             peers,
@@ -70,8 +73,7 @@ impl PageReconciler {
             garbage_queue: VecDeque::new(),
             missing_unsettled: PageSet::default(),
             possibly_missing_unsettled: PageSet::default(),
-            lost_pages: PageSet::default(),
-            is_count_withdrawn: false,
+            lost_pages,
             absent_chunk_id: None,
             missing_chunk_id: None,
             unsettled_polled_at: None,
@@ -121,9 +123,11 @@ impl PageReconciler {
         .await;
 
         let missing_pages = self.list_missing_pages();
-        self.lost_pages = self.lost_pages.filter(|id| missing_pages.contains(id));
-        let missing_page_count = missing_pages.len() - self.lost_pages.len();
-        let named_count = (self.lost_pages.iter())
+        let mut lost = self.lost_pages.lock();
+        lost.suspect_pages = lost.suspect_pages.filter(|id| missing_pages.contains(id));
+        lost.marked_pages = (lost.marked_pages).filter(|id| lost.suspect_pages.contains(id));
+        let missing_page_count = missing_pages.len() - lost.marked_pages.len();
+        let named_count = (lost.marked_pages.iter())
             .filter(|id| self.ledger.is_named(*id) || Some(*id) == self.missing_chunk_id)
             .count() as u64;
         let is_count_valid = is_complete
@@ -132,12 +136,12 @@ impl PageReconciler {
         let mut status = self.service.status.lock();
         status.missing_page_count = is_count_valid.then_some(missing_page_count);
         status.lost_page_counts = LostPageCounts {
-            total_count: self.lost_pages.len(),
+            total_count: lost.marked_pages.len(),
             named_count,
         };
         status.surplus_page_count = self.ledger.surplus.len();
-        self.is_count_withdrawn &= missing_page_count > 0;
-        status.counted_version = if self.is_count_withdrawn {
+        lost.is_count_withdrawn &= missing_page_count > 0;
+        status.counted_version = if lost.is_count_withdrawn {
             0
         } else {
             view.version
@@ -331,13 +335,8 @@ impl PageReconciler {
             let batch = page_ids.by_ref().take(TRANSFER_BATCH_PAGE_COUNT).collect();
             self.repair_cursor = page_ids.peek().copied().unwrap_or_default();
             let transfer = self.create_transfer(view, deadline);
-            let result = transfer.fetch_pages(batch).await;
-            // A source's read errors have ended, so it may have the other lost pages too.
-            if (result.supplied_pages.iter()).any(|id| self.lost_pages.contains(id)) {
-                self.lost_pages = PageSet::default();
-                self.is_count_withdrawn = true;
-            }
-            self.lost_pages |= &result.denied_pages;
+            let denied_pages = transfer.fetch_pages(batch).await;
+            self.lost_pages.lock().suspect_pages |= &denied_pages;
         }
     }
 

@@ -14,14 +14,6 @@ use crate::peer_protocol::{ConfirmPages, CopyPages, ListUnsettledPages};
 use crate::rate_limiter::RateLimiter;
 use crate::service::Service;
 
-#[derive(Default)]
-pub struct FetchResult {
-    /// The pages of which no source that was asked has a valid copy.
-    pub denied_pages: PageSet,
-    /// The pages that a source has sent, also if they could not be stored.
-    pub supplied_pages: PageSet,
-}
-
 /// One pass's transfers. Fetching stops at `deadline`; a later pass finds what is left.
 pub struct Transfer<'a> {
     pub service: &'a Service,
@@ -32,19 +24,18 @@ pub struct Transfer<'a> {
 }
 
 impl Transfer<'_> {
-    /// Asks each page's assigned nodes first, and then every other node. A page counts as denied
-    /// only if every other member has answered.
-    pub async fn fetch_pages(&self, mut page_ids: Vec<PageId>) -> FetchResult {
+    /// Asks each page's assigned nodes first, and then every other node. Returns the pages that
+    /// every other member has denied.
+    pub async fn fetch_pages(&self, mut page_ids: Vec<PageId>) -> PageSet {
         const REPLICA_COUNT: usize = 3;
         let other_ids = self.peers.list_others(self.view);
-        let mut supplied_pages = PageSet::default();
         let mut denial_counts = BTreeMap::<PageId, usize>::new();
         for round in 0..REPLICA_COUNT + other_ids.len() {
             page_ids.retain(|id| !self.service.pages.holds_page(*id));
             let mut requests = BTreeMap::<NodeId, Vec<PageId>>::new();
             for id in &page_ids {
                 let Some(replicas) = self.view.get_replicas(*id) else {
-                    return FetchResult::default();
+                    return PageSet::default();
                 };
                 let source_id = match round.checked_sub(REPLICA_COUNT) {
                     None => Some(replicas[(id.sequence as usize + round) % REPLICA_COUNT]),
@@ -60,22 +51,19 @@ impl Transfer<'_> {
             let mut replies = futures::stream::iter(requests)
                 .map(|(source_id, ids)| self.fetch_from(source_id, ids))
                 .buffer_unordered(CONCURRENT_PEER_COUNT);
-            while let Some(result) = replies.next().await {
-                supplied_pages |= &result.supplied_pages;
-                for id in result.denied_pages.iter() {
+            while let Some(denied_pages) = replies.next().await {
+                for id in denied_pages.iter() {
                     *denial_counts.entry(id).or_default() += 1;
                 }
             }
         }
         denial_counts.retain(|_, count| *count + 1 == self.view.storage_nodes.len());
-        FetchResult {
-            denied_pages: denial_counts.into_keys().collect(),
-            supplied_pages,
-        }
+        denial_counts.into_keys().collect()
     }
 
-    async fn fetch_from(&self, source_id: NodeId, mut page_ids: Vec<PageId>) -> FetchResult {
-        let mut fetched = FetchResult::default();
+    /// Returns the pages of which the source has no valid copy.
+    async fn fetch_from(&self, source_id: NodeId, mut page_ids: Vec<PageId>) -> PageSet {
+        let mut denied_pages = PageSet::default();
         while !page_ids.is_empty() && Instant::now() < self.deadline {
             let request = CopyPages {
                 page_ids: page_ids.clone(),
@@ -85,10 +73,9 @@ impl Transfer<'_> {
             };
             let answered_ids = page_ids.drain(..batch.len().min(page_ids.len()));
             for (id, page) in answered_ids.zip(&batch) {
-                match page {
-                    Some(_) => fetched.supplied_pages.insert(id),
-                    None => fetched.denied_pages.insert(id),
-                };
+                if page.is_none() {
+                    denied_pages.insert(id);
+                }
             }
             let pages: Vec<_> = batch.into_iter().flatten().collect();
             let page_count = pages.len() as u64;
@@ -107,7 +94,7 @@ impl Transfer<'_> {
             metrics::counter!("pagelayer_storage_repaired_bytes_total")
                 .increment(byte_count as u64);
         }
-        fetched
+        denied_pages
     }
 
     /// Returns the pages that all three assigned nodes have read back under this view.
