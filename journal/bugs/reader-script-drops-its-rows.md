@@ -17,8 +17,9 @@ The reader ran each statement by itself, and returned the last one's result. Duc
 
 ## Fix
 
-The statement that may give the result runs in one call with all later ones (`find_result_index` in clients/python/src/pagelayer/planner_faults.py).
+The statement that may give the result runs in one call with all later ones (clients/python/src/pagelayer/planner_faults.py).
+That caused [another bug](reader-script-skips-planner-workarounds.md), whose fix runs each statement by itself and keeps the stored result.
 
 ## Cost
 
-The statements after the script's last query are checked for planner faults before that query runs. One that cannot be planned then, such as an INSERT into a table that those statements create, gets no workaround.
+See that bug.

@@ -3,10 +3,9 @@
 - Id: new
 - Section: answers
 - Rank: 2
-- Status: open
+- Status: fixed
 - Found by: a model that tested the fixes of clients
 - Test: `tests/regressions/test_reader_script_skips_planner_workarounds.py`
-- Known issue: In a script of `reader.execute`, the statements after its last query, a PIVOT, a PRAGMA, an EXECUTE or the word `returning` can have a stock connection's planner faults, such as the loss of the 25th hour. Run each statement in its own call.
 
 ## Symptom
 
@@ -18,8 +17,14 @@
 
 ## Fix
 
-None yet. Run each statement by itself and keep the rows of the last result, or apply every workaround if a later statement cannot be planned or follows a SET.
+Each statement is planned just before it runs, and runs by itself. A statement without effect follows it in the same call, so that DuckDB stores its rows.
+The checks and the later statements run through `connection.sql`, which leaves the connection's stored result alone. `find_result_index` and its guesses are gone.
+
+The same kind had more cases, which now get the workarounds too: `CALL query(...)`, `EXPLAIN ANALYZE INSERT`, and a query whose rows the script discards.
+A statement that cannot be planned, because it names a pipe or its EXPLAIN fails, had none. It now gets each that the time zone and the catalog make possible.
 
 ## Cost
 
-Not measured.
+If a PIVOT, a PRAGMA, an EXECUTE or a RETURNING clause follows a statement with rows, its rows pass through a relation, which renames a repeated column name.
+Such a result counts as one without rows if its only column is named `Count` or `Success`.
+Outside UTC, a statement that names a pipe runs without filter pushdown.

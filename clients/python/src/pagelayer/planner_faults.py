@@ -19,9 +19,15 @@ HAS_PLANNER_FAULTS = DUCKDB_VERSION >= (2, 0)
 # They stay allowed under `lock_configuration`.
 WORKAROUND_SETTINGS = ["disabled_optimizers", "nested_loop_join_threshold"]
 PLANNED_STATEMENT_TYPES = {
-    *("COPY", "CREATE", "DELETE", "EXECUTE", "INSERT", "MERGE_INTO", "MULTI", "SELECT", "UPDATE"),
+    *("CALL", "COPY", "CREATE", "DELETE", "EXECUTE", "INSERT", "MERGE_INTO", "MULTI", "SELECT"),
+    "UPDATE",
 }
-RETURN_PATTERN = re.compile(r"\breturn(ing|_files|_stats)\b", re.IGNORECASE)
+QUERY_STATEMENT_TYPES = ("CALL", "EXPLAIN", "SELECT")
+# The column names of a result without rows of its own.
+STATUS_COLUMN_NAMES = (["Count"], ["Success"])
+# It has no effect, but makes DuckDB run the statement before it to its end, and store the rows.
+NO_OP_SQL = "DEALLOCATE __pagelayer_no_op"
+RESULT_VIEW_NAME = "__pagelayer_result"
 PLAN_QUERY = """SELECT system.main.current_setting('TimeZone'), system.main.json_serialize_plan(
     ?::VARCHAR, skip_null := true, skip_empty := true, skip_default := true)"""
 
@@ -42,6 +48,12 @@ OFFSET_CHANGE_QUERY = """
         <> system.main.timezone(system.main.make_timestamptz(bound + 1000000)))
 """
 INEQUALITY_PATTERN = re.compile(r" [<>]=? ")
+SEMI_JOIN_QUERY = r"""
+    FROM (SELECT ?::VARCHAR
+        UNION ALL SELECT sql FROM system.main.duckdb_views() WHERE NOT internal
+        UNION ALL SELECT macro_definition FROM system.main.duckdb_functions() WHERE NOT internal
+    ) texts(text) WHERE system.main.regexp_matches(text, '(?i)\b(semi|anti)\b') LIMIT 1
+"""
 
 DATE_PART_NAMES = ("date_part", "datepart")
 # The aggregate returns its only input, without statistics.
@@ -54,6 +66,12 @@ CREATE_DATE_PART_SQL = """
 DROP_DATE_PART_SQL = (
     "DROP MACRO IF EXISTS temp.main.datepart; DROP MACRO IF EXISTS temp.main.date_part"
 )
+QUALIFIED_DATE_PART_QUERY = """
+    FROM (SELECT ?::VARCHAR
+        UNION ALL SELECT sql FROM system.main.duckdb_views() WHERE NOT internal
+        UNION ALL SELECT sql FROM system.main.duckdb_tables()
+    ) texts(text) WHERE system.main.regexp_matches(text, '(?i)system[^(]*date_?part') LIMIT 1
+"""
 NANOSECOND_TABLE_QUERY = (
     "FROM system.main.duckdb_tables() WHERE system.main.contains(sql, 'TIMESTAMP_NS') LIMIT 1"
 )
@@ -77,93 +95,122 @@ class StatementExecutor:
         statements = self._connection.extract_statements(script) if is_text else [script]
         if not statements or not isinstance(statements[0], duckdb.Statement):
             return self._connection.execute(script, parameters)
-        result_index = find_result_index(statements)
-        for statement in statements[:result_index]:
-            if statement.type.name in ("CALL", "SELECT"):
-                # Its rows are discarded. Only a later statement makes DuckDB run it to its end.
-                self._connection.execute(f"{statement.query}\n;SELECT 1")
-            else:
-                self._execute_statements([statement], None)
         last_sql = statements[-1].query
         if parameters is not None and "window" in last_sql.lower():
             [statements[-1]] = self._connection.extract_statements(number_parameters(last_sql))
-        return self._execute_statements(statements[result_index:], parameters)
+        # As in DuckDB, the script's result is the last one that has rows.
+        has_rows = False
+        for index, statement in enumerate(statements):
+            is_last = index == len(statements) - 1
+            is_query = statement.type.name in QUERY_STATEMENT_TYPES
+            values = parameters if is_last else None
+            self._reset_workarounds()
+            with contextlib.ExitStack() as stack:
+                if sql := get_planned_sql(statement):
+                    self._apply_workarounds(stack, sql, values)
+                if has_rows and not is_query:
+                    self._execute_after_result(statement, values)
+                elif is_last:
+                    self._connection.execute(statement, values)
+                else:
+                    result = self._connection.execute(f"{statement.query}\n;{NO_OP_SQL}")
+                    names = [column[0] for column in result.description or []]
+                    has_rows = is_query or names not in STATUS_COLUMN_NAMES
+        return self._connection
 
-    def _execute_statements(
-        self, statements: list[duckdb.Statement], parameters: object
-    ) -> duckdb.DuckDBPyConnection:
-        """Runs them in one call, since another call would close the result of the first."""
+    def _execute_after_result(self, statement: duckdb.Statement, parameters: object) -> None:
+        """Replaces the connection's result only if `statement` returns rows."""
+        relation = self._connection.sql(statement, params=parameters)
+        if relation is not None and relation.columns not in STATUS_COLUMN_NAMES:
+            self._connection.register(RESULT_VIEW_NAME, relation)
+            try:
+                self._connection.execute(f"FROM temp.main.{RESULT_VIEW_NAME};{NO_OP_SQL}")
+            finally:
+                self._connection.unregister(RESULT_VIEW_NAME)
+
+    def _fetch_rows(self, sql: str, parameters: object = None) -> list[tuple[Any, ...]]:
+        """Unlike `connection.execute`, it keeps the stored result of an earlier statement."""
+        relation = self._connection.sql(sql, params=parameters)
+        return [] if relation is None else relation.fetchall()
+
+    def _reset_workarounds(self) -> None:
         # A reset fails in an aborted transaction. A workaround that stays changes no result.
         with contextlib.suppress(duckdb.TransactionException):
             while self._reset_statements:
-                self._connection.execute(self._reset_statements[-1])
+                self._fetch_rows(self._reset_statements[-1])
                 self._reset_statements.pop()
-        with contextlib.ExitStack() as stack:
-            for index, statement in enumerate(statements):
-                values = parameters if index == len(statements) - 1 else None
-                # A later statement may name a table that does not exist yet.
-                if can_plan_again(statement, values) and (
-                    index == 0 or self._list_bound_nodes(statement.query)[1]
-                ):
-                    self._apply_workarounds(stack, statement.query, values)
-            if len(statements) == 1:
-                return self._connection.execute(statements[0], parameters)
-            script = "\n;".join(statement.query for statement in statements)
-            return self._connection.execute(script, parameters)
 
     def _apply_workarounds(self, stack: contextlib.ExitStack, sql: str, parameters: object) -> None:
-        time_zone, nodes = self._list_bound_nodes(sql)
-        if self._may_extract_from_nanoseconds(nodes) and not self._has_date_part_macro():
-            self._reset_statements.append(DROP_DATE_PART_SQL)
-            self._connection.execute(CREATE_DATE_PART_SQL)
-        may_cast = time_zone != "UTC" and (nodes is None or any(map(is_zoned_cast, nodes)))
-        if may_cast and self._has_wrong_scan_bound(sql, parameters):
+        """Without a plan, it applies each workaround that the statement may need."""
+        can_plan = not names_pipe(sql, parameters)
+        time_zone, nodes = self._list_bound_nodes(sql if can_plan else "")
+        must_disable_pushdown = False
+        if self._may_extract_from_nanoseconds(nodes):
+            must_disable_pushdown = not self._try_date_part_macro(sql, has_plan=nodes is not None)
+        if time_zone != "UTC" and (nodes is None or any(map(is_zoned_cast, nodes))):
+            must_disable_pushdown |= not can_plan or self._may_have_wrong_bound(sql, parameters)
+        if must_disable_pushdown:
             stack.enter_context(self._optimizer_switch.disable(PUSHDOWN_OPTIMIZERS))
-        operators = []
+        operators: list[Node] | None = []
         if nodes is None or any(node.get("join_type") in ("SEMI", "ANTI") for node in nodes):
-            operators = self._list_operators(sql, parameters)
-        check_positional_joins(nodes, operators)
-        if any(map(is_complex_semi_join, operators)):
+            operators = self._list_operators(sql, parameters) if can_plan else None
+        check_positional_joins(nodes, operators or [])
+        if self._may_have_complex_semi_join(sql, operators):
             query = "SELECT system.main.current_setting('nested_loop_join_threshold')"
-            [(threshold,)] = self._connection.execute(query).fetchall()
+            [(threshold,)] = self._fetch_rows(query)
             self._reset_statements.append(f"SET SESSION nested_loop_join_threshold = {threshold}")
-            self._connection.execute(f"SET SESSION nested_loop_join_threshold = {2**63 - 1}")
+            self._fetch_rows(f"SET SESSION nested_loop_join_threshold = {2**63 - 1}")
 
     def _list_bound_nodes(self, sql: str) -> tuple[str, list[Node] | None]:
         """Returns the time zone, and each object in the unoptimized plan, if DuckDB gives one."""
-        [(time_zone, text)] = self._connection.execute(PLAN_QUERY, [sql]).fetchall()
+        [(time_zone, text)] = self._fetch_rows(PLAN_QUERY, [sql])
         nodes = list_nodes(text)
-        return time_zone, nodes if nodes and nodes[-1].get("error") is False else None
+        return time_zone, nodes if sql and nodes and nodes[-1].get("error") is False else None
 
-    def _list_operators(self, sql: str, parameters: object) -> list[Node]:
+    def _list_operators(self, sql: str, parameters: object) -> list[Node] | None:
+        """Returns each object in the physical plan, if DuckDB gives one."""
         try:
-            result = self._connection.execute(f"EXPLAIN (FORMAT JSON)\n{sql}", parameters)
+            rows = self._fetch_rows(f"EXPLAIN (FORMAT JSON)\n{sql}", parameters)
         except (duckdb.BinderException, duckdb.CatalogException, duckdb.ParserException):
             # The statement reports it under its own text.
-            return []
-        return [node for _, text in result.fetchall() for node in list_nodes(text)]
+            return None
+        return [node for _, text in rows for node in list_nodes(text)] or None
 
     def _may_extract_from_nanoseconds(self, nodes: list[Node] | None) -> bool:
         if nodes is None:
-            return bool(self._connection.execute(NANOSECOND_TABLE_QUERY).fetchall())
+            return bool(self._fetch_rows(NANOSECOND_TABLE_QUERY))
         return any(map(is_nanosecond_part, nodes))
 
-    def _has_date_part_macro(self) -> bool:
-        """The workaround would hide it. DuckDB does not plan to drop its own function."""
-        return any(self._list_bound_nodes(f"DROP MACRO {name}")[1] for name in DATE_PART_NAMES)
+    def _may_have_complex_semi_join(self, sql: str, operators: list[Node] | None) -> bool:
+        if operators is None:
+            return bool(self._fetch_rows(SEMI_JOIN_QUERY, [sql]))
+        return any(map(is_complex_semi_join, operators))
 
-    def _has_wrong_scan_bound(self, sql: str, parameters: object) -> bool:
+    def _try_date_part_macro(self, sql: str, has_plan: bool) -> bool:
+        """Returns whether each call of DuckDB's `date_part` in `sql` now resolves to the macro."""
+        # It would hide a user's macro. DuckDB does not plan to drop its own function.
+        if any(self._list_bound_nodes(f"DROP MACRO {name}")[1] for name in DATE_PART_NAMES):
+            return False
+        self._reset_statements.append(DROP_DATE_PART_SQL)
+        self._fetch_rows(CREATE_DATE_PART_SQL)
+        if has_plan and (nodes := self._list_bound_nodes(sql)[1]):
+            return not any(map(is_unprotected_nanosecond_part, nodes))
+        return not self._fetch_rows(QUALIFIED_DATE_PART_QUERY, [sql])
+
+    def _may_have_wrong_bound(self, sql: str, parameters: object) -> bool:
         """For a filter on a cast of a column, a scan skips what is outside the converted bound."""
         # With statistics, the wrong bound can remove the scan from the plan.
         with self._optimizer_switch.disable(["statistics_propagation"]):
             operators = self._list_operators(sql, parameters)
+        if operators is None:
+            return True
         filters = [text for node in operators for text in list_texts(node.get("Filters"))]
         bounds = [bound for text in filters for bound in SCAN_BOUND_PATTERN.findall(text)]
         # The conversion to TIMESTAMPTZ_NS ignores the time zone.
         if any(type_name == "TIMESTAMPTZ_NS" for _, type_name in bounds):
             return True
         times = [time for time, _ in bounds]
-        return bool(times and self._connection.execute(OFFSET_CHANGE_QUERY, [times]).fetchall())
+        return bool(times and self._fetch_rows(OFFSET_CHANGE_QUERY, [times]))
 
 
 def number_parameters(sql: str) -> str:
@@ -176,28 +223,25 @@ def number_parameters(sql: str) -> str:
     )
 
 
-def find_result_index(statements: list[duckdb.Statement]) -> int:
-    """DuckDB returns the last result that has rows. No statement before this index gives it."""
-    first_possible_index = len(statements) - 1
-    for index, statement in reversed(list(enumerate(statements))):
-        type_name = statement.type.name
-        if type_name in ("CALL", "EXPLAIN", "SELECT"):
-            return index
-        if type_name in ("EXECUTE", "MULTI", "PRAGMA") or RETURN_PATTERN.search(statement.query):
-            first_possible_index = index
-    return first_possible_index
-
-
-def can_plan_again(statement: duckdb.Statement, parameters: object) -> bool:
-    """Each bind of a file's scan reads a sample, which the later scan of a pipe would lack."""
+def get_planned_sql(statement: duckdb.Statement) -> str:
+    """Returns the SQL that `statement` optimizes and runs, or an empty string if there is none."""
     sql, type_name = statement.query, statement.type.name
-    if type_name not in PLANNED_STATEMENT_TYPES and not (
-        type_name == "SET" and "variable" in sql.lower()
-    ):
-        return False
+    if type_name == "EXPLAIN":
+        tokens = Tokens(sql)
+        start = tokens.skip_group(tokens.skip_words(1, "analyse", "analyze"))
+        if not any(token.word in ("analyse", "analyze") for token in tokens.items[:start]):
+            return ""
+        # Parentheses without a statement after them enclose a query, which has no effect.
+        return tokens.get_text(start)
+    sets_variable = type_name == "SET" and "variable" in sql.lower()
+    return sql if type_name in PLANNED_STATEMENT_TYPES or sets_variable else ""
+
+
+def names_pipe(sql: str, parameters: object) -> bool:
+    """Each bind of a file's scan reads a sample, which the later scan of a pipe would lack."""
     values = list(parameters.values()) if isinstance(parameters, dict) else parameters
     paths = [token.text.strip("'\"") for token in Tokens(sql).items if token.text[0] in "'\""]
-    return bool(sql) and not any(map(is_readable_once, paths + list_texts(values)))
+    return any(map(is_readable_once, paths + list_texts(values)))
 
 
 def list_texts(value: object) -> list[str]:
@@ -240,6 +284,14 @@ def is_nanosecond_part(node: Node) -> bool:
         return False
     is_date_part = len(children) == 1 or node["qname"]["path"][-1] in DATE_PART_NAMES
     return is_date_part and get_type_name(children[-1]) == "TIMESTAMP_NS"
+
+
+def is_unprotected_nanosecond_part(node: Node) -> bool:
+    """False for the call in the macro of `CREATE_DATE_PART_SQL`."""
+    if not is_nanosecond_part(node):
+        return False
+    value = node["children"][-1].get("case_checks", [{}])[0].get("then_expr", {})
+    return bool(value.get("qname", {}).get("path") != ["system", "main", "list_aggregate"])
 
 
 def is_complex_semi_join(details: Node) -> bool:
