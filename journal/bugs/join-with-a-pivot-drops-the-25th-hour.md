@@ -3,10 +3,9 @@
 - Id: new
 - Section: answers
 - Rank: 2
-- Status: open
+- Status: fixed
 - Found by: a model that tested the fixes of clients
 - Test: `tests/regressions/test_join_with_a_pivot_drops_the_25th_hour.py`
-- Known issue: If a query names a column that a PIVOT creates, and filters a join of that PIVOT on another table's `column::DATE`, a server can drop the last hour of a 25-hour day. List the PIVOT's values with `IN`, or filter the table before the join.
 
 ## Symptom
 
@@ -18,8 +17,11 @@ To plan the statement, `format_null_columns` (crates/engine/src/planner_faults.r
 
 ## Fix
 
-None yet. Add only the columns that the binder reports as missing, or assume the fault if the plan has a cast from TIMESTAMPTZ to DATE and a filter on a NULL column.
+The check no longer trusts the names in a plan that stands in for a PIVOT's (`has_exact_names`). Each cast of a column counts as one from every type in the plan, and a string with a digit counts as a bound.
+That also covers a column that the PIVOT consumes, which the plan keeps, and which hid a joined table's column of that name.
+
+Adding only the columns that the binder reports as missing was rejected, because it leaves that second case.
 
 ## Cost
 
-Not measured.
+A statement with a PIVOT can run without the optimizer if it has a TIMESTAMPTZ, casts another column to DATE, and compares anything with a 25-hour day. With a TIMESTAMPTZ_NS, any text with a digit suffices. Not measured.

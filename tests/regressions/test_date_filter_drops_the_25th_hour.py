@@ -4,6 +4,7 @@ import datetime
 import itertools
 import os
 
+import pyarrow as pa
 import pytest
 
 from tests.regressions.guard_support import execute
@@ -79,6 +80,18 @@ def test_view_and_pivot_match_the_row(shared_cluster, schema, server):
             sql = f"""SELECT *, current_setting('enable_optimizer')
                 FROM (PIVOT ({query.format(day)}) ON kind USING count(*))"""
             assert execute(connection, sql) == [(1, is_optimized)]
+
+
+@pytest.mark.parametrize("server", SERVERS)
+def test_row_matches_beside_a_null_text_parameter(shared_cluster, schema, server):
+    sql = f"""SELECT count(*), current_setting('enable_optimizer') FROM {schema}.events
+        WHERE ? IS NULL AND time::DATE = ?"""
+    with connect_server(shared_cluster, server) as connection, connection.cursor() as cursor:
+        cursor.execute(SET_ZONE)
+        cursor.execute(
+            sql, pa.record_batch([pa.array([None], pa.string()), pa.array([DAY])], ["0", "1"])
+        )
+        assert cursor.fetchall() == [(1, True)]
 
 
 def test_recurring_query_matches_the_row(start_cluster):

@@ -133,7 +133,10 @@ impl Workarounds {
                         plan => plan,
                     };
                     match plan {
-                        Some(plan) => !list_faulty_comparisons(connection, &plan)?.is_empty(),
+                        Some(mut plan) => {
+                            plan.has_exact_names = false;
+                            !list_faulty_comparisons(connection, &plan)?.is_empty()
+                        }
                         None => true,
                     }
                 }

@@ -2,7 +2,8 @@
 
 use std::ops::Range;
 
-use arrow::array::RecordBatch;
+use arrow::array::{Array, RecordBatch, new_null_array};
+use arrow::datatypes::{DataType, Field, Schema};
 use pagelayer_engine_protocol::types::EngineResult;
 use serde_json::Value;
 
@@ -17,6 +18,8 @@ pub struct BoundPlan {
     pub root: Value,
     /// False if the statement also runs with other rows of parameters.
     pub has_final_constants: bool,
+    /// False if it is the plan of a similar statement, in which a name may bind to another column.
+    pub has_exact_names: bool,
     planned: SubstitutedSql,
 }
 
@@ -59,7 +62,7 @@ impl Planner<'_> {
         let batch =
             (self.parameters).filter(|batch| batch.num_columns() > 0 && batch.num_rows() > 0);
         let constants =
-            batch.and_then(|batch| format_constants(self.connection, batch.slice(0, 1)).ok());
+            batch.and_then(|batch| format_constants(self.connection, get_first_row(batch)?).ok());
         let substituted = match constants {
             Some(constants) => substitute_parameters(self.connection, sql, &constants)?,
             None => None,
@@ -73,6 +76,7 @@ impl Planner<'_> {
                 return Ok(Some(BoundPlan {
                     root,
                     has_final_constants: batch.is_none_or(|batch| batch.num_rows() == 1),
+                    has_exact_names: true,
                     planned,
                 }));
             }
@@ -104,6 +108,28 @@ impl Planner<'_> {
         self.connection.run("ROLLBACK")?;
         result
     }
+}
+
+/// A NULL text has no exact constant, so it loses its type.
+fn get_first_row(batch: &RecordBatch) -> Option<RecordBatch> {
+    let columns = batch.columns().iter().map(|column| {
+        let is_text = matches!(
+            column.data_type(),
+            DataType::Utf8 | DataType::LargeUtf8 | DataType::Utf8View
+        );
+        match is_text && column.is_null(0) {
+            true => new_null_array(&DataType::Null, 1),
+            false => column.slice(0, 1),
+        }
+    });
+    let columns = Vec::from_iter(columns);
+    let fields = (batch.schema_ref().fields().iter().zip(&columns)).map(|(field, column)| {
+        match column.data_type() {
+            DataType::Null => Field::new(field.name(), DataType::Null, true),
+            _ => Field::clone(field),
+        }
+    });
+    RecordBatch::try_new(Schema::new(Vec::from_iter(fields)).into(), columns).ok()
 }
 
 /// Unlike `BoundQuery`, it accepts writes.

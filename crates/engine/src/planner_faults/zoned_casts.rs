@@ -36,25 +36,46 @@ enum FaultyBounds {
     All,
 }
 
-fn classify_cast(node: &Value) -> Option<FaultyBounds> {
-    let [value] = get_items(&node["children"]) else {
-        return None;
-    };
-    if node["type"] != "OPERATOR_CAST" {
-        return None;
-    }
-    let bounds = match (
-        get_type(value)["id"].as_str()?,
-        get_type(node)["id"].as_str()?,
-    ) {
-        ("TIMESTAMP WITH TIME ZONE", "DATE") => FaultyBounds::EndOfLongDay,
+fn classify_cast(source_type: &str, target_type: &str) -> Option<FaultyBounds> {
+    match (source_type, target_type) {
+        ("TIMESTAMP WITH TIME ZONE", "DATE") => Some(FaultyBounds::EndOfLongDay),
         ("TIMESTAMP WITH TIME ZONE", "TIMESTAMP_SEC" | "TIMESTAMP_S" | "TIMESTAMP_MS") => {
-            FaultyBounds::OnOffsetChange
+            Some(FaultyBounds::OnOffsetChange)
         }
-        ("TIMESTAMPTZ_NS", "DATE" | "TIMESTAMP") => FaultyBounds::All,
-        _ => return None,
-    };
-    super::has_node(value, |node| node["type"] == "BOUND_REF").then_some(bounds)
+        ("TIMESTAMPTZ_NS", "DATE" | "TIMESTAMP") => Some(FaultyBounds::All),
+        _ => None,
+    }
+}
+
+fn get_type_id(expression: &Value) -> &str {
+    get_type(expression)["id"].as_str().unwrap_or_default()
+}
+
+/// Those of the plan's worst cast of a column.
+fn find_faulty_bounds(plan: &BoundPlan) -> Option<FaultyBounds> {
+    // The types that a name may have in the statement, besides its type in the plan.
+    let mut other_types = BTreeSet::new();
+    if !plan.has_exact_names {
+        visit_nodes(&plan.root, &mut |node| {
+            other_types.insert(get_type_id(node).to_owned());
+        });
+    }
+    let mut faulty_bounds = None;
+    visit_nodes(&plan.root, &mut |node| {
+        if let [value] = get_items(&node["children"])
+            && node["type"] == "OPERATOR_CAST"
+        {
+            let bounds = (other_types.iter().map(String::as_str))
+                .chain([get_type_id(value)])
+                .filter_map(|source_type| classify_cast(source_type, get_type_id(node)))
+                .max();
+            if bounds > faulty_bounds && super::has_node(value, |node| node["type"] == "BOUND_REF")
+            {
+                faulty_bounds = bounds;
+            }
+        }
+    });
+    faulty_bounds
 }
 
 /// The comparisons that may lose rows. The optimizer moves bounds across joins and subqueries, so it
@@ -63,15 +84,14 @@ pub fn list_faulty_comparisons<'a>(
     connection: &Connection,
     plan: &'a BoundPlan,
 ) -> EngineResult<Vec<&'a Value>> {
-    let mut faulty_bounds = None;
-    visit_nodes(&plan.root, &mut |node| {
-        faulty_bounds = faulty_bounds.max(classify_cast(node));
-    });
-    let Some(faulty_bounds) = faulty_bounds else {
+    let Some(faulty_bounds) = find_faulty_bounds(plan) else {
         return Ok(Vec::new());
     };
     let mut bounds = Vec::new();
     collect_bounds(&plan.root, faulty_bounds, &mut bounds);
+    bounds.retain(|(_, bound)| {
+        is_local_time(bound) || (!plan.has_exact_names && may_be_text_of_time(bound))
+    });
     if plan.has_final_constants && faulty_bounds != FaultyBounds::All && !bounds.is_empty() {
         let texts = BTreeSet::from_iter(bounds.iter().map(|(_, bound)| bound.to_string()));
         let safe_bounds = list_safe_bounds(connection, Vec::from_iter(texts), faulty_bounds)?;
@@ -103,15 +123,26 @@ fn collect_bounds<'a>(
             _ => None,
         };
         for (index, operand) in operands.into_iter().enumerate() {
-            let id = get_type(operand)["id"].as_str().unwrap_or_default();
-            let is_local_time = id == "DATE" || id == "TIMESTAMP" || id.starts_with("TIMESTAMP_");
-            if Some(index) != safe_index && is_local_time && may_become_constant(operand) {
+            if Some(index) != safe_index && may_become_constant(operand) {
                 bounds.push((node, operand));
             }
         }
     }
     let fields = node.as_object().into_iter().flat_map(|map| map.values());
     (fields.chain(get_items(node))).for_each(|child| collect_bounds(child, faulty_bounds, bounds));
+}
+
+fn is_local_time(expression: &Value) -> bool {
+    let id = get_type_id(expression);
+    id == "DATE" || id == "TIMESTAMP" || id.starts_with("TIMESTAMP_")
+}
+
+/// A string stays a VARCHAR if the plan compares it with another column than the statement does.
+fn may_be_text_of_time(expression: &Value) -> bool {
+    get_type_id(expression) == "VARCHAR"
+        && super::has_node(expression, |node| {
+            (node["value"].as_str()).is_some_and(|text| text.contains(char::is_numeric))
+        })
 }
 
 /// The optimizer removes the branches that a constant rules out.
