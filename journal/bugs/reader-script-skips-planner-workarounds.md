@@ -19,6 +19,7 @@
 
 Each statement is planned just before it runs, and runs by itself. A statement without effect follows it in the same call, so that DuckDB stores its rows.
 The checks and the later statements run through `connection.sql`, which leaves the connection's stored result alone. `find_result_index` and its guesses are gone.
+The first version of this fix failed after a result that was not fetched to its end, which `connection.sql` refuses. Each call now ends that result first.
 
 The same kind had more cases, which now get the workarounds too: `CALL query(...)`, `EXPLAIN ANALYZE INSERT`, and a query whose rows the script discards.
 A statement that cannot be planned, because it names a pipe or its EXPLAIN fails, had none. It now gets each that the time zone and the catalog make possible.

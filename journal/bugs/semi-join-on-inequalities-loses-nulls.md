@@ -6,7 +6,7 @@
 - Status: open
 - Found by: a model that fixed reuse, with generated queries; an earlier tester saw it in DuckDB's tests
 - Test: `tests/regressions/test_semi_join_on_inequalities_loses_nulls.py`
-- Known issue: On a stock DuckDB 2.0.1 connection, such as `reader.connection`, a SEMI or ANTI JOIN on two inequalities and a further condition can lose NULLs or rows. Write EXISTS, or use `reader.execute`.
+- Known issue: On a stock DuckDB 2.0.1 connection, such as `reader.connection`, a SEMI or ANTI JOIN on two inequalities and a further condition can lose NULLs or rows. Use `reader.execute`, write EXISTS, or run `SET nested_loop_join_threshold = 1000000000000`.
 
 ## Symptom
 
@@ -25,6 +25,7 @@ The `execute` of the package's readers does the same, by the physical plan (clie
 A local statement of `connect` lost them too. It gets the setting if its text has SEMI or ANTI and two inequalities (clients/python/src/pagelayer/dbapi/semi_joins.py), which misses a join in an attached view.
 
 Still open on a stock connection, which includes `reader.connection`: no statement passes through pagelayer's code, and the setting would apply to every query. It makes every range join quadratic.
+A test shows that the setting avoids the fault. [Both attempts for `reader.connection`](date-filter-drops-the-25th-hour.md#fix) failed.
 
 ## Cost
 

@@ -6,7 +6,7 @@
 - Status: open
 - Found by: a model that read DuckDB's rule for the 25th hour, and tried every pair of its types
 - Test: `tests/regressions/test_zoned_cast_filter_skips_rows.py`
-- Known issue: On a stock DuckDB 2.0.1 connection outside UTC, a filter on `column::DATE` or `column::TIMESTAMP` of a TIMESTAMPTZ_NS can lose rows on any day. Compare the column with TIMESTAMPTZ bounds, or use `reader.execute`.
+- Known issue: On a stock DuckDB 2.0.1 connection outside UTC, such as `reader.connection`, a filter on `column::DATE` or `column::TIMESTAMP` of a TIMESTAMPTZ_NS can lose rows on any day. Use `reader.execute`, compare the column with TIMESTAMPTZ bounds, or set `disabled_optimizers` to `filter_pushdown,cte_filter_pusher,statistics_propagation,partitioned_execution`.
 
 ## Symptom
 
@@ -21,7 +21,7 @@ The rule of [the 25th hour](date-filter-drops-the-25th-hour.md) converts the bou
 
 Servers treat every bound of the first kind as faulty, and those of the second on such days (crates/engine/src/planner_faults/zoned_casts.rs). The `execute` of the package's readers finds both in the scans' bounds.
 
-Still open on a stock connection. Also, servers do not check casts between TIMESTAMP and TIMESTAMPTZ, whose margin of two hours fails only for a larger change of the offset, such as that of `Pacific/Apia` in 2011.
+Still open on a stock connection, where a test shows that the setting avoids it. [Both attempts for `reader.connection`](date-filter-drops-the-25th-hour.md#fix) failed. Also, servers do not check casts between TIMESTAMP and TIMESTAMPTZ, whose margin of two hours fails only for a larger change of the offset, such as that of `Pacific/Apia` in 2011.
 
 ## Cost
 

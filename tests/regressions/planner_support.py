@@ -9,6 +9,10 @@ from harness.query import QueryClient
 
 SERVERS = ["gateway", "query_service"]
 READERS = ["reader", "shared_reader", "sqlalchemy"]
+# The value of `disabled_optimizers` that the manual names for a stock connection.
+PUSHDOWN_OPTIMIZERS = (
+    "filter_pushdown,cte_filter_pusher,statistics_propagation,partitioned_execution"
+)
 
 
 def connect_server(cluster, server):

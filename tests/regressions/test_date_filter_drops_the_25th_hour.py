@@ -9,7 +9,13 @@ import pytest
 
 from tests.regressions.guard_support import execute
 from tests.regressions.outcome_support import WrongOutcomeError, check_one_of, create_schema
-from tests.regressions.planner_support import READERS, SERVERS, connect_server, open_reader
+from tests.regressions.planner_support import (
+    PUSHDOWN_OPTIMIZERS,
+    READERS,
+    SERVERS,
+    connect_server,
+    open_reader,
+)
 
 DAY = datetime.date(2025, 11, 2)
 SET_ZONE = "SET TimeZone = 'America/New_York'"
@@ -144,3 +150,10 @@ def test_stock_connection_is_right(shared_cluster, schema):
     sql = f"{SET_ZONE}; SELECT count(*) FROM {schema}.{FILTERS[0][0]}"
     with open_reader(shared_cluster, "stock") as query:
         check_one_of(query(sql), [(1,)])
+
+
+def test_stock_connection_with_the_setting_is_right(shared_cluster, schema):
+    with open_reader(shared_cluster, "stock", disabled_optimizers=PUSHDOWN_OPTIMIZERS) as query:
+        query(SET_ZONE)
+        for source, parameters in FILTERS:
+            assert query(f"SELECT count(*) FROM {schema}.{source}", parameters) == [(1,)], source

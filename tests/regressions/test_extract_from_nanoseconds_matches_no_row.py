@@ -87,3 +87,10 @@ def test_stock_connection_is_right(shared_cluster, schema):
     sql = f"SELECT count(*) FROM {schema}.{YEAR_FILTER}"
     with open_reader(shared_cluster, "stock") as query:
         check_one_of(query(sql), [(366,)])
+
+
+def test_stock_connection_with_the_setting_is_right(shared_cluster, schema):
+    optimizers = "filter_pushdown,statistics_propagation"
+    with open_reader(shared_cluster, "stock", disabled_optimizers=optimizers) as query:
+        for source, parameters in FILTERS:
+            assert query(f"SELECT count(*) FROM {schema}.{source}", parameters) == [(366,)], source

@@ -56,6 +56,12 @@ def test_stock_connection_is_right(shared_cluster, schema):
         check_one_of(query(sql), [(839, 634)])
 
 
+def test_stock_connection_with_the_setting_is_right(shared_cluster, schema):
+    with open_reader(shared_cluster, "stock") as query:
+        query(f"USE {schema}; SET nested_loop_join_threshold = 1000000000000")
+        assert query(f"{COUNTS} SEMI JOIN tariffs ON {CONDITION}") == [(839, 634)]
+
+
 def test_local_statement_keeps_nulls(shared_cluster, schema):
     with connect(shared_cluster) as connection:
         connection.execute("ATTACH ':memory:' AS scratch")

@@ -2,6 +2,7 @@
 
 import duckdb
 import pytest
+from pagelayer import Reader
 
 from harness.query import QueryClient
 from tests.conftest import create_cluster_factory
@@ -59,7 +60,8 @@ HAS_CROSS_PRODUCT = pytest.mark.xfail(
     ("day", "condition"),
     [
         ("2025-11-02", "region IN (1, 2, 3, 4, 5, 6, 9)"),
-        pytest.param("2025-11-02", SUBQUERY, marks=HAS_CROSS_PRODUCT),
+        ("2025-11-02", SUBQUERY),
+        ("2025-11-02", f"time::DATE BETWEEN '2025-11-01' AND '2025-11-02' AND {SUBQUERY}"),
         ("2025-10-28", SUBQUERY),
     ],
 )
@@ -69,6 +71,28 @@ def test_reader_joins_beside_a_mark_join(cluster, day, condition):
         assert query(f"SELECT count(*) > 0 {JOIN} AND time::DATE = '{day}' AND {condition}") == [
             (True,)
         ]
+
+
+@HAS_CROSS_PRODUCT
+def test_reader_joins_a_filtered_view_beside_a_mark_join(cluster):
+    with open_reader(cluster, "reader") as query:
+        query("SET TimeZone = 'America/New_York'; SET debug_force_no_cross_product = true")
+        query("CREATE TEMP VIEW long_day AS FROM scans WHERE time::DATE = '2025-11-02'")
+        sql = f"SELECT count(*) > 0 FROM long_day, depots WHERE depot = id AND {SUBQUERY}"
+        assert query(sql) == [(True,)]
+
+
+def test_reader_keeps_rows_and_column_names(cluster):
+    condition = "time::DATE = '2025-11-02'"
+    arguments = cluster.endpoints.mounts[0], cluster.endpoints.database
+    with Reader(*arguments, config={"threads": 2}) as reader:
+        reader.execute("SET TimeZone = 'America/New_York'")
+        for column in ["1", condition]:
+            sql = f"SELECT {column}, count(*) FROM scans WHERE {condition} GROUP BY 1"
+            expected_description = reader.connection.execute(sql).description
+            result = reader.execute(sql)
+            assert result.description == expected_description
+            assert result.fetchall() == [(1, 25 * 3600 // 5)]
 
 
 @pytest.mark.parametrize("day", ["2025-11-02", pytest.param("2025-10-28", id="control")])

@@ -7,7 +7,13 @@ import pytest
 
 from tests.regressions.guard_support import execute
 from tests.regressions.outcome_support import WrongOutcomeError, check_one_of, create_schema
-from tests.regressions.planner_support import READERS, SERVERS, connect_server, open_reader
+from tests.regressions.planner_support import (
+    PUSHDOWN_OPTIMIZERS,
+    READERS,
+    SERVERS,
+    connect_server,
+    open_reader,
+)
 from tests.regressions.test_date_filter_drops_the_25th_hour import SET_ZONE
 
 # The type and the value of a table's only row, and a condition that is true in New York.
@@ -67,3 +73,10 @@ def test_stock_connection_matches_the_row(shared_cluster):
         shared_cluster.execute(*list_definitions(schema))
         with open_reader(shared_cluster, "stock") as query:
             check_one_of(list_missed_conditions(query, schema), [])
+
+
+def test_stock_connection_with_the_setting_matches_the_row(shared_cluster):
+    with create_schema(shared_cluster) as schema:
+        shared_cluster.execute(*list_definitions(schema))
+        with open_reader(shared_cluster, "stock", disabled_optimizers=PUSHDOWN_OPTIMIZERS) as query:
+            assert list_missed_conditions(query, schema) == []

@@ -12,6 +12,7 @@ import duckdb
 
 from pagelayer.dbapi.pipes import is_readable_once
 from pagelayer.dbapi.tokens import Tokens
+from pagelayer.hidden_comparisons import hide_comparisons, is_same_plan
 from pagelayer.optimizers import DUCKDB_VERSION, OptimizerSwitch
 from pagelayer.positional_joins import Node, check_positional_joins
 
@@ -98,6 +99,9 @@ class StatementExecutor:
         last_sql = statements[-1].query
         if parameters is not None and "window" in last_sql.lower():
             [statements[-1]] = self._connection.extract_statements(number_parameters(last_sql))
+        # It ends an unfinished result, beside which `connection.sql` would fail.
+        with contextlib.suppress(duckdb.TransactionException):
+            self._connection.execute(NO_OP_SQL)
         # As in DuckDB, the script's result is the last one that has rows.
         has_rows = False
         for index, statement in enumerate(statements):
@@ -106,8 +110,7 @@ class StatementExecutor:
             values = parameters if is_last else None
             self._reset_workarounds()
             with contextlib.ExitStack() as stack:
-                if sql := get_planned_sql(statement):
-                    self._apply_workarounds(stack, sql, values)
+                statement = self._apply_workarounds(stack, statement, values)
                 if has_rows and not is_query:
                     self._execute_after_result(statement, values)
                 elif is_last:
@@ -140,15 +143,25 @@ class StatementExecutor:
                 self._fetch_rows(self._reset_statements[-1])
                 self._reset_statements.pop()
 
-    def _apply_workarounds(self, stack: contextlib.ExitStack, sql: str, parameters: object) -> None:
-        """Without a plan, it applies each workaround that the statement may need."""
+    def _apply_workarounds(
+        self, stack: contextlib.ExitStack, statement: duckdb.Statement, parameters: object
+    ) -> duckdb.Statement:
+        """Returns the statement to run. Without a plan, it gets each workaround that may apply."""
+        if not (sql := get_planned_sql(statement)):
+            return statement
         can_plan = not names_pipe(sql, parameters)
         time_zone, nodes = self._list_bound_nodes(sql if can_plan else "")
         must_disable_pushdown = False
         if self._may_extract_from_nanoseconds(nodes):
             must_disable_pushdown = not self._try_date_part_macro(sql, has_plan=nodes is not None)
-        if time_zone != "UTC" and (nodes is None or any(map(is_zoned_cast, nodes))):
-            must_disable_pushdown |= not can_plan or self._may_have_wrong_bound(sql, parameters)
+        may_cast = time_zone != "UTC" and (nodes is None or any(map(is_zoned_cast, nodes)))
+        if may_cast and not can_plan:
+            must_disable_pushdown = True
+        elif may_cast and self._may_have_wrong_bound(sql, parameters):
+            if replacement := self._create_replacement(statement, parameters):
+                statement, sql = replacement, replacement.query
+            else:
+                must_disable_pushdown = True
         if must_disable_pushdown:
             stack.enter_context(self._optimizer_switch.disable(PUSHDOWN_OPTIMIZERS))
         operators: list[Node] | None = []
@@ -160,6 +173,39 @@ class StatementExecutor:
             [(threshold,)] = self._fetch_rows(query)
             self._reset_statements.append(f"SET SESSION nested_loop_join_threshold = {threshold}")
             self._fetch_rows(f"SET SESSION nested_loop_join_threshold = {2**63 - 1}")
+        return statement
+
+    def _create_replacement(
+        self, statement: duckdb.Statement, parameters: object
+    ) -> duckdb.Statement | None:
+        """Returns `statement` without a wrong scan bound, if that changes nothing else.
+
+        Without filter pushdown, a join in WHERE beside a subquery would be a cross product.
+        """
+        sql = statement.query
+        if "returning" in sql.lower() or not (nodes := self._list_bound_nodes(sql)[1]):
+            return None
+        hidden_sql = hide_comparisons(sql, nodes)
+        hidden_nodes = self._list_bound_nodes(hidden_sql)[1]
+        if not hidden_nodes or not is_same_plan(nodes[-1], hidden_nodes[-1]):
+            return None
+        if self._may_have_wrong_bound(hidden_sql, parameters):
+            return None
+        if statement.type.name == "SELECT":
+            # A query's plan lacks the column names that DuckDB derives from the text.
+            expected_columns = self._describe_query(sql, parameters)
+            if (
+                not expected_columns
+                or self._describe_query(hidden_sql, parameters) != expected_columns
+            ):
+                return None
+        return self._connection.extract_statements(hidden_sql)[0]
+
+    def _describe_query(self, sql: str, parameters: object) -> list[tuple[Any, ...]] | None:
+        try:
+            return self._fetch_rows(f"DESCRIBE\n{sql}", parameters)
+        except (duckdb.BinderException, duckdb.ParserException):
+            return None
 
     def _list_bound_nodes(self, sql: str) -> tuple[str, list[Node] | None]:
         """Returns the time zone, and each object in the unoptimized plan, if DuckDB gives one."""
