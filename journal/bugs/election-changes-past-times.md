@@ -3,10 +3,9 @@
 - Id: new
 - Section: answers
 - Rank: 2
-- Status: open
+- Status: fixed
 - Found by: a model that tested the fixes of nodes and mounts
 - Test: `tests/regressions/test_election_changes_past_times.py`
-- Known issue: If the gateway's clock is behind the newest snapshot's time, and the metadata leader has changed since that snapshot, new snapshots get too early a time, and `at/TIME` can return rows written after `TIME`. Keep the clocks synchronized, or read by snapshot id or tag.
 
 ## Symptom
 
@@ -18,8 +17,12 @@ The newest snapshot was 20 s old, the metadata leader restarted, and the gateway
 
 ## Fix
 
-Not attempted. A new leader cannot tell an old snapshot from its own clock being ahead. Trusting it, or undoing the earlier fix, would let retention delete the history again, which is worse. A fix could compare the clocks of a majority of the metadata nodes, which changes their protocol.
+A new leader cannot tell an old snapshot from its own clock being ahead, and trusting that clock would let retention delete the history again. So if the age does not confirm its clock, it asks the other voters for theirs,
+and takes the latest time that a majority has reached. One wrong clock cannot decide that. The same covers a previous snapshot whose seal took over 15 s, and a clone's first one, whose ages were too low as well.
+
+A leader that has proposed the last two snapshots also knows an upper bound of the age, because a cut follows the previous commit. It rejects a majority beyond that bound, so metadata nodes that share a wrong time source do not erase the history.
+Without the bound, a majority that is ahead is believed. Without a majority of answers, or with a single metadata node, no second clock confirms the leader's, and the time stays the lower bound.
 
 ## Cost
 
-None.
+Protocol: the method `metadata.get_wall_time`, which a node of 0.3.0 refuses. While the gateway's clock is behind and a metadata node does not answer, a commit can take 1 s longer.

@@ -21,4 +21,4 @@ The leader uses its time only if that is within 15 s of the previous `sealed_at`
 
 ## Cost
 
-The age counts from a leader's election at the earliest, so after one, a corrected time can be too early. It is never before the previous snapshot's.
+The age counts from a leader's election at the earliest, so after one, a corrected time [was too early](election-changes-past-times.md).

@@ -6,6 +6,7 @@ use pagelayer_rpc::Router;
 use pagelayer_rpc::protocol::metadata::*;
 
 use super::Service;
+use super::time_lookup::GetWallTime;
 use crate::state::Command;
 
 pub fn add_routes(router: &mut Router, service: &Arc<Service>) {
@@ -105,6 +106,12 @@ pub fn add_routes(router: &mut Router, service: &Arc<Service>) {
         .add_route(service, async |service, _: GetLeaseDuration| {
             let duration = service.get_settings().lease_duration;
             service.read(|_| Ok(duration)).await
+        })
+        .add_route(service, async |service, GetWallTime| {
+            (
+                service.startup_check.node_id,
+                service.context.environment.wall_time(),
+            )
         })
         .add_route(service, async |service, _: GetLiveRoots| {
             service.read(|state| Ok(state.get_live_roots())).await

@@ -106,6 +106,9 @@ pub struct Timers {
     pub gateway_epochs: TimerSet<Epoch>,
     /// Since the leader first saw each snapshot that is staged or the newest.
     pub snapshots: TimerSet<(DatabaseId, SnapshotId)>,
+    /// The last snapshot that this leader has proposed for each database. If it also proposed the
+    /// one before, the time of that commit, which precedes the cut.
+    pub earliest_cuts: BTreeMap<DatabaseId, (SnapshotId, Option<Instant>)>,
     pub publications: BTreeMap<DatabaseId, PublicationSchedule>,
     pub publication_times: BTreeMap<DatabaseId, PublicationTimes>,
     /// Since the last heartbeat of each storage process that counts as up.
@@ -134,6 +137,7 @@ impl Timers {
             next_cut_times: BTreeMap::new(),
             gateway_epochs: TimerSet::default(),
             snapshots: TimerSet::default(),
+            earliest_cuts: BTreeMap::new(),
             publications: BTreeMap::new(),
             publication_times: BTreeMap::new(),
             storage_processes: TimerSet::default(),
