@@ -21,4 +21,4 @@ Until it has the cluster's tokens, a server accepts only its own. A metadata nod
 
 ## Cost
 
-A storage node that restarts during a metadata outage serves no mount, and `/metrics` of a restarted server answers 503, until a leader returns. That was already so for tokens from `token create`.
+`/metrics` of a gateway or metadata node that restarts during a metadata outage answers 503 until a leader returns. That was already so for tokens from `token create`. A storage node [served no mount](restart-without-leader-stops-reads.md).

@@ -3,10 +3,9 @@
 - Id: new
 - Section: availability
 - Rank: 3
-- Status: open
+- Status: fixed
 - Found by: a model that tested the fixes of nodes and mounts
 - Test: `tests/regressions/test_restart_without_leader_stops_reads.py`
-- Known issue: A storage node that restarts while there is no metadata leader serves no mount until a leader returns. Reads of open files block if all holders of a page have restarted or are down. Restart no storage node during a metadata outage.
 
 ## Symptom
 
@@ -18,8 +17,12 @@ Until it has the cluster's tokens, a storage node accepts only its own (`run_rol
 
 ## Fix
 
-Not attempted. Undoing the earlier fix would accept revoked tokens again, which is worse. A storage node would have to persist the tokens, and would still miss a revocation from the time that it was down.
+A storage node stores its list of valid tokens at each change (crates/storage/src/stored_tokens.rs). If no leader has answered 2 s after its start, it uses that list until one does.
+It then behaves like a node that kept running while it was cut off. Undoing the earlier fix was no option: `server.toml` never learns of a revocation.
+
+The list omits administrator tokens, so a stored token can only read. The old file is removed before the new one is written, so a full disk or a torn write leaves no list, and not an old one.
 
 ## Cost
 
-None.
+Format: the file `tokens` in a storage node's directory, which 0.3.0 ignores. A node that was down at a revocation, or was killed before it had stored it, and then starts without a leader, accepts that token for reads until a leader answers.
+No node can avoid both that and the outage, because it cannot learn what it has missed. A mount that runs with an administrator token other than the node's own still waits for a leader.

@@ -14,6 +14,7 @@ mod popularity;
 mod rate_limiter;
 mod reconciliation;
 mod service;
+mod stored_tokens;
 
 pub use membership::NotMemberError;
 pub use node::{StorageNode, open, run, start};

@@ -16,7 +16,7 @@ use crate::options::{NodeOptions, Options};
 use crate::pages::PageStore;
 use crate::reconciliation::{inherit_open_segments, run_reconciliation};
 use crate::service::Service;
-use crate::{maintenance, membership};
+use crate::{maintenance, membership, stored_tokens};
 
 /// A running node. Dropping it stops its background work; everything that it has acknowledged is
 /// already durable.
@@ -78,6 +78,10 @@ pub async fn start(
 ) -> anyhow::Result<StorageNode> {
     let mut node = open(context.clone(), disk, options.clone()).await?;
     let (service, cluster) = (node.service.clone(), Cluster::connect(&context));
+    node.spawn_task(stored_tokens::run_token_storage(
+        service.clone(),
+        cluster.clone(),
+    ));
     let is_new_disk = service.log.start_joining();
     let (is_unregistered, boot_ids) = (node.is_unregistered, node.member_boot_ids.clone());
     let membership = async move {

@@ -149,6 +149,11 @@ impl Cluster {
         self.0.source.view.borrow().clone()
     }
 
+    /// Signals each later change of [`Self::view`].
+    pub fn subscribe_to_view(&self) -> watch::Receiver<Arc<ClusterView>> {
+        self.0.source.view.subscribe()
+    }
+
     /// Returns a view that is at least as new as the leader's at the time of the call.
     pub async fn refresh_view(&self) -> Result<Arc<ClusterView>> {
         let view = self.view();
