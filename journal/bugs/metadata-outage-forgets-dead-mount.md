@@ -18,7 +18,9 @@ The reports are only in the nodes' memory. A node copies them from the other mem
 
 ## Fix
 
-Not attempted. The reports would have to be stored.
+Not attempted: both ways to store the reports in each node's directory would raise false critical alerts. `status` takes each mount's newest report from any node.
+If stored reports were loaded as new, a node that was down when a mount stopped would override the others' record of that stop. If they kept their age, every running mount would be down after a restart, until it reported again.
+The mounts would have to be registered in Raft, which needs a new command that nodes of 0.3.0 cannot apply.
 
 ## Cost
 

@@ -18,7 +18,8 @@ The segment is still open, and two restarted replicas cannot prove its end (I8).
 
 ## Fix
 
-None. Closing the segment from those two could lose acknowledged writes. Closing it when the gateway stops was not attempted.
+None. Closing the segment from those two could lose acknowledged writes. Closing it when the gateway stops was not attempted: it would only shorten the window, and leave the same wait for a gateway that was killed.
+The step that the command names is the operator's statement that the third disk is gone, which no node can find out.
 
 ## Cost
 

@@ -18,7 +18,8 @@ DuckDB reuses its instance of a path, with the stale descriptor. This path passe
 
 ## Fix
 
-Not attempted.
+Not attempted. DuckDB finds its instance by the resolved path, so only a link gives it a new one. The mount could replace the directory `snapshots/<id>` by a link once a lease has ended, but programs that list or copy the directory would see its type change,
+and a mount that was stopped does not know which snapshots were open. To serve the old descriptor again would undo `lease revoke`, and is impossible after an unmount.
 
 ## Cost
 
