@@ -3,10 +3,9 @@
 - Id: new
 - Section: availability
 - Rank: 3
-- Status: open
+- Status: fixed
 - Found by: a model that tested the fixes of writes
 - Test: `tests/regressions/test_deleted_documents_suspend_the_vacuum.py`
-- Known issue: If large values have suspended the vacuum, deleting their rows does not resume it while the table keeps most of its other rows. Restart the gateways with a higher `--engine-memory-limit`.
 
 ## Symptom
 
@@ -17,12 +16,12 @@ This is a regression of [the estimate](failing-vacuum-causes-failovers.md). The 
 
 ## Cause
 
-`list_row_groups` (`crates/engine/src/vacuum/large_values.rs`) scales the stored string bytes by the share of live rows, so it counts 92% of the deleted values. Only the suspended vacuum would remove them.
+The estimate (`crates/engine/src/vacuum/large_values.rs`) scaled the stored string bytes by the share of live rows, so it counted 92% of the deleted values. Only the suspended vacuum would remove them.
 
 ## Fix
 
-None was tried. An attempt under `VacuumBackoff` after each deletion from that table would end the suspension, at the risk of one failover.
+Statistics no longer suspend the vacuum of a table with deleted rows. The engine [reads the lengths of its live rows](vacuum-of-adjacent-documents-fails-over.md) instead.
 
 ## Cost
 
-Not measured.
+While such a table's merge stays too large, its values are read up to the first large vector at most once a minute, and within `--vacuum-percent` of the time. Writes are paused meanwhile. Not measured.

@@ -3,10 +3,9 @@
 - Id: new
 - Section: availability
 - Rank: 2
-- Status: open
+- Status: fixed
 - Found by: a model that tested the fixes of writes
 - Test: `tests/regressions/test_vacuum_of_adjacent_documents_fails_over.py`
-- Known issue: If adjacent text values exceed `--engine-memory-limit` together, in a table with thousands of short values, the vacuum can run out of memory and cause a failover. Set `--vacuum-percent=0`.
 
 ## Symptom
 
@@ -15,13 +14,16 @@ The term ends with "Checkpoint failed" and "failed to pin block". It does not wi
 
 ## Cause
 
-`estimate_merge` (`crates/engine/src/vacuum/large_values.rs`) assumes that all rows of a row group have its mean size. By that formula a vector has about 15 MB, but the 144 large values are within 2,048 rows.
-[The estimate's list of misses](failing-vacuum-causes-failovers.md) lacks this case.
+The estimate (`crates/engine/src/vacuum/large_values.rs`) assumed that all rows of a row group have its mean size. By that formula a vector has about 15 MB, but the 144 large values are within 2,048 rows.
 
 ## Fix
 
-None was tried. `pragma_storage_info` has each segment's rows and bytes, which would bound a vector more closely.
+The mean size is now only a lower bound. The stored bytes of a merge's row groups are its upper bound. If the limit lies between the two, the engine reads the length of each live row of that merge, and sums any 2,047 adjacent ones
+(`has_large_vector`). A failed read counts as a merge that is too large. The same change fixes [deleted values](deleted-documents-suspend-the-vacuum.md) and [nested columns](failing-vacuum-causes-failovers.md).
+
+Segment statistics were the first idea. They cannot show where the large values are within a segment, which holds thousands of rows, or which of them are deleted.
 
 ## Cost
 
-Not measured.
+Such a merge's values are read once more, while writes are paused, up to the first vector that is too large. It needs a value of over 1/2,048 of three quarters of the memory limit, and row groups with more than those three quarters together.
+No vacuum runs afterwards until that time is within `--vacuum-percent`. Not measured.

@@ -3,7 +3,6 @@
 import pytest
 
 from tests.regressions.availability_support import (
-    CheckError,
     check_condition,
     create_arguments,
     list_log_lines,
@@ -12,9 +11,6 @@ from tests.regressions.availability_support import (
 from tests.regressions.guard_support import fail_over
 from tests.test_row_groups import get_row_group_sizes
 
-OPEN_BUG = pytest.mark.xfail(
-    strict=True, raises=CheckError, reason="the estimate counts the bytes of deleted rows"
-)
 INSERT_BATCH = """INSERT INTO documents
     SELECT range, if(range < 8, repeat(md5(range::TEXT), 31250), 'short') FROM range(100)"""
 
@@ -39,10 +35,10 @@ def is_other_table_vacuumed(cluster):
         cluster.execute("CREATE OR REPLACE TABLE marker AS SELECT 1")
         return get_row_group_sizes(cluster, "numbers") == [75000]
 
-    return poll_until(is_merged, 15)
+    return poll_until(is_merged, 120)
 
 
-@pytest.mark.parametrize("condition", ["true", pytest.param("id < 8", marks=OPEN_BUG)])
+@pytest.mark.parametrize("condition", ["true", "id < 8"])
 def test_vacuum_resumes(start_cluster, condition):
     arguments = create_arguments("--vacuum-percent=90", engine_memory="64MiB", mounts=1)
     cluster = start_cluster(*arguments, seal_interval="1h")

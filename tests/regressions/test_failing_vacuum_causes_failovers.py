@@ -111,18 +111,41 @@ def test_few_documents_among_short_values_suspend_no_vacuum(start_cluster):
 
 
 @pytest.mark.parametrize(
+    ("column_type", "expression"),
+    [("STRUCT(content TEXT)", f"{{content: {DOCUMENT}}}"), ("TEXT[]", f"[{DOCUMENT}]")],
+    ids=["struct", "list"],
+)
+def test_nested_documents_cause_no_failover(start_cluster, column_type, expression):
+    cluster = start_with_documents(start_cluster, column_type)
+    assert not insert_documents(cluster, expression, 14)
+    assert list_log_lines(cluster, "gateway", "vacuums are suspended, because")
+
+
+def test_documents_that_are_apart_suspend_no_vacuum(start_cluster):
+    """The row groups hold more than the memory limit together, but no vector does."""
+    cluster = start_with_documents(start_cluster, "STRUCT(content TEXT)")
+    for _ in range(12):
+        rows = f"SELECT {{content: if(range < 8, {DOCUMENT}, '')}} FROM range(2100)"
+        cluster.execute(f"INSERT INTO documents {rows}")
+        cluster.seal()
+    wait_for_vacuum(cluster)
+    assert not list_log_lines(cluster, "gateway", "vacuums are suspended")
+
+
+@pytest.mark.parametrize(
     "max_failure_count",
     [
         2,
         pytest.param(
             0,
             marks=pytest.mark.xfail(
-                strict=True, raises=CheckError, reason="the estimate omits nested columns"
+                strict=True, raises=CheckError, reason="a table without row ids is not examined"
             ),
         ),
     ],
 )
-def test_failovers_of_nested_documents_are_limited(start_cluster, max_failure_count):
-    cluster = start_with_documents(start_cluster, "STRUCT(content TEXT)")
-    failures = insert_documents(cluster, f"{{content: {DOCUMENT}}}", 14)
+def test_failovers_of_unforeseen_merges_are_limited(start_cluster, max_failure_count):
+    cluster = start_with_documents(start_cluster, "TEXT")
+    cluster.execute("ALTER TABLE documents RENAME body TO rowid")
+    failures = insert_documents(cluster, DOCUMENT, 14)
     check_condition(len(failures) <= max_failure_count, failures)

@@ -3,22 +3,18 @@
 import pytest
 
 from tests.regressions.availability_support import (
-    CheckError,
     check_condition,
     create_arguments,
     create_gateway_client,
     list_log_lines,
 )
 
-OPEN_BUG = pytest.mark.xfail(
-    strict=True, raises=CheckError, reason="the estimate uses a row group's mean value size"
-)
 INSERT_DOCUMENTS = "INSERT INTO documents SELECT repeat(md5(range::TEXT), 31250) FROM range(8);"
 
 
 @pytest.mark.parametrize(
     ("short_row_count", "vacuum_percent"),
-    [(0, 90), (10_000, 0), pytest.param(10_000, 90, marks=OPEN_BUG)],
+    [(0, 90), (10_000, 0), (10_000, 90)],
 )
 def test_seals_keep_the_term(start_cluster, short_row_count, vacuum_percent):
     arguments = create_arguments(f"--vacuum-percent={vacuum_percent}", engine_memory="128MiB")

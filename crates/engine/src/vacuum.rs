@@ -6,6 +6,7 @@
 #![allow(clippy::disallowed_methods, reason = "the engine is never simulated")]
 
 mod large_values;
+mod merges;
 
 use std::collections::BTreeMap;
 use std::sync::mpsc::{self, RecvTimeoutError};
@@ -38,6 +39,8 @@ pub struct Vacuum {
     task_count: usize,
     schedule: Mutex<Schedule>,
     large_values: Mutex<LargeValues>,
+    /// No vacuum runs before it, which keeps the reads of [`LargeValues`] within `share`.
+    resumes_at: Mutex<Instant>,
     /// Where the search for each table's last row starts.
     row_id_hints: Mutex<BTreeMap<TableName, u64>>,
 }
@@ -61,6 +64,7 @@ impl Vacuum {
                 last_duration: Duration::ZERO,
             }),
             large_values: Mutex::new(LargeValues::new(memory_limit_bytes)),
+            resumes_at: Mutex::new(Instant::now()),
             row_id_hints: Mutex::default(),
         }
     }
@@ -76,13 +80,14 @@ impl Vacuum {
         let set_task_count = |connection: &Connection, task_count: usize| {
             connection.run(&format!("SET GLOBAL {VACUUM_SETTING} = {task_count}"))
         };
-        if !self.admit_vacuum(instance, connection, mode) {
+        let Some(read_duration) = self.admit_vacuum(instance, connection, mode) else {
             set_task_count(connection, 0)?;
             return connection.run("CHECKPOINT").map(drop);
-        }
+        };
         let mut schedule = self.schedule.lock();
         let interval = schedule.last_started_at.elapsed().min(MAX_COUNTED_INTERVAL);
-        let budget = interval.mul_f64(self.share).max(MIN_BUDGET);
+        // A merge that the window misses is read again before a later vacuum.
+        let budget = interval.mul_f64(self.share).max(MIN_BUDGET) + read_duration;
         let delay = (schedule.last_duration.mul_f64(schedule.phase)).saturating_sub(budget);
         set_task_count(connection, self.task_count * usize::from(delay.is_zero()))?;
         let started_at = Instant::now();
@@ -114,14 +119,26 @@ impl Vacuum {
         result
     }
 
-    /// Returns whether the checkpoint that follows may vacuum.
-    fn admit_vacuum(&self, instance: &Instance, connection: &Connection, mode: VacuumMode) -> bool {
+    /// If the checkpoint that follows may vacuum, returns the time spent on reading large values.
+    fn admit_vacuum(
+        &self,
+        instance: &Instance,
+        connection: &Connection,
+        mode: VacuumMode,
+    ) -> Option<Duration> {
         if self.task_count == 0 {
-            return false;
+            return None;
         }
         let mut large_values = self.large_values.lock();
         large_values.detect_new_values(connection);
-        mode == VacuumMode::Run && !large_values.has_unmergeable_table(instance)
+        let mut resumes_at = self.resumes_at.lock();
+        if mode == VacuumMode::Skip || Instant::now() < *resumes_at {
+            return None;
+        }
+        let has_unmergeable_table = large_values.has_unmergeable_table(instance);
+        let read_duration = large_values.take_read_duration();
+        *resumes_at = Instant::now() + read_duration.div_f64(self.share);
+        (!has_unmergeable_table).then_some(read_duration)
     }
 
     /// Deletes the rows with the last `row_count` row ids and inserts them again, in order, and

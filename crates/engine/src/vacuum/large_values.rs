@@ -2,8 +2,9 @@
 //! (journal/bugs/failing-vacuum-causes-failovers.md).
 //!
 //! A merge of row groups holds up to 2,048 values of each column at once. DuckDB has one vacuum setting
-//! for all tables, so one such merge suspends every vacuum. The estimate reads only statistics, of
-//! text and BLOB columns. The gateway's `VacuumBackoff` handles what it misses.
+//! for all tables, so one such merge suspends every vacuum. Statistics decide where they prove that a
+//! merge fits or does not. Otherwise the lengths of its rows are read. The gateway's `VacuumBackoff`
+//! handles the merges that are not foreseen.
 
 use std::collections::BTreeMap;
 use std::io::Write;
@@ -13,14 +14,10 @@ use pagelayer_engine_protocol::types::{
     EngineResult, PROTECTED_SCHEMA, quote_identifier, quote_string,
 };
 
+use super::merges::{Merge, VECTOR_ROWS, list_merges};
 use crate::catalog::query_number;
 use crate::duckdb::{Connection, Instance};
 
-const VECTOR_ROWS: u64 = 2048;
-const ROW_GROUP_ROWS: u64 = 122_880;
-const BLOCK_BYTES: u64 = 256 << 10;
-/// The most row groups that one merge produces.
-const MAX_TARGET_COUNT: u64 = 3;
 /// Writes are paused meanwhile. Later checkpoints examine the remaining tables.
 const MAX_SCAN_DURATION: Duration = Duration::from_millis(200);
 /// Listing the segments of a larger table would delay each seal.
@@ -58,10 +55,25 @@ impl Examination {
     }
 }
 
-#[derive(Clone, Copy)]
-struct RowGroup {
-    row_count: u64,
-    string_bytes: u64,
+/// A column that holds text or BLOB values, at any depth.
+struct StringColumn {
+    /// Quoted.
+    name: String,
+    type_name: String,
+}
+
+impl StringColumn {
+    fn format_length(&self) -> String {
+        let name = &self.name;
+        let length = match &*self.type_name {
+            "VARCHAR" | "JSON" => format!("system.main.strlen({name})"),
+            "BLOB" => format!("system.main.octet_length({name})"),
+            _ => format!(
+                "system.main.octet_length(system.main.create_sort_key({name}, 'ASC NULLS LAST'))"
+            ),
+        };
+        format!("coalesce({length}, 0)")
+    }
 }
 
 pub struct LargeValues {
@@ -70,6 +82,8 @@ pub struct LargeValues {
     is_scan_due: bool,
     /// By qualified name.
     tables: BTreeMap<String, Examination>,
+    /// The time spent on reading lengths since the last [`Self::take_read_duration`].
+    read_duration: Duration,
 }
 
 impl LargeValues {
@@ -78,6 +92,7 @@ impl LargeValues {
             max_vector_bytes: memory_limit_bytes / 4 * 3,
             is_scan_due: true,
             tables: BTreeMap::new(),
+            read_duration: Duration::ZERO,
         }
     }
 
@@ -94,6 +109,10 @@ impl LargeValues {
             self.is_scan_due = !self.scan_tables(instance).unwrap_or(false);
         }
         (self.tables.values()).any(|table| table.value_size == ValueSize::Unmergeable)
+    }
+
+    pub fn take_read_duration(&mut self) -> Duration {
+        std::mem::take(&mut self.read_duration)
     }
 
     /// Returns whether it has examined every changed table.
@@ -148,142 +167,103 @@ impl LargeValues {
 
     /// `row_count` includes deleted rows.
     fn examine_table(
-        &self,
+        &mut self,
         connection: &Connection,
         table: &str,
         row_count: u64,
     ) -> EngineResult<ValueSize> {
-        let max_row_bytes = query_max_row_bytes(connection, table)?;
+        let columns = list_string_columns(connection, table)?;
+        let max_row_bytes = query_max_row_bytes(connection, table, &columns)?;
         if max_row_bytes.saturating_mul(VECTOR_ROWS) <= self.max_vector_bytes {
             return Ok(ValueSize::Small);
         }
-        let row_groups = list_row_groups(connection, table, row_count)?;
-        Ok(if estimate_merge(&row_groups) > self.max_vector_bytes {
-            ValueSize::Unmergeable
-        } else {
-            ValueSize::Large
-        })
+        let count_sql = format!("SELECT system.main.count(*) FROM {table}");
+        let live_count = query_number(connection, &count_sql)?.min(row_count);
+        let mut merges = list_merges(connection, table, row_count, live_count)?;
+        merges.retain(|merge| merge.string_bytes > self.max_vector_bytes);
+        // The deleted rows may hold the largest values.
+        let is_too_large = |merge: &Merge| merge.mean_vector_bytes > self.max_vector_bytes;
+        if live_count == row_count && merges.iter().any(is_too_large) {
+            return Ok(ValueSize::Unmergeable);
+        }
+        for merge in &merges {
+            let started_at = Instant::now();
+            let result = self.has_large_vector(connection, table, &columns, merge);
+            self.read_duration += started_at.elapsed();
+            // The merge reads the same vectors, with their deleted values, and its failure is fatal.
+            if result.unwrap_or(true) {
+                return Ok(ValueSize::Unmergeable);
+            }
+        }
+        Ok(ValueSize::Large)
+    }
+
+    /// Returns whether the adjacent live rows of one vector exceed the limit anywhere in `merge`.
+    fn has_large_vector(
+        &self,
+        connection: &Connection,
+        table: &str,
+        columns: &[StringColumn],
+        merge: &Merge,
+    ) -> EngineResult<bool> {
+        let query_row_id = |index: u64| {
+            let sql = format!("SELECT rowid FROM {table} LIMIT 1 OFFSET {index}");
+            query_number(connection, &sql)
+        };
+        let first_row_id = query_row_id(*merge.live_rows.start())?;
+        let last_row_id = query_row_id(*merge.live_rows.end())?;
+        let length = Vec::from_iter(columns.iter().map(StringColumn::format_length)).join(" + ");
+        // DuckDB streams both windows on one thread, which holds one vector, if the offset is below
+        // `VECTOR_ROWS`. So the first row of a vector is left to the limit's margin.
+        let sql = format!(
+            "SELECT 1 FROM (
+                SELECT total_bytes - lag(total_bytes, {}, 0) OVER () AS vector_bytes FROM (
+                    SELECT system.main.sum({length}) OVER (ROWS UNBOUNDED PRECEDING) AS total_bytes
+                    FROM {table} WHERE rowid BETWEEN {first_row_id} AND {last_row_id}))
+            WHERE vector_bytes > {} LIMIT 1",
+            VECTOR_ROWS - 1,
+            self.max_vector_bytes
+        );
+        connection.has_rows(&sql, &[])
     }
 }
 
-/// The sum of the longest value of each text or BLOB column.
-fn query_max_row_bytes(connection: &Connection, table: &str) -> EngineResult<u64> {
+fn list_string_columns(connection: &Connection, table: &str) -> EngineResult<Vec<StringColumn>> {
     let sql = format!(
         "SELECT name, type FROM system.main.pragma_table_info({})",
         quote_string(table)
     );
-    let columns = connection.query_strings(&sql, &[])?;
-    // A column of this name hides the row id, and the query would scan the table.
-    if (columns.iter()).any(|[name, _]| name.eq_ignore_ascii_case("rowid")) {
-        return Ok(0);
+    let rows = connection.query_strings(&sql, &[])?;
+    // A column of this name hides the row id, and the queries would scan the table.
+    if (rows.iter()).any(|[name, _]| name.eq_ignore_ascii_case("rowid")) {
+        return Ok(Vec::new());
     }
-    let is_string = |type_name: &str| ["VARCHAR", "BLOB", "JSON"].contains(&type_name);
-    let lengths = (columns.iter().filter(|[_, type_name]| is_string(type_name))).map(|[name, _]| {
-        format!(
-            "coalesce((system.main.stats(system.main.any_value({}))).max_string_length::BIGINT, 0)",
-            quote_identifier(name)
-        )
+    let columns = rows.into_iter().filter_map(|[name, type_name]| {
+        let has_strings = (["VARCHAR", "BLOB", "JSON"].iter()).any(|text| type_name.contains(text));
+        let name = quote_identifier(&name);
+        has_strings.then_some(StringColumn { name, type_name })
     });
-    let select_list = Vec::from_iter(lengths).join(", ");
-    if select_list.is_empty() {
-        return Ok(0);
-    }
-    let sql = format!("SELECT {select_list} FROM {table} WHERE rowid < 0");
-    let rows = connection.query_text(&sql, &[])?;
-    let lengths = rows.iter().flatten().flatten();
-    Ok(lengths.flat_map(|length| length.parse::<u64>()).sum())
+    Ok(columns.collect())
 }
 
-/// Assumes that the deleted rows are spread evenly.
-fn list_row_groups(
+/// The sum of the longest value of each text or BLOB column or field.
+fn query_max_row_bytes(
     connection: &Connection,
     table: &str,
-    stored_count: u64,
-) -> EngineResult<Vec<RowGroup>> {
-    let count_sql = format!("SELECT system.main.count(*) FROM {table}");
-    let live_count = query_number(connection, &count_sql)?.min(stored_count);
-    // Before storage version 2.0 a segment has no total length.
-    let sql = format!(
-        "SELECT system.main.max(start + count) FILTER (column_path NOT LIKE '%,%'),
-            system.main.sum(coalesce(stats.total_string_length::BIGINT,
-                system.main.len(additional_block_ids) * {BLOCK_BYTES}))::BIGINT
-        FROM system.main.pragma_storage_info({}) GROUP BY row_group_id ORDER BY row_group_id",
-        quote_string(table)
-    );
-    let scale = |text: &str| {
-        (text.parse::<u64>().unwrap_or(0).saturating_mul(live_count)).div_ceil(stored_count)
-    };
-    let rows = connection.query_strings(&sql, &[])?;
-    let row_groups = rows.iter().map(|[row_count, string_bytes]| RowGroup {
-        row_count: scale(row_count),
-        string_bytes: scale(string_bytes),
+    columns: &[StringColumn],
+) -> EngineResult<u64> {
+    if columns.is_empty() {
+        return Ok(0);
+    }
+    let expressions = columns.iter().map(|StringColumn { name, .. }| {
+        format!("system.main.stats(system.main.any_value({name}))::VARCHAR")
     });
-    Ok(row_groups.filter(|group| group.row_count > 0).collect())
-}
-
-/// Returns the bytes of the largest vector that the next vacuum writes.
-fn estimate_merge(mut row_groups: &[RowGroup]) -> u64 {
-    let mut max_bytes = 0;
-    while !row_groups.is_empty() {
-        let merged = &row_groups[..count_merged_row_groups(row_groups).unwrap_or(0)];
-        let (mut vector_rows, mut vector_bytes) = (0, 0);
-        for group in merged {
-            let mut remaining_count = group.row_count;
-            while remaining_count > 0 {
-                let count = remaining_count.min(VECTOR_ROWS - vector_rows);
-                remaining_count -= count;
-                vector_rows += count;
-                vector_bytes += group.string_bytes.saturating_mul(count) / group.row_count;
-                max_bytes = max_bytes.max(vector_bytes);
-                if vector_rows == VECTOR_ROWS {
-                    (vector_rows, vector_bytes) = (0, 0);
-                }
-            }
-        }
-        row_groups = &row_groups[merged.len().max(1)..];
-    }
-    max_bytes
-}
-
-/// The rule of DuckDB's `RowGroupCollection::ScheduleVacuumTasks`, for a merge from the first row group on.
-fn count_merged_row_groups(row_groups: &[RowGroup]) -> Option<usize> {
-    (1..=MAX_TARGET_COUNT).find_map(|target_count| {
-        let (mut group_count, mut row_count) = (0, 0);
-        for group in row_groups {
-            if row_count + group.row_count > target_count * ROW_GROUP_ROWS {
-                break;
-            }
-            (group_count, row_count) = (group_count + 1, row_count + group.row_count);
-        }
-        let min_row_count = (row_groups[0].row_count * 2).min(ROW_GROUP_ROWS) * target_count;
-        let is_deferred =
-            group_count == row_groups.len() && (VECTOR_ROWS..min_row_count).contains(&row_count);
-        (!is_deferred && target_count < group_count as u64).then_some(group_count)
-    })
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn estimate_counts_one_vector_of_the_merged_row_groups() {
-        // Row counts and bytes for each row.
-        let cases: [(&[(u64, u64)], u64); 7] = [
-            (&[(100, 1000)], 0),
-            (&[(100, 1000), (10, 1)], 100_010),
-            (&[(3000, 1000), (3000, 1)], 2_048_000),
-            (&[(3000, 1000), (10, 1)], 0),
-            (&[(ROW_GROUP_ROWS, 1000), (10, 1), (10, 1)], 20),
-            (&[(81_920, 1), (81_920, 1000), (81_920, 1)], 2_048_000),
-            (&[(ROW_GROUP_ROWS, 1000), (ROW_GROUP_ROWS, 1000)], 0),
-        ];
-        for (sizes, expected_bytes) in cases {
-            let row_groups = Vec::from_iter(sizes.iter().map(|&(row_count, row_bytes)| RowGroup {
-                row_count,
-                string_bytes: row_count * row_bytes,
-            }));
-            assert_eq!(estimate_merge(&row_groups), expected_bytes, "{sizes:?}");
-        }
-    }
+    let select_list = Vec::from_iter(expressions).join(", ");
+    let sql = format!("SELECT {select_list} FROM {table} WHERE rowid < 0");
+    let rows = connection.query_text(&sql, &[])?;
+    // A value or a field name with this text can only raise the sum.
+    let lengths = (rows.iter().flatten().flatten())
+        .flat_map(|statistics| statistics.split("'max_string_length': ").skip(1))
+        .filter_map(|text| text.split([',', '}']).next()?.parse::<u64>().ok());
+    Ok(lengths.fold(0, u64::saturating_add))
 }
