@@ -35,3 +35,4 @@ Two tests failed on loaded machines, because a crash had more suspects than the 
 | The watchdog's probe was unanswered while the engine died, so the crash was inconclusive | The probe is never a suspect |
 | The service waited 1 s for the exit status, and suspects expired after 2 s (from reading, not observed) | The suspects are fixed at the first error, and the wait is 10 s |
 | A background fill ran beside the client's statement. Its text changes with each step, so it was never refused, and made every crash inconclusive | A fill is identified by its template, and one crash refuses it. No client waits for it |
+| A fill beside a rewritten query made that crash inconclusive too, so the query could crash six engines | A rewrite is blamed if only fills ran beside it, which refuses no client. Each other crash counts against the client's text, so a query crashes at most four |

@@ -3,7 +3,6 @@
 import contextlib
 import itertools
 import json
-import re
 import signal
 import threading
 from concurrent.futures import ThreadPoolExecutor, wait
@@ -106,10 +105,8 @@ def test_crashes_beside_other_writers_blame_only_their_statements(start_cluster)
     assert count_terms(cluster) == term_count + CRASH_COUNT
 
 
-@pytest.mark.parametrize(("has_fills", "attempt_count"), [(False, 5), (True, 7)])
-def test_query_that_is_rewritten_with_the_current_time_is_quarantined(
-    start_cluster, has_fills, attempt_count
-):
+@pytest.mark.parametrize("has_fills", [False, True])
+def test_query_that_is_rewritten_with_the_current_time_is_quarantined(start_cluster, has_fills):
     cluster = start_cluster(*["--query-arg=--reuse-min-rows=1000000000"] * (not has_fills))
     cluster.execute(
         "CREATE TABLE t AS SELECT range AS id, now()::TIMESTAMP AS ts FROM range(1e6::INT)"
@@ -118,13 +115,10 @@ def test_query_that_is_rewritten_with_the_current_time_is_quarantined(
     client = QueryClient(cluster)
     sql = """SELECT sum(a.id * b.id % 7) FROM t a JOIN t b ON a.id % 2 = b.id % 2
         WHERE a.ts > now() - INTERVAL 1 DAY"""
-    # Up to three crashes end the rewriting. The next one refuses the client's text, unless another
-    # call, such as a background fill, was a suspect too. Then it takes up to three.
-    crash_counts = [crash_engines_of_query(cluster, client, sql) for _ in range(attempt_count)]
+    # One crash ends the rewriting, and up to three refuse the client's text.
+    crash_counts = [crash_engines_of_query(cluster, client, sql) for _ in range(5)]
     assert (crash_counts[0], crash_counts[-1]) == (1, 0)
     assert "Rewrite" in cluster.read_log("query-0")
-    suspect_counts = re.findall(r"suspect_count=(\d+)", cluster.read_log("query-0"))
-    assert suspect_counts and "1" not in suspect_counts[3:-1]
     assert "has crashed the engine" in get_error(client, sql)
 
 

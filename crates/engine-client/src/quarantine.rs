@@ -52,6 +52,16 @@ pub(super) struct StatementIdentity {
 }
 
 impl StatementIdentity {
+    /// Whether `calls` hold only this rewrite and background calls. Blaming it refuses no client, and
+    /// leaves a rewritten query at most one crash more than any other.
+    fn is_only_rewrite(&self, calls: &[Call]) -> bool {
+        matches!(self.kind, CallKind::Rewrite)
+            && calls.iter().all(|call| match call.identity.kind {
+                CallKind::Rewrite => call.identity.text_hash == self.text_hash,
+                kind => matches!(kind, CallKind::Background),
+            })
+    }
+
     /// Also covers the literals.
     fn hash_parameters(&self) -> Checksum {
         let encode = |batch: &RecordBatch| {
@@ -238,12 +248,13 @@ impl Quarantine {
         self.merge_records(Vec::from_iter(calls.iter().map(|call| {
             let cause = call.own_error.clone().unwrap_or_else(|| exit.to_string());
             let cause = cause.lines().next().unwrap_or_default();
+            let is_only_suspect = calls.len() == 1 || call.identity.is_only_rewrite(&calls);
             CrashRecord {
                 epoch,
                 statement_hash: call.identity.statement_hash,
                 parameters_hash: call.identity.hash_parameters(),
                 is_conclusive: call.own_error.is_some()
-                    || (exit.is_fault() && calls.len() == 1)
+                    || (exit.is_fault() && is_only_suspect)
                     || matches!(call.identity.kind, CallKind::Background),
                 cause: cause[..cause.floor_char_boundary(MAX_CAUSE_BYTES)].to_owned(),
                 remaining: QUARANTINE_DURATION,
@@ -331,6 +342,18 @@ mod tests {
         assert!(admit(&quarantine, 1).is_err() && admit(&quarantine, 2).is_ok());
         tokio::time::advance(QUARANTINE_DURATION * 2).await;
         assert!(admit(&quarantine, 1).is_ok());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn background_call_makes_a_fault_inconclusive_for_a_client_but_not_for_a_rewrite() {
+        for (kind, is_refused) in [(CallKind::Rewrite, true), (CallKind::Execute, false)] {
+            let quarantine = Arc::<Quarantine>::default();
+            let admit_kind = |kind| quarantine.admit_statement(kind, "SELECT 1", None);
+            let _guards = [kind, CallKind::Background]
+                .map(|kind| quarantine.start_call(admit_kind(kind).unwrap()));
+            crash_during_calls(&quarantine, 1, &[], Signal::SEGV);
+            assert_eq!(admit_kind(kind).is_err(), is_refused);
+        }
     }
 
     #[tokio::test(start_paused = true)]
