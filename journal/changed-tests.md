@@ -49,6 +49,8 @@ Later changes were checked by two other models that wrote none of them:
 | `test_a_point_that_may_group_digits_is_refused` | No refusal for an existing DOUBLE column | Weaker. The difference is now [an open bug](bugs/fractional-column-takes-grouped-digits.md) |
 | The range index and the exhausted generator | Both expect a refusal | As strict, and stricter |
 
+`test_failing_vacuum_causes_failovers` later got a third case as its expected failure, a column named `rowid`, and the nested case must pass. `test_deleted_documents_suspend_the_vacuum` waits 120 s instead of the 15 s that had shortened its expected failure.
+
 The harness's `fill_disk` now repeats its allocation if the node has written since it read the free space. That race failed a test before any fault was injected.
 
 ## Failures that remained in fixed entries
@@ -79,8 +81,8 @@ Each verdict of [restored-tests](restored-tests.md) was compared with the origin
 | --- | --- |
 | 46e8116 | Restored. The generator draws as before, and the accepted refusal needs a union with `RETURNING` |
 | 084c2eb | Restored: the function has its earlier text, and the default seed is 1 |
-| 6777df5 | Partly restored. Five attempts apply only without background fills, although the original had the default settings. With those, a query can still crash six engines |
-| 8599cfa | Partly replaced. The new tests use the defaults, but cannot fail on a machine whose seals are slow |
+| 6777df5 | Partly restored at first: five attempts applied only without background fills. [The system was then changed](crashing-statements.md#in-the-query-service), and the original's five attempts apply with the default settings too |
+| 8599cfa | Partly replaced at first: the new tests could not fail on a machine whose seals are slow. They [now use the servers' own times](restored-tests.md#what-is-still-weaker), and check every snapshot |
 | e657d6f | Replaced. A starved engine now fails, with no assertion of a share |
 | 23e6ac8 | Replaced. Weaker than the original only where a fault or a short timeout explains each failed stream |
 | d38994d | Replaced. The new test accepts an error from each call, but no old state |

@@ -2,6 +2,8 @@
 
 import hashlib
 import os
+import time
+from dataclasses import dataclass
 from pathlib import Path
 
 from harness import wait_until
@@ -9,6 +11,10 @@ from harness import wait_until
 BLOCK_BYTES = 256 * 1024
 # Two hashes for each row, which DuckDB cannot compress.
 BYTES_PER_ROW = 16
+# The default `readiness_timeout` is 1 s, and its timer starts just before the measured wait.
+MIN_DEFAULT_WAIT_SECONDS = 0.99
+# The wait also ends 12 s after the seal began.
+MAX_UNPUBLISHED_SECONDS = 12
 
 
 def get_database_directory(cluster, mount_index=0) -> Path:
@@ -27,6 +33,33 @@ def publish_version(cluster, table_name, version):
     """Replaces the table by one row that holds `version`, and returns the snapshot's id."""
     cluster.execute(f"CREATE OR REPLACE TABLE {table_name} AS SELECT {version} AS version")
     return cluster.seal()
+
+
+@dataclass
+class Publication:
+    snapshot_id: int
+    seal_seconds: float
+    # The part of `seal_seconds` in which the metadata leader has waited for readers.
+    wait_seconds: float
+
+    def has_reached_default_deadline(self) -> bool:
+        return (
+            self.wait_seconds >= MIN_DEFAULT_WAIT_SECONDS
+            or self.seal_seconds >= MAX_UNPUBLISHED_SECONDS
+        )
+
+
+def measure_publication(cluster) -> Publication:
+    """Seals a snapshot."""
+
+    def sum_wait_seconds():
+        names = cluster.get_process_names("metadata")
+        return cluster.sum_metric("pagelayer_metadata_readiness_wait_seconds_sum", *names)
+
+    initial_seconds, started_at = sum_wait_seconds(), time.monotonic()
+    snapshot_id = cluster.seal()
+    seal_seconds = time.monotonic() - started_at
+    return Publication(snapshot_id, seal_seconds, sum_wait_seconds() - initial_seconds)
 
 
 def hash_file(file) -> str:

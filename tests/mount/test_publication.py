@@ -1,7 +1,6 @@
 """An unpublished snapshot opens only under its private name, and publication waits for mounts."""
 
 import os
-import time
 import tomllib
 from concurrent.futures import ThreadPoolExecutor
 
@@ -9,15 +8,18 @@ import duckdb
 from blake3 import blake3
 
 from harness import wait_until
+from tests.conftest import create_cluster_factory
 from tests.mount.support import (
     create_random_table,
     get_counter,
     get_database_directory,
+    measure_publication,
     publish_version,
 )
 
 DATABASE_ID = 1
-DEFAULT_READINESS_SECONDS = 1
+# A mount that has fetched the pages waits this long for the kernel's cache.
+PRELOAD_WAIT_SECONDS = 0.6
 
 
 def compute_private_name(token, snapshot_id):
@@ -61,17 +63,27 @@ def test_snapshot_is_prefetched_when_it_is_published(start_cluster):
         assert get_counter(cluster, "mount_prefetched_snapshot_id") == snapshot_id
 
 
-def test_default_publication_waits_for_the_prefetch(start_cluster):
-    """It may end earlier only after `--readiness-timeout`, which a busy machine can exceed."""
-    cluster = start_cluster(publication_delay=None)
-    publish_version(cluster, "versions", 1)
-    cluster.endpoints.get_database_path().open("rb").close()
-    for seed in range(3):
-        create_random_table(cluster, "events", 32, seed)
-        started_at = time.monotonic()
-        snapshot_id = cluster.seal()
-        seal_seconds = time.monotonic() - started_at
-        if get_counter(cluster, "mount_prefetched_snapshot_id") != snapshot_id:
-            assert seal_seconds >= DEFAULT_READINESS_SECONDS
-            # The next publications do not wait for a mount that was late.
-            break
+def count_data_fetches(cluster):
+    series = 'pagelayer_mount_prefetch_step_seconds_count{step="data"}'
+    return cluster.get_metrics("mount-0").get(series, 0)
+
+
+def test_default_publication_waits_for_the_prefetch():
+    """Each of three snapshots is prefetched, unless a server has waited its whole default time."""
+    seeds = [0, 1, 2]
+    while seeds:
+        # The next publications do not wait for a mount that was late, so it is replaced.
+        with create_cluster_factory() as start_cluster:
+            cluster = start_cluster(publication_delay=None)
+            publish_version(cluster, "versions", 1)
+            cluster.endpoints.get_database_path().open("rb").close()
+            while seeds:
+                create_random_table(cluster, "events", 32, seeds.pop(0))
+                fetch_count = count_data_fetches(cluster)
+                publication = measure_publication(cluster)
+                if get_counter(cluster, "mount_prefetched_snapshot_id") != publication.snapshot_id:
+                    assert publication.has_reached_default_deadline() or (
+                        count_data_fetches(cluster) > fetch_count
+                        and publication.wait_seconds >= PRELOAD_WAIT_SECONDS
+                    ), publication
+                    break

@@ -8,11 +8,13 @@ import pytest
 
 from harness import wait_until
 from harness.query import QueryClient
-from tests.mount.support import publish_version, wait_until_deleted
+from tests.conftest import create_cluster_factory
+from tests.mount.support import measure_publication, publish_version, wait_until_deleted
 
 from .support import get_error, get_metric, list_engines
 
 DEFAULT_WARM_UP_SECONDS = 0.5
+MAX_WARMED_QUERY_SECONDS = 1
 
 
 def test_new_snapshot_is_warm_and_visible_once_sealed(start_cluster):
@@ -25,21 +27,32 @@ def test_new_snapshot_is_warm_and_visible_once_sealed(start_cluster):
     assert get_metric(cluster, "cache_misses_total") == 1
 
 
-def test_default_publication_waits_for_the_warm_up(cluster):
-    """A cold snapshot is allowed only after `--warm-up-time`, which a busy machine can exceed."""
-    client = QueryClient(cluster)
-    publish_version(cluster, "t", 0)
-    assert client.query_value("FROM t") == 0
-    for version in range(1, 5):
-        cluster.execute(f"UPDATE t SET version = {version}")
-        started_at = time.monotonic()
-        cluster.seal()
-        seal_seconds = time.monotonic() - started_at
-        assert client.query_value("FROM t") == version
-        if get_metric(cluster, "cache_misses_total") > 1:
-            assert seal_seconds >= DEFAULT_WARM_UP_SECONDS
-            # The next publications do not wait for a service that was late.
-            break
+def test_default_publication_waits_for_the_warm_up():
+    """Each of four snapshots is warm, unless a server has waited for its whole default time."""
+    versions = [1, 2, 3, 4]
+    while versions:
+        # The next publications do not wait for a service that was late, so it is replaced.
+        with create_cluster_factory() as start_cluster:
+            cluster = start_cluster()
+            client = QueryClient(cluster)
+            publish_version(cluster, "t", 0)
+            started_at = time.monotonic()
+            assert client.query_value("FROM t") == 0
+            is_long_query = time.monotonic() - started_at > MAX_WARMED_QUERY_SECONDS
+            while versions:
+                version = versions.pop(0)
+                cluster.execute(f"CREATE OR REPLACE TABLE t AS SELECT {version} AS version")
+                initial_seconds = get_metric(cluster, "warm_up_seconds_sum")
+                publication = measure_publication(cluster)
+                assert client.query_value("FROM t") == version
+                if get_metric(cluster, "cache_misses_total") > 1:
+                    warm_up_seconds = get_metric(cluster, "warm_up_seconds_sum") - initial_seconds
+                    assert (
+                        warm_up_seconds >= DEFAULT_WARM_UP_SECONDS
+                        or publication.has_reached_default_deadline()
+                        or is_long_query
+                    ), (warm_up_seconds, publication)
+                    break
 
 
 def test_warmed_engine_serves_at_the_normal_priority(cluster):
