@@ -31,6 +31,7 @@ None showed a new bug of the product.
 
 - The two tests of the default waits do not require that a warm-up or a prefetch ends within the wait, which is a speed. They also accept a cold snapshot after a seal of 12 s or a query of 1 s, which are documented limits.
   Their first form compared the whole seal's time and stopped at the first late snapshot, so it could not fail on a slow machine. Now a late snapshot is followed by a new cluster.
+  With a wait of 0 s the service's test failed, but the mount's passed, because its prefetch was faster than the test. So a third test pauses the mount.
 - The differential test does not check that a conflict with the held transaction was necessary, or that a refused table is partitioned.
 - On a temporary table, the package runs an INSERT in its own DuckDB. If a union's later branch reads that table, both sides can repeat rows. No seed of `make test` has such a statement.
 

@@ -1,5 +1,6 @@
 """Helpers that the mount's tests share."""
 
+import contextlib
 import hashlib
 import os
 import time
@@ -11,8 +12,9 @@ from harness import wait_until
 BLOCK_BYTES = 256 * 1024
 # Two hashes for each row, which DuckDB cannot compress.
 BYTES_PER_ROW = 16
-# The default `readiness_timeout` is 1 s, and its timer starts just before the measured wait.
-MIN_DEFAULT_WAIT_SECONDS = 0.99
+# The default `readiness_timeout` is 1 s, but its timer can start before the measured wait. The
+# leader takes three quarters for a whole wait too.
+MIN_DEFAULT_WAIT_SECONDS = 0.75
 # The wait also ends 12 s after the seal began.
 MAX_UNPUBLISHED_SECONDS = 12
 
@@ -40,7 +42,7 @@ class Publication:
     snapshot_id: int
     seal_seconds: float
     # The part of `seal_seconds` in which the metadata leader has waited for readers.
-    wait_seconds: float
+    wait_seconds: float = 0
 
     def has_reached_default_deadline(self) -> bool:
         return (
@@ -49,8 +51,9 @@ class Publication:
         )
 
 
-def measure_publication(cluster) -> Publication:
-    """Seals a snapshot."""
+@contextlib.contextmanager
+def measure_publication(cluster):
+    """Seals a snapshot, and runs the block at once. `wait_seconds` is set after the block."""
 
     def sum_wait_seconds():
         names = cluster.get_process_names("metadata")
@@ -58,8 +61,9 @@ def measure_publication(cluster) -> Publication:
 
     initial_seconds, started_at = sum_wait_seconds(), time.monotonic()
     snapshot_id = cluster.seal()
-    seal_seconds = time.monotonic() - started_at
-    return Publication(snapshot_id, seal_seconds, sum_wait_seconds() - initial_seconds)
+    publication = Publication(snapshot_id, time.monotonic() - started_at)
+    yield publication
+    publication.wait_seconds = sum_wait_seconds() - initial_seconds
 
 
 def hash_file(file) -> str:

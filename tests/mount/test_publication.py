@@ -80,10 +80,26 @@ def test_default_publication_waits_for_the_prefetch():
             while seeds:
                 create_random_table(cluster, "events", 32, seeds.pop(0))
                 fetch_count = count_data_fetches(cluster)
-                publication = measure_publication(cluster)
-                if get_counter(cluster, "mount_prefetched_snapshot_id") != publication.snapshot_id:
+                with measure_publication(cluster) as publication:
+                    prefetched_id = get_counter(cluster, "mount_prefetched_snapshot_id")
+                if prefetched_id != publication.snapshot_id:
                     assert publication.has_reached_default_deadline() or (
                         count_data_fetches(cluster) > fetch_count
                         and publication.wait_seconds >= PRELOAD_WAIT_SECONDS
                     ), publication
                     break
+
+
+def test_default_publication_waits_until_its_deadline_for_a_paused_mount(start_cluster):
+    """A prefetch can end before a publication that does not wait. This one cannot."""
+    cluster = start_cluster(publication_delay=None)
+    publish_version(cluster, "versions", 1)
+    cluster.endpoints.get_database_path().open("rb").close()
+    create_random_table(cluster, "events", 32)
+    cluster.pause_process("mount-0")
+    try:
+        with measure_publication(cluster) as publication:
+            pass
+    finally:
+        cluster.resume_process("mount-0")
+    assert publication.has_reached_default_deadline(), publication

@@ -43,8 +43,8 @@ def test_default_publication_waits_for_the_warm_up():
                 version = versions.pop(0)
                 cluster.execute(f"CREATE OR REPLACE TABLE t AS SELECT {version} AS version")
                 initial_seconds = get_metric(cluster, "warm_up_seconds_sum")
-                publication = measure_publication(cluster)
-                assert client.query_value("FROM t") == version
+                with measure_publication(cluster) as publication:
+                    assert client.query_value("FROM t") == version
                 if get_metric(cluster, "cache_misses_total") > 1:
                     warm_up_seconds = get_metric(cluster, "warm_up_seconds_sum") - initial_seconds
                     assert (
