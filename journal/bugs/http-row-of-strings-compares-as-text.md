@@ -3,10 +3,9 @@
 - Id: new
 - Section: answers
 - Rank: 2
-- Status: open
+- Status: fixed
 - Found by: a model that tested the clients and connectors
-- Test: `tests/regressions/test_json_list_parameter_is_rounded.py`
-- Known issue: Over HTTP, as in DuckDB, `(id, time) = (?, ?)` compares a string parameter with the column's text, so `2026-01-01T00:00:00` matches no row. Cast the parameter, or compare each column by itself.
+- Test: `tests/regressions/test_http_row_of_strings_compares_as_text.py`
 
 ## Symptom
 
@@ -18,8 +17,12 @@ For an equality of rows, DuckDB casts the other field to text.
 
 ## Fix
 
-Not attempted, for lack of time. DuckDB describes no type for such a parameter, so HTTP would need [the PostgreSQL port's inference](row-equality-compares-text.md), which gives PostgreSQL's types.
+A string, array or object parameter that is a field of a compared row becomes `CASE WHEN true THEN ? ELSE other END`, where `other` is the other row's field (crates/frontend/src/http/row_parameters.rs). DuckDB then gives it the type that it has in `other = ?`, and removes the CASE.
+That covers `=`, `<>`, `IS DISTINCT FROM`, IN lists and `CASE ... WHEN`, nested rows, and a struct column as the other row. It needs no description.
+[The PostgreSQL port's inference](row-equality-compares-text.md) was not reused, because it gives PostgreSQL's types, which have no structs.
+
+A list or struct literal around a string parameter, as in `times = [?]`, holds a VARCHAR, as it does with a string literal in DuckDB.
 
 ## Cost
 
-None.
+The name of a result column without an alias shows the CASE. A string that is no value of the other field's type is now an error, as in `other = ?`. Speed was not measured.

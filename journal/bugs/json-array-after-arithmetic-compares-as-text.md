@@ -3,10 +3,9 @@
 - Id: new
 - Section: answers
 - Rank: 2
-- Status: open
+- Status: fixed
 - Found by: a model that checked the changed tests and the fixed entries
 - Test: `tests/regressions/test_json_array_after_arithmetic_compares_as_text.py`
-- Known issue: Over HTTP, with named markers, a comparison of a list or struct with a JSON array or object can match no row if an earlier parameter is in arithmetic, as in `$id + 1 = 2 AND ids = $ids`. Use `?` or `$1`, or cast the parameter.
 
 ## Symptom
 
@@ -18,8 +17,9 @@ DuckDB describes no type after a parameter in arithmetic, so the array is bound 
 
 ## Fix
 
-Partly fixed. As for long integers, a variant of the statement with constants for the other parameters is described (crates/frontend/src/http/sql.rs).
+As for long integers, a variant of the statement with constants for the other parameters is described. The first fix built it only for `?` and `$1`. All rewrites now share one list of markers, which knows `$name` and `?1` too (crates/frontend/src/http/markers.rs).
+From the 33rd such parameter on there is no variant, and [the request is refused](optional-json-array-filter-compares-as-text.md) with the cast to add.
 
 ## Cost
 
-One description for each such parameter. With named markers, or from the 33rd such parameter on, there is none, and the array still needs a cast.
+One description for each such parameter.

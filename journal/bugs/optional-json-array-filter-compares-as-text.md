@@ -3,10 +3,9 @@
 - Id: new
 - Section: clients
 - Rank: 2
-- Status: open
+- Status: fixed
 - Found by: a model that tested the fixes of clients
 - Test: `tests/regressions/test_optional_json_array_filter_compares_as_text.py`
-- Known issue: Over HTTP, a JSON array can fail to match an equal list in `$1 IS NULL OR ids = $1`, in `coalesce`, in a row, after `CASE`, or to the left of `IS DISTINCT FROM`, `IN` or `NOT BETWEEN`. Cast the parameter, as in `$1::INTEGER[]`.
 
 ## Symptom
 
@@ -18,8 +17,16 @@ The parameter stays JSON, so DuckDB compares its text `[1, 2]` with `[1,2]`. `li
 
 ## Fix
 
-None yet. Remove the spaces from a parameter that stays JSON beside a list, or probe each occurrence of a marker by itself.
+The cause was the list of positions, and one type for all occurrences of a parameter. Now each occurrence of an array or object is typed by itself, unless it is cast, indexed or only stored (crates/frontend/src/http/nested_types.rs).
+DuckDB describes the statement, and if that leaves the type open, a variant with only that occurrence. A parameter whose occurrences need different types becomes several, so `SET document = $1 WHERE tags = $1` stores JSON and compares a list.
+A field of a compared row gets its type as [a string does](http-row-of-strings-compares-as-text.md).
+
+DuckDB infers no type in `ids = (SELECT ?)`, `lists = [?]` or `coalesce(?, [])`. For those, a variant with `<=` for each equality is bound with a VARCHAR and with JSON. If only the VARCHAR fails, on a nested type, the request is refused with the cast to add.
+[That misses a few comparisons](json-array-from-a-subquery-compares-as-text.md).
+
+Removing the spaces from the JSON text was rejected: it would change stored documents, and still miss `1.0` against `1` and another order of keys.
 
 ## Cost
 
-Not measured.
+A statement with such an occurrence takes one description, up to 32 more for occurrences that it leaves open, and up to two for the check. A plain `INSERT ... VALUES` or `SET column = ?` takes none. Not measured.
+`coalesce(?, ids)` is now a list and not JSON, and refuses a number that the list's type would round.

@@ -1,8 +1,7 @@
 """Over HTTP, a list equals a JSON array also after a parameter in arithmetic."""
 
-import pytest
-
-from tests.regressions.outcome_support import WrongOutcomeError, check_one_of
+from tests.regressions.outcome_support import check_one_of
+from tests.regressions.test_json_array_parameter_matches_substrings import post_sql
 from tests.regressions.test_long_json_number_compares_as_text import select_value
 
 
@@ -11,7 +10,12 @@ def test_equal_list_matches(shared_cluster):
     check_one_of(select_value(shared_cluster, sql, 1, [1, 2]), 1)
 
 
-@pytest.mark.xfail(strict=True, raises=WrongOutcomeError, reason="named markers get no probe")
 def test_equal_list_matches_with_named_markers(shared_cluster):
     sql = "SELECT count(*) FROM (VALUES ([1, 2])) t(ids) WHERE $id + 1 = 2 AND ids = $ids"
     check_one_of(select_value(shared_cluster, sql, 1, [1, 2]), 1)
+
+
+def test_array_past_the_probe_limit_is_refused(shared_cluster):
+    sql = f"SELECT 1 FROM (VALUES ([1, 2])) t(ids) WHERE ? + 1 = 2{' AND ids = ?' * 33}"
+    uri = shared_cluster.endpoints.http_uris[0]
+    assert post_sql(shared_cluster, uri, sql, [1, *[[1, 2]] * 33]) is None

@@ -43,7 +43,6 @@ def test_equal_row_is_found(shared_cluster, table_name, stored, condition, param
     assert post_sql(shared_cluster, uri, sql, [parameter]) == [{"id": 1}]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="DuckDB casts the field to text")
 def test_row_of_strings_compares_by_value(shared_cluster):
     sql = "SELECT id FROM (SELECT 1 AS id, TIMESTAMP '2026-01-01' AS time) "
     sql += "WHERE (id, time) = (?, ?)"

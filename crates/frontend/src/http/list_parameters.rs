@@ -1,12 +1,13 @@
 //! Makes DuckDB read a JSON array as a list where it would search or compare the array's text.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use arrow::datatypes::DataType;
 use serde::Deserialize;
 use serde_json::value::RawValue;
 
+use super::markers::{Marker, list_assignment_flags, list_markers};
 use super::parameter_probe::is_number;
 use crate::postgres::tokens::{Token, TokenKind, is_any, strip_phrase, tokenize_sql};
 
@@ -17,30 +18,8 @@ pub(super) fn is_nested(json_text: &str) -> bool {
     json_text.starts_with(['[', '{'])
 }
 
-/// The tokens of each marker of a nested parameter, and its index in `values`, the JSON texts.
-fn list_nested_markers(tokens: &[Token], values: &[&str]) -> Vec<(Range<usize>, usize)> {
-    let (mut markers, mut names) = (Vec::new(), Vec::new());
-    // DuckDB gives a `?` the number after the highest one so far.
-    let mut highest_number = 0;
-    for (index, token) in tokens.iter().enumerate() {
-        let is_name = token.kind != TokenKind::Symbol && is_any(tokens[..index].last(), "$");
-        let number = match token.kind {
-            TokenKind::Parameter(number) => usize::from(number),
-            TokenKind::Symbol if token.is("?") => highest_number + 1,
-            _ if is_name => {
-                let name = token.to_value().to_ascii_lowercase();
-                let position = names.iter().position(|other| *other == name);
-                names.extend(position.is_none().then_some(name));
-                position.map_or(names.len(), |position| position + 1)
-            }
-            _ => continue,
-        };
-        highest_number = highest_number.max(number);
-        if values.get(number - 1).is_some_and(|text| is_nested(text)) {
-            markers.push((index - usize::from(is_name)..index + 1, number - 1));
-        }
-    }
-    markers
+fn has_nested_value(marker: &Marker, values: &[&str]) -> bool {
+    (values.get(marker.value_index)).is_some_and(|text| is_nested(text))
 }
 
 /// `sql` with a cast after each nested parameter in `x IN ?` or `contains(?, x)`. JSON is text to
@@ -52,7 +31,11 @@ pub(super) fn cast_searched_arrays(sql: String, values: &[&str]) -> String {
     let tokens = tokenize_sql(&sql);
     // By the index of a token, the texts before and after it.
     let mut insertions = BTreeMap::<usize, (&str, &str)>::new();
-    for (range, _) in list_nested_markers(&tokens, values) {
+    for marker in list_markers(&tokens) {
+        if !has_nested_value(&marker, values) {
+            continue;
+        }
+        let range = marker.token_range;
         let outer = include_parentheses(&tokens, range.clone());
         let (before, after) = (&tokens[..outer.start], &tokens[outer.end..]);
         let (opening, cast) = match strip_phrase(after, ". contains (") {
@@ -90,49 +73,54 @@ fn is_searched(before: &[Token], after: &[Token]) -> bool {
         || (is_first_argument && is_any(before.iter().nth_back(1), "contains"))
 }
 
-/// The indexes of the nested parameters that are an operand of a comparison, without a cast. DuckDB
-/// would cast a list or a struct beside one to JSON, and compare the texts.
-pub(super) fn list_compared_parameters(sql: &str, values: &[&str]) -> BTreeSet<usize> {
-    if !values.iter().any(|text| is_nested(text)) {
-        return BTreeSet::new();
-    }
-    let tokens = tokenize_sql(sql);
-    // For each token, whether an operand that starts with it is compared with an earlier one.
-    let mut follows_comparison = vec![false; tokens.len() + 1];
-    // For each open bracket, whether it is an IN list, and whether its current clause is SET.
-    let (mut levels, mut level) = (Vec::new(), (false, false));
+/// The indexes in `markers` of the arrays and objects that may meet a list or a struct, which DuckDB
+/// would cast to JSON. That is each one, unless it is cast, indexed or only stored.
+pub(super) fn list_uncast_markers(
+    tokens: &[Token],
+    markers: &[Marker],
+    values: &[&str],
+) -> Vec<usize> {
+    let assignment_flags = list_assignment_flags(tokens);
+    // For each token, whether it starts an item of a row that an INSERT or an assignment stores.
+    let mut starts_stored_item = vec![false; tokens.len() + 1];
+    // For each open bracket, whether it is such a row.
+    let (mut levels, mut is_insert, mut is_in_values) = (Vec::new(), false, false);
     for (index, token) in tokens.iter().enumerate() {
-        let previous = tokens[..index].last();
         match token.text {
-            "(" | "[" | "{" => levels.push(std::mem::replace(
-                &mut level,
-                (is_any(previous, "in"), false),
-            )),
-            ")" | "]" | "}" => level = levels.pop().unwrap_or_default(),
-            _ if is_any(Some(token), "set from where when returning ;") => {
-                level.1 = token.is("set")
+            "(" | "[" | "{" => levels.push(
+                (is_in_values && levels.is_empty()) || assignment_flags[..index].ends_with(&[true]),
+            ),
+            ")" | "]" | "}" => _ = levels.pop(),
+            _ if levels.is_empty() && !token.is(",") => {
+                is_insert |= token.is("insert");
+                is_in_values = is_insert && token.is("values");
             }
             _ => {}
         }
-        let (is_in_list, is_assignment) = level;
-        follows_comparison[index + 1] = (is_any(Some(token), "= < >") && !is_assignment)
-            // Any other operand of these is a BOOLEAN.
-            || is_any(Some(token), "between and when")
-            || (is_any(Some(token), "( ,") && is_in_list)
-            || (token.is("from") && is_any(previous, "distinct"));
+        starts_stored_item[index + 1] = levels.last() == Some(&true) && is_any(Some(token), "( ,");
     }
-    BTreeSet::from_iter(list_nested_markers(&tokens, values).into_iter().filter_map(
-        |(range, index)| {
-            let range = include_parentheses(&tokens, range);
-            let next = tokens.get(range.end);
-            let is_compared = follows_comparison[range.start] || is_any(next, "= < > ! between");
-            // The cast from JSON would remove the spaces in an item that is an array or an object.
-            let has_nested_items = is_any(tokens[..range.start].last(), "in")
-                && strip_phrase(&tokens[range.end..], ": : varchar [ ]").is_some()
-                && values[index][1..].contains(['[', '{']);
-            ((is_compared && !is_any(next, ": [ . -")) || has_nested_items).then_some(index)
-        },
-    ))
+    let is_uncast = |marker: &Marker| {
+        let range = &marker.token_range;
+        let outer = include_parentheses(tokens, range.clone());
+        let (previous, next) = (tokens[..outer.start].last(), tokens.get(outer.end));
+        let ends_item = next.is_none() || is_any(next, ", ) ; from where returning");
+        let is_assigned = previous.is_some() && assignment_flags[outer.start - 1];
+        let is_stored = (is_assigned && ends_item)
+            || (starts_stored_item[range.start] && is_any(tokens.get(range.end), ", )"));
+        let is_cast = is_any(next, ": [ . -")
+            || (is_any(next, "as")
+                && is_any(tokens[..outer.start].iter().nth_back(1), "cast try_cast"));
+        // The cast from JSON would remove the spaces in an item that is an array or an object.
+        let has_nested_items = is_any(previous, "in")
+            && strip_phrase(&tokens[outer.end..], ": : varchar [ ]").is_some()
+            && values[marker.value_index][1..].contains(['[', '{']);
+        has_nested_items || !(is_stored || is_cast)
+    };
+    Vec::from_iter(
+        (0..markers.len()).filter(|index| {
+            has_nested_value(&markers[*index], values) && is_uncast(&markers[*index])
+        }),
+    )
 }
 
 /// The text that DuckDB casts to the value of `data_type` that `json_text` holds. Fails if that cast

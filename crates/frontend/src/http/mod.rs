@@ -2,7 +2,10 @@
 
 mod keyed_request;
 mod list_parameters;
+mod markers;
+mod nested_types;
 mod parameter_probe;
+mod row_parameters;
 mod sql;
 
 use axum::Extension;

@@ -1,7 +1,10 @@
-//! Builds variants of a statement, for which DuckDB describes the type that a number must have.
+//! Builds variants of a statement, for which DuckDB describes the type that a parameter must have.
 
-use crate::postgres::tokens::{TokenKind, is_any, tokenize_sql};
+use super::markers::{Marker, join_texts, list_markers, replace_markers};
+use crate::postgres::tokens::{Token, TokenKind, is_any, tokenize_sql};
 
+/// The most probes that a request takes for its long integers, and for its arrays and objects.
+pub(super) const MAX_PROBE_COUNT: usize = 32;
 /// After another word, a string is part of a typed literal, such as `INTERVAL '1' DAY`.
 const OPERAND_KEYWORDS: &str = "and between case else from select symmetric then when";
 
@@ -29,34 +32,27 @@ pub(super) fn remove_quoted_numbers(sql: &str) -> Option<String> {
 }
 
 /// `sql` with `$1` for the parameter at `kept_index`, and constants for the others, whose JSON
-/// texts are `values`. `None` unless all placeholders are `?`, or all are like `$1`.
-pub(super) fn format_probe(sql: &str, values: &[&str], kept_index: usize) -> Option<String> {
+/// texts are `values`.
+pub(super) fn format_probe(sql: &str, values: &[&str], kept_index: usize) -> String {
     let tokens = tokenize_sql(sql);
-    let (mut output, mut anonymous_count, mut has_numbers) = (String::new(), 0, false);
-    for token in tokens {
-        output += token.prefix;
-        let index = match token.kind {
-            TokenKind::Parameter(number) => {
-                has_numbers = true;
-                usize::from(number) - 1
-            }
-            TokenKind::Symbol if token.is("?") => {
-                anonymous_count += 1;
-                anonymous_count - 1
-            }
-            _ => {
-                output += token.text;
-                continue;
-            }
-        };
-        let constant = match *values.get(index)? {
-            _ if index == kept_index => "$1",
-            text if is_number(text) => text,
-            // Like a string, NULL adapts to its context, but it does not make the context text.
-            _ => "NULL",
-        };
-        output.extend([" (", constant, ") "]);
+    let markers = list_markers(&tokens);
+    let texts = replace_markers(&tokens, &markers, |index| {
+        match markers[index].value_index == kept_index {
+            true => "$1".to_owned(),
+            false => format_constant(&tokens, &markers[index], values),
+        }
+    });
+    join_texts(&tokens, &texts)
+}
+
+/// A constant that stands for `marker` in a probe.
+pub(super) fn format_constant(tokens: &[Token], marker: &Marker, values: &[&str]) -> String {
+    // There, a parenthesis would start a list.
+    let is_searched = is_any(tokens[..marker.token_range.start].last(), "in");
+    match values.get(marker.value_index) {
+        Some(text) if is_number(text) => format!("({text})"),
+        _ if is_searched => "coalesce(NULL)".to_owned(),
+        // Like a string, NULL adapts to its context, but it does not make the context text.
+        _ => "(NULL)".to_owned(),
     }
-    let expected_count = if has_numbers { 0 } else { values.len() };
-    (anonymous_count == expected_count).then_some(output)
 }

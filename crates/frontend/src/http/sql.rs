@@ -26,10 +26,10 @@ use serde_json::{Value, json};
 
 use super::HttpError;
 use super::keyed_request::{convert_key_value, needs_expected_type};
-use super::list_parameters::{
-    cast_searched_arrays, format_nested_literal, is_nested, list_compared_parameters,
-};
-use super::parameter_probe::{format_probe, is_number, remove_quoted_numbers};
+use super::list_parameters::{cast_searched_arrays, is_nested};
+use super::nested_types::bind_nested_values;
+use super::parameter_probe::{MAX_PROBE_COUNT, format_probe, is_number, remove_quoted_numbers};
+use super::row_parameters::unify_row_fields;
 use crate::protocol::EXECUTION_HEADER;
 use crate::{
     Backend, Description, ExecutionReport, Outcome, Reply, RequestContext, RequestError, Rows,
@@ -45,8 +45,6 @@ const JSON_THREAD_COUNT: usize = 3;
 const JSON_CHUNK_BYTES: usize = 1 << 20;
 /// A number with at most this many digits converts between DECIMAL and DOUBLE without loss.
 const MAX_EXACT_DIGIT_COUNT: usize = f64::DIGITS as usize;
-/// The most descriptions that a request takes for long integers and compared arrays without a described type.
-const MAX_PROBE_COUNT: usize = 32;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -140,11 +138,11 @@ async fn parse_json_request(
     let values = Vec::from_iter(request.parameters.iter().map(|raw_value| raw_value.get()));
     let keyed_sql = (context.idempotency_key.is_some()).then(|| request.sql.clone());
     request.sql = cast_searched_arrays(request.sql, &values);
+    request.sql = unify_row_fields(request.sql, &values).map_err(HttpError::invalid)?;
     let is_long_number =
         |text: &str| is_number(text) && convert_number(text, MAX_EXACT_DIGIT_COUNT).is_none();
     let (mut expected_types, mut probe_sql) = (Vec::new(), None);
-    let compared_indexes = list_compared_parameters(&request.sql, &values);
-    if !compared_indexes.is_empty() || values.iter().any(|text| is_long_number(text)) {
+    if values.iter().any(|text| is_long_number(text)) {
         probe_sql = remove_quoted_numbers(&request.sql);
         let sql = probe_sql.as_ref().unwrap_or(&request.sql);
         let description = match backend.describe(context, sql).await {
@@ -156,24 +154,18 @@ async fn parse_json_request(
         expected_types = list_parameter_types(&description);
     }
     // DuckDB describes no type after a parameter in arithmetic. As a DECIMAL, an identifier would
-    // make it cast a text column. As JSON, an array would compare with a list as text.
-    let untyped_values = (expected_types.iter_mut().zip(&values).enumerate()).filter(
-        |(index, (data_type, text))| {
-            data_type.is_null()
-                && (compared_indexes.contains(index) || (is_long_number(text) && is_integer(text)))
-        },
-    );
+    // make it cast a text column.
+    let untyped_values =
+        (expected_types.iter_mut().zip(&values).enumerate()).filter(|(_, (data_type, text))| {
+            data_type.is_null() && is_long_number(text) && is_integer(text)
+        });
     let untyped_values = Vec::from_iter(untyped_values.take(MAX_PROBE_COUNT));
     for (index, (expected_type, _)) in untyped_values {
-        let Some(sql) = format_probe(probe_sql.as_ref().unwrap_or(&request.sql), &values, index)
-        else {
-            break;
-        };
+        let sql = format_probe(probe_sql.as_ref().unwrap_or(&request.sql), &values, index);
         match backend.describe(context, &sql).await {
             Ok(description) => {
                 if let [field] = &description.parameter_schema.fields()[..]
-                    && (field.data_type().is_string()
-                        || (compared_indexes.contains(&index) && field.data_type().is_nested()))
+                    && field.data_type().is_string()
                 {
                     *expected_type = field.data_type().clone();
                 }
@@ -182,20 +174,16 @@ async fn parse_json_request(
             Err(error) => return Err(error.into()),
         }
     }
-    let (fields, columns): (Vec<_>, Vec<_>) = (request.parameters.iter().enumerate())
-        .map(|(index, raw_value)| {
-            let expected_type = expected_types.get(index);
-            if compared_indexes.contains(&index)
-                && let Some(data_type) = expected_type.filter(|data_type| data_type.is_nested())
-            {
-                let text =
-                    format_nested_literal(raw_value.get(), data_type).map_err(|message| {
-                        HttpError::invalid(format!("parameter {}: {message}", index + 1))
-                    })?;
-                let column: ArrayRef = Arc::new(StringArray::from(vec![text]));
-                return Ok((Field::new(index.to_string(), DataType::Utf8, true), column));
-            }
-            convert_parameter(index, raw_value.get(), expected_type, probe_sql.is_some())
+    let literals;
+    (request.sql, literals) = bind_nested_values(backend, context, request.sql, &values).await?;
+    let (fields, columns): (Vec<_>, Vec<_>) = (literals.into_iter().enumerate())
+        .map(|(index, literal)| {
+            let Some(text) = literal else {
+                let expected_type = expected_types.get(index);
+                return convert_parameter(index, values[index], expected_type, probe_sql.is_some());
+            };
+            let column: ArrayRef = Arc::new(StringArray::from(vec![text]));
+            Ok((Field::new(index.to_string(), DataType::Utf8, true), column))
         })
         .collect::<Result<_, _>>()?;
     let batch = RecordBatch::try_new(Arc::new(Schema::new(fields)), columns);
