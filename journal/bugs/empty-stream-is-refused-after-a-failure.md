@@ -19,6 +19,7 @@ The package does not tell an empty stream from the exhausted one of the failed i
 ## Fix
 
 None. Ending the refusal after a successful ingest let the exhausted stream empty the table.
+No fix is possible in the package: both calls pass a new `RecordBatchReader` that yields no batch, and Arrow does not expose the iterator behind it. The two bugs demand opposite results for that call, and the refusal loses no rows.
 
 ## Cost
 

@@ -1,4 +1,4 @@
-# An existing fractional column takes `12.500` as a fraction, even if the point groups digits
+# A new or fractional column takes `12.500` as a fraction, even if the point groups digits
 
 - Id: new
 - Section: clients
@@ -6,7 +6,7 @@
 - Status: open
 - Found by: a model that tested the fixes of clients
 - Test: `tests/regressions/test_load_guesses_numbers_and_separators.py`
-- Known issue: In a comma-separated file, `load` reads `12.500` as a fraction for an existing FLOAT, DOUBLE or DECIMAL column, even if the point groups digits. Set `--decimal comma` for such a file.
+- Known issue: In a comma-separated file, `load` reads `12.500` as a fraction even if the point groups digits, unless the column is an integer or the file has a sign of digit groups. Set `--decimal comma` for such a file.
 
 ## Symptom
 
@@ -14,12 +14,13 @@
 
 ## Cause
 
-The column's type decides what the point means. This is a remainder of [load-guesses-numbers-and-separators](load-guesses-numbers-and-separators.md).
+Between commas, a point is a decimal point unless the column's type or the file's other values say otherwise. This is a remainder of [load-guesses-numbers-and-separators](load-guesses-numbers-and-separators.md).
 
 ## Fix
 
-Refusing every such file was tried. It also refused coordinates such as `59.913` from pandas, Polars and DuckDB, which have the same bytes, so it was [undone for existing fractional columns](load-refuses-three-decimal-places.md).
-A DECIMAL column with fewer than three places is no evidence for three, so that case could still be refused. For the other columns, no rule can tell the two readings apart.
+No fix is possible. `id,v`, `1,12.500`, `2,1.250` are the bytes of fractions with three decimal places too, and [that file must load](load-refuses-three-decimal-places.md). Refusing every such file was tried, and refused coordinates such as `59.913` from pandas, Polars and DuckDB.
+
+Refusing it only for a DECIMAL column with fewer than three places was considered. That column already refuses `1.234`, so only values that all end in 0 get through, and those are also what an export of a DECIMAL(12, 3) column of cents holds. That file loads correctly in 0.3.0, so it still loads.
 
 ## Cost
 

@@ -20,12 +20,10 @@ Ties between delimiters went to the comma, a possible list decided the decimal s
 
 Fixed: a tie asks for `delimiter`, a possible list asks for `decimal`, numeric dates take no commas, and spreadsheet errors count as one outlier, even beside a single number. The word `epoch` in a nested value, which DuckDB takes for a date, is refused.
 
-`1.234` between commas asks for `decimal` too, unless a value of the file decides it. The file `1.234`, `12.567` has the same bytes whether it holds fractions or grouped integers, so any reading is wrong by a factor of 1,000 for one of them.
+`1.234` between commas was made to ask for `decimal` too, because it has the same bytes as a fraction and as a grouped integer. That [refused ordinary files](load-refuses-three-decimal-places.md), and was undone. The grouped integers are [a bug of their own](fractional-column-takes-grouped-digits.md).
 
 Open: the versions `1.10`, `1.11` and `2.10` have the same bytes as prices, so no rule can tell them apart. DOUBLE stays, because it stores no wrong value for either: at a fixed scale, distinct versions stay distinct and in order, and `printf('%.2f')` restores their text. With mixed scales that fails, and the file is refused. Refusing this form too would refuse most small price lists. Inferring DECIMAL would keep `1.10`, but would change the types of existing jobs and refuse a later file with more decimals.
 
-[What remains of this](load-refuses-three-decimal-places.md) is open.
-
 ## Cost
 
-A comma-separated file in which every fraction has three decimals and lies between 1 and 1,000 needs `--decimal point`, unless it goes into existing columns for fractions.
+A file with such a tie or list needs the option.

@@ -21,6 +21,8 @@ The row has the form of a row of data above the header, such as `Export,5`, whic
 
 None. An earlier version skipped the row if its first cell was a label, and lost `Export,5`. A shorter list of labels would load these files, but any list loses a row whose value is on it.
 
+This bug and that one demand opposite results for the same bytes: above `customer,day`, the line `Generated,2026-01-05` is a title in one file and a customer's row in another. A load must account for every row, so the refusal stays, and names the option and the line.
+
 ## Cost
 
 None.

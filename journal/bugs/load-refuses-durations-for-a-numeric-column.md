@@ -20,6 +20,8 @@ An [earlier fix](load-changes-parquet-values.md) restored the type of each durat
 
 A column without an INTERVAL gets the file's integers, as in 0.3.0. A new table still refuses a part of a microsecond, and the error now names a BIGINT column as the remedy: a BIGINT that the loader chose itself would lose the unit, which was the worse bug.
 
+The two bugs demand opposite results for one file. Choosing BIGINT only for a file with a part of a microsecond would bring the worse one back: the next file, in microseconds, would go into that column 1,000 times too small, without a message. DuckDB has no duration type with nanoseconds, so the refusal stays.
+
 ## Cost
 
 An existing numeric column takes each file's integers in that file's unit.

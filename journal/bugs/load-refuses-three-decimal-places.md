@@ -3,10 +3,9 @@
 - Id: new
 - Section: clients
 - Rank: 3
-- Status: open
+- Status: fixed
 - Found by: a model that checked the changed tests and the fixed entries
 - Test: `tests/regressions/test_load_refuses_three_decimal_places.py`
-- Known issue: `load` refuses a comma-separated file in which every fraction has three decimal places and lies between 1 and 1,000, such as `1.125`, if it creates the table. Set `--decimal point`, or create the table first.
 
 ## Symptom
 
@@ -18,8 +17,10 @@ The file has the same bytes whether it holds fractions or grouped integers. This
 
 ## Fix
 
-None is possible for both readings: the default of 0.3.0 stores grouped integers too small by a factor of 1,000, without a message. The refusal stays, because it stores nothing wrong. An existing FLOAT, DOUBLE or DECIMAL column with a scale decides it as in 0.3.0, which `test_load_guesses_numbers_and_separators.py` tests.
+Between commas, the point is a decimal point again, as the manual of 0.3.0 says, unless the file has a sign of digit groups: a decimal comma, or `800` beside `12.500`. The files of one commit count as one for the latter. A column without decimal places still needs the option.
+
+This bug and [fractional-column-takes-grouped-digits](fractional-column-takes-grouped-digits.md) demand opposite results for the same bytes: `id,v`, `1,12.500`, `2,1.250`. Programs that write commas between fields write decimal points, as pandas, Polars and DuckDB do for a coordinate such as `59.913`, so the fraction is what users expect. The other bug stays open.
 
 ## Cost
 
-None.
+A comma-separated file whose points all group digits is stored 1,000 times too small in a new table, as in 0.3.0, unless it has such a sign.

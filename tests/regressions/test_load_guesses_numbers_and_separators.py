@@ -45,10 +45,8 @@ def test_the_nested_word_epoch_is_not_a_date(loader):
     loader.check(None, '{"job": {"unit": "epoch"}}\n', Refusal("year of four digits"))
 
 
-def test_a_point_that_may_group_digits_is_refused(loader):
+def test_a_point_is_refused_for_a_decimal_without_a_scale(loader):
     contents = "id,weight\n1,1.234\n2,12.567\n"
-    loader.check(None, contents, Refusal("`decimal`"))
-    loader.check(None, [contents, contents], Refusal("`decimal`"), "--mode", "replace")
     loader.check("id INT, weight DECIMAL(9, 0)", contents, Refusal("`decimal`"))
 
 

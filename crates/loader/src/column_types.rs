@@ -4,6 +4,7 @@ use std::fmt;
 
 use pagelayer_engine_protocol::types::{EngineError, quote_identifier};
 
+use super::example::Example;
 use super::precision::Category;
 use super::tuples::Tuples;
 
@@ -37,6 +38,9 @@ pub struct InferredColumn {
     pub has_outlier: bool,
     /// Whether each value is infinite, a date, or a time with an offset.
     pub has_no_local_time: bool,
+    pub has_plain_integer: bool,
+    /// A number such as 12.500, if no value of the file has a decimal point for certain.
+    pub padded_fraction: Option<Example>,
     /// The error for JSON values of several types, unless another file decides the type.
     pub type_error: Option<EngineError>,
     /// `None` if the format tells a number from text.

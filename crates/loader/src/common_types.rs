@@ -11,6 +11,7 @@ use super::column_types::{ColumnType, InferredColumn, NULL_TYPE, replace_null_ty
 use super::contents::Contents;
 use super::csv_layout::find_column;
 use super::precision::{Category, InvalidValue};
+use super::profile::SEPARATOR_PROBLEM;
 use super::tuples::{TUPLE_PROBLEM, Tuples};
 use super::{explain_error, read_file};
 
@@ -112,6 +113,7 @@ pub fn infer_types(
     if request.options.decimal.is_none() {
         for (column, types) in table.columns.iter().zip(&file_types) {
             check_has_no_versions(column, types, files)?;
+            check_has_no_digit_groups(column, types, files)?;
         }
     }
     Ok(())
@@ -133,6 +135,27 @@ fn check_has_no_versions(
     let value = InvalidValue::new(example.row_number - 1, &example.text, TUPLE_PROBLEM);
     let error = value.into_error(&column.name, 0);
     Err(explain_error(error, &files[types[index].file_index], true))
+}
+
+/// As in one file, the point of 12.500 beside 800 may group digits.
+fn check_has_no_digit_groups(
+    column: &ColumnDescription,
+    types: &[FileType],
+    files: &[UploadedFile],
+) -> EngineResult<()> {
+    let padded = (types.iter())
+        .find_map(|file| Some((file.file_index, file.inferred.padded_fraction.as_ref()?)));
+    match padded {
+        Some((file_index, example))
+            if column.duckdb_type == "DOUBLE"
+                && types.iter().any(|file| file.inferred.has_plain_integer) =>
+        {
+            let value = InvalidValue::new(example.row_number - 1, &example.text, SEPARATOR_PROBLEM);
+            let error = value.into_error(&column.name, 0);
+            Err(explain_error(error, &files[file_index], true))
+        }
+        _ => Ok(()),
+    }
 }
 
 /// Returns for each column of `table` the types from the files whose values decide one.

@@ -147,6 +147,8 @@ impl Contents {
                     has_string_type: true,
                     has_outlier: false,
                     has_no_local_time: false,
+                    has_plain_integer: false,
+                    padded_fraction: None,
                     type_error: None,
                     tuples: None,
                 }))

@@ -10,6 +10,8 @@ use super::numbers::{is_non_finite, is_plain_integer, parse_number, resembles_id
 use super::precision::fits_float;
 use super::tuples::Tuples;
 
+pub const SEPARATOR_PROBLEM: &str = "is ambiguous: set the option `decimal` to point or comma";
+
 /// Longer integers may not fit a BIGINT.
 const MAX_INTEGER_DIGIT_COUNT: usize = 18;
 /// Enough to print any DOUBLE.
@@ -74,7 +76,7 @@ pub struct Profile {
     has_fraction: [bool; 2],
     max_digit_count: usize,
     fits_double: bool,
-    has_plain_integer: bool,
+    pub has_plain_integer: bool,
     /// Whether an ambiguous number ends in 0.
     has_trailing_zero: bool,
     /// The first value, while every value resembles an identifier.
@@ -322,6 +324,12 @@ impl Profile {
     /// No number format writes both 800 and 12.500, unless the point groups digits.
     pub fn suggests_digit_groups(&self) -> bool {
         self.has_plain_integer && self.has_trailing_zero
+    }
+
+    /// An ambiguous number with a point, if a plain integer would suggest digit groups.
+    pub fn get_padded_fraction(&self) -> Option<&Example> {
+        (self.ambiguous_number.as_ref())
+            .filter(|example| self.has_trailing_zero && example.text.contains('.'))
     }
 
     /// Whether a new column holds numbers. IP addresses and values with both separators stay text.

@@ -19,7 +19,7 @@ use super::json_columns::split_objects;
 use super::json_types::JsonLeaves;
 use super::numbers::{is_non_finite, is_plain_integer, parse_number};
 use super::precision::{CODE_PROBLEM, Category, InvalidValue, fits_float};
-use super::profile::{Profile, is_null_marker, is_spreadsheet_error};
+use super::profile::{Profile, SEPARATOR_PROBLEM, is_null_marker, is_spreadsheet_error};
 use super::stray_quotes::find_merged_rows;
 use super::text_sources::{SourceColumn, TextSource};
 use super::totals::{NumberedRow, find_total};
@@ -309,6 +309,8 @@ pub fn infer_columns(
     options: &TextOptions,
 ) -> EngineResult<Vec<InferredColumn>> {
     let (columns, _) = create_columns(instance, &source, None)?;
+    let has_point = (columns.iter())
+        .any(|column| column.profile.holds_numbers() && column.profile.point_example.is_some());
     let describe_column = |column: Column| {
         let duckdb_type = match &source.columns[column.source_index].inferred_type {
             None => (column.profile.infer_partial_type(options.decimal)).map(str::to_owned),
@@ -327,6 +329,10 @@ pub fn infer_columns(
             has_string_type: source.delimiter.is_none(),
             has_outlier: column.profile.has_outlier(),
             has_no_local_time: column.profile.has_no_local_time(),
+            has_plain_integer: column.profile.has_plain_integer,
+            padded_fraction: (column.profile.get_padded_fraction())
+                .filter(|_| !has_point)
+                .cloned(),
             type_error: column.type_error,
             tuples: source.delimiter.map(|_| column.profile.tuples),
         }
@@ -588,12 +594,8 @@ fn settle_columns(
             ));
         }
         let category = Category::from_type(&column.target.duckdb_type);
-        // A type that this load has inferred may itself rest on the ambiguous value.
-        let has_fractional_type = !source.has_inferred_table
-            && matches!(
-                category,
-                Category::Float { .. } | Category::Decimal { scale: 1.. }
-            );
+        let holds_only_integers =
+            matches!(category, Category::Integer | Category::Decimal { scale: 0 });
         column.separator = match (options.decimal, &profile.ambiguous_number) {
             _ if !profile.holds_numbers() => DecimalSeparator::Point,
             (Some(separator), _) => separator,
@@ -607,23 +609,19 @@ fn settle_columns(
                 DecimalSeparator::Comma
             }
             // Where commas separate fields, 1.234 is a fraction and 1,234 is an integer, if the
-            // type of an existing column and its other values agree.
+            // column's type and its other values agree.
             (None, Some(example))
                 if !file_has_comma
                     && delimiter == Some(b',')
                     && match example.text.contains('.') {
-                        true => has_fractional_type && !profile.suggests_digit_groups(),
+                        true => !holds_only_integers && !profile.suggests_digit_groups(),
                         false => category == Category::Integer,
                     } =>
             {
                 DecimalSeparator::Point
             }
             (None, Some(Example { text, row_number })) => {
-                return Err(column.create_error(
-                    text,
-                    *row_number,
-                    "is ambiguous: set the option `decimal` to point or comma",
-                ));
+                return Err(column.create_error(text, *row_number, SEPARATOR_PROBLEM));
             }
         };
         column.date_order = match (

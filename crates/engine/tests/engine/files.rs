@@ -653,7 +653,7 @@ async fn an_undecided_separator_header_or_quote_is_refused() {
             ("", "id|v\n1|1.234\n", Err("`decimal`")),
             ("", "v\n1.234\n", Err("`decimal`")),
             ("", "id,v\n1,12.500\n2,800\n", Err("`decimal`")),
-            ("", "id,v\n1,12.500\n2,1.125\n", Err("`decimal`")),
+            ("", "id,v\n1,12.500\n2,1.125\n", Ok("12.5;1.125")),
             ("", "id,v\n1,12.500\n2,0.125\n", Ok("12.5;0.125")),
             (
                 "",
