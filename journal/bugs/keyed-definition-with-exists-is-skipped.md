@@ -3,10 +3,9 @@
 - Id: new
 - Section: writes
 - Rank: 2
-- Status: open
+- Status: fixed
 - Found by: a model that tested the fixes of writes
 - Test: `tests/regressions/test_keyed_definition_with_exists_is_skipped.py`
-- Known issue: If one key is reused for the commit of the same `IF EXISTS` or `IF NOT EXISTS` definition after another `USE`, and the transaction uses both schemas, the second commit is skipped as a duplicate. Use a new key for each write.
 
 ## Symptom
 
@@ -18,9 +17,10 @@ Since [retry-that-drops-an-index-is-refused](retry-that-drops-an-index-is-refuse
 
 ## Fix
 
-Only the words `IF EXISTS` and `IF NOT EXISTS` count now, which fixes the reported statement.
-The bug remains for those definitions: what they write depends on whether the first attempt has committed, so including it refused true retries. The search path cannot replace it, because a true retry with qualified names may have another one.
+At first, only the words `IF EXISTS` and `IF NOT EXISTS` counted, which fixed the reported statement but not those definitions. What they write depends on whether the first attempt has committed, so including it refused true retries.
+
+The exception is gone. A commit is a duplicate if [its search paths or its bound plans are equal](keyed-transaction-with-other-sources-is-skipped.md).
 
 ## Cost
 
-None.
+A transaction whose conditional definition binds differently in the retry is confirmed only under the same search path.

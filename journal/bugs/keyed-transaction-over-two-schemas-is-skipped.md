@@ -17,9 +17,9 @@ A commit's tag covered only the set of schemas that the transaction had used.
 
 ## Fix
 
-The tag also covers the schemas that each statement has written, in order (`request/used_schemas.rs`). Two attempts that write the same tables, and read different ones from the same schemas, still match.
+The tag also covers the schemas that each statement has written, in order. Two attempts that write the same tables, and read different ones from the same schemas, still match.
 
-[What remains of this](keyed-transaction-with-other-sources-is-skipped.md) is open.
+[A later fix](keyed-transaction-with-other-sources-is-skipped.md) has replaced this one.
 
 ## Cost
 

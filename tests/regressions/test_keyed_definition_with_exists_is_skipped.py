@@ -2,15 +2,11 @@
 
 import pytest
 
-from tests.regressions.availability_support import CheckError, check_condition
+from tests.regressions.availability_support import check_condition
 from tests.regressions.search_path_support import retry_write, write_with_key
 
-OPEN_BUG = pytest.mark.xfail(
-    strict=True, raises=CheckError, reason="the key omits the schema of a conditional definition"
-)
 
-
-@pytest.mark.parametrize("option", ["", pytest.param("IF NOT EXISTS", marks=OPEN_BUG)])
+@pytest.mark.parametrize("option", ["", "IF NOT EXISTS"])
 def test_write_to_another_schema_is_refused(shared_cluster, table_name, option):
     first, second = f"{table_name}_a", f"{table_name}_b"
     for schema in first, second:
@@ -22,3 +18,5 @@ def test_write_to_another_schema_is_refused(shared_cluster, table_name, option):
     write_with_key(shared_cluster, table_name, f"USE {first}", sql, True)
     is_accepted = retry_write(shared_cluster, table_name, f"USE {second}", sql, True)
     check_condition(not is_accepted, "the commit is acknowledged as a duplicate")
+    if option:
+        assert retry_write(shared_cluster, table_name, f"USE {first}", sql, True)

@@ -358,6 +358,8 @@ pub struct StatementAnalysis {
     pub sequence_arguments: Vec<String>,
     /// Its result depends on the connection's variables, search path or time zone, or changes them.
     pub uses_connection_state: bool,
+    /// Two writes with the same text and this hash mean the same, whatever their search paths are.
+    pub binding_hash: u64,
     /// It returns rows, and not only a count: a query, or RETURNING.
     pub returns_rows: bool,
     pub source_query: Option<SourceQuery>,
@@ -537,6 +539,7 @@ impl StatementAnalysis {
             sets_sequences: false,
             sequence_arguments: Vec::new(),
             uses_connection_state: kind == StatementKind::Session,
+            binding_hash: 0,
             returns_rows: false,
             source_query: None,
         }

@@ -11,6 +11,7 @@
 //!
 //! The analysis lists every table that the statement reads or writes, or says that it does not.
 
+mod binding_hash;
 mod builtins;
 mod definition;
 mod expansion;
@@ -221,6 +222,7 @@ impl Guard {
                 let name = crate::tables::resolve_table(connection, table)?;
                 check_table_is_writable(&name)?;
                 let analysis = &mut approved.analysis;
+                analysis.binding_hash = binding_hash::hash_binding(&name.to_sql());
                 (analysis.read_tables, analysis.written_tables) = (vec![name.clone()], vec![name]);
                 (analysis.writes_database, analysis.needs_checkpoint) = (true, true);
                 return Ok(approved);
@@ -479,6 +481,7 @@ impl Guard {
         let alters_type = cursor.is_at(0, &["alter", "table"]) && references.has_word("type");
         approved.has_planned_types = inspector.has_plan && !alters_type;
         avoid_equal_intervals(cursor, &reached, &mut inspector, approved)?;
+        inspector.complete_binding_hash(cursor, &reached)?;
         approved.analysis = inspector.finish()?;
         Ok(())
     }

@@ -5,6 +5,7 @@ use pagelayer_engine_protocol::types::*;
 
 use serde_json::Value;
 
+use super::binding_hash::hash_binding;
 use super::builtins::*;
 use super::foreign_keys::check_referencing_tables;
 use super::index_types::check_index_keys;
@@ -113,6 +114,9 @@ impl<'a> Inspector<'a> {
             self.has_plan && crate::replay::is_skipped(self.connection, &plan)?;
         self.view_change = ViewChange::from_plan(&plan);
         self.visit(&plan)?;
+        if self.analysis.kind != StatementKind::Query {
+            self.analysis.binding_hash = hash_binding(&plan.to_string());
+        }
         check_positional_joins(&plan)?;
         if (self.late_scanned_table.as_ref())
             .is_some_and(|table| self.analysis.read_tables.contains(table))

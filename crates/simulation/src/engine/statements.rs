@@ -87,6 +87,7 @@ impl<'a> Statement<'a> {
             uses_sequences: false,
             used_sequences: Some(Vec::new()),
             uses_connection_state: false,
+            binding_hash: 0,
             returns_rows: kind == StatementKind::Query,
             source_query: None,
         }

@@ -88,6 +88,8 @@ pub struct ValuesHash {
     pub values: u64,
     /// Identifies the schemas in which its names resolve. 0 stands for `main` alone.
     pub schemas_hash: u64,
+    /// Identifies the bound plans of a transaction. An attempt with the same ones is the same request.
+    pub bindings_hash: Option<u64>,
     /// It may use other tables than it would in a session without state.
     pub may_depend_on_session: bool,
     pub accepted_attempts: AcceptedAttempts,
@@ -104,14 +106,23 @@ pub enum AcceptedAttempts {
 
 impl ValuesHash {
     /// The bits of a full fingerprint that [`Self::get_tag`] inverts.
-    const TAG_BITS: u64 = (1 << 21) - 1;
+    const TAG_BITS: u64 = Fingerprint::VALUE_BITS;
+    /// Those of `schemas_hash`. Bit 0 is `may_depend_on_session`, and the others are of `bindings_hash`.
+    const SCHEMA_BITS: u64 = (1 << 21) - 2;
+    const BINDING_BITS: u64 = Self::TAG_BITS & !(Self::SCHEMA_BITS | 1);
 
     fn get_tag(self) -> u64 {
-        (self.schemas_hash << 1 | u64::from(self.may_depend_on_session)) & Self::TAG_BITS
+        // Without a set bit, it could equal that of an attempt without a `bindings_hash`.
+        let bindings = (self.bindings_hash).map_or(0, |hash| (hash | 1) << 21);
+        (bindings & Self::BINDING_BITS)
+            | (self.schemas_hash << 1 & Self::SCHEMA_BITS)
+            | u64::from(self.may_depend_on_session)
     }
 
     fn accepts_tag(self, tag: u64) -> bool {
-        tag >> 1 == self.get_tag() >> 1
+        let difference = tag ^ self.get_tag();
+        difference & Self::SCHEMA_BITS == 0
+            || (self.bindings_hash.is_some() && difference & Self::BINDING_BITS == 0)
             || self.accepted_attempts == AcceptedAttempts::All
             || (self.accepted_attempts == AcceptedAttempts::Independent && tag & 1 == 0)
     }
@@ -122,6 +133,7 @@ impl From<u64> for ValuesHash {
         Self {
             values,
             schemas_hash: 0,
+            bindings_hash: None,
             may_depend_on_session: false,
             accepted_attempts: AcceptedAttempts::Independent,
         }
@@ -443,12 +455,14 @@ impl Keys {
                 if let Some(committed) = state.committed.get(&hash) {
                     let stored = committed.record.get_full_fingerprint();
                     let tag = stored ^ fingerprint.to_stored();
-                    let is_same_text = file_hash.is_none() && tag <= ValuesHash::TAG_BITS;
+                    let is_same_text = file_hash.is_none()
+                        && committed.record.fingerprint == fingerprint.to_base()
+                        && tag <= ValuesHash::TAG_BITS;
                     let is_untagged =
                         tag == 0 && committed.commit_sequence <= self.last_untagged_sequence;
                     let is_duplicate = match values_hash.filter(|_| is_same_text) {
                         Some(hash) if is_untagged || hash.accepts_tag(tag) => true,
-                        // A changed view also changes the schemas that a true retry uses.
+                        // It may be a true retry from a session with another search path.
                         Some(_) => {
                             return Err(SequencerError::KeyReused(format!(
                                 "idempotency key {key:?} was used for a different request, or for this one with another search path (commit sequence {}): check the tables, and only if the write is missing, use a new key",

@@ -10,9 +10,8 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use super::memory_retry::plan_until_cancelled;
-use super::used_schemas::{UsedSchemas, add_used_schemas};
+use super::name_resolution::NameResolution;
 use super::writer::Writer;
-use crate::engine::TableName;
 use crate::sequencer::api::{KeyLifetime, Outcome, TransactionId};
 use crate::sequencer::append::Load;
 use crate::sequencer::cancellation::Cancellation;
@@ -41,10 +40,7 @@ struct Entry {
     values_hash: Option<u64>,
     /// The session of its last request.
     session: Option<WeakSession>,
-    /// Those of the operations that have run in the engine.
-    used_schemas: UsedSchemas,
-    /// Whether that session had state after the request.
-    has_state: bool,
+    name_resolution: NameResolution,
     last_used_at: Instant,
 }
 
@@ -58,19 +54,6 @@ impl Entry {
             Phase::Open(open) => open.0.footprint.get_written().list_names(),
             _ => None,
         }
-    }
-
-    fn get_used_schemas(&self) -> UsedSchemas {
-        let mut schemas = self.used_schemas.clone();
-        if let Phase::Deferred(loads) = &self.phase {
-            for Load { table, .. } in loads {
-                if let (Some(catalog), Some(schema)) = (&table.catalog, &table.schema) {
-                    let table = TableName::new(catalog, schema, &table.name);
-                    schemas.add_write(&Footprint::from_load(&table, false), None);
-                }
-            }
-        }
-        schemas
     }
 
     fn holds_resources(&self) -> bool {
@@ -170,8 +153,7 @@ impl ExplicitTransactions {
             row_count: 0,
             values_hash: None,
             session: None,
-            used_schemas: UsedSchemas::default(),
-            has_state: false,
+            name_resolution: NameResolution::default(),
             last_used_at: Instant::now(),
         };
         let registration = Registration {
@@ -234,7 +216,7 @@ impl ExplicitTransactions {
             for operation in operations {
                 let values_hash = hash_operation(entry.values_hash, &operation)?;
                 let outcome = self
-                    .run_operation(&mut entry, session, operation, cancellation)
+                    .run_operation(&mut entry, session, operation, values_hash, cancellation)
                     .await?;
                 if outcome.row_count.is_some() {
                     entry.values_hash = Some(values_hash);
@@ -244,7 +226,7 @@ impl ExplicitTransactions {
             Ok(())
         };
         let result: Result<()> = cancellation.run_linked(&rollback, work).await;
-        (entry.last_used_at, entry.has_state) = (Instant::now(), session.has_state());
+        entry.last_used_at = Instant::now();
         entry.row_count += total.row_count.unwrap_or(0);
         match result {
             Ok(()) => Ok(total),
@@ -257,15 +239,19 @@ impl ExplicitTransactions {
         entry: &mut Entry,
         session: &Session,
         mut operation: Operation,
+        values_hash: u64,
         cancellation: &Cancellation,
     ) -> Result<Outcome> {
         if let Phase::Deferred(loads) = &mut entry.phase {
             if let Operation::Load(load) = &mut operation
                 && loads.len() < MAX_DEFERRED_LOADS
+                && let table = load.table.clone()
                 && cancellation
                     .run(self.writer.appender.prepare_deferral(session, load))
                     .await??
             {
+                let schema = load.table.schema.as_deref().unwrap_or_default();
+                entry.name_resolution.add_load(values_hash, &table, schema);
                 loads.push(load.clone());
                 return Ok(Outcome {
                     row_count: Some(load.rows.row_count()),
@@ -277,11 +263,12 @@ impl ExplicitTransactions {
                 .open_transaction(session, &operation, cancellation)
                 .await?;
             for load in deferred {
-                self.run_in_open(entry, &Operation::Load(load), cancellation)
+                self.run_in_open(entry, &Operation::Load(load), None, cancellation)
                     .await?;
             }
         }
-        self.run_in_open(entry, &operation, cancellation).await
+        self.run_in_open(entry, &operation, Some(values_hash), cancellation)
+            .await
     }
 
     async fn open_transaction(
@@ -316,10 +303,12 @@ impl ExplicitTransactions {
         }
     }
 
+    /// `values_hash` is `None` for a deferred load, which the entry covers already.
     async fn run_in_open(
         &self,
         entry: &mut Entry,
         operation: &Operation,
+        values_hash: Option<u64>,
         cancellation: &Cancellation,
     ) -> Result<Outcome> {
         let (transaction, lease) = match &mut entry.phase {
@@ -327,13 +316,17 @@ impl ExplicitTransactions {
             Phase::Failed(error) => return Err(error.clone()),
             Phase::Deferred(_) => unreachable!("the caller opens the transaction"),
         };
+        let resolution = &mut entry.name_resolution;
+        if matches!(operation, Operation::Statement(_)) {
+            resolution.load_search_path(lease).await?;
+        }
         let plan = transaction.plan(lease, operation, None).await?;
-        if plan.footprint.writes_database {
-            let sql = match operation {
-                Operation::Statement(statement) => Some(statement.sql.as_str()),
-                Operation::Load(_) => None,
-            };
-            entry.used_schemas.add_write(&plan.footprint, sql);
+        match (values_hash, operation, &plan.analysis, &plan.table) {
+            (Some(hash), _, Some(analysis), _) => resolution.add_statement(hash, analysis),
+            (Some(hash), Operation::Load(load), _, Some(table)) => {
+                resolution.add_load(hash, &load.table, &table.schema)
+            }
+            _ => {}
         }
         if plan.footprint.changes_session {
             self.sessions.bind_connection(lease)?;
@@ -401,9 +394,8 @@ impl ExplicitTransactions {
         let (mut values_hash, mut table_names) = (None, None);
         if let (Some(key), Ok((entry, _))) = (key, self.get_entry(id)) {
             let entry = cancellation.run(entry.lock()).await?;
-            values_hash = (entry.values_hash.filter(|_| entry.holds_resources())).map(|hash| {
-                add_used_schemas(key, hash, &entry.get_used_schemas(), entry.has_state)
-            });
+            values_hash = (entry.values_hash.filter(|_| entry.holds_resources()))
+                .map(|hash| entry.name_resolution.to_values_hash(key, hash));
             table_names = entry.list_written_names();
         }
         let claim = match cancellation

@@ -6,6 +6,7 @@ mod explicit;
 mod group_commit;
 mod last_restore;
 mod memory_retry;
+mod name_resolution;
 mod requests;
 mod row_insert;
 mod script;
@@ -13,7 +14,6 @@ mod search_path;
 mod session_scope;
 mod settings;
 mod table_restore;
-mod used_schemas;
 mod write_path;
 mod writer;
 

@@ -64,7 +64,7 @@ pub struct Plan {
     /// `None` for a load.
     pub analysis: Option<StatementAnalysis>,
     /// The table of a load.
-    table: Option<TableName>,
+    pub table: Option<TableName>,
     /// Whether it is a load that may fire a trigger.
     has_triggers: bool,
     /// The committed catalog from before it was made, if that is known.
