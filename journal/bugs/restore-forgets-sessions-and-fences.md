@@ -23,7 +23,7 @@ Putting the lineage into session ids was rejected: it does nothing for fences, w
 
 Two limits remain. A halted gateway cannot seal, so its unsealed records are lost ([recover-forgets-fences.md](recover-forgets-fences.md)). And a previous snapshot whose read fails is skipped with a warning, because damage to it may be the reason for the restore. [A slow one was skipped too](slow-restore-forgets-fences.md).
 
-[What remains of this](restore-of-a-damaged-database-forgets-fences.md) is open.
+[A later fix](restore-of-a-damaged-database-forgets-fences.md) makes that safe.
 
 ## Cost
 

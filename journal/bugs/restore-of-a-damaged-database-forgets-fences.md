@@ -3,10 +3,9 @@
 - Id: new
 - Section: writes
 - Rank: 2
-- Status: open
+- Status: fixed
 - Found by: a model that checked the changed tests and the fixed entries
 - Test: `tests/regressions/test_restore_of_a_damaged_database_forgets_fences.py`
-- Known issue: If `restore` replaces a snapshot that cannot be opened, as after the loss of all copies of a page, a delayed write can commit although its retry was answered `unused`. Stop the writers and their proxies before such a restore.
 
 ## Symptom
 
@@ -18,8 +17,21 @@ A retry got `unused`. All copies of a catalog page were corrupted, the gateways 
 
 ## Fix
 
-None. Failing the term would make the damaged database impossible to restore. The fences would need a copy outside the database file, which was not attempted.
+The lost fences cannot be recovered, so the gateway refuses every id that could be among them. If the first term cannot read the replaced snapshot, it commits a record of the loss before it serves (`commit/fact_loss.rs`), and later replacements inherit that record.
+
+- For `--idempotency-key-retention`, an attempt's fence id must start with a prefix that names the loss. The refusal, `conflict`, gives that prefix in a header, and the Python package and the commands repeat the attempt with it. An id with the prefix was chosen after the loss, so its fence is in the database.
+- The records of sessions were lost in the same way: a session that had run `USE` wrote to another table. New session ids now carry 20 bits that name the loss, and any other session counts as lost.
+
+| Rejected option | Why |
+| --- | --- |
+| Failing the term | The damaged database could not be restored |
+| A copy of the fences in Raft | It changes the format of the state, and cannot hold a record for each session |
+| An older snapshot's fences | It lacks the newest ones |
+| Refusing each id once | The next attempt with that key may be a delayed one too |
+
+An idle database's term reads the previous snapshot too. It records no loss if it has its lineage's marker, or if that snapshot is not retained, as in a clone.
 
 ## Cost
 
-None.
+After such a restore, all open connections must reconnect. For the retention time, each write of the package or a command takes one more attempt, and those of release 0.3.0 are refused, because they ignore the prefix.
+Protocol: the reply header `idempotency-fence-prefix`. Format: two more rows in the key table, which 0.3.0 keeps and ignores. A term's start makes one more query.

@@ -3,10 +3,9 @@
 - Id: new
 - Section: availability
 - Rank: 2
-- Status: open
+- Status: fixed
 - Found by: a model that tested the fixes of nodes and mounts
 - Test: `tests/regressions/test_restored_database_waits_for_lost_page.py`
-- Known issue: If `restore` replaces a snapshot that has lost a page, and a storage node is down, a gateway that starts before the first write may not serve until that node is back. Start all storage nodes before such a restore, and keep them up until a write has committed.
 
 ## Symptom
 
@@ -18,8 +17,9 @@ All copies of a catalog page were corrupted, and an intact snapshot was restored
 
 ## Fix
 
-None. A timeout, or skipping the snapshot once the reachable nodes deny the page, was rejected: the node that is down may hold a valid copy, and a fenced write could then commit. For that reason the earlier fix stays. The fences would need a copy outside the database file, as for [a snapshot that cannot be read](restore-of-a-damaged-database-forgets-fences.md), which was not attempted.
+A plain timeout was rejected at first: the node that is down may hold a valid copy, and a fenced write could then commit. With [the record of a loss](restore-of-a-damaged-database-forgets-fences.md), skipping the snapshot is safe.
+A gateway's first start still waits for the page. After a failed start, it reads for half of the start's timeout, and then records the loss.
 
 ## Cost
 
-None.
+With a node down, the first term after such a restore starts after about four stall timeouts. If the snapshot was only slow for that long, clients pay the costs of a loss although no page is lost.

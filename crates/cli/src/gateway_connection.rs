@@ -120,7 +120,10 @@ pub async fn run_with_retries<T>(
     let fence_prefix = generate_idempotency_key();
     loop {
         let attempt_started_at = Instant::now();
-        let fence_id = HeaderValue::try_from(format!("{fence_prefix}-{}", state.fence_count))?;
+        let fence_id = HeaderValue::try_from(format!(
+            "{}{fence_prefix}-{}",
+            state.required_fence_prefix, state.fence_count
+        ))?;
         let result = match context.cluster.call(GetActiveGateway { database_id }).await {
             Err(error) => Err(AttemptError::Final(error.into())),
             Ok(None) => {

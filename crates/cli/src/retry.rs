@@ -4,7 +4,9 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use axum::http::{HeaderMap, HeaderValue};
-use pagelayer_gateway::{EPOCH_HEADER, KEY_STATE_HEADER, OUTCOME_HEADER, WriteOutcome};
+use pagelayer_gateway::{
+    EPOCH_HEADER, FENCE_PREFIX_HEADER, KEY_STATE_HEADER, OUTCOME_HEADER, WriteOutcome,
+};
 use tokio::time::Instant;
 
 /// How long to keep retrying after the first failure.
@@ -25,6 +27,7 @@ pub struct Refusal {
     is_retryable: bool,
     outcome: WriteOutcome,
     is_key_unused: bool,
+    required_fence_prefix: Option<String>,
     epoch: Option<HeaderValue>,
 }
 
@@ -40,6 +43,8 @@ impl Refusal {
             is_retryable,
             outcome,
             is_key_unused: headers.contains_key(KEY_STATE_HEADER),
+            required_fence_prefix: (headers.get(FENCE_PREFIX_HEADER))
+                .and_then(|value| Some(value.to_str().ok()?.to_owned())),
             epoch: headers.get(EPOCH_HEADER).cloned(),
         }
     }
@@ -51,6 +56,8 @@ pub struct RetryState {
     pub uncertain_since: Option<Instant>,
     /// The number of key checks that have fenced the attempts before them.
     pub fence_count: usize,
+    /// What a gateway has demanded at the start of the fence id.
+    pub required_fence_prefix: String,
     deadline: Option<Instant>,
     ended_epochs: BTreeSet<HeaderValue>,
 }
@@ -69,6 +76,9 @@ impl RetryState {
             AttemptError::NoReply(error) => (error, WriteOutcome::Unknown),
             AttemptError::Refused(error, refusal) if refusal.is_retryable => {
                 self.fence_count += usize::from(refusal.is_key_unused);
+                if let Some(prefix) = refusal.required_fence_prefix {
+                    self.required_fence_prefix = prefix;
+                }
                 self.ended_epochs.extend(
                     refusal
                         .epoch

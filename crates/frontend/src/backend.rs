@@ -262,6 +262,20 @@ pub trait Backend: Send + Sync + 'static {
 
     fn release_session_key(&self, _key: &str) {}
 
+    fn generate_session_id(&self) -> u64 {
+        self.generate_id()
+    }
+
+    /// Whether the session is older than a loss of keys, so that a missing key proves nothing.
+    fn may_lack_session_keys(&self, _session_id: u64) -> bool {
+        false
+    }
+
+    /// While fences may be lost, the start of the fence ids that were chosen after that loss.
+    fn get_fence_prefix(&self) -> Option<String> {
+        None
+    }
+
     /// Keeps `key` from expiring until the result is dropped. Fails with `KeyExpired` if a commit of
     /// `key` within the last `age` may be forgotten already.
     fn pin_key(&self, _key: &str, _age: Duration) -> Result<KeyPin> {

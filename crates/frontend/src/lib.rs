@@ -24,8 +24,8 @@ pub use error::{RequestError, Result, WriteOutcome};
 pub use grant::Grant;
 pub use pagelayer_values::decoded_size;
 pub use protocol::{
-    EPOCH_HEADER, FENCE_HEADER, KEY_AGE_HEADER, KEY_STATE_HEADER, OUTCOME_HEADER, Protocol,
-    REASON_HEADER, SNAPSHOT_HEADER,
+    EPOCH_HEADER, FENCE_HEADER, FENCE_PREFIX_HEADER, KEY_AGE_HEADER, KEY_STATE_HEADER,
+    OUTCOME_HEADER, Protocol, REASON_HEADER, SNAPSHOT_HEADER,
 };
 pub use reuse_command::{LAST_QUERY, ReuseCommand};
 pub use server::{Connection, hide_cancellation, serve};

@@ -18,6 +18,8 @@ pub const EPOCH_HEADER: &str = "pagelayer-epoch";
 pub const KEY_AGE_HEADER: &str = "idempotency-key-age";
 /// In each attempt of a write, a random id. No attempt with it runs after a reply that says `unused`.
 pub const FENCE_HEADER: &str = "idempotency-fence";
+/// In an error reply, the text with which the next fence id must start. The present one may be replaced.
+pub const FENCE_PREFIX_HEADER: &str = "idempotency-fence-prefix";
 /// In the error reply to a retry, `unused` if no attempt with its key has committed.
 pub const KEY_STATE_HEADER: &str = "idempotency-key-state";
 /// In a request to a query service, a snapshot id, tag or time. In its reply, the id.

@@ -4,6 +4,7 @@
 //! - If it fails, its reply says whether a check of the key shows that no attempt has committed.
 //! - An earlier attempt may still be in transit. So the check commits a *fence*, which ends and
 //!   refuses the attempts that have the retry's fence id, also on later gateways.
+//! - A restore may have lost fences. An id that can be older than that loss then counts as fenced.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,7 +14,9 @@ use axum::response::Response;
 use pagelayer_core::Checksum;
 use pagelayer_rpc::http::IDEMPOTENCY_KEY_HEADER;
 
-use crate::protocol::{FENCE_HEADER, KEY_AGE_HEADER, KEY_STATE_HEADER, OUTCOME_HEADER};
+use crate::protocol::{
+    FENCE_HEADER, FENCE_PREFIX_HEADER, KEY_AGE_HEADER, KEY_STATE_HEADER, OUTCOME_HEADER,
+};
 use crate::{Backend, KeyLifetime, KeyPin, RequestContext, RequestError, Result, WriteOutcome};
 
 /// The commit of a fence can wait for a checkpoint.
@@ -25,6 +28,8 @@ pub struct Attempt<'a> {
     key: String,
     /// The key whose commit fences this attempt.
     fence_key: Option<String>,
+    /// [`Backend::get_fence_prefix`], if this attempt's fence id lacks it.
+    missing_prefix: Option<String>,
     is_retry: bool,
     key_pin: KeyPin,
 }
@@ -60,6 +65,10 @@ impl<'a> Attempt<'a> {
                 let hash = Checksum::compute(&[id.as_bytes(), b"\n", key.as_bytes()].concat());
                 format!("\nfence {}", u128::from_le_bytes(hash.0))
             }),
+            missing_prefix: fence_id.and_then(|id| {
+                (backend.get_fence_prefix())
+                    .filter(|text| !id.as_bytes().starts_with(text.as_bytes()))
+            }),
             is_retry: age.is_some(),
             key_pin: backend.pin_key(key, Duration::from_secs(age.map_or(Ok(0), parse_age)?))?,
         }))
@@ -73,9 +82,14 @@ impl<'a> Attempt<'a> {
         handler: impl Future<Output = Response>,
     ) -> Result<Response> {
         let create_error = || {
-            RequestError::Conflict(format!(
-                "an attempt with this {FENCE_HEADER} was reported as not applied: send a new value"
-            ))
+            RequestError::Conflict(match &self.missing_prefix {
+                Some(prefix) => format!(
+                    "a restore has lost the fences, so this {FENCE_HEADER} may have been reported as not applied: send a new value that starts with {prefix:?}, as the clients after release 0.3.0 do"
+                ),
+                None => format!(
+                    "an attempt with this {FENCE_HEADER} was reported as not applied: send a new value"
+                ),
+            })
         };
         if self.is_fenced() {
             return match self.backend.is_key_unused(context, &self.key).await? {
@@ -92,7 +106,8 @@ impl<'a> Attempt<'a> {
     }
 
     fn is_fenced(&self) -> bool {
-        (self.fence_key.as_ref()).is_some_and(|key| self.backend.has_key(key))
+        self.missing_prefix.is_some()
+            || (self.fence_key.as_ref()).is_some_and(|key| self.backend.has_key(key))
     }
 
     async fn wait_until_fenced(&self) {
@@ -112,16 +127,22 @@ impl<'a> Attempt<'a> {
         context: &RequestContext,
         headers: &mut HeaderMap,
     ) -> Result<()> {
-        let outcome = headers.get(OUTCOME_HEADER).filter(|_| self.is_retry);
+        let outcome = headers.get(OUTCOME_HEADER);
         if outcome.is_none_or(|outcome| outcome != WriteOutcome::NotApplied.as_str()) {
             return Ok(());
         }
-        match tokio::time::timeout(KEY_CHECK_TIMEOUT, self.fence_unused_key(context)).await {
-            Ok(Ok(true)) => {
-                headers.insert(KEY_STATE_HEADER, HeaderValue::from_static("unused"));
+        if self.is_retry {
+            match tokio::time::timeout(KEY_CHECK_TIMEOUT, self.fence_unused_key(context)).await {
+                Ok(Ok(true)) => {
+                    headers.insert(KEY_STATE_HEADER, HeaderValue::from_static("unused"));
+                }
+                Ok(Err(error @ RequestError::OutcomeUnknown(_))) => return Err(error),
+                _ => return Ok(()),
             }
-            Ok(Err(error @ RequestError::OutcomeUnknown(_))) => return Err(error),
-            _ => {}
+        }
+        // No attempt with the present fence id can commit, so the client may replace it.
+        if let Some(Ok(prefix)) = self.missing_prefix.as_ref().map(HeaderValue::try_from) {
+            headers.insert(FENCE_PREFIX_HEADER, prefix);
         }
         Ok(())
     }

@@ -142,6 +142,20 @@ impl Backend for Sequencer {
         self.release_session_key(key);
     }
 
+    fn generate_session_id(&self) -> u64 {
+        let id = self.generate_id();
+        (self.get_fact_loss()).map_or(id, |loss| loss.tag_session_id(id))
+    }
+
+    fn may_lack_session_keys(&self, session_id: u64) -> bool {
+        (self.get_fact_loss()).is_some_and(|loss| loss.tag_session_id(session_id) != session_id)
+    }
+
+    fn get_fence_prefix(&self) -> Option<String> {
+        let loss = self.get_fact_loss()?;
+        (self.has_key(&loss.format_key())).then(|| loss.format_fence_prefix())
+    }
+
     fn pin_key(&self, key: &str, age: Duration) -> Result<KeyPin> {
         self.pin_key(key, age)
     }

@@ -15,7 +15,7 @@ pub mod volume;
 pub use frontend::DATABASE_HEADER;
 pub use pagelayer_engine_client as engine;
 pub use pagelayer_frontend::{
-    EPOCH_HEADER, FENCE_HEADER, KEY_AGE_HEADER, KEY_STATE_HEADER, NO_SESSION, OUTCOME_HEADER,
-    SESSION_HEADER, WriteOutcome,
+    EPOCH_HEADER, FENCE_HEADER, FENCE_PREFIX_HEADER, KEY_AGE_HEADER, KEY_STATE_HEADER, NO_SESSION,
+    OUTCOME_HEADER, SESSION_HEADER, WriteOutcome,
 };
 pub use process::{Options, run};

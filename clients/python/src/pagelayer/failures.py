@@ -79,6 +79,7 @@ def parse_failure(error: flight_sql.Error) -> Failure:
         Outcome(headers["pagelayer-outcome"]),
         headers.get("pagelayer-epoch"),
         headers.get("idempotency-key-state") == "unused",
+        headers.get("idempotency-fence-prefix", ""),
     )
 
 

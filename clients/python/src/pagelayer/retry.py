@@ -65,6 +65,8 @@ class Failure:
     epoch: str | None = None
     # Whether the gateway has checked that no attempt with the key has committed.
     is_key_unused: bool = False
+    # What the next fence id must start with, after a restore has lost the fences.
+    required_fence_prefix: str = ""
 
 
 class Action(enum.Enum):
@@ -114,6 +116,7 @@ class RetryState:
         self.reason = reason = failure.reason
         self._update_outcome(failure)
         self.fence_count += failure.is_key_unused
+        self.fence_prefix = failure.required_fence_prefix + self.fence_prefix
         self.timeout_count += reason == Reason.TIMEOUT
         if reason in FAILOVER_REASONS:
             # An ending term refuses many attempts.

@@ -33,7 +33,7 @@ pub(super) fn is_negotiation(call: &Call, command: &Command) -> bool {
 
 /// Its tickets hold no state, so any gateway can answer them.
 pub(super) async fn create_flight_info(call: &Call) -> Result<FlightInfo, Status> {
-    let session_id = SessionId(call.backend.generate_id());
+    let session_id = SessionId(call.backend.generate_session_id());
     let tickets =
         (0..ENDPOINT_DELAYS_MILLISECONDS.len()).map(|endpoint_index| Ticket::Negotiation {
             session_id,

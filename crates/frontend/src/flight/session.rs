@@ -80,7 +80,7 @@ impl Call {
     pub(super) fn offer_cookie<T>(&self, response: &mut Response<T>) {
         if self.client.handle.is_none() && !self.is_adbc {
             let handle = SessionHandle {
-                id: SessionId(self.backend.generate_id()),
+                id: SessionId(self.backend.generate_session_id()),
                 has_state: false,
             };
             set_cookie(response, Some(handle));

@@ -97,7 +97,7 @@ impl Client {
             (Protocol::Http, None) => None,
             // The client need not read the header of any later reply.
             (Protocol::Http, Some(_)) if is_new => Some(SessionHandle {
-                id: SessionId(backend.generate_id()),
+                id: SessionId(backend.generate_session_id()),
                 has_state: true,
             }),
             (Protocol::Http, Some(value)) => {
@@ -120,7 +120,8 @@ impl Client {
             let token_name = &principal.token_name;
             sessions.get_or_insert(token_name, SessionKey::Id(handle.id), || {
                 let engine = backend.create_session(SessionScope::Persistent);
-                let is_recorded = backend.has_session_key(&format_state_key(token_name, handle.id));
+                let is_recorded = backend.has_session_key(&format_state_key(token_name, handle.id))
+                    || backend.may_lack_session_keys(handle.id.0);
                 if is_recorded || (handle.has_state && !is_new) {
                     engine.close();
                 }

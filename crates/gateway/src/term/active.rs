@@ -71,6 +71,8 @@ impl Gateway {
                 &grant,
                 log_tail,
                 &signal,
+                // The first start gives a storage node that is down, or a slow engine, all of its time.
+                (failed_start_count > 0).then_some(start_timeout / 2),
             ));
             let result = tokio::select! {
                 biased;
@@ -143,6 +145,7 @@ impl Gateway {
         grant: &GatewayGrant,
         log_tail: LogTail,
         signal: &TermSignal,
+        fact_read_timeout: Option<Duration>,
     ) -> anyhow::Result<Arc<ActiveTerm>> {
         let context = &self.0.context;
         let process = self.cluster().context();
@@ -219,7 +222,9 @@ impl Gateway {
             .filter(|log| Some(log.snapshot_id) == replaced_id && log.lineage != grant.lineage);
         let inherit = async {
             if let Some(snapshot_id) = replaced_id.filter(|_| !sequencer.has_commits()) {
-                sequencer.inherit_facts(snapshot_id).await?;
+                sequencer
+                    .inherit_facts(snapshot_id, fact_read_timeout)
+                    .await?;
             }
             match dropped_log {
                 Some(log) => sequencer.inherit_dropped_log(&log).await,

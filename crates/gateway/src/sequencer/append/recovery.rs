@@ -24,10 +24,11 @@ use crate::volume::store::{SequencerRecord, VolumeStore};
 pub async fn recover(runtime: &Arc<Runtime>, backlog: &Backlog) -> Result<Arc<CommitLog>> {
     let (store, mut pooled) = (&*runtime.store, runtime.connections.acquire().await?);
     let connection = &mut *pooled;
-    let protected = ProtectedTables::new(connection, store.get_lineage_id()).await?;
+    let mut protected = ProtectedTables::new(connection, store.get_lineage_id()).await?;
     let (mut progress, mut last_untagged_sequence) = (BTreeMap::new(), None);
     if protected.exist() {
         progress = protected.read_progress(connection).await?;
+        protected.had_lineage_marker = protected.has_lineage_marker(connection).await?;
         last_untagged_sequence = protected.read_last_untagged_sequence(connection).await?;
     }
     let load_keys = async {

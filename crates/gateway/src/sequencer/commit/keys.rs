@@ -16,6 +16,7 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
+use super::fact_loss::FactLoss;
 use super::restore_records::{RestoredTable, compute_detail_hash, compute_name_filter, hash_name};
 use super::session_keys::{SessionKeys, compute_session_hash};
 use crate::engine::TableName;
@@ -299,6 +300,10 @@ impl Keys {
     pub fn has_session_key(&self, key: &str) -> bool {
         let hash = compute_session_hash(key);
         self.is_committed(key) || self.state.lock().session_keys.contains(hash)
+    }
+
+    pub fn get_fact_loss(&self) -> Option<FactLoss> {
+        self.state.lock().session_keys.last_loss
     }
 
     pub fn check_session_key_limit(&self) -> Result<()> {

@@ -1,5 +1,6 @@
 //! The commit sequence: its locks, its log records and the idempotency keys.
 
+mod fact_loss;
 mod keys;
 mod log;
 mod order;
@@ -10,6 +11,7 @@ mod session_keys;
 mod snapshot_keys;
 mod table_locks;
 
+pub use self::fact_loss::FactLoss;
 pub use self::keys::{
     AcceptedAttempts, CommittedKey, FACT_REQUEST, KeyCheck, KeyClaim, KeyRecord, Keys,
     UNKNOWN_SEQUENCE, ValuesHash,

@@ -46,6 +46,8 @@ pub struct ProtectedTables {
     /// They are created at the first write, so that an imported database stays unchanged until then.
     creation: OnceCell<()>,
     lineage_marker: OnceCell<()>,
+    /// Whether an earlier term of this lineage has written the marker. Recovery sets it.
+    pub had_lineage_marker: bool,
 }
 
 impl ProtectedTables {
@@ -58,6 +60,7 @@ impl ProtectedTables {
             lineage,
             creation,
             lineage_marker: OnceCell::new(),
+            had_lineage_marker: false,
         })
     }
 
