@@ -2,9 +2,11 @@
 
 use pagelayer_core::Checksum;
 use pagelayer_engine_protocol::types::*;
+use serde_json::Value;
 
 use super::plan::Inspector;
 use super::references::References;
+use crate::catalog::get_path;
 use crate::sql::TokenCursor;
 
 /// A plan has the calls of these, and not their values.
@@ -18,6 +20,31 @@ const SEARCH_PATH_FUNCTIONS: &[&str] = &[
 
 pub fn hash_binding(text: &str) -> u64 {
     u128::from_le_bytes(Checksum::compute(text.as_bytes()).0) as u64
+}
+
+pub fn hash_plan(plan: &Value) -> u64 {
+    let mut text = String::new();
+    write_plan(plan, &mut text);
+    hash_binding(&text)
+}
+
+/// Omits the counters of sequences, which an earlier attempt may have advanced.
+fn write_plan(value: &Value, text: &mut String) {
+    text.push('(');
+    match value {
+        Value::Object(fields) => {
+            for (key, field) in fields {
+                text.push_str(key);
+                match key.as_str() {
+                    "sequence_create_info" => text.push_str(&format!("{:?}", get_path(field))),
+                    _ => write_plan(field, text),
+                }
+            }
+        }
+        Value::Array(items) => items.iter().for_each(|item| write_plan(item, text)),
+        _ => text.push_str(&value.to_string()),
+    }
+    text.push(')');
 }
 
 impl Inspector<'_> {

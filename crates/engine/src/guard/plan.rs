@@ -5,7 +5,7 @@ use pagelayer_engine_protocol::types::*;
 
 use serde_json::Value;
 
-use super::binding_hash::hash_binding;
+use super::binding_hash::hash_plan;
 use super::builtins::*;
 use super::foreign_keys::check_referencing_tables;
 use super::index_types::check_index_keys;
@@ -115,7 +115,7 @@ impl<'a> Inspector<'a> {
         self.view_change = ViewChange::from_plan(&plan);
         self.visit(&plan)?;
         if self.analysis.kind != StatementKind::Query {
-            self.analysis.binding_hash = hash_binding(&plan.to_string());
+            self.analysis.binding_hash = hash_plan(&plan);
         }
         check_positional_joins(&plan)?;
         if (self.late_scanned_table.as_ref())
