@@ -3,10 +3,9 @@
 - Id: new
 - Section: writes
 - Rank: 3
-- Status: open
+- Status: fixed
 - Found by: a model that tested the gateway's writes and the storage nodes
 - Test: `tests/regressions/test_bignum_default_refuses_inserts.py`
-- Known issue: A table whose `BIGNUM` column has a numeric default of over 38 digits refuses `INSERT` statements. Write the default as a string.
 
 ## Symptom
 
@@ -18,8 +17,8 @@ The statement is refused, because "DuckDB gives no plan that shows what it chang
 
 ## Fix
 
-Not attempted. The guard would need another source for the table's constraints and triggers.
+The plan of a `DELETE` has the table's definition, with unbound defaults. If the substitute binds but has no plan, the guard analyzes an insert from that definition. It finds triggers by their names, as for any statement without a plan. `UPDATE`, which failed too, takes the same path.
 
 ## Cost
 
-None.
+If such a write reaches a trigger, it locks every table, waits for a checkpoint, and needs a token that may write all tables.

@@ -63,7 +63,8 @@ pub fn check_referencing_tables(
                     .as_str()
                     .is_some_and(|name| name.eq_ignore_ascii_case(parent))
         };
-        if find_constraints(&plan, &other).is_some_and(|keys| !keys.iter().any(is_counterpart)) {
+        let keys = find_table_info(&plan, &other).map(|info| get_items(&info["constraints"]));
+        if keys.is_some_and(|keys| !keys.iter().any(is_counterpart)) {
             return Err(EngineError::invalid(format!(
                 "table {table} is referenced by a table that was renamed from {name}, and DuckDB would check this write against the table that now has that name: rename the referencing table back, or copy {table} to a new table"
             )));
@@ -98,11 +99,11 @@ fn keeps_column(node: &Value, action: &Value, column: &Value) -> bool {
 }
 
 /// With a trigger, the operator that writes to `table` is not the root.
-fn find_constraints<'a>(node: &'a Value, table: &TableName) -> Option<&'a [Value]> {
+pub fn find_table_info<'a>(node: &'a Value, table: &TableName) -> Option<&'a Value> {
     match create_table_name(&get_path(&node["table_info"])).as_ref() == Some(table) {
-        true => Some(get_items(&node["table_info"]["constraints"])),
+        true => Some(&node["table_info"]),
         false => {
-            (get_items(&node["children"]).iter()).find_map(|child| find_constraints(child, table))
+            (get_items(&node["children"]).iter()).find_map(|child| find_table_info(child, table))
         }
     }
 }

@@ -225,7 +225,7 @@ impl<'a> Inspector<'a> {
         Ok(())
     }
 
-    fn visit_write(&mut self, operator: &str, node: &Value) -> EngineResult<()> {
+    pub fn visit_write(&mut self, operator: &str, node: &Value) -> EngineResult<()> {
         let only_inserts =
             operator == "INSERT" && matches!(get_text(node, "action_type"), "THROW" | "");
         self.add_change(only_inserts)?;

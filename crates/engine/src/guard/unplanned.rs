@@ -8,10 +8,13 @@ use pagelayer_engine_protocol::types::*;
 
 use super::builtins::*;
 use super::expansion::SearchPath;
+use super::foreign_keys::find_table_info;
 use super::plan::{Inspector, create_late_scan_error};
 use super::positional_join::create_unplanned_join_error;
 use super::references::{Reference, References, Scanner, normalize_name};
+use super::sequences::list_expression_references;
 use super::syntax::QUERY_VERBS;
+use crate::catalog::get_plan;
 use crate::sql::TokenCursor;
 use crate::stored_types::{NEW_TYPE_NAME, check_new_type_is_storable};
 
@@ -52,7 +55,7 @@ impl Inspector<'_> {
             .filter(|&verb| cursor.is_write_verb(verb));
         let mut target_names = Vec::new();
         for verb in std::iter::once(cursor.find_verb(0)).chain(nested_writes) {
-            target_names.extend(self.inspect_target(cursor, verb)?);
+            target_names.extend(self.inspect_target(cursor, verb, reached, &expand)?);
         }
         let reaches_trigger = reached.has_word("trigger");
         let sql =
@@ -155,11 +158,38 @@ impl Inspector<'_> {
         Ok(())
     }
 
+    /// Analyzes an insert into `table` from its definition, because one with a BIGNUM value among the
+    /// defaults has no plan. Returns false if the definition is unavailable too.
+    fn inspect_table(
+        &mut self,
+        table: &TableReference,
+        expand: impl Fn(&References) -> EngineResult<References>,
+    ) -> EngineResult<bool> {
+        let name = crate::tables::resolve_table(self.connection, table)?;
+        let plan = get_plan(self.connection, &format!("DELETE FROM {}", table.to_sql()))?;
+        let Some(info) = plan.as_ref().and_then(|plan| find_table_info(plan, &name)) else {
+            return Ok(false);
+        };
+        let reached = expand(&References(
+            list_expression_references(info).into_iter().collect(),
+        ))?;
+        reached.check_is_allowed()?;
+        if reached.calls_any(&DENIED_SCALAR_FUNCTIONS) {
+            return Ok(false);
+        }
+        self.is_volatile |= reached.calls_any(VOLATILE_FUNCTIONS);
+        let node = serde_json::json!({"type": "LOGICAL_INSERT", "table_info": info});
+        self.visit_write("INSERT", &node)?;
+        Ok(true)
+    }
+
     /// Returns the target's name, if the statement at `verb` has a target.
     fn inspect_target(
         &mut self,
         cursor: &TokenCursor,
         verb: usize,
+        reached: &References,
+        expand: impl Fn(&References) -> EngineResult<References>,
     ) -> EngineResult<Option<String>> {
         let is_query = self.analysis.kind == StatementKind::Query && !cursor.is_write_verb(verb);
         if is_query || cursor.is_at(verb, &["set", "variable"]) {
@@ -202,6 +232,18 @@ impl Inspector<'_> {
             // Reports a missing table.
             for statement in self.connection.parse(&substitute)? {
                 self.connection.bind(&statement)?;
+            }
+            if cursor.is_write_verb(verb) && self.inspect_table(&target.reference, expand)? {
+                let reaches_trigger = reached.has_word("trigger");
+                // No plan has shown what the trigger does (I17).
+                self.analysis.needs_checkpoint |= reaches_trigger;
+                self.analysis.reads_unknown_tables |= reaches_trigger;
+                self.analysis.writes_unknown_tables |= reaches_trigger;
+                if reaches_trigger || substitute.ends_with("RETURNING 1") {
+                    self.returning_tables
+                        .extend(self.analysis.written_tables.last().cloned());
+                }
+                return Ok(Some(normalize_name(&target.reference.name)));
             }
         }
         Err(EngineError::denied(format!(
