@@ -65,6 +65,15 @@ def pause_in_second_engine(cluster, statement):
     wait_until(lambda: not list(directory.glob("long_query*")), "the result is removed")
 
 
+def wait_until_blocked(cluster, future):
+    """Also returns once the statement of `future` has ended."""
+
+    def is_blocked():
+        return any(entry["blocked_by"] for entry in cluster.run_cli_json("statement", "list"))
+
+    wait_until(lambda: future.done() or is_blocked(), "the statement waits for a lock")
+
+
 def test_long_query_blocks_no_checkpoint_and_keeps_its_snapshot(cluster):
     cluster.execute(
         "CREATE TYPE mood AS ENUM ('calm', 'busy'); CREATE VIEW source AS FROM freight.main.events"
@@ -100,10 +109,16 @@ def test_long_query_blocks_no_checkpoint_and_keeps_its_snapshot(cluster):
     ],
 )
 def test_long_upsert_meets_the_rows_of_its_commit(cluster, statement):
-    with pause_in_second_engine(cluster, statement) as (future, _):
-        cluster.execute("UPDATE totals SET total = 10")
+    cluster.execute("UPDATE totals SET total = 10")
+    with (
+        ThreadPoolExecutor() as executor,
+        pause_in_second_engine(cluster, statement) as (future, _),
+    ):
+        update = executor.submit(cluster.execute, "UPDATE totals SET total = total * 2")
+        wait_until_blocked(cluster, update)
     assert future.result() == [(15,)]
-    assert cluster.query("FROM totals", cluster.seal()) == [(1, 15)]
+    update.result()
+    assert cluster.query("FROM totals", cluster.seal()) == [(1, 30)]
 
 
 def test_stored_result_is_not_listed_in_the_catalog(cluster):

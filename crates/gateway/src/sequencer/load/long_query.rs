@@ -6,8 +6,8 @@
 //! runs once more, and reads the stored result instead. A `SELECT` streams from the second engine.
 //!
 //! - The snapshot holds every write that was acknowledged before the statement began.
-//! - If the query reads a table whose exclusive lock the statement holds, that lock is never
-//!   released in between.
+//! - The statement's exclusive locks are never released in between, so that its result overwrites no
+//!   newer write.
 
 use std::path::Path;
 use std::sync::Arc;
@@ -167,7 +167,6 @@ impl LongQuery {
         lease: &mut ConnectionLease,
         cancellation: &Cancellation,
     ) -> Result<Option<Operation>> {
-        let exclusive_tables = transaction.footprint.exclusive.clone();
         let exclusive_locks = std::mem::take(&mut transaction.exclusive_locks);
         transaction.rollback(&mut **lease).await?;
         let analysis = lease
@@ -180,12 +179,7 @@ impl LongQuery {
         if analysis.kind != StatementKind::Query || analysis.writes_database {
             return Ok(None);
         }
-        let read_tables = TableSet::new(&analysis.read_tables, analysis.reads_unknown_tables);
-        self.exclusive_locks = Vec::from_iter(
-            exclusive_locks
-                .into_iter()
-                .filter(|_| read_tables.intersects(&exclusive_tables)),
-        );
+        self.exclusive_locks = exclusive_locks;
 
         let run_query = async {
             let (runner, name) = self.start.wait_for_snapshot().await?;
