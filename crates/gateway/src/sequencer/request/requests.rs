@@ -388,16 +388,21 @@ impl Requests {
             )));
         }
         let mut total = Outcome::default();
-        for Block {
-            operations,
-            ends_with_rollback,
-            ..
-        } in blocks
-        {
-            // An earlier transaction of the script stays committed.
+        let has_several_blocks = blocks.len() > 1;
+        for (index, block) in blocks.into_iter().enumerate() {
+            let Block {
+                operations,
+                ends_with_rollback,
+                ..
+            } = block;
+            // An earlier transaction of the script stays committed. One that changes only the session
+            // has no commit sequence, and a rollback keeps its settings.
             let has_committed = total.commit_sequence.is_some();
+            let may_keep_state = has_several_blocks
+                && (index > 0 || ends_with_rollback)
+                && session.get_scope() == SessionScope::Persistent;
             let convert_error = |error: SequencerError| {
-                if has_committed {
+                if has_committed || (may_keep_state && session.has_state()) {
                     error.with_unknown_outcome()
                 } else {
                     error
@@ -442,6 +447,11 @@ impl Requests {
             };
             let result = self.writer.commit_statements(session, request).await;
             total.append(result.map_err(convert_error)?);
+        }
+        // The commit sequence may be older than the state that a later transaction has read.
+        if has_several_blocks && total.commit_sequence.is_some() {
+            let result = self.log.confirm_visible_state().await;
+            result.map_err(SequencerError::with_unknown_outcome)?;
         }
         Ok(total)
     }
