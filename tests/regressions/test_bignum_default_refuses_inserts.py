@@ -26,7 +26,7 @@ def test_writes_with_a_sequence_and_a_trigger_survive_a_failover(start_cluster):
             cap BIGNUM DEFAULT {LARGE_VALUE})""",
         "INSERT INTO caps (amount) SELECT 1",
         "UPDATE caps SET amount = 2",
-        "CREATE TRIGGER auditing AFTER INSERT ON caps FOR EACH STATEMENT INSERT INTO audit SELECT 7",
+        "CREATE TRIGGER audits AFTER INSERT ON caps FOR EACH STATEMENT INSERT INTO audit SELECT 7",
         "INSERT INTO caps (amount) SELECT 3",
     )
     fail_over(cluster)

@@ -4,9 +4,9 @@ use pagelayer_core::Checksum;
 use pagelayer_engine_protocol::types::*;
 use serde_json::Value;
 
-use super::plan::Inspector;
 use super::references::References;
 use crate::catalog::get_path;
+use crate::duckdb::Connection;
 use crate::sql::TokenCursor;
 
 /// A plan has the calls of these, and not their values.
@@ -47,23 +47,22 @@ fn write_plan(value: &Value, text: &mut String) {
     text.push(')');
 }
 
-impl Inspector<'_> {
-    /// Replaces the plan's hash by that of the search path, unless the plan shows each name's object.
-    pub fn complete_binding_hash(
-        &mut self,
-        cursor: &TokenCursor,
-        reached: &References,
-    ) -> EngineResult<()> {
-        // The plan of an ALTER has unbound expressions.
-        let is_complete = self.has_plan
-            && !cursor.is_at(0, &["alter"])
-            && !(SEARCH_PATH_FUNCTIONS.iter()).any(|name| reached.has_word(name));
-        if !is_complete && self.analysis.kind != StatementKind::Query {
-            let sql = "SELECT unnest(system.main.current_schemas(false))";
-            let mut schemas = self.connection.query_strings::<1>(sql, &[])?.concat();
-            schemas.pop_if(|schema| schema.eq_ignore_ascii_case("main"));
-            self.analysis.binding_hash = hash_binding(&format!("{schemas:?}"));
-        }
-        Ok(())
+/// The hash that replaces the plan's, unless the plan shows each name's object.
+pub fn hash_unbound_names(
+    connection: &Connection,
+    cursor: &TokenCursor,
+    reached: &References,
+    has_plan: bool,
+) -> EngineResult<Option<u64>> {
+    // The plan of an ALTER has unbound expressions.
+    if has_plan
+        && !cursor.is_at(0, &["alter"])
+        && !(SEARCH_PATH_FUNCTIONS.iter()).any(|name| reached.has_word(name))
+    {
+        return Ok(None);
     }
+    let sql = "SELECT unnest(system.main.current_schemas(false))";
+    let mut schemas = connection.query_strings::<1>(sql, &[])?.concat();
+    schemas.pop_if(|schema| schema.eq_ignore_ascii_case("main"));
+    Ok(Some(hash_binding(&format!("{schemas:?}"))))
 }

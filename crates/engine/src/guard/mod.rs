@@ -481,7 +481,12 @@ impl Guard {
         let alters_type = cursor.is_at(0, &["alter", "table"]) && references.has_word("type");
         approved.has_planned_types = inspector.has_plan && !alters_type;
         avoid_equal_intervals(cursor, &reached, &mut inspector, approved)?;
-        inspector.complete_binding_hash(cursor, &reached)?;
+        if inspector.analysis.kind != StatementKind::Query
+            && let Some(hash) =
+                binding_hash::hash_unbound_names(connection, cursor, &reached, inspector.has_plan)?
+        {
+            inspector.analysis.binding_hash = hash;
+        }
         approved.analysis = inspector.finish()?;
         Ok(())
     }

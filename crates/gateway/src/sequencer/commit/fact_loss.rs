@@ -12,7 +12,7 @@ use crate::volume::sequencer_record::KeyRecord;
 const SESSION_TAG_BITS: u64 = u64::MAX << 44;
 
 /// Its number is a log position, so a later loss has a higher one. It is never 0.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy)]
 pub struct FactLoss(pub u64);
 
 impl FactLoss {
@@ -32,10 +32,6 @@ impl FactLoss {
             row_count: self.0,
             ..KeyRecord::create_fact(hash, 0)
         })
-    }
-
-    pub fn from_session_record(record: &KeyRecord) -> Option<Self> {
-        (record.row_count != 0).then_some(Self(record.row_count))
     }
 
     pub fn format_fence_prefix(self) -> String {

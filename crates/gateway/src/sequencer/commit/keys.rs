@@ -303,7 +303,8 @@ impl Keys {
     }
 
     pub fn get_fact_loss(&self) -> Option<FactLoss> {
-        self.state.lock().session_keys.last_loss
+        let number = self.state.lock().session_keys.last_loss_number;
+        (number != 0).then_some(FactLoss(number))
     }
 
     pub fn check_session_key_limit(&self) -> Result<()> {

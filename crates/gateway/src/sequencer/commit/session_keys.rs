@@ -7,7 +7,6 @@ use std::collections::BTreeSet;
 
 use pagelayer_core::Checksum;
 
-use super::fact_loss::FactLoss;
 use crate::volume::sequencer_record::KeyRecord;
 
 /// The first half of a session key's hash. The second half is its id.
@@ -30,7 +29,8 @@ pub struct SessionKeys {
     ids: BTreeSet<u64>,
     /// The keys whose rows are yet to be deleted.
     removed_ids: BTreeSet<u64>,
-    pub last_loss: Option<FactLoss>,
+    /// The number of the last loss of facts, or 0. Only such a record has a row count.
+    pub last_loss_number: u64,
 }
 
 impl SessionKeys {
@@ -39,7 +39,7 @@ impl SessionKeys {
         let Some(id) = get_id(record.hash) else {
             return false;
         };
-        self.last_loss = self.last_loss.max(FactLoss::from_session_record(record));
+        self.last_loss_number = self.last_loss_number.max(record.row_count);
         self.removed_ids.remove(&id);
         self.ids.insert(id);
         true
