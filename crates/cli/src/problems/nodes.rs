@@ -1,7 +1,7 @@
 //! The problems of metadata nodes, storage nodes and mounts.
 
 use bytesize::ByteSize;
-use pagelayer_rpc::protocol::metadata::StorageReport;
+use pagelayer_rpc::protocol::metadata::{ClusterView, StorageReport};
 
 use super::{Problem, Severity, format_duration};
 use crate::observation::{MetadataOutage, Observation};
@@ -64,7 +64,29 @@ pub fn check_nodes(observation: &Observation) -> Vec<Problem> {
         ),
         remedy: "Check the storage nodes' logs for read errors, and replace no disk. Then run `pagelayer verify` for the affected snapshots, and restore another snapshot or a backup. Untag the affected ones, so that they are deleted.".to_owned(),
     });
-    problems.chain(page_problem).chain(mount_problems).collect()
+    let problems = problems
+        .chain(page_problem)
+        .chain(check_failure_domains(&status.view));
+    problems.chain(mount_problems).collect()
+}
+
+/// A node that changes its failure domain keeps its placement groups until another can take them.
+fn check_failure_domains(view: &ClusterView) -> Option<Problem> {
+    let mut pairs = (view.placement.iter()).flat_map(|[a, b, c]| [(a, b), (a, c), (b, c)]);
+    let (first, second) = pairs.find_map(|(first_id, second_id)| {
+        let pair = (view.storage_nodes.get(first_id)).zip(view.storage_nodes.get(second_id));
+        pair.filter(|(first, second)| first.failure_domain == second.failure_domain)
+    })?;
+    Some(Problem {
+        code: "failure_domain_shared",
+        severity: Severity::Warning,
+        subject: "storage".to_owned(),
+        message: format!(
+            "{} and {} hold copies of the same pages, and are both in failure domain {}",
+            first.name, second.name, first.failure_domain
+        ),
+        remedy: "Run storage nodes in at least three failure domains, and wait until the copies have moved.".to_owned(),
+    })
 }
 
 pub fn format_restart_remedy(name: &str) -> String {

@@ -64,6 +64,8 @@ pub struct Service {
     statements: Mutex<service_statements::StatementTable>,
     cancellations: cancellations::CancellationLog,
     query_services: Mutex<query_services::QueryServiceTable>,
+    /// Orders the check of a storage node's new failure domain with the other such changes.
+    domain_change_lock: tokio::sync::Mutex<()>,
     publication_stage_changed: Notify,
     read_sender: mpsc::Sender<ReadWaiter>,
     /// Whether Raft considers this node the leader. A hint.
@@ -87,6 +89,7 @@ impl Service {
             statements: Mutex::default(),
             cancellations: Default::default(),
             query_services: Mutex::default(),
+            domain_change_lock: Default::default(),
             publication_stage_changed: Notify::new(),
             read_sender,
             is_leader: watch::Sender::new(false),

@@ -1,5 +1,6 @@
 //! Heartbeats of storage nodes, and the changes of placement that follow from them.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use pagelayer_core::NodeId;
@@ -112,6 +113,26 @@ impl Timers {
     }
 }
 
+/// Refuses a failure domain that takes one of the last three from the active nodes. No replica could
+/// then move, so two copies of each page would stay in one domain.
+fn check_domain_change(view: &ClusterView, request: &RegisterStorageNode) -> MetadataResult<()> {
+    let nodes = (view.storage_nodes.values()).filter(|node| node.state == StorageNodeState::Active);
+    let old_domains = BTreeSet::from_iter(nodes.clone().map(|node| &node.failure_domain));
+    let new_domains = BTreeSet::from_iter(nodes.map(|node| match node.name == request.name {
+        true => &request.failure_domain,
+        false => &node.failure_domain,
+    }));
+    if new_domains.len() < old_domains.len().min(3) && !view.placement.is_empty() {
+        return Err(MetadataError::Invalid(format!(
+            "with storage node {:?} in failure domain {:?}, the active nodes cover {} failure domains, but 3 replicas require 3: pass another --failure-domain, or add a node first",
+            request.name,
+            request.failure_domain,
+            new_domains.len()
+        )));
+    }
+    Ok(())
+}
+
 impl Service {
     pub(super) async fn watch_cluster(
         &self,
@@ -128,7 +149,19 @@ impl Service {
         &self,
         request: RegisterStorageNode,
     ) -> MetadataResult<NodeId> {
-        let node_id = self.write(Command::RegisterStorageNode(request)).await?;
+        let changes_domain = self.read(|state| {
+            let node = state.cluster.find_node(&request.name);
+            Ok(node.is_some_and(|(_, node)| node.failure_domain != request.failure_domain))
+        });
+        // The check is not in the state machine, because a node of release 0.3.0 must apply the same.
+        let node_id = if changes_domain.await? {
+            let _guard = self.domain_change_lock.lock().await;
+            self.read(|state| check_domain_change(&state.cluster.view, &request))
+                .await?;
+            self.write(Command::RegisterStorageNode(request)).await?
+        } else {
+            self.write(Command::RegisterStorageNode(request)).await?
+        };
         // A delayed registration must not revive the report of a dead process.
         self.timers.lock().heartbeats.remove(&node_id);
         // If this fails, the maintenance task repeats it.
