@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use anyhow::{bail, ensure};
 use pagelayer_client::ClientError;
-use pagelayer_rpc::Request;
 use pagelayer_rpc::protocol::metadata::*;
+use pagelayer_rpc::{Request, RpcError};
 use tokio::time::{Instant, sleep};
 
 use crate::context::CommandContext;
@@ -170,17 +170,22 @@ async fn remove_node(
             "a metadata node and a storage node are named {name:?}: pass --role metadata or --role storage"
         ),
         (true, false) => {
-            ensure!(
-                view.metadata_nodes.len() != 2 || allows_single_metadata_node,
-                "without metadata node {name:?}, one disk would have the only copy of the metadata: add a metadata node first, or pass --allow-single-metadata-node"
-            );
-            repeat_until_complete(
-                context,
-                RemoveMetadataNode {
-                    name: name.to_owned(),
-                },
-            )
-            .await
+            let name = name.to_owned();
+            if !allows_single_metadata_node {
+                let request = RemoveRedundantMetadataNode { name: name.clone() };
+                let unknown_method = RpcError::unknown_method(RemoveRedundantMetadataNode::METHOD);
+                match repeat_until_complete(context, request).await {
+                    // During a rolling upgrade, the leader may not know the request.
+                    Err(error)
+                        if error.downcast_ref() == Some(&ClientError::from(unknown_method)) => {}
+                    result => return result,
+                }
+                ensure!(
+                    view.metadata_nodes.len() != 2,
+                    describe_single_voter_refusal(&name)
+                );
+            }
+            repeat_until_complete(context, RemoveMetadataNode { name }).await
         }
         (false, true) => {
             drain_storage_node(context, name).await?;

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use openraft::async_runtime::WatchReceiver;
+use openraft::raft::Precondition;
 use openraft::{ChangeMembers, Instant};
 use pagelayer_core::validate_name;
 use pagelayer_rpc::protocol::metadata::*;
@@ -11,7 +12,7 @@ use tokio::time::timeout;
 
 use super::{Service, WRITE_TIMEOUT};
 use crate::raft::startup_check::GetMemberState;
-use crate::raft::{Member, Membership, Raft};
+use crate::raft::{LogId, Member, Membership, Raft, resolve_address};
 use crate::state::Command;
 
 const UNREACHABLE_TIMEOUT: Duration = Duration::from_millis(1500);
@@ -19,6 +20,7 @@ const UNREACHABLE_TIMEOUT: Duration = Duration::from_millis(1500);
 /// The leader's knowledge of the Raft members.
 struct Members {
     membership: Membership,
+    membership_log_id: Option<LogId>,
     reachable_ids: BTreeSet<u64>,
     /// The members that hold the entry with the current membership.
     caught_up_ids: BTreeSet<u64>,
@@ -33,6 +35,7 @@ impl Members {
             .map(|(id, _)| *id);
         Self {
             membership: metrics.membership_config.membership().clone(),
+            membership_log_id: *metrics.membership_config.log_id(),
             reachable_ids: reachable_ids.chain([metrics.id]).collect(),
             caught_up_ids: (metrics.replication.iter().flatten())
                 .filter(|(_, log_id)| *log_id >= metrics.membership_config.log_id())
@@ -148,7 +151,15 @@ impl Service {
                 other.name
             ))));
         }
-        if members.membership.get_node(&node_id).is_none() {
+        let member = members.membership.get_node(&node_id);
+        let stored_address = member.map_or(&address, |member| &member.address);
+        let known_address = resolve_address(&self.context.config, node_id, stored_address);
+        if known_address != address {
+            return Err(MetadataError::Invalid(describe_node(&format!(
+                "has the address {known_address} in the cluster: pass that one, or, to move the node, replace it by one with a new id and name"
+            ))));
+        }
+        if member.is_none() {
             // Its log may come from a group that it founded under a wrong configuration.
             if state.last_log_id.is_some() {
                 return Err(MetadataError::Invalid(describe_node(
@@ -159,8 +170,11 @@ impl Service {
                 name: name.clone(),
                 address: address.clone(),
             };
-            self.change_membership(ChangeMembers::AddNodes([(node_id, member)].into()))
-                .await?;
+            self.change_membership(
+                &members,
+                ChangeMembers::AddNodes([(node_id, member)].into()),
+            )
+            .await?;
         }
         let configurations = members.membership.get_joint_config();
         if matches!(&configurations[..], [voters] if voters.contains(&node_id)) {
@@ -170,24 +184,35 @@ impl Service {
             return Err(MetadataError::Conflict(describe_node("is catching up")));
         }
         let change = ChangeMembers::AddVoterIds([node_id].into());
-        self.change_membership(change).await
+        self.change_membership(&members, change).await
     }
 
     pub(super) async fn remove_metadata_node(
         &self,
         request: RemoveMetadataNode,
     ) -> MetadataResult<()> {
+        self.remove_member(&request.name, true).await
+    }
+
+    pub(super) async fn remove_redundant_metadata_node(
+        &self,
+        request: RemoveRedundantMetadataNode,
+    ) -> MetadataResult<()> {
+        self.remove_member(&request.name, false).await
+    }
+
+    async fn remove_member(&self, name: &str, allows_single_voter: bool) -> MetadataResult<()> {
         self.confirm_leadership().await?;
         let raft = self.get_leader_raft()?;
         let members = Members::inspect(raft);
         let mut nodes = members.membership.nodes();
-        let Some((&node_id, _)) = nodes.find(|(_, member)| member.name == request.name) else {
+        let Some((&node_id, _)) = nodes.find(|(_, member)| member.name == name) else {
             return Ok(());
         };
         let mut voter_ids: BTreeSet<_> = members.membership.voter_ids().collect();
         if !voter_ids.remove(&node_id) {
             let change = ChangeMembers::RemoveNodes([node_id].into());
-            return self.change_membership(change).await;
+            return self.change_membership(&members, change).await;
         }
         // The cluster view does not show that a member has no vote, so the operator counts on it.
         if let Some(learner_id) = members.membership.non_write_voter_ids().next() {
@@ -206,11 +231,17 @@ impl Service {
                 )),
             });
         }
+        // During another change, the last configuration is the one that remains.
+        let final_ids = members.membership.get_joint_config().last();
+        if !allows_single_voter
+            && final_ids.is_some_and(|ids| ids.len() == 2 && ids.contains(&node_id))
+        {
+            return Err(MetadataError::Invalid(describe_single_voter_refusal(name)));
+        }
         let reachable_ids: Vec<_> = voter_ids.intersection(&members.reachable_ids).collect();
         if reachable_ids.len() <= voter_ids.len() / 2 {
             return Err(MetadataError::Invalid(format!(
-                "without metadata node {:?}, {} of {} voters are reachable, which is not a majority",
-                request.name,
+                "without metadata node {name:?}, {} of {} voters are reachable, which is not a majority",
                 reachable_ids.len(),
                 voter_ids.len()
             )));
@@ -222,7 +253,7 @@ impl Service {
             ));
         }
         let change = ChangeMembers::RemoveVoters([node_id].into());
-        self.change_membership(change).await
+        self.change_membership(&members, change).await
     }
 
     /// Completes an interrupted `node add`.
@@ -232,15 +263,23 @@ impl Service {
             .find(|id| members.caught_up_ids.contains(id) && members.reachable_ids.contains(id));
         match learner_id {
             Some(id) => {
-                self.change_membership(ChangeMembers::AddVoterIds([id].into()))
+                self.change_membership(&members, ChangeMembers::AddVoterIds([id].into()))
                     .await
             }
             None => Ok(()),
         }
     }
 
-    async fn change_membership(&self, change: ChangeMembers<u64, Member>) -> MetadataResult<()> {
-        let commit = self.get_leader_raft()?.change_membership(change, false);
+    /// Fails with `Unavailable`, which clients retry, if the membership has changed since `members`.
+    async fn change_membership(
+        &self,
+        members: &Members,
+        change: ChangeMembers<u64, Member>,
+    ) -> MetadataResult<()> {
+        let precondition = Precondition::LastMembershipLogId {
+            last_membership_log_id: members.membership_log_id,
+        };
+        let commit = (self.get_leader_raft()?).change_membership_if(change, false, [precondition]);
         match timeout(WRITE_TIMEOUT, commit).await {
             Ok(Ok(_)) => Ok(()),
             Ok(Err(error)) => Err(MetadataError::Unavailable(error.to_string())),

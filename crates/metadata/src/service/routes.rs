@@ -57,6 +57,7 @@ pub fn add_routes(router: &mut Router, service: &Arc<Service>) {
         RemoveStorageNode => remove_storage_node,
         AddMetadataNode => add_metadata_node,
         RemoveMetadataNode => remove_metadata_node,
+        RemoveRedundantMetadataNode => remove_redundant_metadata_node,
         RevokeToken => revoke_token,
         DropDatabase => drop_database,
         GetStatus => get_status,
