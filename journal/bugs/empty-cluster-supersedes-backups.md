@@ -22,7 +22,7 @@ A manifest names no cluster or database id. A clone that reuses a dropped name h
 
 `backup create` refuses a snapshot without user tables if the newest backup at the location is larger. That also covers a database whose tables were all dropped by mistake.
 Recording the cluster's id in the location was rejected: a restored cluster must be able to continue at the same location, and a restore may have no permission to write there.
-A new cluster that jobs have already written to can still add backups, but its `backup restore` is then refused as not empty, so nothing is silent.
+A new cluster that jobs have already written to was [a further bug](early-job-supersedes-backups.md).
 
 ## Cost
 

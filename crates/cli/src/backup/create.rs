@@ -97,21 +97,44 @@ async fn check_location(
         let Some(manifest) = ignore_damage(result, "that backup cannot be restored")? else {
             continue;
         };
-        let owner = manifest.database;
+        let owner = &manifest.database;
         ensure!(
             owner == database_name,
             "it holds the backups of database {owner}: give {database_name} a location of its own"
         );
         // The timer of a new cluster can run before its `backup restore`.
-        let is_smaller =
-            reader.record().file_sizes.total_bytes() < manifest.file_sizes.total_bytes();
-        ensure!(
-            !is_smaller || has_user_tables(reader).await?,
-            "database {database_name} has no tables, and its backup would supersede the larger backup {name}: run `backup restore` first, or use a new location"
+        if reader.record().file_sizes.total_bytes() >= manifest.file_sizes.total_bytes() {
+            break;
+        }
+        let cause = if !has_user_tables(reader).await? {
+            "has no tables"
+        } else if is_other_file(repository, &manifest, reader).await? {
+            "is not the file that was backed up there"
+        } else {
+            break;
+        };
+        bail!(
+            "database {database_name} {cause}, and its backup would supersede the larger backup {name}: run `backup restore` first, or use a new location"
         );
-        break;
     }
     Ok(())
+}
+
+/// Compares the first pages. DuckDB writes that main header when it creates a file, with a random
+/// identifier from storage version 1.4 on. False if the backup's first table cannot be restored.
+async fn is_other_file(
+    repository: &Repository,
+    manifest: &BackupManifest,
+    reader: &SnapshotReader,
+) -> anyhow::Result<bool> {
+    let Some(table_name) = manifest.table_names.first() else {
+        return Ok(false);
+    };
+    let result = repository.read_table(table_name).await;
+    let table = ignore_damage(result, "that backup cannot be restored")?.unwrap_or_default();
+    let page = reader.stream_pages().try_next().await?;
+    Ok((table.entries.first().zip(page))
+        .is_some_and(|(entry, (_, page))| entry.checksum != page.checksum))
 }
 
 /// Also true if the catalog cannot be parsed, or a WAL may hold tables.
