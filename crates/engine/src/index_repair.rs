@@ -13,7 +13,10 @@ use crate::catalog::entries::{QueryFormatter, list_entries};
 use crate::catalog::{get_items, get_path, get_plan};
 use crate::duckdb::{Connection, Instance};
 use crate::index_records::{list_records, start_record_creation};
-use crate::indexes::keys::{find_connection_function, find_unstable_conversion, list_column_names};
+use crate::indexes::keys::{
+    find_connection_function, find_unstable_conversion, find_version_dependent_type,
+    list_column_names,
+};
 use crate::indexes::{bind_indexes, connect_to_table, retain_connection};
 use crate::statement_cache::CatalogChange;
 
@@ -67,7 +70,7 @@ pub fn repair_indexes(instance: &Instance, checkpoint_error: &EngineError) -> En
 /// start. Call it before the indexes are bound.
 pub fn repair_unstable_indexes(instance: &Instance) -> EngineResult<()> {
     let records = list_records(&instance.connect()?)?;
-    let mut unique_indexes = drop_unstable_indexes(instance)?;
+    let mut rebuilt_indexes = drop_unstable_indexes(instance)?;
     for record in records {
         let Some(comment) = record.rebuild_comment else {
             continue;
@@ -81,13 +84,13 @@ pub fn repair_unstable_indexes(instance: &Instance) -> EngineResult<()> {
             comment,
             query: String::new(),
         };
-        unique_indexes.push((index, connection));
+        rebuilt_indexes.push((index, connection));
     }
-    if !unique_indexes.is_empty() {
+    if !rebuilt_indexes.is_empty() {
         // CREATE INDEX may bind the table's other indexes.
         bind_indexes(instance)?;
     }
-    for (index, connection) in unique_indexes {
+    for (index, connection) in rebuilt_indexes {
         let name = index.format_name(&index.name);
         match index.create(&connection) {
             Ok(()) => {
@@ -96,7 +99,7 @@ pub fn repair_unstable_indexes(instance: &Instance) -> EngineResult<()> {
             }
             Err(error) if error.is_fatal() => return Err(error),
             Err(error) => crate::print_error(&format!(
-                "cannot rebuild index {name}, so its table accepts only deletes: {error}"
+                "cannot rebuild index {name}; if it is UNIQUE, its table accepts only deletes: {error}"
             )),
         }
     }
@@ -105,7 +108,7 @@ pub fn repair_unstable_indexes(instance: &Instance) -> EngineResult<()> {
 
 /// Drops each index whose stored keys may differ from those that it would compute now: binding it
 /// fails fatally at a replayed delete. An imported file can have one, as can a database of release 0.3.0.
-/// Returns the UNIQUE indexes that kept their meaning, each with a connection that can build it again.
+/// Returns the indexes to build again, each with a connection that can build it.
 fn drop_unstable_indexes(instance: &Instance) -> EngineResult<Vec<(Index, Connection)>> {
     let connection = instance.connect()?;
     // A field access is listed as a plain column if its struct has the table's name.
@@ -119,7 +122,11 @@ fn drop_unstable_indexes(instance: &Instance) -> EngineResult<Vec<(Index, Connec
     }
     let entries = list_entries(&connection, &["TABLE_ENTRY", "INDEX_ENTRY"])?;
     let formatter = QueryFormatter::new()?;
-    let mut unique_indexes = Vec::new();
+    // A gateway creates this schema with its first write.
+    let sql =
+        "SELECT 1 FROM system.main.duckdb_schemas() WHERE database_name = $1 AND schema_name = $2";
+    let is_imported = !connection.has_rows(sql, &[connection.get_catalog(), PROTECTED_SCHEMA])?;
+    let mut rebuilt_indexes = Vec::new();
     for entry in entries
         .iter()
         .filter(|entry| entry["type"] == "INDEX_ENTRY")
@@ -132,25 +139,33 @@ fn drop_unstable_indexes(instance: &Instance) -> EngineResult<Vec<(Index, Connec
         let keys = get_plan(&connection, &index.query)?
             .map_or(Value::Null, |mut plan| plan["expressions"].take());
         let function = find_connection_function(&keys);
-        let cause = if let Some(column) = added_column {
-            format!("its expression now names the column {column}, which was added later")
+        let (cause, is_rebuilt) = if let Some(column) = added_column {
+            let cause =
+                format!("its expression now names the column {column}, which was added later");
+            (cause, false)
         } else if let Some(function) = function {
-            format!("it calls {function}(), which DuckDB cannot compute in a commit")
+            let cause = format!("it calls {function}(), which DuckDB cannot compute in a commit");
+            (cause, false)
         } else if let Some(conversion) = find_unstable_conversion(&keys) {
-            format!("it uses {conversion}, so its keys can depend on a session's time zone")
+            let cause =
+                format!("it uses {conversion}, so its keys can depend on a session's time zone");
+            (cause, entry["constraint_type"] == "UNIQUE")
+        } else if is_imported && let Some(key_type) = find_version_dependent_type(&keys) {
+            let cause = format!(
+                "it computes a {key_type}, for which the imported file may hold the keys of an older DuckDB"
+            );
+            (cause, true)
         } else {
             continue;
         };
-        let is_rebuilt =
-            added_column.is_none() && function.is_none() && entry["constraint_type"] == "UNIQUE";
         index.replace_with_record(&connection, &EngineError::invalid(&cause), is_rebuilt)?;
         let name = index.format_name(&index.name);
         crate::print_error(&format!("dropped index {name}, because {cause}"));
         if is_rebuilt {
-            unique_indexes.push((index, connection));
+            rebuilt_indexes.push((index, connection));
         }
     }
-    Ok(unique_indexes)
+    Ok(rebuilt_indexes)
 }
 
 /// A column that `index` names, although it follows all columns that the index was created on.

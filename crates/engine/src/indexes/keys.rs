@@ -41,6 +41,15 @@ pub fn find_unstable_conversion(expressions: &Value) -> Option<&'static str> {
     })
 }
 
+/// A type that the bound `expressions` compute, and for which DuckDB 1.4 or 1.5 may have computed
+/// another: a narrower DECIMAL for arithmetic, or DATE for `date_trunc`. An index stores no key type.
+pub fn find_version_dependent_type(expressions: &Value) -> Option<&str> {
+    (list_nodes(expressions).into_iter())
+        .filter(|node| !get_items(&node["children"]).is_empty())
+        .filter_map(|node| node["return_type"]["id"].as_str())
+        .find(|id| ["DECIMAL", "TIMESTAMP"].contains(id))
+}
+
 /// The names that DuckDB first looks up among the table's columns, when it binds the serialized `index`.
 /// Without such a column, `address.city` on the table `address` is a field of its column `address`.
 pub fn list_column_names<'a>(index: &'a Value, catalog: &str) -> Vec<&'a str> {
