@@ -5,6 +5,7 @@ import json
 import shutil
 import signal
 import subprocess
+import urllib.error
 import urllib.parse
 import urllib.request
 from collections.abc import Iterator, Mapping
@@ -43,6 +44,7 @@ class Cluster(ProcessGroup):
         self.description: dict[str, Any] = {}
         # A handle includes the start time, so it never names a later process with the same id.
         self._handles: dict[str, psutil.Process] = {}
+        self._restarted_names: set[str] = set()
         self.up_process: subprocess.Popen[bytes] | None = None
 
     def __enter__(self) -> Self:
@@ -106,7 +108,18 @@ class Cluster(ProcessGroup):
         # The lease names a restarted gateway before the new process has opened its ports.
         uri = urllib.parse.urlsplit(self.endpoints.flight_uris[index])
         wait_until(lambda: is_listening(uri.hostname or "", uri.port or 0), f"{uri.netloc} is open")
+        name = self.description["gateways"][index]["name"]
+        if name in self._restarted_names:
+            wait_until(lambda: not self._is_loading_tokens(name), f"{name} has loaded the tokens")
+            self._restarted_names.discard(name)
         return self.endpoints.connect_writer(index, autocommit, options)
+
+    def _is_loading_tokens(self, name: str) -> bool:
+        try:
+            self.get_metrics(name)
+        except OSError as error:
+            return isinstance(error, urllib.error.HTTPError) and error.code == 503
+        return False
 
     def execute(self, *statements: str) -> Rows:
         """Runs each statement on the gateway, and returns the rows of the last."""
@@ -266,6 +279,7 @@ class Cluster(ProcessGroup):
         }
         entry["pid"] = self.spawn_process(name, entry["command"], variables).pid
         self._handles[name] = psutil.Process(entry["pid"])
+        self._restarted_names.add(name)
 
     def wipe_process(self, name: str) -> None:
         """Kills the process and empties its data directory."""

@@ -2,6 +2,7 @@
 
 import contextlib
 
+import psutil
 import pytest
 
 from harness import wait_until
@@ -55,7 +56,9 @@ def test_new_snapshot_takes_the_spare_engine_and_a_dead_spare_is_replaced(cluste
         return get_metric(cluster, "spare_engines") and list_spares()
 
     for spare in wait_until(find_ready_spares, "a spare engine is ready"):
-        spare.kill()
+        # The list can include the exiting engine of a superseded snapshot.
+        with contextlib.suppress(psutil.NoSuchProcess):
+            spare.kill()
         wait_until(lambda spare=spare: not spare.is_running(), "the spare engine has exited")
     publish_version(cluster, "t", 2)
     assert QueryClient(cluster).query_value("FROM t") == 2
