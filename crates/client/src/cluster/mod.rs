@@ -66,7 +66,10 @@ impl ViewSource {
             if version < current.version || **current == view {
                 return false;
             }
-            self.context.authenticator.update_tokens(&view.tokens);
+            // The leader of a new cluster answers before it has stored the bootstrap tokens.
+            if !view.tokens.is_empty() {
+                self.context.authenticator.update_tokens(&view.tokens);
+            }
             let nodes = view.metadata_nodes.iter();
             self.metadata
                 .set_addresses(nodes.map(|node| node.address.clone()).collect());

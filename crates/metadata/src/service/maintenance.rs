@@ -86,6 +86,8 @@ impl Service {
         if are_known.await? {
             return Ok(());
         }
+        let environment = &self.context.environment;
+        (environment.crash_point("metadata.before_bootstrap_tokens")).await;
         (self.write(Command::AddBootstrapTokens(records.clone()))).await
     }
 
