@@ -394,8 +394,11 @@ impl ExplicitTransactions {
         let (mut values_hash, mut table_names) = (None, None);
         if let (Some(key), Ok((entry, _))) = (key, self.get_entry(id)) {
             let entry = cancellation.run(entry.lock()).await?;
-            values_hash = (entry.values_hash.filter(|_| entry.holds_resources()))
-                .map(|hash| entry.name_resolution.to_values_hash(key, hash));
+            values_hash = (entry
+                .values_hash
+                .or(entry.name_resolution.sequence_queries_hash))
+            .filter(|_| entry.holds_resources())
+            .map(|hash| entry.name_resolution.to_values_hash(key, hash));
             table_names = entry.list_written_names();
         }
         let claim = match cancellation

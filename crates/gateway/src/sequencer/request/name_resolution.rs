@@ -22,6 +22,8 @@ pub struct NameResolution {
     paths_hash: u64,
     bindings_hash: u64,
     has_statement: bool,
+    /// Covers the queries that use a sequence, whose commit records a key too.
+    pub sequence_queries_hash: Option<u64>,
 }
 
 impl NameResolution {
@@ -37,6 +39,15 @@ impl NameResolution {
         let path_hash = self.current_path_hash.unwrap_or(0);
         if analysis.kind == StatementKind::Session {
             self.current_path_hash = None;
+        }
+        if analysis.kind == StatementKind::Query && analysis.uses_sequences {
+            let hashes = self.sequence_queries_hash.into_iter().chain([values_hash]);
+            self.sequence_queries_hash = Some(combine_hashes("", hashes));
+        }
+        // The values' hash of release 0.3.0 omits such a query, so both proofs must cover it.
+        if analysis.kind == StatementKind::Query && analysis.sets_sequences {
+            self.paths_hash = combine_hashes("", [self.paths_hash, values_hash, path_hash]);
+            self.bindings_hash = combine_hashes("", [self.bindings_hash, values_hash, path_hash]);
         }
         // A retry in the same session repeats a `USE` under the path that the first one has set.
         let is_setting = analysis.kind == StatementKind::Session && analysis.read_tables.is_empty();
