@@ -108,37 +108,27 @@ Each comes from reading, or from one run. None has a test.
 | Rank | Id | Bug |
 | --- | --- | --- |
 | 1 | new | [A filter on the date of a TIMESTAMPTZ_NS loses rows on every day](zoned-cast-filter-skips-rows.md) |
-| 2 | new | [A keyed conditional definition is skipped if its key is reused after another `USE`](keyed-definition-with-exists-is-skipped.md) |
-| 2 | new | [A keyed transaction is skipped if its key is reused after a `USE` that changes only its sources](keyed-transaction-with-other-sources-is-skipped.md) |
 | 2 | writes-38 | [A proxy that retries applies an HTTP write without a key twice](proxy-repeats-http-write.md) |
-| 2 | new | [A restore forgets the fences if the replaced snapshot cannot be read](restore-of-a-damaged-database-forgets-fences.md) |
+| 2 | new | [A job that runs again after its key has expired stores its write twice](rerun-after-the-key-retention-writes-twice.md) |
 | 2 | new | [A stock client writes to another database that has taken over a gateway's address](stock-client-follows-a-reused-address.md) |
 | 2 | new | [`timestamptz::DATE = day` drops the rows of a day's 25th hour](date-filter-drops-the-25th-hour.md) |
 | 2 | new | [A filter on the date of a TIMESTAMPTZ column makes a join in WHERE a cross product](date-filter-makes-a-join-a-cross-product.md) |
-| 2 | new | [With a late gateway clock, a seal after an election changes the snapshot of past times](election-changes-past-times.md) |
 | 2 | new | [`extract(year FROM x) = 2020` matches no row of a TIMESTAMP_NS column](extract-from-nanoseconds-matches-no-row.md) |
 | 2 | answers-21 | [Another token's failed allocation arrives as a value](failed-allocation-arrives-as-a-value.md) |
-| 2 | new | [Over HTTP, an equality of rows compares a string parameter as text](http-row-of-strings-compares-as-text.md) |
-| 2 | new | [A date filter on a table that is joined to a PIVOT drops the 25th hour](join-with-a-pivot-drops-the-25th-hour.md) |
-| 2 | new | [Over HTTP, a list does not equal a JSON array after a parameter in arithmetic](json-array-after-arithmetic-compares-as-text.md) |
+| 2 | new | [Over HTTP, a JSON array that a subquery selects can compare with a list as text](json-array-from-a-subquery-compares-as-text.md) |
 | 2 | answers-22 | [POSITIONAL JOIN of a partitioned table pairs the wrong rows](positional-join-of-partitions-pairs-wrong-rows.md) |
 | 2 | new | [A reader's join in WHERE becomes a cross product on a 25-hour day](reader-join-beside-a-subquery-is-a-cross-product.md) |
-| 2 | new | [The later statements of a reader's script can miss the planner workarounds](reader-script-skips-planner-workarounds.md) |
 | 2 | new | [A semi join on inequalities turns NULLs into other values](semi-join-on-inequalities-loses-nulls.md) |
 | 2 | answers-25 | [Snapshots of two databases share size and mtime](two-databases-share-an-mtime.md) |
-| 2 | new | [An existing fractional column takes `12.500` as a fraction, even if the point groups digits](fractional-column-takes-grouped-digits.md) |
+| 2 | new | [A new or fractional column takes `12.500` as a fraction, even if the point groups digits](fractional-column-takes-grouped-digits.md) |
 | 2 | clients-27 | [A load guesses numbers and separators](load-guesses-numbers-and-separators.md) |
 | 2 | clients-28 | [A load takes a row for the header, or a total for a row](load-mistakes-headers-and-totals.md) |
 | 2 | clients-22 | [The Python package of 0.2.0 reports a stored write as failed](old-package-denies-a-stored-write.md) |
-| 2 | new | [Over HTTP, an optional filter compares a JSON array with a list as text](optional-json-array-filter-compares-as-text.md) |
-| 2 | new | [`connect` loses the rows of a pipe whose path an attached view computes](pipe-with-a-computed-path-loses-rows.md) |
 | 2 | new | [A commit that loads more index pages than its memory reserve causes a failover](commit-that-loads-a-large-index-fails-over.md) |
 | 2 | availability-7 | [A vacuum that runs out of memory causes a failover](failing-vacuum-causes-failovers.md) |
 | 2 | availability-4 | [A failover beside a long transaction stops writes until the whole WAL is replayed](large-wal-stops-writes-after-failover.md) |
 | 2 | availability-6 | [One statement's memory fails other clients' commits and connections](memory-of-one-statement-fails-others.md) |
-| 2 | new | [After a restore away from a lost page, no gateway starts while a storage node is down](restored-database-waits-for-lost-page.md) |
-| 2 | new | [The vacuum causes a failover if large text values are adjacent among many short ones](vacuum-of-adjacent-documents-fails-over.md) |
-| 3 | new | [A table with a default of over 38 digits refuses every INSERT statement](bignum-default-refuses-inserts.md) |
+| 2 | new | [Large values in mostly empty lists fail each checkpoint, and then halt the database](sparse-list-of-documents-fails-checkpoints.md) |
 | 3 | new | [An update of an INTERVAL can fail on the CHECK of another column](interval-update-checks-other-columns.md) |
 | 3 | new | [Some valid updates of an INTERVAL are refused as inexact](interval-update-of-a-referenced-table-is-refused.md) |
 | 3 | new | [The retry of a write that 0.3.0 committed during a failback is refused](key-of-a-failback-is-refused.md) |
@@ -149,14 +139,11 @@ Each comes from reading, or from one run. None has a test.
 | 3 | new | [Over JDBC, `? * ?` with two small longs overflows](jdbc-product-of-longs-overflows.md) |
 | 3 | new | [On the PostgreSQL port, `FETCH 0` returns no row](postgres-fetch-zero-returns-no-row.md) |
 | 3 | new | [The check for rounded decimals refuses queries whose results were exact](rounding-check-refuses-exact-results.md) |
-| 3 | new | [`connect` refuses an attached view that has the name of a device as data](device-name-in-an-attached-view-is-refused.md) |
 | 3 | new | [After a failed ingest, a new stream without rows cannot replace the table](empty-stream-is-refused-after-a-failure.md) |
 | 3 | new | [A keyed load stops at a file that 0.3.0 loaded and the new rules refuse](keyed-load-stops-at-a-file-of-the-previous-release.md) |
 | 3 | new | [A load refuses a title such as `Generated,2026-01-05` above a header of two columns](load-refuses-a-title-of-two-columns.md) |
 | 3 | new | [A load refuses Parquet durations for the BIGINT column of an earlier load](load-refuses-durations-for-a-numeric-column.md) |
-| 3 | new | [A load refuses a comma-separated file whose numbers all have three decimal places](load-refuses-three-decimal-places.md) |
 | 3 | new | [A gateway that was down during an engine crash repeats that crash](absent-gateway-repeats-a-crash.md) |
-| 3 | new | [Deleted large values keep every table's vacuum suspended](deleted-documents-suspend-the-vacuum.md) |
 | 3 | availability-35 | [Full or failing disks fail queries on the gateway, or are reported as `invalid`](disk-faults-fail-gateway-requests.md) |
 | 3 | new | [A temporary table stays at the limit of temporary indexes after `DROP INDEX`](dropped-temporary-index-keeps-its-memory.md) |
 | 3 | availability-27 | [An innocent statement is refused for 10 minutes](innocent-statement-is-quarantined.md) |
@@ -164,11 +151,11 @@ Each comes from reading, or from one run. None has a test.
 | 3 | new | [A restart of all metadata nodes at once forgets a dead mount](metadata-outage-forgets-dead-mount.md) |
 | 3 | new | [A leader that is elected during a slow seal can delay its publication, if the gateway's clock is ahead](new-leader-delays-a-publication.md) |
 | 3 | new | [`node remove` of a lost host waits, if the power failed directly after a clone had stopped](node-remove-waits-after-an-early-power-loss.md) |
+| 3 | new | [Before Linux 6.9, a new mount does not take over the open files of a killed one](old-kernel-prevents-a-takeover.md) |
 | 3 | availability-11 | [One query passes an engine's memory ceiling](one-query-exceeds-the-memory-ceiling.md) |
 | 3 | availability-28 | [One token takes all engines, sessions, transactions or idempotency keys](one-token-takes-shared-limits.md) |
 | 3 | availability-22 | [One open transaction makes snapshots over a minute old](open-transaction-delays-snapshots.md) |
 | 3 | new | [Reconnecting to `snapshots/<id>` does not cure a lost lease](reconnect-to-a-snapshot-id-stays-stale.md) |
-| 3 | new | [A storage node that restarts without a metadata leader serves no mount](restart-without-leader-stops-reads.md) |
 | 3 | availability-33 | [With two of three metadata nodes up, a restarted one does not vote](restarted-metadata-node-does-not-vote.md) |
 | 3 | new | [A service's `--statement-timeout` does not limit a whole type inference](type-inference-ignores-the-services-timeout.md) |
 | 3 | availability-23 | [An unrelated transaction fails or stalls a write to another table](unrelated-transaction-fails-a-write.md) |
@@ -188,6 +175,7 @@ Each comes from reading, or from one run. None has a test.
 | 1 | writes-8 | [Index keys that bound differently later halted the database or crashed the engine](index-keys-bind-differently.md) |
 | 1 | new | [A MERGE that sets an INTERVAL stores a row twice, or keeps a deleted one](interval-merge-repeats-rows.md) |
 | 1 | new | [A long `CREATE TABLE AS` or `INSERT ... SELECT` stores wrong rows](long-query-skips-planner-workarounds.md) |
+| 1 | new | [A long `CREATE OR REPLACE TABLE AS` or upsert overwrites an acknowledged write](long-rebuild-loses-a-concurrent-write.md) |
 | 1 | writes-22 | [`/ready` and the count of missing pages allow the next step of a disk roll too early](nodes-report-safety-too-early.md) |
 | 1 | new | [Before storage version 2.0, a keyed table's new rows have other rows' STRUCT values](old-format-shifts-structs-of-keyed-table.md) |
 | 1 | writes-7 | [The comments that the gateway copies to a new partition cannot be replayed, and halt the database](partition-comments-halt-failover.md) |
@@ -252,17 +240,22 @@ Each comes from reading, or from one run. None has a test.
 | 2 | new | [A backup that is delayed before it has a name counts as the newest, so a prune deletes newer data](delayed-backup-counts-as-newest.md) |
 | 2 | writes-31 | [A dense union whose type ids are not its members' indexes is stored as NULL](dense-union-values-become-null.md) |
 | 2 | new | [After a rename and a `table restore`, a discarded script is acknowledged as a duplicate](discarded-script-is-a-duplicate-after-a-rename.md) |
+| 2 | new | [After one early write to a new cluster, its backup timer supersedes the lost cluster's backups, and `backup restore` succeeds without the data](early-job-supersedes-backups.md) |
 | 2 | writes-34 | [`executemany` of an upsert differs from running it row by row](executemany-differs-from-row-by-row.md) |
 | 2 | new | [A UNIQUE index is lost if its rebuild at an engine's start fails](failed-index-rebuild-admits-duplicates.md) |
+| 2 | new | [A failed script reports `not_applied` although its first transaction has changed the session](failed-script-keeps-its-first-transaction.md) |
 | 2 | writes-32 | [A failover drops a UNIQUE index that names a temporary type](failover-drops-unique-index.md) |
 | 2 | new | [A gateway halts on old failures although another gateway has served since](halt-outlives-another-gateways-term.md) |
 | 2 | new | [The retry of an HTTP write with an array or a long number is refused after the upgrade](http-retry-is-refused-after-the-upgrade.md) |
+| 2 | new | [An imported expression index keeps the keys of an older DuckDB, so it admits duplicates and a DELETE crashes the engine](imported-index-has-keys-of-an-older-duckdb.md) |
 | 2 | writes-29 | [After a timed-out begin or commit, ADBC's ingests are lost or stored wrongly](ingest-after-timed-out-begin-or-commit.md) |
 | 2 | new | [`UPDATE t SET interval_column = ? WHERE id = ?` fails, or is lost, on a referenced table](interval-update-misnumbers-parameters.md) |
 | 2 | new | [The workaround for equal intervals repeats rows in a trigger's MERGE, and checks other columns again](interval-workaround-changes-other-results.md) |
 | 2 | writes-28 | [A key's fingerprint ignores the session's schema, so a write to another table is skipped](key-fingerprint-ignores-the-schema.md) |
 | 2 | new | [After an upgrade, the retry of a write that 0.3.0 committed is refused as a different request](key-of-an-earlier-release-is-refused.md) |
+| 2 | new | [A keyed conditional definition is skipped if its key is reused after another `USE`](keyed-definition-with-exists-is-skipped.md) |
 | 2 | new | [A keyed transaction that uses two schemas is skipped if its key is reused after another `USE`](keyed-transaction-over-two-schemas-is-skipped.md) |
+| 2 | new | [A keyed transaction is skipped if its key is reused after a `USE` that changes only its sources](keyed-transaction-with-other-sources-is-skipped.md) |
 | 2 | writes-35 | [A large ingest fires a statement trigger several times](large-ingest-fires-statement-trigger-twice.md) |
 | 2 | new | [A metadata leader whose clock is ahead erases the hourly history](leader-clock-erases-history.md) |
 | 2 | new | [During an upgrade, a gateway of 0.3.0 refuses the retry of a write that a newer one has stored](load-retry-is-refused-after-a-failback.md) |
@@ -280,9 +273,11 @@ Each comes from reading, or from one run. None has a test.
 | 2 | new | [`recover` drops the unsealed fences, so an attempt commits although `unused` was answered](recover-forgets-fences.md) |
 | 2 | new | [`recover` rewinds a sequence that a checkpointed commit has advanced](recover-rewinds-a-checkpointed-sequence.md) |
 | 2 | writes-27 | [A backup that a prune restarts counts as the newest, so the next prune deletes newer data](restarted-backup-counts-as-newest.md) |
+| 2 | new | [A restore forgets the fences if the replaced snapshot cannot be read](restore-of-a-damaged-database-forgets-fences.md) |
 | 2 | new | [The retry of a committed transaction is told to use a new key once a view reads another schema](retry-is-refused-after-a-view-change.md) |
 | 2 | new | [A true retry is refused as a different request, although the search path does not change its tables](retry-is-refused-for-its-session-state.md) |
 | 2 | new | [The runbook's steps after `recover` replay the dropped writes out of order, and lose rows](runbook-replays-saved-writes-out-of-order.md) |
+| 2 | new | [A script of several transactions is answered before what it has read is durable](script-reply-precedes-durability.md) |
 | 2 | writes-37 | [`range(nextval('s'))` stores other rows than DuckDB](sequence-advances-in-each-binding.md) |
 | 2 | writes-33 | [A failover or reopen loses `OWNED BY`, and a sequence that owns itself crashes the seal](sequence-ownership-is-lost.md) |
 | 2 | new | [After `recover`, a sequence repeats the ids that the saved appends hold](sequence-repeats-after-recover.md) |
@@ -303,7 +298,11 @@ Each comes from reading, or from one run. None has a test.
 | 2 | new | [A decimal sum over joins was 100 times too large](decimal-sum-over-joins-loses-scale.md) |
 | 2 | new | [On the PostgreSQL port, the search path `"$user", public` skips a stored schema `public`](default-search-path-skips-public.md) |
 | 2 | new | [`/v1/snapshot` names a snapshot for a write that `recover` has dropped](dropped-write-is-reported-as-visible.md) |
+| 2 | new | [With a late gateway clock, a seal after an election changes the snapshot of past times](election-changes-past-times.md) |
 | 2 | answers-23 | [`latest` over HTTP stays old under DuckDB's metadata cache](http-metadata-cache-keeps-old-latest.md) |
+| 2 | new | [Over HTTP, an equality of rows compares a string parameter as text](http-row-of-strings-compares-as-text.md) |
+| 2 | new | [A date filter on a table that is joined to a PIVOT drops the 25th hour](join-with-a-pivot-drops-the-25th-hour.md) |
+| 2 | new | [Over HTTP, a list does not equal a JSON array after a parameter in arithmetic](json-array-after-arithmetic-compares-as-text.md) |
 | 2 | new | [Over HTTP, the numbers of a compared array or object are rounded](json-list-parameter-is-rounded.md) |
 | 2 | new | [One seal while the gateway's clock is behind changes the snapshot of past times](late-clock-changes-past-times.md) |
 | 2 | answers-28 | [A limited token's ingest probes a forbidden table's keys](limited-ingest-probes-a-foreign-key.md) |
@@ -316,6 +315,7 @@ Each comes from reading, or from one run. None has a test.
 | 2 | new | [A JDBC script that reads an older snapshot cannot reset it, and leaves its connection there](pipeline-cannot-reset-its-snapshot.md) |
 | 2 | new | [A PIVOT with the word DATE, or an aliased comparison, runs without the optimizer](pivot-with-a-date-literal-is-a-cross-product.md) |
 | 2 | new | [On the PostgreSQL port, `round(id) > '1.6'` rounds the literal](postgres-literal-is-rounded-to-an-integer.md) |
+| 2 | new | [The later statements of a reader's script can miss the planner workarounds](reader-script-skips-planner-workarounds.md) |
 | 2 | answers-33 | [A reader token can run `node forget` and `token list`](reader-token-runs-administrator-commands.md) |
 | 2 | answers-24 | [`at/TIME` changes its snapshot for a time just past](recent-time-names-an-older-snapshot.md) |
 | 2 | new | [A server that restarts without a metadata leader accepts a revoked token of `init`](restart-accepts-a-revoked-bootstrap-token.md) |
@@ -372,8 +372,10 @@ Each comes from reading, or from one run. None has a test.
 | 2 | new | [`Relation.materialize` silently drops a stored column's collation](materialize-loses-a-collation.md) |
 | 2 | new | [A JSON key that only some rows lack becomes NULL, not the default](missing-json-key-ignores-the-default.md) |
 | 2 | clients-17 | [`connect` resolves a name on the wrong side](name-is-resolved-on-the-wrong-side.md) |
+| 2 | new | [Over HTTP, an optional filter compares a JSON array with a list as text](optional-json-array-filter-compares-as-text.md) |
 | 2 | new | [`connect` loses rows of a pipe that `file_search_path` or a URI names](pipe-behind-a-search-path-loses-rows.md) |
 | 2 | new | [`connect` loses the first rows of a pipe that an attached view or macro reads](pipe-in-an-attached-view-loses-rows.md) |
+| 2 | new | [`connect` loses the rows of a pipe whose path an attached view computes](pipe-with-a-computed-path-loses-rows.md) |
 | 2 | new | [In SQLAlchemy's pool, one checkout's `USE` reaches later checkouts](pool-keeps-a-checkouts-schema.md) |
 | 2 | new | [`**` follows a link such as `latest`, and its files are stored twice](recursive-pattern-loads-linked-files-twice.md) |
 | 2 | new | [`**` silently omits the files below a linked directory](recursive-pattern-omits-linked-directories.md) |
@@ -409,19 +411,26 @@ Each comes from reading, or from one run. None has a test.
 | 2 | new | [After an interrupted `node add`, a metadata node without a vote looks like a follower](interrupted-node-add-leaves-a-hidden-learner.md) |
 | 2 | availability-18 | [Without a metadata leader, opens of `latest` hang for minutes](latest-hangs-without-a-leader.md) |
 | 2 | availability-17 | [A storage node is "catching up" for ever after transient read errors](node-catches-up-for-ever-after-read-errors.md) |
+| 2 | new | [A storage node that is replaced in another node's failure domain leaves two domains, and `status` reports nothing](node-joins-another-nodes-failure-domain.md) |
 | 2 | availability-16 | [`node remove` of a dead storage node hangs beside an idle clone](node-remove-hangs-beside-an-idle-clone.md) |
 | 2 | availability-20 | [A pinned or retained snapshot is deleted early](pinned-or-retained-snapshot-is-deleted-early.md) |
 | 2 | availability-8 | [A crash of the gateway's engine repeats, because the quarantine misses it](quarantine-misses-repeated-crashes.md) |
 | 2 | new | [A renamed child table leaves a stale foreign key, and a DELETE from its parent causes a failover](renamed-child-table-causes-failover.md) |
 | 2 | new | [`restore` of an intact snapshot hangs if the gateway needs a page without a valid copy](restore-hangs-if-the-gateway-needs-a-lost-page.md) |
+| 2 | new | [After a restore away from a lost page, no gateway starts while a storage node is down](restored-database-waits-for-lost-page.md) |
 | 2 | new | [An ALTER TABLE blocks the gateway while a slow view of its table is bound](slow-view-blocks-alter-checkpoint.md) |
 | 2 | availability-13 | [An engine cannot spill again after its disk was full](spilling-stays-broken-after-a-full-disk.md) |
 | 2 | new | [`table restore` fails for a table with an index on a VARIANT value or a cast to JSON](table-restore-refuses-existing-index.md) |
 | 2 | new | [One session's temporary table with a key stops all writes to indexed tables until the session ends](temporary-index-blocks-keyed-writes.md) |
+| 2 | new | [The vacuum causes a failover if large text values are adjacent among many short ones](vacuum-of-adjacent-documents-fails-over.md) |
 | 2 | availability-9 | [Valid values panic in the engine's conversions to and from Arrow](valid-values-panic-in-conversions.md) |
 | 2 | availability-10 | [A view that has lost a commented column causes a failover](view-comment-causes-failover.md) |
+| 3 | new | [A table with a default of over 38 digits refuses every INSERT statement](bignum-default-refuses-inserts.md) |
 | 3 | new | [An INSERT with RETURNING is refused because it qualifies a column with its table](column-qualifier-counts-as-late-scan.md) |
+| 3 | new | [The key of a commit does not cover `SELECT setval`](commit-key-ignores-setval.md) |
+| 3 | new | [Two concurrent `node remove` commands leave one metadata node without `--allow-single-metadata-node`](concurrent-node-removes-leave-one-voter.md) |
 | 3 | new | [Valid updates of a referenced table are refused as inexact](interval-workaround-refuses-updates.md) |
+| 3 | new | [`pages_lost` outlives the read errors by up to two repair passes](lost-mark-waits-for-a-repair-pass.md) |
 | 3 | new | [A small transaction cannot use a sequence after another session has spilled](other-sessions-spill-refuses-a-sequence.md) |
 | 3 | new | [A MERGE into a partitioned table cannot bind some columns of a table function](partitioned-merge-loses-function-columns.md) |
 | 3 | new | [A READ ONLY transaction refuses statements that change no stored object](read-only-script-refuses-reads.md) |
@@ -453,6 +462,7 @@ Each comes from reading, or from one run. None has a test.
 | 3 | new | [With an attached database, `duckdb_functions()` and a schema-qualified catalog column raise `BinderException`](attached-database-breaks-catalog-queries.md) |
 | 3 | clients-38 | [A busy transaction is rolled back as idle](busy-transaction-is-rolled-back-as-idle.md) |
 | 3 | clients-37 | [With Polars installed, Ctrl-C does not stop dbt](dbt-ignores-sigint-beside-polars.md) |
+| 3 | new | [`connect` refuses an attached view that has the name of a device as data](device-name-in-an-attached-view-is-refused.md) |
 | 3 | new | [After a failover or an idle hour, every later run of a dlt pipeline fails](dlt-pipeline-never-recovers-its-session.md) |
 | 3 | new | [After an upload has filled `TMPDIR`, the connection's local statements raise `ResourceInUseException`](failed-spool-blocks-local-statements.md) |
 | 3 | clients-35 | [A file name that is not UTF-8 aborts `load`](file-name-aborts-load.md) |
@@ -466,6 +476,7 @@ Each comes from reading, or from one run. None has a test.
 | 3 | new | [A load refuses `CET` in some weeks of standard time](load-refuses-cet-in-standard-time.md) |
 | 3 | clients-33 | [A load refuses ordinary files](load-refuses-ordinary-files.md) |
 | 3 | new | [A header such as `Origin,Destination` is refused for a new table of only text](load-refuses-ordinary-text-headers.md) |
+| 3 | new | [A load refuses a comma-separated file whose numbers all have three decimal places](load-refuses-three-decimal-places.md) |
 | 3 | new | [A title row is refused as data if a row of the file is sparse](load-refuses-title-rows.md) |
 | 3 | new | [A load stores a row of totals if the subtotals above it have unknown labels](load-stores-a-total-below-named-subtotals.md) |
 | 3 | new | [A name that contains `sum` makes a load refuse a last row of data as a total](load-takes-a-name-for-a-subtotal.md) |
@@ -496,6 +507,7 @@ Each comes from reading, or from one run. None has a test.
 | 3 | new | [A compacting node that cannot reach the other storage nodes is never replaced](cut-off-compactor-is-never-replaced.md) |
 | 3 | availability-36 | [A storage node or mount does not start on a damaged or full disk](damaged-or-full-disk-prevents-a-start.md) |
 | 3 | availability-31 | [A dead client's query goes on](dead-clients-query-keeps-running.md) |
+| 3 | new | [Deleted large values keep every table's vacuum suspended](deleted-documents-suspend-the-vacuum.md) |
 | 3 | availability-32 | [A dictionary is spooled again for each batch](dictionary-is-spooled-for-each-batch.md) |
 | 3 | new | [The gateway of a dropped database is reported as down for a new clone of that name](dropped-databases-gateway-is-reported-down.md) |
 | 3 | new | [The record of a dropped UNIQUE index outlives its table, and refuses a new table of that name](dropped-index-record-outlives-its-table.md) |
@@ -507,6 +519,8 @@ Each comes from reading, or from one run. None has a test.
 | 3 | availability-41 | [Many concurrent scans exceed a mount's memory bound](many-scans-exceed-the-mounts-memory.md) |
 | 3 | new | [The default memory limits ignore systemd's `MemoryMax`](memory-limit-ignores-the-units-cgroup.md) |
 | 3 | availability-34 | [A restart of the metadata nodes forgets a dead mount](metadata-restart-forgets-dead-mount.md) |
+| 3 | new | [A new cluster can refuse its own tokens as unknown for half a second](new-cluster-refuses-its-own-tokens.md) |
+| 3 | new | [`node add` reports a moved metadata node as added, and keeps its old address](node-add-ignores-a-new-address.md) |
 | 3 | new | [After a power loss, `node remove` of a lost host hangs beside a stopped clone](node-remove-hangs-after-a-power-loss.md) |
 | 3 | availability-38 | [An open file blocks without a metadata leader, although its lease lives](open-file-blocks-without-a-leader.md) |
 | 3 | availability-42 | [A partitioned table never rolls, or is unreadable in a clone](partitioned-table-keeps-qualified-names.md) |
@@ -514,6 +528,7 @@ Each comes from reading, or from one run. None has a test.
 | 3 | new | [Pins does not name a client that keeps an old snapshot with autocommit queries](pins-omit-autocommit-client.md) |
 | 3 | availability-40 | [Reconnecting does not cure a lost lease](reconnect-stays-stale.md) |
 | 3 | availability-26 | [A commit that is refused for its key keeps the transaction's locks](refused-commit-keeps-its-locks.md) |
+| 3 | new | [A storage node that restarts without a metadata leader serves no mount](restart-without-leader-stops-reads.md) |
 | 3 | new | [`table restore` refuses the only table with TIMESTAMPTZ_NS](restore-refuses-nanosecond-timestamps.md) |
 | 3 | new | [A script with a temporary table fails with `session_lost` after a conflict, although it has no session](script-with-temporary-table-is-not-retried.md) |
 | 3 | new | [One slow call raises the reported latency quantiles for a minute](slow-call-distorts-latency-quantiles.md) |
