@@ -18,7 +18,8 @@ A gateway has crash records only from its own disk, and from the active gateway 
 
 ## Fix
 
-Not attempted. The records would have to be in the metadata nodes or the log.
+None was built. No running gateway has the record, so it would have to be in the metadata nodes or the log. The crashed term's log is closed before the crash is known, and a Raft command is a new stored format,
+which a rolling upgrade must hold back until every metadata node has it. [Both were rejected](../crashing-statements.md) for state whose loss costs one failover and no data.
 
 ## Cost
 

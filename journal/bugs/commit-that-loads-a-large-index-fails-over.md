@@ -12,7 +12,7 @@
 
 With a limit of 64 MB and 2.5 million text keys, deleting every hundredth row failed with a fatal out-of-memory error, and ended the term. The next term served all rows. 0.3.0 does the same.
 
-In one run, a `DELETE` of all rows of such a table then failed with "Conflict on tuple deletion" although nothing else ran. A second run did not repeat that. The guess is that an earlier attempt ran out of memory after it had marked rows.
+In one run, a `DELETE` of all rows of such a table then failed with "Conflict on tuple deletion" although nothing else ran. That is [another bug](failed-delete-leaves-undeletable-rows.md).
 
 ## Cause
 

@@ -24,6 +24,7 @@ No data was wrong. These are regressions of [nextval-around-a-large-update](next
 
 None was built. Undoing the earlier fix would bring back wrong values and crashes.
 Accepting `REFERENCES`, `CASCADE` or a small `DELETE` needs the size of the transaction's undo data. An estimate that is too low lets DuckDB write to freed memory, and two earlier estimates were.
+Raising the memory limit instead of the spill limit's 0 would prevent the eviction beside spilled data too. It was rejected on paper: every statement of the engine could then grow without a bound.
 
 ## Cost
 

@@ -190,7 +190,11 @@ impl ProcessConnection {
             let mut segment = vec![0_u8; self.socket.read_u64_le().await? as usize];
             if segment.is_empty() {
                 let (reply, streams): (EngineResult<Reply>, _) = decode_frame(segments)?;
-                if (reply.as_ref()).is_err_and(|error| error.has_cause(ErrorCause::IndexMemory)) {
+                if let Err(EngineError {
+                    cause: Some(ErrorCause::IndexMemory | ErrorCause::MarkedRows),
+                    ..
+                }) = reply
+                {
                     self.is_checkpoint_due.store(true, Ordering::Relaxed);
                 }
                 return Ok((reply, streams));

@@ -76,6 +76,8 @@ pub enum ErrorCause {
     MemoryLimit,
     /// Indexes fill the memory until the next checkpoint.
     IndexMemory,
+    /// A failed DELETE may have left rows marked until the reopen that follows a checkpoint.
+    MarkedRows,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]

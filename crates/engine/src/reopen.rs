@@ -1,10 +1,13 @@
 //! Bounds the memory outside DuckDB's limit. DuckDB keeps about 50 KB for each row group that it
 //! has written until the database is detached, so the engine reopens it now and then.
+//!
+//! A reopen also frees the rows that a failed DELETE has left marked: DuckDB marks a vector's rows
+//! before it allocates their undo entry, and no rollback finds them if that fails.
 
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
-use pagelayer_engine_protocol::types::{EngineError, EngineResult};
+use pagelayer_engine_protocol::types::{EngineError, EngineErrorKind, EngineResult, ErrorCause};
 use parking_lot::{RwLock, RwLockReadGuard};
 
 use crate::duckdb::Instance;
@@ -18,6 +21,10 @@ pub struct Reopener {
     max_row_count: u64,
     /// Since the database was opened.
     written_row_count: AtomicU64,
+    /// A request has run out of memory since the database was opened.
+    may_have_marked_rows: AtomicBool,
+    /// A later deletion has had a conflict, so a reopen is due.
+    has_delete_conflict: AtomicBool,
     /// Shared by each connection that has a request, a transaction or a result in progress.
     use_lock: RwLock<()>,
 }
@@ -30,6 +37,8 @@ impl Reopener {
             path: path.to_owned(),
             max_row_count,
             written_row_count: AtomicU64::new(0),
+            may_have_marked_rows: AtomicBool::new(false),
+            has_delete_conflict: AtomicBool::new(false),
             use_lock: RwLock::new(()),
         }
     }
@@ -43,9 +52,29 @@ impl Reopener {
             .fetch_add(row_count, Ordering::Relaxed);
     }
 
+    /// Call it before the request's [`DatabaseUse`] ends. It sets the cause of a conflict that a
+    /// reopen may end.
+    pub fn record_error(&self, error: &mut EngineError) {
+        match error.kind {
+            EngineErrorKind::ResourceExhausted => {
+                self.may_have_marked_rows.store(true, Ordering::Relaxed)
+            }
+            EngineErrorKind::Conflict
+                if error.message.contains("Conflict on tuple deletion")
+                    && self.may_have_marked_rows.load(Ordering::Relaxed) =>
+            {
+                self.has_delete_conflict.store(true, Ordering::Relaxed);
+                error.cause.get_or_insert(ErrorCause::MarkedRows);
+                error.message += " A statement that ran out of memory may have left these rows marked: retry after a seal during which no transaction is open";
+            }
+            _ => {}
+        }
+    }
+
     /// Call it right after a checkpoint, when there is no WAL to replay. With `is_due`, the count
     /// of written rows is ignored. Returns whether it reopened.
     pub fn reopen_if_due(&self, instance: &Instance, is_due: bool) -> EngineResult<bool> {
+        let is_due = is_due || self.has_delete_conflict.load(Ordering::Relaxed);
         if !is_due && self.written_row_count.load(Ordering::Relaxed) < self.max_row_count {
             return Ok(false);
         }
@@ -53,6 +82,8 @@ impl Reopener {
             return Ok(false);
         };
         self.written_row_count.store(0, Ordering::Relaxed);
+        self.may_have_marked_rows.store(false, Ordering::Relaxed);
+        self.has_delete_conflict.store(false, Ordering::Relaxed);
         match instance
             .reattach(&self.path)
             .and_then(|()| rebind_indexes(instance))

@@ -122,7 +122,10 @@ impl Session {
         let _call = writer
             .filter(|_| !matches!(request, Request::Checkpoint(_) | Request::CastBatch(..)))
             .map(|writer| writer.checkpoint_threads.start_call());
-        let result = self.dispatch_with_retries(request, rows);
+        let mut result = self.dispatch_with_retries(request, rows);
+        if let (Err(error), Some(writer)) = (&mut result, writer) {
+            writer.reopener.record_error(error);
+        }
         if is_begin && result.is_ok() {
             self.executor.is_in_transaction = true;
             self.executor.cache.confirm_snapshot();
