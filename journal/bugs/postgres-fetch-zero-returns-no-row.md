@@ -3,10 +3,9 @@
 - Id: new
 - Section: answers
 - Rank: 3
-- Status: open
+- Status: fixed
 - Found by: a model that tested the clients and connectors
 - Test: `tests/regressions/test_postgres_literal_is_rounded_to_an_integer.py`
-- Known issue: On the PostgreSQL port, `FETCH 0` returns no row instead of the cursor's current row.
 
 ## Symptom
 
@@ -18,8 +17,8 @@ A cursor keeps no row that it has sent.
 
 ## Fix
 
-Not attempted.
+A cursor keeps its last sent row (crates/frontend/src/postgres/portal.rs). As in PostgreSQL, it has none before the first row, or after a FETCH that reached the end.
 
 ## Cost
 
-None.
+A cursor keeps the batch of that row in memory until it moves on or is closed.

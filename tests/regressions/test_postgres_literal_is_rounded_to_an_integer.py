@@ -42,9 +42,8 @@ def test_char_has_one_character(connections, value):
     check_rows(connections, f"SELECT {value} FROM orders")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the cursor keeps no current row")
 def test_fetch_zero_repeats_the_current_row(connections):
     for connection in connections:
         connection.execute("DECLARE ids CURSOR WITH HOLD FOR SELECT id FROM orders ORDER BY id")
-    check_rows(connections, "FETCH 1 FROM ids")
-    check_rows(connections, "FETCH 0 FROM ids")
+    for count in ["0", "1", "0", "0", "1", "FORWARD 0", "ALL", "0"]:
+        check_rows(connections, f"FETCH {count} FROM ids")

@@ -639,7 +639,7 @@ impl<'a> Connection<'a> {
                     .result
                     .as_mut()
                     .ok_or_else(|| create_missing_portal_error(cursor))?;
-                let row_count = result.send_rows(self.wire, formats, *row_count).await?;
+                let row_count = result.fetch_rows(self.wire, formats, *row_count).await?;
                 self.portals.insert(name, portal);
                 return Ok(format!("FETCH {row_count}"));
             }

@@ -24,6 +24,8 @@ pub struct OpenResult {
     pub schema: SchemaRef,
     batches: BatchStream,
     unsent_rows: Option<RecordBatch>,
+    /// The last row sent, unless the client has since asked for a row beyond the end.
+    current_row: Option<RecordBatch>,
 }
 
 impl OpenResult {
@@ -39,6 +41,7 @@ impl OpenResult {
             schema: rows.schema,
             batches: rows.batches.fuse().boxed(),
             unsent_rows: None,
+            current_row: None,
         })
     }
 
@@ -91,6 +94,22 @@ impl OpenResult {
             .await
     }
 
+    /// As [`Self::send_rows`], but a `max_row_count` of 0 sends the current row again.
+    pub async fn fetch_rows(
+        &mut self,
+        wire: &mut Wire,
+        formats: &Formats,
+        max_row_count: usize,
+    ) -> Result<usize> {
+        match &self.current_row {
+            Some(row) if max_row_count == 0 => {
+                append_rows(&mut wire.output, DATA_ROW, &self.schema, row, formats)?;
+                Ok(1)
+            }
+            _ => self.send_rows(wire, formats, max_row_count).await,
+        }
+    }
+
     async fn send_messages(
         &mut self,
         wire: &mut Wire,
@@ -103,7 +122,11 @@ impl OpenResult {
             let output = &mut wire.output;
             append_rows(output, message_type, &self.schema, &batch, formats)?;
             row_count += batch.num_rows();
+            self.current_row = Some(batch.slice(batch.num_rows() - 1, 1));
             wire.flush_if_full().await?;
+        }
+        if row_count < max_row_count {
+            self.current_row = None;
         }
         Ok(row_count)
     }
