@@ -18,7 +18,8 @@ The driver sends `setInt` and `setLong` alike. `narrow_integers` (crates/fronten
 
 ## Fix
 
-Not attempted. Idempotency keys cover the narrowed values, so another rule would also refuse retries across an upgrade.
+No rule is right for both calls, because the request does not say which one the program made. Narrowing only where a BIGINT fails to bind would change the result types of working `setInt` statements, such as `? + 1`. So it was not attempted.
+Idempotency keys cover the narrowed values, so another rule would also refuse retries across an upgrade.
 
 ## Cost
 

@@ -3,10 +3,9 @@
 - Id: new
 - Section: availability
 - Rank: 3
-- Status: open
+- Status: fixed
 - Found by: a model that checked the changed tests and the fixed entries
 - Test: `tests/regressions/test_type_inference_ignores_the_services_timeout.py`
-- Known issue: On the PostgreSQL port, a long statement with many untyped parameters can be described for many times the service's `--statement-timeout`. Set a timeout for the session or the token.
 
 ## Symptom
 
@@ -18,8 +17,8 @@ The port knows only the timeouts of the session and the token. The service's own
 
 ## Fix
 
-Not attempted.
+The port asks the backend for its timeout, and limits each whole inference to the smallest of the three (crates/frontend/src/postgres/binding/mod.rs).
 
 ## Cost
 
-None.
+One timer for each inference. Not measured.

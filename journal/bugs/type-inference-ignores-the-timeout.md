@@ -18,9 +18,7 @@ An inference asks the backend for up to 256 descriptions. The backend applies th
 ## Fix
 
 The timeout of the session or of its token limits each whole inference, and the statement above fails after 1.0 s. A statement can need a few inferences before its execution, each with the full timeout.
-The service's own `--statement-timeout` is not known to the port, so without one of the other two it still limits only each description.
-
-[What remains of this](type-inference-ignores-the-services-timeout.md) is open.
+The service's own `--statement-timeout` needed [a later fix](type-inference-ignores-the-services-timeout.md).
 
 ## Cost
 

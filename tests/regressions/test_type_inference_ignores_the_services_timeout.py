@@ -1,20 +1,15 @@
 """The service's `--statement-timeout` limits a whole type inference."""
 
 import psycopg
-import pytest
 from psycopg.pq import DiagnosticField
 
 from harness.query import QueryClient
-from tests.regressions.outcome_support import WrongOutcomeError, check_one_of
+from tests.regressions.outcome_support import check_one_of
 
 # Its inference requests the maximum of 256 descriptions, each of which binds all columns.
 SQL = "SELECT " + ", ".join(["$1 + $1"] * 300)
 
 
-# Not strict: on a busy machine, a single description can reach the timeout.
-@pytest.mark.xfail(
-    strict=False, raises=WrongOutcomeError, reason="the timeout limits only each description"
-)
 def test_description_ends_at_the_timeout(start_cluster):
     cluster = start_cluster("--query-arg=--statement-timeout=500ms")
     cluster.seal()

@@ -176,6 +176,11 @@ pub trait Backend: Send + Sync + 'static {
     /// Whether a catalog listing for `principal` includes `table`.
     fn is_table_visible(&self, principal: &Principal, table: &TableName) -> bool;
 
+    /// The limit for every statement, which the timeout of a token or a session can only lower.
+    fn get_statement_timeout(&self) -> Option<Duration> {
+        None
+    }
+
     /// Binds `sql` without running it. A script of several statements has empty schemas.
     async fn describe(&self, context: &RequestContext, sql: &str) -> Result<Description>;
 

@@ -161,6 +161,10 @@ impl Backend for QueryService {
         self.cluster.context().environment.random_u64()
     }
 
+    fn get_statement_timeout(&self) -> Option<Duration> {
+        Some(self.options.statement_timeout)
+    }
+
     fn reserve_memory(&self, token_name: &str, size_bytes: u64) -> Result<Box<dyn Any + Send>> {
         Ok(Box::new(self.client_memory.charge(token_name, size_bytes)?))
     }

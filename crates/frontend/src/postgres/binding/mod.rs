@@ -74,11 +74,13 @@ impl ProbeCache {
 
 /// The backend applies the timeout to each call, and one inference can make hundreds.
 async fn apply_statement_timeout<T>(
+    backend: &dyn Backend,
     context: &RequestContext,
     inference: impl Future<Output = Result<T>>,
 ) -> Result<T> {
     let principal = context.principal.as_ref();
-    let Some(timeout) = principal.and_then(|principal| principal.statement_timeout) else {
+    let timeouts = (principal.and_then(|principal| principal.statement_timeout)).into_iter();
+    let Some(timeout) = timeouts.chain(backend.get_statement_timeout()).min() else {
         return inference.await;
     };
     tokio::time::timeout(timeout, inference).await.map_err(|_| {
@@ -212,7 +214,7 @@ impl Binder<'_> {
             let sources =
                 BTreeSet::from_iter(indexes.iter().map(|index| template.get_type_source(*index)));
             let types = inference.infer_types(Vec::from_iter(sources));
-            let types = apply_statement_timeout(self.context, types).await?;
+            let types = apply_statement_timeout(self.backend, self.context, types).await?;
             let nanosecond_indexes = inference.nanosecond_indexes;
             for index in indexes {
                 let source = template.get_type_source(index);
