@@ -21,7 +21,8 @@ DuckDB's `FilterCombiner` converts the bound to the column's type and widens it 
 Fixed on gateways and query services (crates/engine/src/planner_faults.rs). If the session's zone is not UTC and a statement reaches the word `date`, the engine inspects its bound plan.
 If that casts a TIMESTAMPTZ column to DATE, and a constant upper bound is on a day of more than 24 hours or cannot be evaluated, [that comparison is hidden](date-filter-makes-a-join-a-cross-product.md), or else the statement runs with `enable_optimizer = false`.
 The optimized plan cannot tell, because the faulty filter can replace the scan by an empty result. `disabled_optimizers` is global, so it would slow other connections.
-A statement that DuckDB cannot plan with its parameters, or whose plan is too large, is not checked.
+A statement that DuckDB cannot plan with its parameters, or whose plan is too large, runs without the optimizer if it reaches such a cast's syntax and any table has such a column.
+It ran unchecked at first, and lost the row: beside a NULL text parameter, which is now planned as an untyped NULL, and on a table with an ENUM of 200,000 labels.
 
 The `execute` of the package's readers needs no evaluation of bounds (clients/python/src/pagelayer/planner_faults.py). It plans the statement without `statistics_propagation`, so that the scans stay, and reads their bounds.
 If the UTC offset changes in the day before one, it [hides the comparison](reader-join-beside-a-subquery-is-a-cross-product.md), or else runs the statement without the four rules that call `FilterPushdown`. `join_order` still makes hash joins.

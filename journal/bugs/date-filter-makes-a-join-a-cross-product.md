@@ -6,7 +6,7 @@
 - Status: open
 - Found by: a model that tested the fixes of DuckDB's planner faults
 - Test: `tests/regressions/test_date_filter_makes_a_join_a_cross_product.py`
-- Known issue: If a view, a PIVOT, a write to a partitioned table, a result column without an alias, `nullif`, `IS TRUE` or `CASE ... WHEN day` compares `column::DATE` with a 25-hour day or a bound from a list or from a function such as `split_part`, or with any day for a TIMESTAMPTZ_NS, a server runs the statement without the optimizer, so a join in WHERE may never finish. Write JOIN ... ON, or compare the column with the day's bounds.
+- Known issue: If a view, a PIVOT, a write to a partitioned table, a result column without an alias, `nullif`, `IS TRUE` or `CASE ... WHEN day` compares `column::DATE` with a 25-hour day or a bound from a list or from a function such as `split_part`, or with any day for a TIMESTAMPTZ_NS, a server runs the statement without the optimizer, so a join in WHERE may never finish. So does a query service, outside UTC, for any `column::DATE` on tables with 4 MiB of ENUM labels. Write JOIN ... ON, or compare the column with the day's bounds.
 
 ## Symptom
 
@@ -28,6 +28,9 @@ Still open where that fails: the comparison is in a view's text, in a PIVOT, in 
 - `disabled_optimizers` is safe to change in 2.0.1, but it is global. One client's slow binding would take filter pushdown from all others, or block them behind a lock.
 - `disable_timestamptz_casts` makes the rule's cast fail, but as an exception, and the statement's own cast too.
 - `EXPLAIN (SQL)` inlines views, but DuckDB has since fixed several wrong exports of collations, and it would drop the barriers of secure views.
+- A temporary view that hides the column under its table's name would miss qualified names, and could replace a table of another schema.
+
+A statement without a plan also runs without the optimizer, because nothing shows that its bounds are harmless. On a query service, that is each query with such a cast whose tables' types exceed 4 MiB in the plan.
 
 ## Cost
 

@@ -6,7 +6,7 @@
 - Status: open
 - Found by: a model that tested the documented limitations
 - Test: `tests/regressions/test_failed_allocation_arrives_as_a_value.py`
-- Known issue: While other queries fill a query service's memory, the qualified call `system.main.json_serialize_sql` can return "out of memory" as its value, and the service may end an engine that other tokens share. Omit the qualifier, and repeat a query that fails.
+- Known issue: While other queries fill a query service's memory, the service may end an engine that other tokens share, which fails their queries. Repeat such a query.
 
 ## Symptom
 
@@ -26,8 +26,11 @@ The query is not repeated, because the one that overruns gets the same error. So
 DuckDB's own memory limit refuses an allocation without calling those functions, and that error still arrived as a value, in 2 of 2 runs of the test.
 So during such a statement a temporary macro `json_serialize_sql` raises the error that the value holds (crates/engine/src/planner_faults.rs). Clients cannot call `json_serialize_plan`. The test now always fails on a wrong value.
 
-Still open: a call with the qualifier `system.main` bypasses the macro. And in the first run with the macro, the service ended the engine for its memory, which failed the other token's queries with another error. The test's mark covers only such errors.
+A call with the qualifier `system` bypasses the macro, so it is refused, also in a view or a macro. Removing the qualifier instead would rename a result column, and would not reach into a view.
+
+Still open, without a wrong value: in the first run with the macro, the service ended the engine for its memory, which failed the other token's queries with another error. The test's mark covers only such errors.
+DuckDB does not count its parser's memory, so only an engine for each token would prevent that, which is a redesign.
 
 ## Cost
 
-Such a statement can fail although its own allocations succeeded. Speed not measured.
+Such a statement can fail although its own allocations succeeded. A qualified call, which worked, now always fails. Speed not measured.

@@ -100,6 +100,19 @@ def test_row_matches_beside_a_null_text_parameter(shared_cluster, schema, server
         assert cursor.fetchall() == [(1, True)]
 
 
+def test_row_matches_in_a_table_whose_plan_is_too_large(shared_cluster, schema):
+    shared_cluster.execute(
+        f"CREATE TYPE {schema}.label AS ENUM (SELECT md5(range::VARCHAR) FROM range(200000))",
+        f"CREATE TABLE {schema}.labeled AS SELECT time, NULL::{schema}.label FROM {schema}.events",
+    )
+    shared_cluster.seal()
+    sql = f"SELECT count(*), current_setting('enable_optimizer') FROM {schema}.labeled WHERE "
+    with connect_server(shared_cluster, "query_service") as connection:
+        execute(connection, SET_ZONE)
+        assert execute(connection, f"{sql} time::DATE = '{DAY}'") == [(1, False)]
+        assert execute(connection, f"{sql} time >= DATE '{DAY}'") == [(1, True)]
+
+
 def test_recurring_query_matches_the_row(start_cluster):
     cluster = start_cluster("--query-arg=--reuse-min-rows=0")
     cluster.execute(*list_definitions("main"))

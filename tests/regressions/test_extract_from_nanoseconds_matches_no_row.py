@@ -17,6 +17,11 @@ FILTERS = [
     ("events WHERE date_part(?, time) = ?", ["year", 2020]),
     ("events WHERE date_part('epoch', time) < 1609459200", None),
     ("years WHERE year = 2020", None),
+    ("generated_years WHERE year = 2020", None),
+    ("generated_years WHERE qualified_year = 2020", None),
+    ("generated_years WHERE ? IS NULL AND qualified_year = 2020", [None]),
+    ("events WHERE system.main.date_part('year', time) = 2020", None),
+    ("events WHERE ? IS NULL AND system.date_part('year', time) = 2020", [None]),
 ]
 
 
@@ -29,6 +34,10 @@ def schema(shared_cluster):
             FROM range(500)""",
             f"""CREATE VIEW {schema}.years AS
                 SELECT extract(year FROM time) AS year FROM {schema}.events""",
+            f"""CREATE TABLE {schema}.generated_years (time TIMESTAMP_NS,
+                year AS (extract(year FROM time)),
+                qualified_year AS (system.main.date_part('year', time)))""",
+            f"INSERT INTO {schema}.generated_years FROM {schema}.events",
         )
         shared_cluster.seal()
         yield schema
@@ -71,6 +80,22 @@ def test_reader_matches(shared_cluster, schema, kind):
         query("CREATE TEMP MACRO date_part(part, value) AS 7")
         sql = f"SELECT date_part(1, 2), system.main.date_part('era', time) FROM {schema}.events"
         assert query(sql)[0][0] == 7
+        sql = f"SELECT count(*) FROM {schema}.events WHERE datepart('year', time) = 2020"
+        assert query(sql) == [(366,)]
+
+
+def test_part_matches_beside_a_macro_of_that_name(start_cluster):
+    cluster = start_cluster()
+    cluster.execute(
+        """CREATE TABLE events AS SELECT CAST(DATE '2020-01-01' + range::INTEGER AS TIMESTAMP_NS)
+            AS time FROM range(500)""",
+        "CREATE MACRO datepart(part, value) AS 7",
+    )
+    cluster.seal()
+    for server in SERVERS:
+        with connect_server(cluster, server) as connection:
+            sql = f"SELECT count(*), datepart(1, 2) FROM {YEAR_FILTER}"
+            assert execute(connection, sql) == [(366, 7)]
 
 
 def test_recurring_query_does_not_round_the_time(start_cluster):

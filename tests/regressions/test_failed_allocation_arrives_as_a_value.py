@@ -7,6 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import duckdb
 import pytest
+from adbc_driver_manager import Error
 
 from harness.query import QueryClient, QueryError
 from tests.regressions.guard_support import execute
@@ -68,3 +69,13 @@ def test_other_values_equal_those_of_duckdb(shared_cluster, server):
         expected = reference.execute(sql, ["FROM t"]).fetchall()
         assert execute(connection, sql, ["FROM t"]) == expected
         assert execute(connection, "FROM duckdb_functions() WHERE database_name = 'temp'") == []
+
+
+@pytest.mark.parametrize("server", SERVERS)
+def test_qualified_call_is_refused(shared_cluster, server):
+    with connect_server(shared_cluster, server) as connection:
+        for qualifier in ["system.main", '"SYSTEM"']:
+            with pytest.raises(Error, match="omit the qualifier"):
+                execute(connection, f"SELECT {qualifier}.json_serialize_sql('SELECT 1')")
+        sql = "SELECT main.json_serialize_sql('SELECT 1')->>'error', 'system' AS system"
+        assert execute(connection, sql) == [("false", "system")]

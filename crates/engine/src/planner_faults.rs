@@ -31,8 +31,8 @@ const MAX_NULL_COLUMN_COUNT: usize = 1000;
 const MAX_PIVOT_COUNT: usize = 16;
 
 impl Fault {
-    fn get_workaround_sql(self) -> &'static str {
-        match self {
+    fn get_workaround_sql(self) -> EngineResult<&'static str> {
+        Ok(match self {
             Self::SemiJoin => "SET SESSION nested_loop_join_threshold = 9223372036854775807",
             // The aggregate returns its only input, without statistics.
             Self::NanosecondPart => {
@@ -42,7 +42,7 @@ impl Fault {
                 CREATE OR REPLACE TEMP MACRO datepart(part, ts) AS temp.main.date_part(part, ts)"
             }
             // `disabled_optimizers` would apply to all connections.
-            Self::ZonedCast => "SET SESSION enable_optimizer = false",
+            Self::ZonedCast | Self::UnprotectedNanosecondPart => "SET SESSION enable_optimizer = false",
             Self::EqualInterval => "SET SESSION debug_force_update_to_del_and_insert = true",
             // Without the casts, the arguments would lose their names.
             Self::CaughtAllocation => {
@@ -57,7 +57,12 @@ impl Fault {
                     THEN system.main.error('Out of Memory Error: an allocation failed in the engine while json_serialize_sql ran')
                     ELSE result END), 1)"#
             }
-        }
+            Self::UnprotectedCaughtAllocation => {
+                return Err(EngineError::invalid(
+                    "json_serialize_sql() with the qualifier `system` could return a failed allocation as its value: omit the qualifier",
+                ));
+            }
+        })
     }
 
     fn get_reset_sql(self) -> &'static str {
@@ -66,9 +71,11 @@ impl Fault {
             Self::NanosecondPart => {
                 "DROP MACRO IF EXISTS temp.main.datepart; DROP MACRO IF EXISTS temp.main.date_part"
             }
-            Self::ZonedCast => "RESET SESSION enable_optimizer",
+            Self::ZonedCast | Self::UnprotectedNanosecondPart => "RESET SESSION enable_optimizer",
             Self::EqualInterval => "RESET SESSION debug_force_update_to_del_and_insert",
-            Self::CaughtAllocation => "DROP MACRO IF EXISTS temp.main.json_serialize_sql",
+            Self::CaughtAllocation | Self::UnprotectedCaughtAllocation => {
+                "DROP MACRO IF EXISTS temp.main.json_serialize_sql"
+            }
         }
     }
 }
@@ -101,8 +108,14 @@ impl Workarounds {
             names_sequence_function: approved.names_sequence_function,
             is_in_transaction,
         };
-        let needs_plan = faults.iter().any(|fault| *fault != Fault::CaughtAllocation);
-        let plan = match &suspected.sql {
+        let needs_plan = (faults.iter()).any(|fault| {
+            !matches!(
+                fault,
+                Fault::CaughtAllocation | Fault::UnprotectedCaughtAllocation
+            )
+        });
+        let has_several_faults = faults.len() > 1;
+        let mut plan = match &suspected.sql {
             Some(sql) if needs_plan => planner.plan_statement(sql)?,
             _ => None,
         };
@@ -111,6 +124,12 @@ impl Workarounds {
             let is_triggered = match (fault, &plan, &suspected.sql) {
                 (Fault::SemiJoin, Some(plan), _) => has_node(&plan.root, is_complex_semi_join),
                 (Fault::NanosecondPart, Some(plan), _) => has_node(&plan.root, is_nanosecond_part),
+                (Fault::UnprotectedNanosecondPart, Some(plan), _) => {
+                    has_node(&plan.root, is_unprotected_nanosecond_part)
+                }
+                (Fault::UnprotectedNanosecondPart, None, _) => {
+                    has_column_type(connection, "TIMESTAMP_NS")?
+                }
                 (Fault::EqualInterval, Some(plan), _) => {
                     has_node(&plan.root, updates_interval_in_place)
                 }
@@ -140,13 +159,22 @@ impl Workarounds {
                         None => true,
                     }
                 }
-                // Without the optimizer, a join in WHERE is a cross product.
-                (Fault::ZonedCast, ..) => false,
+                (Fault::ZonedCast, ..) => match suspected.zoned_type_pattern {
+                    Some(pattern) => has_column_type(connection, pattern)?,
+                    None => false,
+                },
                 _ => true,
             };
             if is_triggered {
+                let sql = fault.get_workaround_sql()?;
                 self.0.insert(fault);
-                connection.run(fault.get_workaround_sql())?;
+                connection.run(sql)?;
+                // The later checks need the plan with the macro.
+                if let (Fault::NanosecondPart, Some(_), Some(sql)) = (fault, &plan, &suspected.sql)
+                    && has_several_faults
+                {
+                    plan = planner.plan_statement(sql)?;
+                }
             }
         }
         Ok(replacement)
@@ -244,6 +272,13 @@ fn format_null_columns(connection: &Connection, sql: &str) -> EngineResult<Strin
     Ok(format!(", (SELECT {})", columns.join(", ")))
 }
 
+/// Whether the definition of any table matches the regular expression `type_pattern`.
+fn has_column_type(connection: &Connection, type_pattern: &str) -> EngineResult<bool> {
+    let sql = "SELECT 1 FROM system.main.duckdb_tables()
+        WHERE system.main.regexp_matches(sql, ?::VARCHAR) LIMIT 1";
+    connection.has_rows(sql, &[type_pattern])
+}
+
 fn has_node(root: &Value, matches: fn(&Value) -> bool) -> bool {
     let mut is_found = false;
     visit_nodes(root, &mut |node| is_found |= matches(node));
@@ -280,4 +315,10 @@ fn is_complex_semi_join(node: &Value) -> bool {
 fn is_nanosecond_part(node: &Value) -> bool {
     node["positional_arguments"] == 2
         && matches!(get_items(&node["children"]), [value] if get_type(value)["id"] == "TIMESTAMP_NS")
+}
+
+/// False for the call in the macro of [`Fault::NanosecondPart`].
+fn is_unprotected_nanosecond_part(node: &Value) -> bool {
+    let path = &node["children"][0]["case_checks"][0]["then_expr"]["qname"]["path"];
+    is_nanosecond_part(node) && get_items(path) != ["system", "main", "list_aggregate"]
 }

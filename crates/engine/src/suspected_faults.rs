@@ -1,17 +1,31 @@
 //! The faults of DuckDB that the guard suspects in a statement, and that `planner_faults` avoids.
 
+/// Phrases that the guard lists among the words that a statement reaches.
+pub mod phrases {
+    /// A cast of anything but a string to DATE, or to a TIMESTAMP with fewer digits.
+    pub const COARSE_TIME_CAST: &str = "::date";
+    pub const TIMESTAMP_CAST: &str = "::timestamp";
+    /// A qualified call bypasses the temporary macro of a workaround.
+    pub const QUALIFIED_DATE_PART: &str = "system.date_part";
+    pub const QUALIFIED_SERIALIZER: &str = "system.json_serialize_sql";
+}
+
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Fault {
     /// With a residual condition, the IEJoin of a semi or anti join loses NULLs and rows.
     SemiJoin,
     /// `date_part` reads the statistics of a TIMESTAMP_NS value as microseconds.
     NanosecondPart,
+    /// The same, in a call that does not resolve to the macro that avoids it.
+    UnprotectedNanosecondPart,
     /// For a filter such as `column::DATE <= day` on a time with a zone, the scan skips matching rows.
     ZonedCast,
     /// An update in place skips an INTERVAL that equals the stored one, as '30 days' equals '1 month'.
     EqualInterval,
     /// An allocation that the memory limit refuses becomes the value of `json_serialize_sql`.
     CaughtAllocation,
+    /// The same, in a call that does not resolve to the macro that avoids it.
+    UnprotectedCaughtAllocation,
 }
 
 /// The faults that a statement may trigger, by the words that it reaches.
@@ -20,4 +34,6 @@ pub struct SuspectedFaults {
     pub faults: Vec<Fault>,
     /// The statement, as DuckDB can plan it. `None` if its plan is too large to inspect.
     pub sql: Option<String>,
+    /// Matches the names of the types for which its casts are faulty. `None` if it has no such cast.
+    pub zoned_type_pattern: Option<&'static str>,
 }

@@ -8,11 +8,21 @@ use super::references::{Reference, References, Scanner, normalize_name, split_na
 use crate::catalog::entries::restore_view_statements;
 use crate::duckdb::Connection;
 use crate::sql::TokenCursor;
+use crate::suspected_faults::phrases::*;
 
 /// It is on every search path.
 const DEFAULT_SCHEMA: &str = "main";
 /// A table's name reaches these words of its generated columns, which may trigger a planner fault.
-const GENERATED_COLUMN_WORDS: [&str; 5] = ["date", "date_part", "datepart", "extract", "timestamp"];
+const GENERATED_COLUMN_WORDS: [&str; 8] = [
+    "date",
+    "date_part",
+    "datepart",
+    "extract",
+    "timestamp",
+    COARSE_TIME_CAST,
+    QUALIFIED_DATE_PART,
+    TIMESTAMP_CAST,
+];
 
 /// What each view, macro and trigger mentions. Entries are only added, so they cover the catalog
 /// of every connection and transaction.

@@ -55,7 +55,7 @@ use crate::index_records::check_unique_indexes;
 use crate::new_views::ViewChange;
 use crate::partition::{self, PartitionStatement, Rewrite};
 use crate::sql::TokenCursor;
-use crate::suspected_faults::{Fault, SuspectedFaults};
+use crate::suspected_faults::{Fault, SuspectedFaults, phrases};
 
 const SERIALIZING_FUNCTIONS: &[&str] = &["json_serialize_sql", "json_serialize_plan"];
 
@@ -280,6 +280,7 @@ impl Guard {
             let suspected = (approved.suspected_faults).get_or_insert_with(|| SuspectedFaults {
                 faults: Vec::new(),
                 sql: (!approved.names_sequence_function).then(|| planned.sql.to_owned()),
+                zoned_type_pattern: None,
             });
             suspected.faults.push(Fault::EqualInterval);
         }
@@ -318,15 +319,17 @@ impl Guard {
 
     fn list_suspected_faults(&self, sql: &str, reached: &References) -> Option<SuspectedFaults> {
         let has_any = |words: &[&str]| words.iter().any(|word| reached.has_word(word));
+        let calls_date_part = has_any(&["extract", "date_part", "datepart"]);
         // The workaround would hide a user's macro.
-        let calls_date_part = has_any(&["extract", "date_part", "datepart"])
-            && !self.has_macro("date_part")
-            && !self.has_macro("datepart");
+        let has_date_part_macro =
+            calls_date_part && (self.has_macro("date_part") || self.has_macro("datepart"));
         let calls_serializer =
             reached.calls_any(&["json_serialize_sql"]) && !self.has_macro("json_serialize_sql");
         let faults = [
             has_any(&["semi", "anti"]).then_some(Fault::SemiJoin),
-            calls_date_part.then_some(Fault::NanosecondPart),
+            (calls_date_part && !has_date_part_macro).then_some(Fault::NanosecondPart),
+            (has_date_part_macro || has_any(&[phrases::QUALIFIED_DATE_PART]))
+                .then_some(Fault::UnprotectedNanosecondPart),
             has_any(&[
                 "date",
                 "datetime",
@@ -337,11 +340,16 @@ impl Guard {
             ])
             .then_some(Fault::ZonedCast),
             calls_serializer.then_some(Fault::CaughtAllocation),
+            has_any(&[phrases::QUALIFIED_SERIALIZER]).then_some(Fault::UnprotectedCaughtAllocation),
         ];
         let faults = Vec::from_iter(faults.into_iter().flatten());
         (!faults.is_empty()).then(|| SuspectedFaults {
             faults,
             sql: Some(sql.to_owned()),
+            zoned_type_pattern: match has_any(&[phrases::COARSE_TIME_CAST]) {
+                true => Some("TIMESTAMP WITH TIME ZONE|TIMESTAMPTZ"),
+                false => has_any(&[phrases::TIMESTAMP_CAST]).then_some("TIMESTAMPTZ_NS"),
+            },
         })
     }
 

@@ -16,6 +16,7 @@ pub use super::syntax::normalize_name;
 use crate::catalog::{get_items, serialize_query};
 use crate::duckdb::{Connection, TokenType};
 use crate::sql::{TokenCursor, get_plain_string, is_number, is_string};
+use crate::suspected_faults::phrases::*;
 
 /// Each ambiguous name costs one more parse of the statement.
 pub const MAX_PROBE_COUNT: usize = 64;
@@ -27,7 +28,7 @@ const MAX_TEXT_DEPTH: usize = 16;
 pub enum Reference {
     /// A word or a string, which may name a table or a view.
     Name(String),
-    /// A word that names no table or view, such as a reserved word or an operator.
+    /// A word that names no table or view, such as a reserved word or an operator, or a phrase.
     Keyword(String),
     /// A schema in which names may resolve, such as that of the statement's target.
     Schema(String),
@@ -62,6 +63,28 @@ fn list_table_names(node: &Value) -> Vec<String> {
     let nested_names = fields.chain(get_items(node)).flat_map(list_table_names);
     let name = node["table_name"].as_str().map(normalize_name);
     name.into_iter().chain(nested_names).collect()
+}
+
+/// The phrase that ends with `name` at `index`, if it can trigger a fault of DuckDB.
+fn find_fault_phrase(cursor: &TokenCursor, index: usize, name: &str) -> Option<String> {
+    let get_previous = |distance| cursor.get(index.checked_sub(distance)?);
+    let is_previous = |distance, word: &str| {
+        get_previous(distance).is_some_and(|token| normalize_name(token.text) == word)
+    };
+    let has_arguments = cursor.is_at(index + 1, &["("]);
+    let is_cast =
+        (is_previous(1, "::") || is_previous(1, "as")) && !get_previous(2).is_some_and(is_string);
+    let is_qualified = is_previous(1, ".")
+        && (is_previous(2, "system") || (is_previous(3, ".") && is_previous(4, "system")));
+    let phrase = match name {
+        "date" | "datetime" | "timestamp" if has_arguments => COARSE_TIME_CAST,
+        "date" | "timestamp_ms" | "timestamp_s" if is_cast => COARSE_TIME_CAST,
+        "datetime" | "timestamp" | "timestamp_us" if is_cast => TIMESTAMP_CAST,
+        "date_part" | "datepart" if is_qualified => QUALIFIED_DATE_PART,
+        "json_serialize_sql" if is_qualified && has_arguments => QUALIFIED_SERIALIZER,
+        _ => return None,
+    };
+    Some(phrase.to_owned())
 }
 
 /// `text` and each of its dot-separated parts, normalized.
@@ -231,6 +254,7 @@ impl Scanner {
             {
                 references.insert(Reference::Description);
             }
+            references.extend(find_fault_phrase(cursor, index, &name).map(Reference::Keyword));
             if !cursor.is_at(index + 1, &["("]) {
                 let is_operator = token.token_type == TokenType::DUCKDB_V2_TOKEN_TYPE_OPERATOR;
                 references.insert(match is_keyword || is_operator {
