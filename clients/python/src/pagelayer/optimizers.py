@@ -1,8 +1,11 @@
 """The optimizer rules of DuckDB that are known to return wrong rows."""
 
+import collections
 import contextlib
 import threading
-from collections.abc import Iterator
+import time
+from collections.abc import Callable, Iterator
+from typing import TypeVar
 
 import duckdb
 
@@ -17,6 +20,8 @@ FAULTY_OPTIMIZERS = {
     "partial_aggregate_pushdown": (2, 0),
 }
 DUCKDB_VERSION = tuple(int(part) for part in duckdb.__version__.split(".")[:2])
+
+Value = TypeVar("Value")
 
 
 def add_faulty_optimizers(disabled_optimizers: str) -> str:
@@ -33,10 +38,33 @@ class OptimizerSwitch:
 
     def __init__(self, root: duckdb.DuckDBPyConnection) -> None:
         self._root = root
-        self._lock = threading.Lock()
+        self._lock = threading.Condition()
         # With each name once for each statement that needs it.
         self._disabled_names: list[str] = []
+        # By name, the number of calls of `disable` so far.
+        self._disable_counts = collections.Counter[str]()
         self._original_setting = ""
+
+    def run_with_rule(
+        self, name: str, function: Callable[[], Value], timeout_seconds: float
+    ) -> Value | None:
+        """Returns the result of a call of `function` during which no thread disabled rule `name`.
+
+        Returns None if no such call could start within `timeout_seconds`.
+        """
+        deadline = time.monotonic() + timeout_seconds
+        while (remaining_seconds := deadline - time.monotonic()) > 0:
+            with self._lock:
+                if not self._lock.wait_for(
+                    lambda: name not in self._disabled_names, remaining_seconds
+                ):
+                    break
+                disable_count = self._disable_counts[name]
+            result = function()
+            with self._lock:
+                if self._disable_counts[name] == disable_count:
+                    return result
+        return None
 
     @contextlib.contextmanager
     def disable(self, names: list[str]) -> Iterator[None]:
@@ -46,6 +74,7 @@ class OptimizerSwitch:
                 if not self._disabled_names:
                     query = "SELECT system.main.current_setting('disabled_optimizers')"
                     [(self._original_setting,)] = cursor.execute(query).fetchall()
+                self._disable_counts.update(names)
                 self._write_setting(cursor, self._disabled_names + names)
                 self._disabled_names += names
             try:
@@ -55,6 +84,7 @@ class OptimizerSwitch:
                     for name in names:
                         self._disabled_names.remove(name)
                     self._write_setting(cursor, self._disabled_names)
+                    self._lock.notify_all()
 
     def _write_setting(self, cursor: duckdb.DuckDBPyConnection, names: list[str]) -> None:
         value = ",".join([self._original_setting, *names])

@@ -38,6 +38,8 @@ PUSHDOWN_OPTIMIZERS = [
     # Without them, its join with a long IN list would leave a join in WHERE a cross product.
     "in_clause",
 ]
+# How long a check waits for other threads to restore them. Then it takes the workaround unchecked.
+PUSHDOWN_TIMEOUT_SECONDS = 1
 ZONED_TYPES = ("TIMESTAMP WITH TIME ZONE", "TIMESTAMPTZ_NS")
 SCAN_BOUND_PATTERN = re.compile(
     rf"optional: \(.*? [<>]= '([^']*)'::({'|'.join(ZONED_TYPES)})\)", re.DOTALL
@@ -245,9 +247,16 @@ class StatementExecutor:
 
     def _may_have_wrong_bound(self, sql: str, parameters: object) -> bool:
         """For a filter on a cast of a column, a scan skips what is outside the converted bound."""
-        # With statistics, the wrong bound can remove the scan from the plan.
-        with self._optimizer_switch.disable(["statistics_propagation"]):
-            operators = self._list_operators(sql, parameters)
+
+        def list_operators() -> list[Node] | None:
+            # With statistics, the wrong bound can remove the scan from the plan.
+            with self._optimizer_switch.disable(["statistics_propagation"]):
+                return self._list_operators(sql, parameters)
+
+        # While another thread's statement runs without the pushdown, no plan has a bound.
+        operators = self._optimizer_switch.run_with_rule(
+            "filter_pushdown", list_operators, PUSHDOWN_TIMEOUT_SECONDS
+        )
         if operators is None:
             return True
         filters = [text for node in operators for text in list_texts(node.get("Filters"))]
