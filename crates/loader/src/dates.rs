@@ -45,9 +45,23 @@ pub struct TimeText<'a> {
     pub zone: Option<&'a str>,
 }
 
+/// Whether `zone` is an offset without seconds that is west of every time zone, as the end of the
+/// range `13:00-17:00` is. Only local mean times, which have seconds, lie there.
+pub fn is_impossible_offset(zone: &str) -> bool {
+    let rest = zone.trim().strip_prefix('-').filter(|rest| *rest >= "12");
+    rest.map(|rest| rest.replace(':', ""))
+        .is_some_and(|digits| {
+            matches!(digits.len(), 2 | 4)
+                && (format!("{digits:0<4}").parse::<u16>()).is_ok_and(|offset| offset > 1200)
+        })
+}
+
 pub fn parse_time(text: &str) -> Option<TimeText<'_>> {
     let captures = TIME.captures(text)?;
     let get_group = |index| captures.get(index).map(|group| group.as_str());
+    if get_group(5).is_some_and(is_impossible_offset) {
+        return None;
+    }
     let hour = match (get_group(1)?.parse().ok()?, get_group(4)) {
         (hour @ 0..24, None) => hour,
         (hour @ 1..=12, Some(half)) => {

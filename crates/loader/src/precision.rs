@@ -4,6 +4,7 @@ use pagelayer_duckdb::cast::shorten;
 use pagelayer_engine_protocol::files::DecimalSeparator;
 use pagelayer_engine_protocol::types::{EngineError, quote_identifier, quote_string};
 
+use super::dates::is_impossible_offset;
 use super::numbers::{Number, is_non_finite, parse_number};
 
 pub const FRACTION_PROBLEM: &str = "is not an exact integer";
@@ -218,6 +219,9 @@ impl Category {
                 .eq_ignore_ascii_case(name)
         });
         match time.split_once('.') {
+            _ if is_impossible_offset(zone) => Err(
+                "has a UTC offset west of -12:00, and may be a range of times: correct it, or use a VARCHAR column",
+            ),
             _ if !has_zone && !is_utc && !time.is_empty() => Err(
                 "has a UTC offset or time zone, which the column's type would drop: use a TIMESTAMPTZ or TIMETZ column",
             ),
