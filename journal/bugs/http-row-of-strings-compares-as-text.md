@@ -21,7 +21,7 @@ A string, array or object parameter that is a field of a compared row becomes `C
 That covers `=`, `<>`, `IS DISTINCT FROM`, IN lists and `CASE ... WHEN`, nested rows, and a struct column as the other row. It needs no description.
 [The PostgreSQL port's inference](row-equality-compares-text.md) was not reused, because it gives PostgreSQL's types, which have no structs.
 
-A list or struct literal around a string parameter, as in `times = [?]`, holds a VARCHAR, as it does with a string literal in DuckDB.
+A list or struct literal around a string parameter, as in `times = [?]`, is [another bug](http-string-in-a-list-compares-as-text.md).
 
 ## Cost
 

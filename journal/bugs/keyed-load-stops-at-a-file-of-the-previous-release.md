@@ -19,6 +19,8 @@ A key of 0.3.0 has only the fingerprint of the rows, and no hash of the file, so
 ## Fix
 
 None. Skipping the file by its key alone would hide a file that has changed since, and parsing it by the old rules would need the old loader.
+Going on with the later files and failing at the end was considered too. The gateway's refusal does not tell such a file from one that was never loaded, so that needs a new field in the reply, and was not attempted.
+It occurs only while the keys of 0.3.0 are retained, which is for an hour after the upgrade by default.
 
 ## Cost
 

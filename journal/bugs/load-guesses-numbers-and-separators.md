@@ -20,7 +20,7 @@ Ties between delimiters went to the comma, a possible list decided the decimal s
 
 Fixed: a tie asks for `delimiter`, a possible list asks for `decimal`, numeric dates take no commas, and spreadsheet errors count as one outlier, even beside a single number. The word `epoch` in a nested value, which DuckDB takes for a date, is refused.
 
-`1.234` between commas was made to ask for `decimal` too, because it has the same bytes as a fraction and as a grouped integer. That [refused ordinary files](load-refuses-three-decimal-places.md), and was undone. The grouped integers are [a bug of their own](fractional-column-takes-grouped-digits.md).
+`1.234` between commas was made to ask for `decimal` too, because it has the same bytes as a fraction and as a grouped integer. That [refused ordinary files](load-refuses-three-decimal-places.md), and was undone. The grouped integers are [a bug of their own](fractional-column-takes-grouped-digits.md), so the original script fails on them again.
 
 Open: the versions `1.10`, `1.11` and `2.10` have the same bytes as prices, so no rule can tell them apart. DOUBLE stays, because it stores no wrong value for either: at a fixed scale, distinct versions stay distinct and in order, and `printf('%.2f')` restores their text. With mixed scales that fails, and the file is refused. Refusing this form too would refuse most small price lists. Inferring DECIMAL would keep `1.10`, but would change the types of existing jobs and refuse a later file with more decimals.
 

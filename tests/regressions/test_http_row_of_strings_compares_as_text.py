@@ -4,6 +4,7 @@ import json
 
 import pytest
 
+from tests.regressions.outcome_support import WrongOutcomeError, check_one_of
 from tests.regressions.test_json_array_parameter_matches_substrings import post_sql
 from tests.test_http import send
 
@@ -65,3 +66,21 @@ def test_quadratic_comparison_is_refused(shared_cluster):
     body = json.dumps({"sql": sql, "parameters": [TIME]})
     status, reply = send(shared_cluster, "/v1/sql", body, {"content-type": "application/json"})
     assert (status, "the compared rows are too long" in reply["error"]) == (400, True)
+
+
+@pytest.mark.xfail(strict=True, raises=WrongOutcomeError, reason="only rows are rewritten")
+@pytest.mark.parametrize("condition", ["[time] = [?]", "key = {'id': 1, 'time': ?}"])
+def test_string_in_a_list_or_struct_matches(shared_cluster, condition):
+    sql = f"SELECT id FROM {TABLE} WHERE {condition}"
+    uri = shared_cluster.endpoints.http_uris[0]
+    check_one_of(post_sql(shared_cluster, uri, sql, [TIME]), [{"id": 1}], None)
+
+
+@pytest.mark.parametrize(
+    ("condition", "value"), [("[time] = ?", [TIME]), ("key = ?", {"id": 1, "time": TIME})]
+)
+def test_whole_list_or_struct_matches(shared_cluster, condition, value):
+    sql = f"SELECT id FROM {TABLE} WHERE {condition}"
+    assert post_sql(shared_cluster, shared_cluster.endpoints.http_uris[0], sql, [value]) == [
+        {"id": 1}
+    ]
