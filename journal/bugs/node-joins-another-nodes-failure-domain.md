@@ -20,6 +20,7 @@ From the code only: `crates/client/src/pages/writer.rs:280` counts two assigned 
 
 The leader refuses a registration whose new failure domain would leave the active nodes fewer than three, and the node exits with that message.
 Two copies can still share a domain until they have moved, which waits while the third domain is down, and a cluster of 0.3.0 may already have only two. `status` now reports both as `failure_domain_shared`.
+The page writer did count two such copies as durable. It now always waits for two domains (`two_copies_in_one_failure_domain_are_not_durable` in crates/testing).
 
 ## Cost
 

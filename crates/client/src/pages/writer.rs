@@ -229,7 +229,7 @@ fn choose_substitutes(view: &ClusterView, replicas: &[NodeId], page_id: PageId) 
     let nodes = replicas
         .iter()
         .filter_map(|node_id| view.storage_nodes.get(node_id));
-    let mut domains = Vec::from_iter(
+    let mut domains = BTreeSet::from_iter(
         nodes
             .filter(|node| node.is_up)
             .map(|node| &node.failure_domain),
@@ -245,8 +245,7 @@ fn choose_substitutes(view: &ClusterView, replicas: &[NodeId], page_id: PageId) 
     candidates.rotate_left(first_index);
     let mut substitutes = Vec::new();
     for (node_id, node) in candidates {
-        if domains.len() < 2 && !domains.contains(&&node.failure_domain) {
-            domains.push(&node.failure_domain);
+        if domains.len() < 2 && domains.insert(&node.failure_domain) {
             substitutes.push(*node_id);
         }
     }
@@ -267,7 +266,6 @@ impl PageReplicator {
         let mut started_nodes = BTreeSet::new();
         let mut failures = BTreeMap::new();
         let mut holder_ids = Vec::new();
-        let mut has_substitutes = false;
         loop {
             let view = self.cluster.view();
             let replicas = Vec::from_iter(view.get_replicas(page.id).into_iter().flatten());
@@ -276,14 +274,12 @@ impl PageReplicator {
                     .get(node_id)
                     .map(|node| &node.failure_domain)
             });
-            // A substitute can be in the failure domain of a replica that has returned.
-            if holder_ids.len() >= 2
-                && (!has_substitutes || BTreeSet::from_iter(domains).len() >= 2)
-            {
+            // A substitute can be in the failure domain of a replica that has returned, and a
+            // replica can have changed its domain.
+            if BTreeSet::from_iter(domains).len() >= 2 {
                 break;
             }
             let substitutes = choose_substitutes(&view, &replicas, page.id);
-            has_substitutes |= !substitutes.is_empty();
             for node_id in replicas.into_iter().chain(substitutes) {
                 if started_nodes.insert(node_id) {
                     let is_retry = failures.contains_key(&node_id);

@@ -1,7 +1,8 @@
 use std::time::Duration;
 
-use pagelayer_core::BootId;
+use pagelayer_client::PageWriter;
 use pagelayer_core::disk::Disk;
+use pagelayer_core::{BootId, Epoch, PageId};
 use pagelayer_rpc::protocol::metadata::{DrainStorageNode, RegisterStorageNode, RemoveStorageNode};
 use pagelayer_testing::{MemoryDisk, get_storage_name, wait_until};
 use tokio::time::sleep;
@@ -230,4 +231,45 @@ async fn a_page_is_not_lost_while_its_unassigned_holder_is_down() {
     );
     fixture.cluster.start_storage_node(0).await;
     fixture.verify_latest().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn two_copies_in_one_failure_domain_are_not_durable() {
+    let mut fixture = Fixture::start(4).await;
+    fixture.database.seal(0..10).await.unwrap();
+    fixture.wait_until_reconciled(&[]).await;
+    fixture.cluster.stop_storage_node(2);
+    fixture.cluster.stop_storage_node(3);
+    wait_until("two nodes are down", async || {
+        let nodes = fixture.cluster.get_status().await.view.storage_nodes;
+        nodes.values().filter(|node| node.is_up).count() == 2
+    })
+    .await;
+    let view = fixture.cluster.get_status().await.view;
+    let [(first_id, first), (second_id, second)] = [0, 1].map(|index| {
+        let mut nodes = view.storage_nodes.iter();
+        (nodes.find(|(_, node)| node.name == get_storage_name(index))).unwrap()
+    });
+    let request = RegisterStorageNode {
+        name: first.name.clone(),
+        address: first.address.clone(),
+        failure_domain: second.failure_domain.clone(),
+        boot_id: first.boot_id,
+    };
+    fixture.client.call(request).await.unwrap();
+    let view = fixture.client.refresh_view().await.unwrap();
+    let writer = (1000..2000)
+        .map(|epoch| PageWriter::new(&fixture.client, Epoch(epoch)))
+        .find(|writer| {
+            let (epoch, sequence) = (writer.epoch(), writer.next_sequence());
+            let replicas = view.get_replicas(PageId { epoch, sequence }).unwrap();
+            replicas.contains(first_id) && replicas.contains(second_id)
+        })
+        .unwrap();
+
+    writer.write(vec![1; 100].into()).await;
+    let timeout = Duration::from_secs(10);
+    assert!(tokio::time::timeout(timeout, writer.flush()).await.is_err());
+    fixture.cluster.start_storage_node(2).await;
+    writer.flush().await.unwrap();
 }
