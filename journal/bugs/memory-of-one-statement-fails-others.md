@@ -32,6 +32,8 @@ The first version had two faults. It read its measurement as a HUGEINT, which th
 And overlapping commits each added to the other's limit, without a bound. With those faults, `runaway_script_causes_failover` passed two of three runs, and the 20 s test eight of nine, against none of two and none of three before.
 Without them, each passed its one run.
 
+**Rollbacks** of writes get [the same reserve](rollback-runs-out-of-memory.md), and the same race remains. Beside two endless aggregates at a limit of 64 MiB, repeated rollbacks of an UPDATE ended the term in one of two runs of 40 s, against three of three before.
+
 ## Cost
 
 A gateway refuses variables beyond 512 MiB plus a quarter of its memory limit, which 0.3.0 accepted. Each `SET VARIABLE` converts the session's variables to text.

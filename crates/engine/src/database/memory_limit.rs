@@ -45,7 +45,8 @@ pub enum ReserveKind {
     Commit,
     /// Also a replay.
     Checkpoint,
-    /// A commit or a checkpoint beside a statement that may be about to reach the current limit.
+    /// A commit or a checkpoint beside a statement that may be about to reach the current limit, and
+    /// the rollback of a write.
     Headroom,
 }
 

@@ -264,7 +264,11 @@ impl StatementExecutor {
 
     /// A writer's connection has no transaction afterwards, unless the error is fatal.
     pub fn rollback(&self) -> EngineResult<()> {
-        self.writes.take();
+        let writes = self.writes.take();
+        // Undoing changes loads their undo data, and a failure of that invalidates the database.
+        let _reserve = (self.get_memory_limit())
+            .filter(|_| writes.has_unknown_tables || !writes.tables.is_empty())
+            .map(|limit| limit.reserve(ReserveKind::Headroom));
         let end_transaction = || match self.run_rollback() {
             Err(error) if error.has_cause(ErrorCause::NoTransaction) => Ok(()),
             result => result,
