@@ -77,6 +77,8 @@ impl Scanner {
             UNION ALL SELECT 'trigger', schema_name, table_name, sql, false FROM system.main.duckdb_triggers()
             UNION ALL SELECT 'table', schema_name, table_name, sql, false FROM system.main.duckdb_tables()
                 WHERE system.main.contains(sql, 'GENERATED ALWAYS')
+            UNION ALL SELECT 'type', schema_name, type_name, 'DATE', false FROM system.main.duckdb_types()
+                WHERE NOT internal AND system.main.regexp_matches(logical_type, '^(DATE|TIMESTAMP)')
             UNION ALL SELECT function_type, schema_name, function_name, macro_definition, internal
                 FROM system.main.duckdb_functions() WHERE macro_definition IS NOT NULL";
         let mut definitions = Definitions::default();
@@ -186,6 +188,11 @@ impl Scanner {
                     (GENERATED_COLUMN_WORDS.into_iter()).filter(|word| references.has_word(word));
                 let keywords = words.map(|word| Reference::Keyword(word.to_owned()));
                 return definitions.add(Reference::Name(name), keywords.collect());
+            }
+            // It may be an alias of DATE, also through another alias.
+            "type" if !references.has_word("enum") => {
+                let keyword = Reference::Keyword("date".to_owned());
+                return definitions.add(Reference::Name(name), [keyword].into());
             }
             "trigger" => (Reference::Write(name), None),
             "macro" | "table_macro" | "function" => {

@@ -80,6 +80,8 @@ fn find_fault_phrase(cursor: &TokenCursor, index: usize, name: &str) -> Option<S
         "date" | "datetime" | "timestamp" if has_arguments => COARSE_TIME_CAST,
         "date" | "timestamp_ms" | "timestamp_s" if is_cast => COARSE_TIME_CAST,
         "datetime" | "timestamp" | "timestamp_us" if is_cast => TIMESTAMP_CAST,
+        // It can cast to a type that the statement does not name.
+        "cast_to_type" => "date",
         "date_part" | "datepart" if is_qualified => QUALIFIED_DATE_PART,
         "json_serialize_sql" if is_qualified && has_arguments => QUALIFIED_SERIALIZER,
         _ => return None,
