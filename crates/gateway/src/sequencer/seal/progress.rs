@@ -92,16 +92,19 @@ impl Seals {
         &self,
         commit_sequence: CommitSequence,
     ) -> Result<()> {
-        let find_snapshot = || {
-            (self.runtime.store.get_newest_snapshot()).filter(|snapshot| {
+        // Only a seal of this term holds a recovered write whose commit record was lost.
+        let find_snapshot = |progress: &SealProgress| {
+            let newest = (progress.snapshot).and(self.runtime.store.get_newest_snapshot());
+            newest.filter(|snapshot| {
                 snapshot.commit_sequence >= commit_sequence && !has_wal(snapshot)
             })
         };
-        self.wait_for_seal(|progress| {
-            progress.running_request_number.is_none() || find_snapshot().is_some()
-        })
-        .await;
-        match find_snapshot() {
+        let progress = self
+            .wait_for_seal(|progress| {
+                progress.running_request_number.is_none() || find_snapshot(progress).is_some()
+            })
+            .await;
+        match find_snapshot(&progress) {
             Some(snapshot) => Ok(self.runtime.store.wait_until_published(snapshot.id).await?),
             None => self.request_seal().await.map(drop),
         }

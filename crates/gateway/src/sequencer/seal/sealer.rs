@@ -335,12 +335,14 @@ impl Sealer<'_> {
                 .is_none_or(|seal| last_position > seal.commit_sequence)
     }
 
-    /// Whether the newest snapshot has no WAL, and holds every write.
+    /// Whether the newest snapshot has no WAL, and holds every write. One of an earlier term may lack a
+    /// recovered write whose commit record was lost.
     fn is_snapshot_current(&self) -> bool {
         let SealContext { runtime, log, .. } = self.context;
-        runtime.store.get_newest_snapshot().is_some_and(|snapshot| {
-            log.get_last_commit_sequence() <= snapshot.commit_sequence && !has_wal(&snapshot)
-        })
+        self.committed.is_some()
+            && runtime.store.get_newest_snapshot().is_some_and(|snapshot| {
+                log.get_last_commit_sequence() <= snapshot.commit_sequence && !has_wal(&snapshot)
+            })
     }
 
     async fn capture_checkpoint(&mut self) -> Result<StageOutcome> {
