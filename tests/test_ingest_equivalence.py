@@ -111,7 +111,17 @@ def define_columns(cases):
 def insert_embedded(embedded, columns, rows):
     embedded.execute(f"CREATE OR REPLACE TABLE expected ({columns})")
     embedded.register("batch", rows)
-    embedded.execute("INSERT INTO expected BY NAME SELECT * FROM batch")
+    # DuckDB's own casts of zoned nanoseconds to these types ignore the session's zone.
+    target_types = map(str, embedded.table("expected").types)
+    expressions = [
+        f"{name}::TIMESTAMPTZ AS {name}"
+        if str(source) == "TIMESTAMPTZ_NS" and target in ("TIMESTAMP_S", "TIME WITH TIME ZONE")
+        else name
+        for name, source, target in zip(
+            rows.column_names, embedded.table("batch").types, target_types, strict=True
+        )
+    ]
+    embedded.execute(f"INSERT INTO expected BY NAME SELECT {', '.join(expressions)} FROM batch")
 
 
 def read_texts(connection, table):

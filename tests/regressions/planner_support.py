@@ -1,11 +1,13 @@
 """Runs a query on each engine that pagelayer opens, for the tests of DuckDB's planner faults."""
 
 import contextlib
+import functools
 
 from pagelayer import Reader, SharedReader
 from pagelayer.sqlalchemy import create_engine
 
 from harness.query import QueryClient
+from tests.regressions.guard_support import execute
 
 SERVERS = ["gateway", "query_service"]
 READERS = ["reader", "shared_reader", "sqlalchemy"]
@@ -42,3 +44,14 @@ def open_reader(cluster, kind, **config):
             reader = stack.enter_context(shared.connect(cluster.seal()))
         target = reader.connection if kind == "stock" else reader
         yield lambda sql, parameters=None: target.execute(sql, parameters).fetchall()
+
+
+@contextlib.contextmanager
+def open_engine(cluster, kind, **config):
+    """As `open_reader`, and also for a server."""
+    if kind in SERVERS:
+        with connect_server(cluster, kind) as connection:
+            yield functools.partial(execute, connection)
+    else:
+        with open_reader(cluster, kind, **config) as query:
+            yield query

@@ -123,6 +123,28 @@ impl Plan {
         });
     }
 
+    /// Whether `date_trunc` of a TIMESTAMPTZ is compared with a constant. DuckDB turns that into a
+    /// range of the column, which is wrong at a local time that occurs twice.
+    pub fn has_truncation_bound(&mut self) -> bool {
+        let is_truncation = |node: &Expression| {
+            matches!(&node.kind, Kind::Function(name) if matches!(&**name, "date_trunc" | "datetrunc"))
+                && node.data_type == DataType::TimestampTz
+                && !node.is_constant()
+        };
+        let is_bound = |node: &Expression| {
+            let operands = &node.arguments;
+            matches!(node.kind, Kind::Infix(_))
+                && operands
+                    .iter()
+                    .all(|item| item.data_type == DataType::TimestampTz)
+                && operands.iter().any(Expression::is_constant)
+                && node.has_node(&is_truncation)
+        };
+        let mut is_found = false;
+        self.visit_expressions(&mut |expression| is_found |= expression.has_node(&is_bound));
+        is_found
+    }
+
     /// Leaves the bounds for which `get_offsets` returns `None`, and can then be called again.
     pub fn resolve_bounds(&mut self, get_offsets: &mut GetOffsets) {
         self.relation.visit_operators(&mut |operator| {

@@ -3,7 +3,7 @@
 use libduckdb_sys::v2::*;
 use pagelayer_engine_protocol::types::EngineResult;
 
-use super::{Connection, Owned, constraints, scan};
+use super::{Connection, Owned, constraints, scan, zoned_nanoseconds};
 
 /// Never destroyed, because closing a database may write to it. The process exits instead.
 #[derive(Clone)]
@@ -42,6 +42,7 @@ impl Instance {
         let connection = instance.connect()?;
         scan::register_functions(&connection)?;
         constraints::register_function(&connection)?;
+        zoned_nanoseconds::register_casts(&connection)?;
         Ok(instance)
     }
 

@@ -34,6 +34,7 @@ mod resolved_type;
 mod result;
 mod scan;
 mod statement;
+mod zoned_nanoseconds;
 
 use std::path::Path;
 

@@ -15,6 +15,16 @@ from pagelayer.dbapi.tokens import Tokens
 from pagelayer.hidden_comparisons import hide_comparisons, is_same_plan
 from pagelayer.optimizers import DUCKDB_VERSION, OptimizerSwitch
 from pagelayer.positional_joins import Node, check_positional_joins
+from pagelayer.zoned_times import (
+    NANOSECOND_TYPE,
+    ZONED_TYPES,
+    check_zoned_casts,
+    compares_truncated_column,
+    has_local_time,
+    is_utc,
+    list_objects,
+    list_parameter_values,
+)
 
 HAS_PLANNER_FAULTS = DUCKDB_VERSION >= (2, 0)
 # They stay allowed under `lock_configuration`.
@@ -40,7 +50,6 @@ PUSHDOWN_OPTIMIZERS = [
 ]
 # How long a check waits for other threads to restore them. Then it takes the workaround unchecked.
 PUSHDOWN_TIMEOUT_SECONDS = 1
-ZONED_TYPES = ("TIMESTAMP WITH TIME ZONE", "TIMESTAMPTZ_NS")
 SCAN_BOUND_PATTERN = re.compile(
     rf"optional: \(.*? [<>]= '([^']*)'::({'|'.join(ZONED_TYPES)})\)", re.DOTALL
 )
@@ -50,12 +59,23 @@ OFFSET_CHANGE_QUERY = """
     WHERE try(system.main.timezone(system.main.make_timestamptz(bound - 86400000000))
         <> system.main.timezone(system.main.make_timestamptz(bound + 1000000)))
 """
+ZONED_CONSTANT_PATTERN = re.compile(rf"'([^']*)'::(?:{'|'.join(ZONED_TYPES)})")
+# A wrong range ends near a change of the offset, or one part after a repeated midnight.
+NEAR_OFFSET_CHANGE_QUERY = """
+    SELECT 1 FROM (SELECT TRY_CAST(system.main.unnest(?::VARCHAR[]) AS TIMESTAMPTZ)) bounds(bound),
+        (VALUES ('1 day'), ('1 week'), ('1 month'), ('3 months'), ('1 year')) parts(part)
+    WHERE try(system.main.timezone(bound - INTERVAL 3 HOUR)
+            <> system.main.timezone(bound + INTERVAL 3 HOUR))
+        OR try(system.main.date_trunc('day', bound - part::INTERVAL - INTERVAL 1 MICROSECOND)
+            = bound - part::INTERVAL)
+"""
 INEQUALITY_PATTERN = re.compile(r" [<>]=? ")
-SEMI_JOIN_QUERY = r"""
+# Whether a statement, a view or a macro matches a pattern.
+TEXT_MATCH_QUERY = """
     FROM (SELECT ?::VARCHAR
         UNION ALL SELECT sql FROM system.main.duckdb_views() WHERE NOT internal
         UNION ALL SELECT macro_definition FROM system.main.duckdb_functions() WHERE NOT internal
-    ) texts(text) WHERE system.main.regexp_matches(text, '(?i)\b(semi|anti)\b') LIMIT 1
+    ) texts(text) WHERE system.main.regexp_matches(text, ?::VARCHAR) LIMIT 1
 """
 
 DATE_PART_NAMES = ("date_part", "datepart")
@@ -153,7 +173,11 @@ class StatementExecutor:
             return statement
         can_plan = not names_pipe(sql, parameters)
         time_zone, nodes = self._list_bound_nodes(sql if can_plan else "")
-        must_disable_pushdown = False
+        must_disable_pushdown = must_disable_rewriter = False
+        if not is_utc(time_zone):
+            if can_plan:
+                self._check_zoned_casts(sql, parameters, nodes, time_zone)
+            must_disable_rewriter = self._may_have_wrong_range(sql, parameters, nodes)
         if self._may_extract_from_nanoseconds(nodes):
             must_disable_pushdown = not self._try_date_part_macro(sql, has_plan=nodes is not None)
         may_cast = time_zone != "UTC" and (nodes is None or any(map(is_zoned_cast, nodes)))
@@ -164,6 +188,8 @@ class StatementExecutor:
                 statement, sql = replacement, replacement.query
             else:
                 must_disable_pushdown = True
+        if must_disable_rewriter:
+            stack.enter_context(self._optimizer_switch.disable(["expression_rewriter"]))
         if must_disable_pushdown:
             stack.enter_context(self._optimizer_switch.disable(PUSHDOWN_OPTIMIZERS))
         operators: list[Node] | None = []
@@ -231,7 +257,7 @@ class StatementExecutor:
 
     def _may_have_complex_semi_join(self, sql: str, operators: list[Node] | None) -> bool:
         if operators is None:
-            return bool(self._fetch_rows(SEMI_JOIN_QUERY, [sql]))
+            return bool(self._fetch_rows(TEXT_MATCH_QUERY, [sql, r"(?i)\b(semi|anti)\b"]))
         return any(map(is_complex_semi_join, operators))
 
     def _try_date_part_macro(self, sql: str, has_plan: bool) -> bool:
@@ -245,18 +271,61 @@ class StatementExecutor:
             return not any(map(is_unprotected_nanosecond_part, nodes))
         return not self._fetch_rows(QUALIFIED_DATE_PART_QUERY, [sql])
 
-    def _may_have_wrong_bound(self, sql: str, parameters: object) -> bool:
-        """For a filter on a cast of a column, a scan skips what is outside the converted bound."""
+    def _check_zoned_casts(
+        self, sql: str, parameters: object, nodes: list[Node] | None, time_zone: str
+    ) -> None:
+        """The plan `nodes` lacks the casts of parameters, so it is made again with their types."""
+        check_zoned_casts(nodes or [], time_zone)
+        if nodes is not None and not any(node.get("id") == NANOSECOND_TYPE for node in nodes):
+            return
+        insertions = []
+        for (start, end), value in list_parameter_values(sql, parameters):
+            # As a literal does, a string takes the type of what it is compared with.
+            if has_local_time(value) or (nodes is None and not isinstance(value, str | None)):
+                [(type_name,)] = self._fetch_rows("SELECT system.main.typeof(?)", [value])
+                insertions += [((start, start), " CAST("), ((end, end), f" AS {type_name}) ")]
+        if insertions:
+            typed_nodes = self._list_bound_nodes(Tokens(sql).replace_spans(insertions))[1]
+            check_zoned_casts(typed_nodes or [], time_zone)
+
+    def _may_have_wrong_range(self, sql: str, parameters: object, nodes: list[Node] | None) -> bool:
+        """For a comparison of `date_trunc(part, column)`, DuckDB uses a range of the column."""
+        if nodes is None:
+            return bool(self._fetch_rows(TEXT_MATCH_QUERY, [sql, "(?i)date_?trunc"]))
+        if not (comparisons := list(filter(compares_truncated_column, nodes))):
+            return False
+        # A physical plan shows the expressions of filters, and only the aliases of others.
+        filters = [
+            node.get("expressions") for node in nodes if node.get("type") == "LOGICAL_FILTER"
+        ]
+        if not set(map(id, comparisons)) <= set(map(id, list_objects(filters))):
+            return True
+        operators = self._list_operators_with_bounds(sql, parameters)
+        if operators is None or any(node.get("name") == "EMPTY_RESULT" for node in operators):
+            return True
+        texts = [text for node in operators for text in list_texts(list(node.values()))]
+        times = [time for text in texts for time in ZONED_CONSTANT_PATTERN.findall(text)]
+        return bool(times and self._fetch_rows(NEAR_OFFSET_CHANGE_QUERY, [times]))
+
+    def _list_operators_with_bounds(self, sql: str, parameters: object) -> list[Node] | None:
+        """As `_list_operators`, with the rules that derive bounds."""
 
         def list_operators() -> list[Node] | None:
             # With statistics, the wrong bound can remove the scan from the plan.
             with self._optimizer_switch.disable(["statistics_propagation"]):
                 return self._list_operators(sql, parameters)
 
-        # While another thread's statement runs without the pushdown, no plan has a bound.
-        operators = self._optimizer_switch.run_with_rule(
-            "filter_pushdown", list_operators, PUSHDOWN_TIMEOUT_SECONDS
+        # While another thread's statement runs without either rule, a plan can lack a bound.
+        run_with_rule, timeout = self._optimizer_switch.run_with_rule, PUSHDOWN_TIMEOUT_SECONDS
+        return run_with_rule(
+            "expression_rewriter",
+            lambda: run_with_rule("filter_pushdown", list_operators, timeout),
+            timeout,
         )
+
+    def _may_have_wrong_bound(self, sql: str, parameters: object) -> bool:
+        """For a filter on a cast of a column, a scan skips what is outside the converted bound."""
+        operators = self._list_operators_with_bounds(sql, parameters)
         if operators is None:
             return True
         filters = [text for node in operators for text in list_texts(node.get("Filters"))]

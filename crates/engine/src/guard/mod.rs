@@ -332,7 +332,9 @@ impl Guard {
                 .then_some(Fault::UnprotectedNanosecondPart),
             has_any(&[
                 "date",
+                "date_trunc",
                 "datetime",
+                "datetrunc",
                 "timestamp",
                 "timestamp_ms",
                 "timestamp_s",

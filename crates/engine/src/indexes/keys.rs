@@ -2,7 +2,7 @@
 
 use serde_json::Value;
 
-use crate::catalog::{get_items, get_path};
+use crate::catalog::{get_items, get_path, get_type};
 
 /// `node` and all values in it.
 pub fn list_nodes(node: &Value) -> Vec<&Value> {
@@ -73,6 +73,9 @@ pub fn list_column_names<'a>(index: &'a Value, catalog: &str) -> Vec<&'a str> {
 /// its error is fatal if it removes them.
 pub fn find_connection_function(expressions: &Value) -> Option<&str> {
     list_nodes(expressions).into_iter().find_map(|node| {
+        if is_replaced_cast(node) {
+            return Some("CAST");
+        }
         let name = get_items(&node["qname"]["path"]).last()?.as_str()?;
         let needs_connection = match name {
             "age" => get_items(&node["children"]).len() == 1,
@@ -80,4 +83,21 @@ pub fn find_connection_function(expressions: &Value) -> Option<&str> {
         };
         needs_connection.then_some(name)
     })
+}
+
+/// Whether `node` may use a cast that `pagelayer_duckdb` registers to apply the session's time zone.
+fn is_replaced_cast(node: &Value) -> bool {
+    let contains_any = |expression: &Value, ids: &[&str]| {
+        (list_nodes(get_type(expression)).iter()).any(|node| ids.iter().any(|id| node["id"] == *id))
+    };
+    let is_cast = |source_ids: &[&str], target_ids: &[&str]| {
+        contains_any(&node["children"][0], source_ids) && contains_any(node, target_ids)
+    };
+    let coarse_ids = ["TIMESTAMP_MS", "TIMESTAMP_S", "TIMESTAMP_SEC"];
+    let zoned_ids = ["TIMESTAMPTZ_NS"];
+    node["type"] == "OPERATOR_CAST"
+        && (is_cast(&["DATE", "TIMESTAMP"], &zoned_ids)
+            || is_cast(&coarse_ids, &zoned_ids)
+            || is_cast(&zoned_ids, &coarse_ids)
+            || is_cast(&zoned_ids, &["TIME WITH TIME ZONE"]))
 }

@@ -2,14 +2,20 @@
 //!
 //! For `CAST(column AS T) <= constant`, DuckDB converts the constant to the column's type, adds a
 //! fixed margin, and skips the row groups beyond that. With a time zone, the margin is too small.
+//!
+//! It also turns a comparison of `date_trunc(part, column)` with a constant into a range of the
+//! column. That is wrong if a part starts at a local time that occurs twice.
 
-use std::collections::BTreeSet;
+mod constant_columns;
+
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use pagelayer_analysis::format_constant_expression;
 use pagelayer_engine_protocol::types::EngineResult;
 use serde_json::Value;
 
+use self::constant_columns::{ConstantColumns, Constants, substitute_constants};
 use super::bound_plan::BoundPlan;
 use crate::catalog::{get_items, get_type, query_number, visit_nodes};
 use crate::duckdb::Connection;
@@ -17,6 +23,8 @@ use crate::sql::TokenCursor;
 
 /// Outside a transaction, the statement reads the clock later than its check.
 const CLOCK_MARGIN_MICROSECONDS: i64 = 60_000_000;
+const ZONED_TYPES: [&str; 2] = ["TIMESTAMP WITH TIME ZONE", "TIMESTAMPTZ_NS"];
+const TRUNCATION_FUNCTIONS: [&str; 2] = ["date_trunc", "datetrunc"];
 /// It returns its only argument, and the optimizer does not remove it.
 const IDENTITY_FUNCTION: &str = "system.main.least";
 /// The tokens that can precede a comparison.
@@ -32,17 +40,15 @@ enum FaultyBounds {
     EndOfLongDay,
     /// Any bound on a day on which the UTC offset changes.
     OnOffsetChange,
-    /// The conversion of the bound ignores the time zone.
-    All,
 }
 
 fn classify_cast(source_type: &str, target_type: &str) -> Option<FaultyBounds> {
     match (source_type, target_type) {
-        ("TIMESTAMP WITH TIME ZONE", "DATE") => Some(FaultyBounds::EndOfLongDay),
-        ("TIMESTAMP WITH TIME ZONE", "TIMESTAMP_SEC" | "TIMESTAMP_S" | "TIMESTAMP_MS") => {
+        _ if !ZONED_TYPES.contains(&source_type) => None,
+        (_, "DATE") => Some(FaultyBounds::EndOfLongDay),
+        (_, "TIMESTAMP_SEC" | "TIMESTAMP_S" | "TIMESTAMP_MS") | ("TIMESTAMPTZ_NS", "TIMESTAMP") => {
             Some(FaultyBounds::OnOffsetChange)
         }
-        ("TIMESTAMPTZ_NS", "DATE" | "TIMESTAMP") => Some(FaultyBounds::All),
         _ => None,
     }
 }
@@ -78,9 +84,19 @@ fn find_faulty_bounds(plan: &BoundPlan) -> Option<FaultyBounds> {
     faulty_bounds
 }
 
-/// The comparisons that may lose rows. The optimizer moves bounds across joins and subqueries, so it
-/// does not matter what they are compared with.
+/// The comparisons, and the calls of `date_trunc` in comparisons, that may match wrong rows.
 pub fn list_faulty_comparisons<'a>(
+    connection: &Connection,
+    plan: &'a BoundPlan,
+) -> EngineResult<Vec<&'a Value>> {
+    let mut nodes = list_faulty_cast_comparisons(connection, plan)?;
+    nodes.extend(list_faulty_truncations(connection, plan)?);
+    Ok(nodes)
+}
+
+/// The optimizer moves bounds across joins and subqueries, so it does not matter what they are
+/// compared with.
+fn list_faulty_cast_comparisons<'a>(
     connection: &Connection,
     plan: &'a BoundPlan,
 ) -> EngineResult<Vec<&'a Value>> {
@@ -88,27 +104,39 @@ pub fn list_faulty_comparisons<'a>(
         return Ok(Vec::new());
     };
     let mut bounds = Vec::new();
-    collect_bounds(&plan.root, faulty_bounds, &mut bounds);
+    let columns = ConstantColumns::from_plan(&plan.root);
+    collect_bounds(&plan.root, faulty_bounds, &columns, &[], &mut bounds);
     bounds.retain(|(_, bound)| {
         is_local_time(bound) || (!plan.has_exact_names && may_be_text_of_time(bound))
     });
-    if plan.has_final_constants && faulty_bounds != FaultyBounds::All && !bounds.is_empty() {
-        let texts = BTreeSet::from_iter(bounds.iter().map(|(_, bound)| bound.to_string()));
-        let safe_bounds = list_safe_bounds(connection, Vec::from_iter(texts), faulty_bounds)?;
-        bounds.retain(|(_, bound)| !safe_bounds.contains(&bound.to_string()));
-    }
-    Ok(Vec::from_iter(bounds.into_iter().map(|(node, _)| node)))
+    let operator = match faulty_bounds {
+        FaultyBounds::EndOfLongDay => ">",
+        FaultyBounds::OnOffsetChange => "<>",
+    };
+    let condition = format!(
+        "try(system.main.\"-\"(system.main.epoch(CAST(system.main.\"+\"(bound, 1) AS TIMESTAMPTZ)),
+             system.main.epoch(CAST(bound AS TIMESTAMPTZ)))) {operator} 86400"
+    );
+    remove_safe_bounds(connection, plan, bounds, "DATE", &condition)
 }
 
-/// Adds each comparison that is not hidden, together with each of its constant operands.
+/// Adds each comparison that is not hidden, together with each of its constant operands. `paths`
+/// belong to the operator that contains `node`.
 fn collect_bounds<'a>(
     node: &'a Value,
     faulty_bounds: FaultyBounds,
-    bounds: &mut Vec<(&'a Value, &'a Value)>,
+    columns: &ConstantColumns,
+    paths: &[Constants],
+    bounds: &mut Vec<(&'a Value, Value)>,
 ) {
     if get_hidden_expression(node).is_some() {
         return;
     }
+    // A condition with an operand from each side of a join stays in that join.
+    let paths = match node.get("right") {
+        Some(_) => &[],
+        None => columns.get_paths(node).unwrap_or(paths),
+    };
     let name = super::get_operator_name(node);
     if name.starts_with("COMPARE_") {
         let operands = match node.get("left") {
@@ -123,13 +151,103 @@ fn collect_bounds<'a>(
             _ => None,
         };
         for (index, operand) in operands.into_iter().enumerate() {
-            if Some(index) != safe_index && may_become_constant(operand) {
-                bounds.push((node, operand));
+            if Some(index) == safe_index {
+                continue;
+            }
+            match substitute_constants(operand, &Constants::new()) {
+                Some(bound) => bounds.push((node, bound)),
+                None => bounds.extend(
+                    (paths.iter())
+                        .filter_map(|path| Some((node, substitute_constants(operand, path)?))),
+                ),
             }
         }
     }
     let fields = node.as_object().into_iter().flat_map(|map| map.values());
-    (fields.chain(get_items(node))).for_each(|child| collect_bounds(child, faulty_bounds, bounds));
+    for child in fields.chain(get_items(node)) {
+        collect_bounds(child, faulty_bounds, columns, paths, bounds);
+    }
+}
+
+/// DuckDB rewrites these before it moves any filter, so only a comparison's own operands matter.
+fn list_faulty_truncations<'a>(
+    connection: &Connection,
+    plan: &'a BoundPlan,
+) -> EngineResult<Vec<&'a Value>> {
+    let mut bounds_by_part = BTreeMap::<_, Vec<_>>::new();
+    visit_nodes(&plan.root, &mut |node| {
+        if let [left, right] = get_items(&node["children"])
+            && super::get_operator_name(node).starts_with("COMPARE_")
+        {
+            for (operand, other) in [(left, right), (right, left)] {
+                for call in list_truncations(operand) {
+                    let get_constant = |node| substitute_constants(node, &Constants::new());
+                    if let Some(bound) = get_constant(other)
+                        && let Some(part) = get_constant(&call["children"][0])
+                        && get_constant(call).is_none()
+                    {
+                        let part_sql = format_constant_expression(&part.to_string(), 0).ok();
+                        bounds_by_part
+                            .entry(part_sql)
+                            .or_default()
+                            .push((call, bound));
+                    }
+                }
+            }
+        }
+    });
+    let mut calls = Vec::new();
+    for (part, bounds) in bounds_by_part {
+        let Some(part) = part else {
+            calls.extend(bounds.into_iter().map(|(call, _)| call));
+            continue;
+        };
+        let truncate = |time: &str| format!("system.main.date_trunc({part}, {time})");
+        let start = truncate("bound");
+        let end = truncate(&format!(
+            "system.main.\"+\"(bound, CAST(system.main.concat('1 ', {part}) AS INTERVAL))"
+        ));
+        // DuckDB truncates both passes of a repeated time to the later one.
+        let [is_start_repeated, is_end_repeated] = [&start, &end].map(|time| {
+            let previous = format!("system.main.\"-\"({time}, INTERVAL '1 microsecond')");
+            format!("try({} >= {time})", truncate(&previous))
+        });
+        let condition = format!(
+            "system.main.isfinite(bound) AND ({is_start_repeated} OR {is_end_repeated} OR try({end} <= {start}))"
+        );
+        calls.extend(remove_safe_bounds(
+            connection,
+            plan,
+            bounds,
+            "TIMESTAMPTZ",
+            &condition,
+        )?);
+    }
+    Ok(calls)
+}
+
+/// The calls of `date_trunc` with a zone that the optimizer may reduce `expression` to.
+fn list_truncations(expression: &Value) -> Vec<&Value> {
+    if !ZONED_TYPES.contains(&get_type_id(expression)) {
+        return Vec::new();
+    }
+    let name = get_items(&expression["qname"]["path"]).last();
+    if TRUNCATION_FUNCTIONS
+        .map(Some)
+        .contains(&name.and_then(Value::as_str))
+    {
+        return vec![expression];
+    }
+    let branches = match expression["type"].as_str().unwrap_or_default() {
+        "CASE_EXPR" => Vec::from_iter(
+            (get_items(&expression["case_checks"]).iter())
+                .map(|check| &check["then_expr"])
+                .chain([&expression["else_expr"]]),
+        ),
+        "OPERATOR_CAST" | "OPERATOR_COALESCE" => Vec::from_iter(get_items(&expression["children"])),
+        _ => Vec::new(),
+    };
+    Vec::from_iter(branches.into_iter().flat_map(list_truncations))
 }
 
 fn is_local_time(expression: &Value) -> bool {
@@ -145,22 +263,29 @@ fn may_be_text_of_time(expression: &Value) -> bool {
         })
 }
 
-/// The optimizer removes the branches that a constant rules out.
-fn may_become_constant(expression: &Value) -> bool {
-    let children = get_items(&expression["children"]);
-    match expression["type"].as_str().unwrap_or_default() {
-        "BOUND_REF" => false,
-        "CASE_EXPR" => may_become_constant(&expression["case_checks"][0]["when_expr"]),
-        "OPERATOR_COALESCE" => children.first().is_none_or(may_become_constant),
-        _ => children.iter().all(may_become_constant),
+/// Returns the nodes of `bounds`, without those whose bound is known and fails `faulty_condition`.
+fn remove_safe_bounds<'a>(
+    connection: &Connection,
+    plan: &BoundPlan,
+    mut bounds: Vec<(&'a Value, Value)>,
+    type_name: &str,
+    faulty_condition: &str,
+) -> EngineResult<Vec<&'a Value>> {
+    if plan.has_final_constants && !bounds.is_empty() {
+        let texts = BTreeSet::from_iter(bounds.iter().map(|(_, bound)| bound.to_string()));
+        let safe_bounds = list_safe_bounds(connection, texts, type_name, faulty_condition)?;
+        bounds.retain(|(_, bound)| !safe_bounds.contains(&bound.to_string()));
     }
+    Ok(Vec::from_iter(bounds.into_iter().map(|(node, _)| node)))
 }
 
-/// Those of the serialized `bounds` that can be evaluated, and whose day has a harmless length.
+/// Those of the serialized `bounds` that can be evaluated, and fail `faulty_condition`. That names
+/// their value `bound`, which has the type `type_name`.
 fn list_safe_bounds(
     connection: &Connection,
-    bounds: Vec<String>,
-    faulty_bounds: FaultyBounds,
+    bounds: BTreeSet<String>,
+    type_name: &str,
+    faulty_condition: &str,
 ) -> EngineResult<BTreeSet<String>> {
     let now_microseconds =
         query_number(connection, "SELECT system.main.epoch_us(system.main.now())")? as i64;
@@ -171,7 +296,8 @@ fn list_safe_bounds(
         if let [Ok(now_sql), Ok(later_sql)] = variants {
             let index = evaluated_bounds.len();
             rows.extend(
-                [now_sql, later_sql].map(|sql| format!("({index}, try(CAST({sql} AS DATE)))")),
+                [now_sql, later_sql]
+                    .map(|sql| format!("({index}, try(CAST({sql} AS {type_name})))")),
             );
             evaluated_bounds.push(bound);
         }
@@ -179,14 +305,8 @@ fn list_safe_bounds(
     if rows.is_empty() {
         return Ok(BTreeSet::new());
     }
-    let operator = match faulty_bounds {
-        FaultyBounds::EndOfLongDay => ">",
-        _ => "<>",
-    };
     let sql = format!(
-        "SELECT bound_index FROM (VALUES {}) AS days(bound_index, day)
-         WHERE try(system.main.\"-\"(system.main.epoch(CAST(system.main.\"+\"(day, 1) AS TIMESTAMPTZ)),
-             system.main.epoch(CAST(day AS TIMESTAMPTZ)))) {operator} 86400",
+        "SELECT bound_index FROM (VALUES {}) AS bounds(bound_index, bound) WHERE {faulty_condition}",
         Vec::from_iter(rows).join(", ")
     );
     let faulty_indexes = BTreeSet::from_iter(connection.query_strings::<1>(&sql, &[])?);
@@ -197,7 +317,7 @@ fn list_safe_bounds(
     ))
 }
 
-/// `sql` with a call of the identity function around each comparison whose bytes are at one of
+/// `sql` with a call of the identity function around each comparison or `date_trunc` whose bytes are at one of
 /// `locations`. A location in a view refers to the view's text, so check the result with
 /// [`is_same_plan`].
 pub fn hide_comparisons(
@@ -228,7 +348,15 @@ pub fn hide_comparisons(
     let ranges = BTreeSet::from_iter(locations.into_iter().filter_map(|location| {
         let find_token = |offset| cursor.partition_point(|token| token.range.start < offset);
         let (first, end) = (find_token(location.start), find_token(location.end));
-        let start = cursor[*operand_starts.get(first)?].range.start;
+        let is_truncation = (first..end)
+            .find(|index| cursor.is_at(index + 1, &["("]))
+            .is_some_and(|index| {
+                cursor[index].is_any(&TRUNCATION_FUNCTIONS) && cursor.skip_group(index + 1) == end
+            });
+        let operand_start = *operand_starts.get(first)?;
+        let start = cursor[if is_truncation { first } else { operand_start }]
+            .range
+            .start;
         (first < end).then(|| (start, cursor[end - 1].range.end))
     }));
     let opening = format!(" {IDENTITY_FUNCTION}(");

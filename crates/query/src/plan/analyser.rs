@@ -89,6 +89,13 @@ impl Analyser {
                 "a time zone whose offset has seconds",
             ));
         }
+        // Generated queries run without the engine's workarounds.
+        let has_time_zone = settings.iter().any(|sql| sql.starts_with("SET TimeZone "));
+        if has_time_zone && plan.has_truncation_bound() {
+            return Err(Unsupported::from_construct(
+                "a bound on date_trunc() outside UTC",
+            ));
+        }
         let has_converted_bounds = self.resolve_bounds(execution, &mut plan, &settings).await?;
         Ok(Analysis {
             plan,

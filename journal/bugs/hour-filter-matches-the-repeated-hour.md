@@ -1,0 +1,32 @@
+# A filter on `date_trunc('hour', column)` matches two hours before the clocks go back
+
+- Id: new
+- Section: answers
+- Rank: 2
+- Status: open
+- Found by: a model that tested the clients and connectors
+- Test: `tests/regressions/test_hour_filter_matches_the_repeated_hour.py`
+- Known issue: On a stock DuckDB 2.0.1 connection, such as `reader.connection`, `date_trunc('hour', column) = hour` on a TIMESTAMPTZ puts the first pass of a repeated hour into the hour before it. The same holds for days where the clocks go back to midnight. Use `reader.execute`, compare the column with TIMESTAMPTZ bounds, or add `expression_rewriter` to `disabled_optimizers`. A query service has the same fault on tables with 4 MiB of ENUM labels.
+
+## Symptom
+
+In `America/New_York`, `date_trunc('hour', time) = '2025-11-02 00:00:00'` matched the row of 01:30 EDT, on servers and in `reader.execute`. Stock DuckDB 2.0.1 does too, but not without its optimizer.
+
+## Cause
+
+DuckDB truncates both passes of the repeated hour to the later one. Its `DateTruncSimplificationRule` turns the filter into a range that ends at the truncated next hour, which is then two hours long. Days in `America/Havana`, where midnight repeats, and hours in `Australia/Lord_Howe` fail too.
+
+## Fix
+
+A server computes the bound's truncation and that of the next part. If either is a repeated time, it hides the call of `date_trunc` from the optimizer, as it does a comparison with [the 25th hour](date-filter-drops-the-25th-hour.md).
+Incremental refresh runs its generated queries without that check, and still counted both hours. Outside UTC it now declines such a comparison.
+The readers' `execute` disables `expression_rewriter` if the physical plan has a time within three hours of a change of the offset or one part after a repeated midnight, or cannot show the range.
+
+Still open on a stock connection, where a test shows that the setting avoids it, and [no statement can be intercepted](date-filter-drops-the-25th-hour.md#fix).
+A query service also lacks the check where a plan is too large to inspect.
+The function itself is DuckDB's: it truncates 01:30 EDT to 01:00 EST, whereas PostgreSQL keeps the offset.
+
+## Cost
+
+Outside UTC, a server binds a statement with `date_trunc` once more. With a faulty or unknown bound, the comparison skips no row group, and in a view's text it turns off the optimizer.
+Such a query gets no incremental refresh on any day. A reader runs a statement without `expression_rewriter` on any day if such a comparison is outside a filter. Not measured.
