@@ -5,12 +5,22 @@ Each file records one bug: who found it, how it showed, its cause, its fix or wh
 
 ## Open bugs without a test
 
-Each has its line in the README. A test would take too long, or would depend on speed. One entry under [Open bugs](#open-bugs), about a leader that is elected during a slow seal, has no test either: it comes from reading.
+Each has its line in the README. A test would take too long, or would depend on speed.
 
-### A query service that joins, pauses or is cut off: not reproduced at a small scale
+### A query service that pauses or is cut off: refusals in 2 of 8 rounds
 
-- Ran once: six services on one core each, 2 million rows, 40 templates with unique constants, at 70% of the measured 14 queries a second, 20 s for each phase. Healthy hosts refused 0 of 198 undisturbed, 0 of 198 with one paused, and 0 of 166 after its restart. A cut was not tried.
-- This does not refute the benchmark (12 hosts, 168 refreshes a second, incremental dashboards under ingest). No test: a refusal depends on speed.
+Six services and their mounts had two cores each, in a private network namespace. Open-loop HTTP clients without retries ran at 70% of the highest rate without refusals, and left the affected service after 1 s. The table counts the other services' clients, over 8 rounds. Each failure was a refusal for overload.
+
+| Event | Failed | Requests | Rounds with failures |
+| --- | ---: | ---: | ---: |
+| None | 0 | 128,870 | 0 |
+| Add | 0 | 132,490 | 0 |
+| Restart | 0 | 128,550 | 0 |
+| Pause for 16 s | 1,101 | 138,380 | 2 |
+| Cut off for 16 s | 102 | 139,285 | 1 |
+
+- The machine's load average was 125 to 227, so the capacity drifted. The round with 842 of the pause's failures and all of the cut's was at about 88% when it was measured again, and the first three were probably below 70%. Answers were not compared.
+- So this neither proves the failures at 70%, nor refutes the benchmark (12 hosts, 168 refreshes a second, incremental dashboards under ingest). No fix was tried, and there is no test: a refusal depends on speed.
 
 ### History seed 9100: passed in this one run
 
@@ -25,12 +35,12 @@ Each comes from reading, or from one run. None has a test.
 
 - If both gateways are cut off from only the metadata nodes for over 30 s, a storage node should now fence the active one, which used to go on acknowledging.
 - Hundreds of misses of unavailable pages may delay a mount's healthy reads. A `Writer` that first reached 0.3.0 learns no database until it reconnects, and its header cannot tell a clone from a dropped database of that name.
-- `statement cancel` at a reused address, `node add` of a member at a new address, `node remove` during a halt, and `table restore` or `import` near the space reserve.
+- `statement cancel` at a reused address, and `table restore` or `import` near the space reserve.
 - `recover` may fail if an unsealed WAL page is lost, and an unsettled page whose only holder is lost stays missing for 12 hours. With a lost index chunk, `restore` failed and `status` advised `recover`, which cannot cure it (seen once).
 - `node remove` may wait while one full node lacks pages that it is assigned, although others have space (inferred from one run).
-- A metadata node with an empty disk and a rotated token, a replacement in another node's failure domain, and two concurrent prunes.
+- A metadata node with an empty disk and a rotated token.
 - A gateway's failure while two disks are still empty, a lost unsealed page that a seal then names, and an `apply_rejected` halt, for which no plain trigger is known.
-- Not run: two hung disks, and a restarted node that closes a log during a failover.
+- A node that changes its failure domain while its replica of an open log segment is in use.
 - A takeover after two lost leases may choose a stale name. An older report of a process can replace a newer `Stopped` while a metadata peer hangs. A node that resumes from a pause may report `pages_lost` for one pass.
 
 **Commits and restores**
@@ -45,12 +55,13 @@ Each comes from reading, or from one run. None has a test.
 - The second engine that checks an import has no memory reserve. A WAL of 152 MB at a limit of 64 MB took 34 s instead of 5 s (one run).
 - The engine's reserve of three memory limits against its memory ceiling, at limits above 2 GiB.
 - The rebuild of an index at an engine's start counts against the recovery timeout.
-- An unexplained "Conflict on tuple deletion" after a DELETE that ran out of memory (seen once).
+- If the replaced snapshot expires before the first term after a restore starts, or `recover` drops the log that holds the record of a loss, its fences and session records are skipped.
+- The commit of a transaction that has already failed matches any commit with its key. A table with a BIGNUM default is still refused if its own DELETE trigger has no plan either.
+- A closed connection's open transaction, and a failed commit, roll back without the memory reserve.
 - `recover` with two rejected tables, session records after `recover`, and an imported WAL with volatile defaults.
 - `backup restore` without `--backup` should start again whenever a newer backup has appeared. An abandoned import holds its pages for 12 hours.
 - No command removes the session records of vanished clients, so at `--max-idempotency-keys` new transactions stay refused.
 - `table restore` in a database that is named like one of its schemas.
-- A replay changes a self-referencing key's text from `REFERENCES p.b` to `REFERENCES b` (seen once; its enforcement was not checked).
 - A transaction that only inserts into an indexed table is aborted with "another transaction is changing the definition" beside an update of a nullable string (16 times in 60 s of contention).
 - No test covers the quarantine of a commit whose file check fails, since its only known trigger is fixed.
 - Three crashing commits would quarantine the template of their transaction's last statement, for all jobs.
@@ -68,7 +79,9 @@ Each comes from reading, or from one run. None has a test.
 **Queries**
 
 - Over HTTP, quoted items are rounded, so `["12.504"]` equals a `DECIMAL(10, 2)[]` of 12.50, and `[1.5::VARIANT] = ?` and `position('a' IN ?)` with an array are refused. On the PostgreSQL port, `CASE $1 WHEN column` rounds the parameter to a TIMESTAMP_S. Each was seen once.
-- `system.main.date_part` of a TIMESTAMP_NS column bypasses the workaround, and matched no row (seen twice). The package's readers do not apply that workaround to generated columns.
+- A reader's statement without a plan that reaches `system.main.date_part` only through a macro should keep the TIMESTAMP_NS fault. On a server, a cast to an alias of DATE in a statement without a plan is not judged unsafe.
+- A `SharedReader`'s check for semi joins may see a plan without the pushdown while another thread disables it.
+- Over HTTP, `len($1) = 0 OR code IN $1` with `[]` matches no row, because the parameter is JSON text. `to_char` and `date_bin` fail for a TIMESTAMPTZ_NS on the PostgreSQL port. Each was seen once.
 - Any view that calls `nextval` makes a query service refuse `histogram(...)` as a write, as in 0.3.0. On a gateway, such a query skips the workarounds for DuckDB's planner.
 - While the metadata leader runs 0.3.0, a query service assumes a `lease_duration` of 60 s for its tokens.
 - `RESET snapshot` after a temporary table or `setseed` in a script fails, and leaves the connection on the old snapshot, as in 0.3.0.
@@ -84,13 +97,14 @@ Each comes from reading, or from one run. None has a test.
 
 **Clients**
 
-- A reader's check for DuckDB's planner faults binds a statement once more, which advances a `nextval` in a table function's argument (seen once). Not run: a `SharedReader`'s other threads while a workaround disables an optimizer rule.
+- A reader's check for DuckDB's planner faults binds a statement once more, which advances a `nextval` in a table function's argument (seen once).
 - On a temporary table, the package's local DuckDB may repeat the rows of an `INSERT ... UNION ALL ... RETURNING` that reads its own table.
 - After a change of authority, an open `connect` takes 120 s to raise `OutcomeUnknownError`, although no handshake has succeeded (seen once).
 - In `connect`, `SELECT ?.upper()` raises `KeyError`, `l.t.id` of an attached table fails beside a stored table, and the tables of `store_rejects` cannot be read. Two of SQLMesh's Python models differed from a local file, for a reason that was not found. Each was seen once.
-- A really full `TMPDIR`, dbt's Python and microbatch models at a lost commit, and dlt after an outage of over 120 s.
+- A really full `TMPDIR`, and dlt's `insert_values` after an outage of over 120 s.
 - A second Ctrl-C during a commit, gevent, Python 3.12 and later, SQLMesh's unique-key and SCD models, and a mount's restart with two DuckDB 1.5 instances.
-- A load's 409 on a partitioned table.
+- A load's 409 on a partitioned table. `load` accepts `1.23457E+11` for a DECIMAL(18, 0), and reads `26.01.05` as a day of 2005 (each seen once).
+- In `connect`, `COPY table TO 'x.parquet'` loses NOT NULL, and `CREATE TABLE IF NOT EXISTS t AS FROM stream` consumes the stream although `t` exists (each seen once).
 
 **Large commits and `ALTER`**
 
