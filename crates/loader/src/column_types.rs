@@ -39,8 +39,12 @@ pub struct InferredColumn {
     /// Whether each value is infinite, a date, or a time with an offset.
     pub has_no_local_time: bool,
     pub has_plain_integer: bool,
-    /// A number such as 12.500, if no value of the file has a decimal point for certain.
-    pub padded_fraction: Option<Example>,
+    /// Whether a value of the file, in any column, is a number only with a decimal comma.
+    pub has_decimal_comma: bool,
+    /// A number such as 12.125, if no value of the file has a decimal point for certain.
+    pub ambiguous_fraction: Option<Example>,
+    /// Whether an ambiguous number ends in 0.
+    pub has_trailing_zero: bool,
     /// The error for JSON values of several types, unless another file decides the type.
     pub type_error: Option<EngineError>,
     /// `None` if the format tells a number from text.

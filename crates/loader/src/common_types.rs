@@ -137,19 +137,20 @@ fn check_has_no_versions(
     Err(explain_error(error, &files[types[index].file_index], true))
 }
 
-/// As in one file, the point of 12.500 beside 800 may group digits.
+/// As in one file, the point of 12.500 may group digits beside 800, or beside a decimal comma.
 fn check_has_no_digit_groups(
     column: &ColumnDescription,
     types: &[FileType],
     files: &[UploadedFile],
 ) -> EngineResult<()> {
-    let padded = (types.iter())
-        .find_map(|file| Some((file.file_index, file.inferred.padded_fraction.as_ref()?)));
-    match padded {
-        Some((file_index, example))
-            if column.duckdb_type == "DOUBLE"
-                && types.iter().any(|file| file.inferred.has_plain_integer) =>
-        {
+    let has_integer = types.iter().any(|file| file.inferred.has_plain_integer);
+    let has_comma = types.iter().any(|file| file.inferred.has_decimal_comma);
+    let ambiguous = (types.iter())
+        .filter(|file| !file.inferred.has_decimal_comma)
+        .filter(|file| has_comma || has_integer && file.inferred.has_trailing_zero)
+        .find_map(|file| Some((file.file_index, file.inferred.ambiguous_fraction.as_ref()?)));
+    match ambiguous {
+        Some((file_index, example)) if column.duckdb_type == "DOUBLE" => {
             let value = InvalidValue::new(example.row_number - 1, &example.text, SEPARATOR_PROBLEM);
             let error = value.into_error(&column.name, 0);
             Err(explain_error(error, &files[file_index], true))

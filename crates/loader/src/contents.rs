@@ -148,7 +148,9 @@ impl Contents {
                     has_outlier: false,
                     has_no_local_time: false,
                     has_plain_integer: false,
-                    padded_fraction: None,
+                    has_decimal_comma: false,
+                    ambiguous_fraction: None,
+                    has_trailing_zero: false,
                     type_error: None,
                     tuples: None,
                 }))

@@ -78,7 +78,7 @@ pub struct Profile {
     fits_double: bool,
     pub has_plain_integer: bool,
     /// Whether an ambiguous number ends in 0.
-    has_trailing_zero: bool,
+    pub has_trailing_zero: bool,
     /// The first value, while every value resembles an identifier.
     possible_identifier: Option<Example>,
     has_only_ip_addresses: bool,
@@ -324,12 +324,6 @@ impl Profile {
     /// No number format writes both 800 and 12.500, unless the point groups digits.
     pub fn suggests_digit_groups(&self) -> bool {
         self.has_plain_integer && self.has_trailing_zero
-    }
-
-    /// An ambiguous number with a point, if a plain integer would suggest digit groups.
-    pub fn get_padded_fraction(&self) -> Option<&Example> {
-        (self.ambiguous_number.as_ref())
-            .filter(|example| self.has_trailing_zero && example.text.contains('.'))
     }
 
     /// Whether a new column holds numbers. IP addresses and values with both separators stay text.

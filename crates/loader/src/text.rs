@@ -311,6 +311,8 @@ pub fn infer_columns(
     let (columns, _) = create_columns(instance, &source, None)?;
     let has_point = (columns.iter())
         .any(|column| column.profile.holds_numbers() && column.profile.point_example.is_some());
+    let has_decimal_comma = (columns.iter())
+        .any(|column| column.profile.holds_numbers() && column.profile.comma_example.is_some());
     let describe_column = |column: Column| {
         let duckdb_type = match &source.columns[column.source_index].inferred_type {
             None => (column.profile.infer_partial_type(options.decimal)).map(str::to_owned),
@@ -330,9 +332,10 @@ pub fn infer_columns(
             has_outlier: column.profile.has_outlier(),
             has_no_local_time: column.profile.has_no_local_time(),
             has_plain_integer: column.profile.has_plain_integer,
-            padded_fraction: (column.profile.get_padded_fraction())
-                .filter(|_| !has_point)
-                .cloned(),
+            has_decimal_comma,
+            ambiguous_fraction: (column.profile.ambiguous_number.clone())
+                .filter(|example| !has_point && example.text.contains('.')),
+            has_trailing_zero: column.profile.has_trailing_zero,
             type_error: column.type_error,
             tuples: source.delimiter.map(|_| column.profile.tuples),
         }
