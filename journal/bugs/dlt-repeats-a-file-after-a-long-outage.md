@@ -3,10 +3,9 @@
 - Id: new
 - Section: clients
 - Rank: 2
-- Status: open
+- Status: fixed
 - Found by: a model that tested the clients and connectors
 - Test: `tests/regressions/test_dlt_repeats_a_file_after_a_long_outage.py`
-- Known issue: If a gateway fails during the commit of a dlt load with the disposition `append`, and none answers for 120 s, dlt loads that file again and reports success. Use `merge` with a key, or check for duplicates after such an outage.
 
 ## Symptom
 
@@ -18,14 +17,20 @@ The only running gateway died before it acknowledged a Parquet file's INSERT, an
 
 ## Fix
 
-None. While no gateway answers, no client can know the outcome, and the package says so. Three changes were considered, and none was built:
+While no gateway answers, no client can know the outcome, so the load must fail. If dlt's DuckDB client is on the stack, `execute` raises an error that may follow an effect as an `OutcomeUnknownError` that is a `duckdb.ProgrammingError` (`dbapi/dlt_errors.py`).
+dlt takes that for terminal, fails the run with "the outcome is unknown", and keeps the package. That covers the INSERT of a Parquet file and the COMMIT of `insert_values`. Other callers get the same classes as before.
+A session that was lost while its transaction began also had `is_outcome_unknown`, which would have made dlt fail after an ordinary failover. It now reports no effect.
+
+Rejected:
 
 - Waiting for as long as the key is retained would block each statement for up to 55 minutes instead of 120 s, and only move the limit.
-- An exception that dlt takes for terminal cannot also be a `duckdb.ConnectionException`, which programs catch and dlt takes for transient. dlt would then give up a file that may not be stored.
+- One class for all callers: the only `duckdb.ConnectionException` that dlt takes for terminal would also be a `duckdb.CatalogException`, which programs take for a missing table.
 - Reusing the key for the next statement with the same text would silently skip a write that a user repeats on purpose, such as an increment.
+
+From their source, not from a test: dbt-duckdb repeats a statement only with `retries` in the profile, and then by default only after an `IOException`. SQLMesh's evaluator repeats only a table's migration, as on a file, and the package's adapter only a transaction that has certainly not committed.
 
 The test shortens the timeout of the key's check to 1 s.
 
 ## Cost
 
-None.
+A load with `merge`, which dlt could repeat safely, also fails after such an outage. The next run repeats the job, as after any failed load. The check depends on the name of dlt's module, which the test covers.

@@ -14,6 +14,7 @@ import duckdb
 from duckdb import StatementType
 
 from pagelayer.cancellation import run_with_preemption
+from pagelayer.dbapi.dlt_errors import raise_terminal_error_in_dlt
 from pagelayer.dbapi.equivalence import list_text_leaves
 from pagelayer.dbapi.errors import (
     ConnectionOutcomeUnknownError,
@@ -35,7 +36,7 @@ from pagelayer.dbapi.session import Session
 from pagelayer.dbapi.syntax import QUERY_WORDS, WRITE_WORDS
 from pagelayer.dbapi.visibility import wait_for_snapshot
 from pagelayer.discovery import ClusterConfig, Gateway, list_gateways, load_config
-from pagelayer.failures import OutcomeUnknownError, SessionLostError
+from pagelayer.failures import OutcomeUnknownError, ResultLostError, SessionLostError
 from pagelayer.forks import check_not_forked
 from pagelayer.frames import is_in_memory
 from pagelayer.retry import Reason
@@ -158,7 +159,11 @@ class Connection:
     duplicate = cursor
 
     def execute(self, query: str | duckdb.Statement, parameters: Any = None) -> Self:
-        return self._execute(query, parameters, get_caller_variables())
+        try:
+            return self._execute(query, parameters, get_caller_variables())
+        except (OutcomeUnknownError, ResultLostError, SessionLostError) as error:
+            raise_terminal_error_in_dlt(error)
+            raise
 
     def executemany(self, query: str | duckdb.Statement, parameters: Any = None) -> Self:
         variables = get_caller_variables()

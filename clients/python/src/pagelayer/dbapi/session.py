@@ -481,6 +481,9 @@ class Session(Writer):
                     message = "INTERRUPT Error: Interrupted! The statement may have taken effect"
                     raise InterruptOutcomeUnknownError(message, key, Reason.CANCELLED) from None
                 raise duckdb.InterruptException("INTERRUPT Error: Interrupted!") from None
+            if isinstance(error, SessionLostError) and not (is_lost or may_commit):
+                # The call has only read, or tried to begin a transaction.
+                raise convert_error(SessionLostError(error.cause)) from None
             raise (create_failover_error(error) if is_lost else convert_error(error)) from None
         finally:
             self._running_call = None
