@@ -3,10 +3,9 @@
 - Id: new
 - Section: answers
 - Rank: 2
-- Status: open
+- Status: fixed
 - Found by: a model that fixed the parameters of HTTP
 - Test: `tests/regressions/test_http_row_of_strings_compares_as_text.py`
-- Known issue: Over HTTP, as in DuckDB, `times = [?]` and `key = {'time': ?}` compare a string parameter with the column's text, so `2026-01-01T00:00:00` matches no row. Cast the parameter, or send the whole list or struct as one parameter.
 
 ## Symptom
 
@@ -18,8 +17,11 @@ A string in a list or struct literal is a VARCHAR, and for an equality DuckDB ca
 
 ## Fix
 
-Not attempted. [The rewrite of rows](http-row-of-strings-compares-as-text.md) takes the type from a field of the other operand. Beside a list or struct literal, that operand is often a JSON column, whose field would require the string to be JSON. So this needs the operand's type first.
+The request is refused with the cast to add, by [the check of the bound plan](json-array-from-a-subquery-compares-as-text.md). It compares the casts of items to VARCHAR with a string and with NULL for each string parameter inside a list, struct or map literal.
+Items of the types VARCHAR, ENUM and JSON need no cast.
+
+[The rewrite of rows](http-row-of-strings-compares-as-text.md) was not extended: the other operand is often a JSON column, whose field would require the string to be JSON.
 
 ## Cost
 
-None.
+Such a statement takes one more description, unless it is a plain `INSERT ... VALUES`. Not measured. `dates = [?]` needs the cast even for a string in DuckDB's own format, which matched before.

@@ -3,10 +3,9 @@
 - Id: new
 - Section: answers
 - Rank: 2
-- Status: open
+- Status: fixed
 - Found by: a model that fixed the parameters of HTTP
 - Test: `tests/regressions/test_json_array_from_a_subquery_compares_as_text.py`
-- Known issue: Over HTTP, a JSON array or object that a subquery selects without a cast can fail to match an equal list or struct, as in `JOIN (SELECT ? AS ids) USING (ids)`, a set operation, `CASE ... WHEN` or an IN list. Cast the parameter, as in `?::INTEGER[]`.
 
 ## Symptom
 
@@ -19,9 +18,11 @@ It also finds nothing if another equality of the statement has no order, such as
 
 ## Fix
 
-None. A stand-in of a UNION type was tried, in the hope that its cast from a list fails in the binder. It binds in all these forms.
-Refusing each array without an inferred type would refuse `WITH p AS (SELECT ? AS document)`, which the manual promises to be JSON. An exact check needs the bound plan, which a description lacks.
+The check now reads the bound plan, so it no longer depends on operators. If a described statement contains a certain comment, the engine counts the casts of a nested value to JSON in its plan, and returns the number in the parameter schema's metadata (crates/engine-protocol/src/text_casts.rs).
+The front end describes the statement with a JSON for each array without an inferred type. If that has such casts, and the variant with a VARCHAR has fewer or does not bind, the request is refused with the cast to add. A variant that DuckDB cannot plan shows no cast.
+
+Tried or rejected: a stand-in of a UNION type, in the hope that its cast from a list fails in the binder, binds in all these forms. Refusing each array without an inferred type would refuse `WITH p AS (SELECT ? AS document)`, which the manual promises to be JSON.
 
 ## Cost
 
-None.
+The check takes one description with one more plan, or two if the statement has such a cast. Not measured. No message changed its format.

@@ -21,8 +21,8 @@ The cause was the list of positions, and one type for all occurrences of a param
 DuckDB describes the statement, and if that leaves the type open, a variant with only that occurrence. A parameter whose occurrences need different types becomes several, so `SET document = $1 WHERE tags = $1` stores JSON and compares a list.
 A field of a compared row gets its type as [a string does](http-row-of-strings-compares-as-text.md).
 
-DuckDB infers no type in `ids = (SELECT ?)`, `lists = [?]` or `coalesce(?, [])`. For those, a variant with `<=` for each equality is bound with a VARCHAR and with JSON. If only the VARCHAR fails, on a nested type, the request is refused with the cast to add.
-[That misses a few comparisons](json-array-from-a-subquery-compares-as-text.md).
+DuckDB infers no type in `ids = (SELECT ?)`, `lists = [?]` or `coalesce(?, [])`. Those are refused with the cast to add. The first check bound a variant with `<=` for each equality, with a VARCHAR and with JSON.
+That missed a few comparisons, so [a check of the bound plan](json-array-from-a-subquery-compares-as-text.md) replaced it.
 
 Removing the spaces from the JSON text was rejected: it would change stored documents, and still miss `1.0` against `1` and another order of keys.
 

@@ -4,7 +4,7 @@ import json
 
 import pytest
 
-from tests.regressions.outcome_support import WrongOutcomeError, check_one_of
+from tests.regressions.outcome_support import check_one_of
 from tests.regressions.test_json_array_parameter_matches_substrings import post_sql
 from tests.test_http import send
 
@@ -68,12 +68,64 @@ def test_quadratic_comparison_is_refused(shared_cluster):
     assert (status, "the compared rows are too long" in reply["error"]) == (400, True)
 
 
-@pytest.mark.xfail(strict=True, raises=WrongOutcomeError, reason="only rows are rewritten")
-@pytest.mark.parametrize("condition", ["[time] = [?]", "key = {'id': 1, 'time': ?}"])
+@pytest.mark.parametrize(
+    "condition",
+    [
+        "[time] = [?]",
+        "key = {'id': 1, 'time': ?}",
+        "key = struct_pack(time := ?, id := 1)",
+        "[time] IN (list_value(?), [NULL])",
+        "MAP {'a': time} = MAP {'a': ?}",
+        "(id, [time]) = (1, [?])",
+        "EXISTS (SELECT [time] INTERSECT SELECT [?])",
+    ],
+)
 def test_string_in_a_list_or_struct_matches(shared_cluster, condition):
     sql = f"SELECT id FROM {TABLE} WHERE {condition}"
     uri = shared_cluster.endpoints.http_uris[0]
     check_one_of(post_sql(shared_cluster, uri, sql, [TIME]), [{"id": 1}], None)
+    assert post_sql(shared_cluster, uri, sql.replace("?", "?::TIMESTAMP"), [TIME]) == [{"id": 1}]
+
+
+@pytest.mark.parametrize(
+    ("condition", "value"),
+    [
+        ("[code] = [?]", "007"),
+        ("[kind] = [?]", "a"),
+        ("{'id': id, 'code': code} = {'code': ?, 'id': 1}", "007"),
+        ("to_json([code]) = [?]", "007"),
+        ("[time, time] = [?, time]", TIME),
+        ("[id]::VARCHAR[] = [?]", "1"),
+        ("code IN [?]", "007"),
+        ("to_json(key)[?] = 1", "id"),
+    ],
+)
+def test_string_in_a_list_or_struct_needs_no_cast(shared_cluster, condition, value):
+    sql = f"SELECT id FROM {TABLE} WHERE {condition}"
+    uri = shared_cluster.endpoints.http_uris[0]
+    assert post_sql(shared_cluster, uri, sql, [value]) == [{"id": 1}]
+
+
+@pytest.mark.parametrize("is_partitioned", [False, True])
+def test_write_stores_a_string_item_but_does_not_compare_it(
+    shared_cluster, table_name, is_partitioned
+):
+    uri = shared_cluster.endpoints.http_uris[0]
+    shared_cluster.execute(f"CREATE TABLE {table_name} (time TIMESTAMP, times TIMESTAMP[])")
+    if is_partitioned:
+        shared_cluster.execute(f"ALTER TABLE {table_name} SET (partition_max_rows = 1000000)")
+    for sql in [
+        f"INSERT INTO {table_name} SELECT $1, [$1]",
+        f"UPDATE {table_name} SET times = [?]",
+    ]:
+        assert post_sql(shared_cluster, uri, sql, [TIME]) is not None
+    sql = f"DELETE FROM {table_name} WHERE times <> [?]"
+    assert post_sql(shared_cluster, uri, sql, [TIME]) is None
+    shared_cluster.seal()
+    service_uri = shared_cluster.description["query_services"][0]["http_uri"]
+    sql = f"SELECT count(*) AS row_count FROM {table_name} WHERE times = [?]"
+    assert post_sql(shared_cluster, service_uri, sql, [TIME]) is None
+    assert shared_cluster.execute(sql.replace("?", "time")) == [(1,)]
 
 
 @pytest.mark.parametrize(

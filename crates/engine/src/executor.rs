@@ -11,6 +11,7 @@ use std::sync::Arc;
 use arrow::array::RecordBatch;
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use pagelayer_engine_protocol::frame::Rows;
+use pagelayer_engine_protocol::text_casts::PROBE_COMMENT;
 use pagelayer_engine_protocol::types::*;
 
 use self::commit::TransactionWrites;
@@ -25,7 +26,7 @@ use crate::memory_ceiling::{AllocationCheck, run_planning};
 use crate::new_views::{NewViews, ViewChange};
 use crate::output::Output;
 use crate::partition;
-use crate::planner_faults::Workarounds;
+use crate::planner_faults::{Workarounds, count_text_casts};
 use crate::sql::TokenCursor;
 use crate::statement_cache::StatementCache;
 use crate::variables::VariableCharge;
@@ -137,7 +138,14 @@ impl StatementExecutor {
             Some(schemas) => schemas.clone(),
             None => self.get_schemas(&statement.approved)?,
         };
-        let schemas = statement.schemas.get_or_init(|| schemas).clone();
+        let mut schemas = statement.schemas.get_or_init(|| schemas).clone();
+        if sql.contains(PROBE_COMMENT) {
+            let (connection, approved) = (&self.connection, &statement.approved);
+            let counts = run_planning(|| {
+                count_text_casts(connection, approved, sql, self.is_in_transaction)
+            })?;
+            schemas[0] = Arc::new(Schema::clone(&schemas[0]).with_metadata(counts));
+        }
         let mut analysis = statement.approved.analysis.clone();
         let view_change = statement.approved.view_change.as_ref();
         analysis.needs_checkpoint &= !self.new_views.is_replayable_comment(view_change);

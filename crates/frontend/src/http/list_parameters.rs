@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use arrow::datatypes::DataType;
+use arrow::datatypes::{DataType, Field};
 use serde::Deserialize;
 use serde_json::value::RawValue;
 
@@ -13,6 +13,8 @@ use crate::postgres::tokens::{Token, TokenKind, is_any, strip_phrase, tokenize_s
 
 /// The keywords after which a parenthesis is no argument list.
 const OPERAND_KEYWORDS: &str = "and between case else from having not on or select then when where";
+/// The functions that take a list or a string, and so read the characters of JSON.
+const LIST_OR_TEXT_FUNCTIONS: &str = "array_extract array_slice char_length character_length len length list_element list_extract list_slice repeat";
 
 pub(super) fn is_nested(json_text: &str) -> bool {
     json_text.starts_with(['[', '{'])
@@ -73,6 +75,23 @@ fn is_searched(before: &[Token], after: &[Token]) -> bool {
         || (is_first_argument && is_any(before.iter().nth_back(1), "contains"))
 }
 
+/// Whether `marker` has the cast of [`cast_searched_arrays`].
+pub(super) fn is_cast_to_text_list(tokens: &[Token], marker: &Marker) -> bool {
+    strip_phrase(&tokens[marker.token_range.end..], ": : varchar [ ]").is_some()
+}
+
+/// Whether `marker` is the first argument of one of [`LIST_OR_TEXT_FUNCTIONS`].
+pub(super) fn is_read_as_text(tokens: &[Token], marker: &Marker) -> bool {
+    let outer = include_parentheses(tokens, marker.token_range.clone());
+    let (before, after) = (&tokens[..outer.start], &tokens[outer.end..]);
+    let name = match is_any(after.first(), ".") {
+        true => after.get(1).filter(|_| is_any(after.get(2), "(")),
+        false => (before.iter().nth_back(1))
+            .filter(|_| is_any(before.last(), "(") && is_any(after.first(), ", )")),
+    };
+    is_any(name, LIST_OR_TEXT_FUNCTIONS)
+}
+
 /// The indexes in `markers` of the arrays and objects that may meet a list or a struct, which DuckDB
 /// would cast to JSON. That is each one, unless it is cast, indexed or only stored.
 pub(super) fn list_uncast_markers(
@@ -103,7 +122,7 @@ pub(super) fn list_uncast_markers(
         let range = &marker.token_range;
         let outer = include_parentheses(tokens, range.clone());
         let (previous, next) = (tokens[..outer.start].last(), tokens.get(outer.end));
-        let ends_item = next.is_none() || is_any(next, ", ) ; from where returning");
+        let ends_item = next.is_none() || is_any(next, ", ) ; from when where returning");
         let is_assigned = previous.is_some() && assignment_flags[outer.start - 1];
         let is_stored = (is_assigned && ends_item)
             || (starts_stored_item[range.start] && is_any(tokens.get(range.end), ", )"));
@@ -133,9 +152,17 @@ pub(super) fn format_nested_literal(
     let parse_object = || parse_json::<BTreeMap<String, &RawValue>>(json_text);
     let mut items = Vec::new();
     match (json_text.chars().next(), data_type) {
+        // DuckDB casts a text to JSON[] with its JSON parser, which takes no item for NULL.
+        (Some('['), List(item) | LargeList(item)) if is_json(item) => {
+            let values = parse_json::<Vec<&RawValue>>(json_text)?;
+            return match values.iter().any(|value| value.get() == "null") {
+                true => Err("a null in a JSON[] needs a cast, as in ?::JSON[]".to_owned()),
+                false => Ok(json_text.to_owned()),
+            };
+        }
         (Some('['), List(item) | LargeList(item) | FixedSizeList(item, _)) => {
             for value in parse_json::<Vec<&RawValue>>(json_text)? {
-                items.push(format_nested_literal(value.get(), item.data_type())?);
+                items.push(format_item(value.get(), item)?);
             }
             return Ok(format!("[{}]", items.join(", ")));
         }
@@ -145,7 +172,7 @@ pub(super) fn format_nested_literal(
                     .iter()
                     .find(|field| field.name().eq_ignore_ascii_case(&name)))
                 .ok_or_else(|| format!("the compared struct has no field {name:?}"))?;
-                let text = format_nested_literal(value.get(), field.data_type())?;
+                let text = format_item(value.get(), field)?;
                 items.push(format!("{}: {text}", quote_item(field.name())));
             }
         }
@@ -157,9 +184,13 @@ pub(super) fn format_nested_literal(
             let mut entries = Vec::from_iter(parse_object()?);
             entries.sort_by_key(|(_, value)| value.get().as_ptr());
             for (key, value) in entries {
-                let text = format_nested_literal(value.get(), field.data_type())?;
+                let text = format_item(value.get(), field)?;
                 items.push(format!("{}={text}", quote_item(&key)));
             }
+        }
+        // From a text, DuckDB would store a string instead of the member that the value names.
+        (_, Union(..)) if json_text != "null" => {
+            return Err("a value of a UNION needs a cast, as in ?::JSON".to_owned());
         }
         (Some('"'), _) => return Ok(quote_item(&parse_json::<String>(json_text)?)),
         (Some('[' | '{'), _) => return Ok(quote_item(json_text)),
@@ -171,6 +202,28 @@ pub(super) fn format_nested_literal(
         _ => return Ok(json_text.to_owned()),
     }
     Ok(format!("{{{}}}", items.join(", ")))
+}
+
+/// The text of `json_text` as the item or the field `field` of a nested literal.
+fn format_item(json_text: &str, field: &Field) -> Result<String, String> {
+    let has_json_items = matches!(field.data_type(),
+        DataType::List(item) | DataType::LargeList(item) if is_json(item));
+    match field.extension_type_name() {
+        _ if json_text == "null" => Ok(json_text.to_owned()),
+        _ if is_json(field) => Ok(quote_item(json_text)),
+        Some("arrow.parquet.variant") => {
+            Err("a value of a VARIANT needs a cast, as in ?::JSON".to_owned())
+        }
+        _ if has_json_items => Ok(quote_item(&format_nested_literal(
+            json_text,
+            field.data_type(),
+        )?)),
+        _ => format_nested_literal(json_text, field.data_type()),
+    }
+}
+
+fn is_json(field: &Field) -> bool {
+    field.extension_type_name() == Some("arrow.json")
 }
 
 fn parse_json<'a, T: Deserialize<'a>>(json_text: &'a str) -> Result<T, String> {

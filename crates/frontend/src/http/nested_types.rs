@@ -1,30 +1,25 @@
 //! Finds the type of each occurrence of a JSON array or object. Beside a JSON parameter, DuckDB would
-//! cast a list, a struct or a map to JSON, and compare the texts.
+//! cast a list, a struct or a map to JSON, and compare the texts. It does the same to their items
+//! beside a string in a list or struct literal.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use arrow::datatypes::DataType;
+use pagelayer_engine_protocol::text_casts::{PROBE_COMMENT, TextCast};
 
-use super::list_parameters::{format_nested_literal, is_nested, list_uncast_markers};
-use super::markers::{Marker, join_texts, list_assignment_flags, list_markers, replace_markers};
+use super::list_parameters::{
+    format_nested_literal, is_cast_to_text_list, is_nested, is_read_as_text, list_uncast_markers,
+};
+use super::markers::{Marker, join_texts, list_markers, replace_markers};
 use super::parameter_probe::{MAX_PROBE_COUNT, format_constant};
-use crate::postgres::tokens::{Token, is_any, strip_phrase, tokenize_sql};
+use crate::postgres::tokens::{Token, is_any, tokenize_sql};
 use crate::protocol::HttpError;
 use crate::{Backend, RequestContext, RequestError};
 
-/// DuckDB's errors for two operands without a common type.
-const MISMATCH_MESSAGES: [&str; 3] = [
-    "Cannot compare values of type",
-    "Cannot mix values of type",
-    "Cannot deduce template type",
-];
-const EQUALITY_OPERATORS: [&str; 5] = [
-    "= =",
-    "! =",
-    "< >",
-    "is distinct from",
-    "is not distinct from",
-];
+/// The functions that do what a list, struct or map literal does.
+const CONSTRUCTOR_NAMES: &str = "array_value list_pack list_value struct_pack";
+/// A statement without these tokens, such as a plain `INSERT ... VALUES`, compares nothing.
+const COMPARISON_TOKENS: &str = "= > from in nullif select when";
 
 /// Returns the statement, and for each of its parameters the text to bind in place of the JSON text
 /// in `values`, if any. A parameter whose occurrences need different texts becomes several.
@@ -43,7 +38,11 @@ pub(super) async fn bind_nested_values(
     let uncast_indexes = list_uncast_markers(&tokens, &markers, values);
     // The execution reports a wrong number of values.
     let value_count = markers.iter().map(|marker| marker.value_index + 1).max();
-    if uncast_indexes.is_empty() || value_count != Some(values.len()) {
+    if value_count != Some(values.len()) {
+        return Ok((sql, literals));
+    }
+    if uncast_indexes.is_empty() {
+        check_list_is_not_text(&tokens, &markers, values, &BTreeMap::new())?;
         return Ok((sql, literals));
     }
     let prober = Prober {
@@ -54,6 +53,7 @@ pub(super) async fn bind_nested_values(
         values,
     };
     let types = prober.infer_types(&sql, &uncast_indexes).await?;
+    check_list_is_not_text(&tokens, &markers, values, &types)?;
     let untyped_indexes =
         Vec::from_iter((uncast_indexes.into_iter()).filter(|index| !types.contains_key(index)));
     prober.check_meets_only_text(&untyped_indexes).await?;
@@ -86,6 +86,85 @@ pub(super) async fn bind_nested_values(
         format!("${}", parameter_indexes[&get_key(index)] + 1)
     });
     Ok((join_texts(&tokens, &texts), literals))
+}
+
+/// Fails for an array that is a list at one marker, and whose characters a function such as `len`
+/// would read at another. `types` are those of the markers.
+fn check_list_is_not_text(
+    tokens: &[Token],
+    markers: &[Marker],
+    values: &[&str],
+    types: &BTreeMap<usize, DataType>,
+) -> Result<(), HttpError> {
+    let mut list_flags = vec![false; values.len()];
+    for (index, marker) in markers.iter().enumerate() {
+        list_flags[marker.value_index] |= values[marker.value_index].starts_with('[')
+            && (types.get(&index).is_some_and(DataType::is_nested)
+                || is_cast_to_text_list(tokens, marker));
+    }
+    let marker = (markers.iter())
+        .find(|marker| list_flags[marker.value_index] && is_read_as_text(tokens, marker));
+    marker.map_or(Ok(()), |marker| {
+        Err(HttpError::invalid(format!(
+            "parameter {}: the array is a list in one place, but a function such as len() would read its JSON text: cast the parameter there, as in ?::INTEGER[]",
+            marker.value_index + 1
+        )))
+    })
+}
+
+/// Fails if DuckDB would cast the items of a list or a struct to text for a string, as in
+/// `times = [?]`.
+pub(super) async fn check_string_items(
+    backend: &dyn Backend,
+    context: &RequestContext,
+    sql: &str,
+    values: &[&str],
+) -> Result<(), HttpError> {
+    if !values.iter().any(|text| text.starts_with('"')) {
+        return Ok(());
+    }
+    let tokens = tokenize_sql(sql);
+    let markers = list_markers(&tokens);
+    let item_flags = list_item_flags(&tokens);
+    let indexes = Vec::from_iter((0..markers.len()).filter(|index| {
+        let marker = &markers[*index];
+        item_flags[marker.token_range.start]
+            && (values.get(marker.value_index)).is_some_and(|text| text.starts_with('"'))
+    }));
+    let may_compare = |token| is_any(Some(token), COMPARISON_TOKENS);
+    let prober = Prober {
+        backend,
+        context,
+        tokens: &tokens,
+        markers: &markers,
+        values,
+    };
+    if !indexes.is_empty()
+        && tokens.iter().any(may_compare)
+        && (prober.adds_casts(TextCast::ItemToVarchar, &indexes, "''", "NULL")).await?
+    {
+        return Err(HttpError::invalid(format!(
+            "parameter {}: a string in a list or struct literal is a VARCHAR, so the items that it is combined with would become text: cast the parameter, as in [?::TIMESTAMP], or send the whole list or struct as one parameter",
+            prober.format_numbers(&indexes)
+        )));
+    }
+    Ok(())
+}
+
+/// For each token, whether a list, struct or map literal may enclose it.
+fn list_item_flags(tokens: &[Token]) -> Vec<bool> {
+    let (mut levels, mut is_item) = (Vec::new(), false);
+    Vec::from_iter(tokens.iter().enumerate().map(|(index, token)| {
+        match token.text {
+            "(" | "[" | "{" => {
+                levels.push(is_item);
+                is_item |= token.text != "(" || is_any(tokens[..index].last(), CONSTRUCTOR_NAMES);
+            }
+            ")" | "]" | "}" => is_item = levels.pop().unwrap_or_default(),
+            _ => {}
+        }
+        is_item
+    }))
 }
 
 struct Prober<'a> {
@@ -152,44 +231,66 @@ impl Prober<'_> {
         Ok(types)
     }
 
-    /// Fails if DuckDB would cast a nested type to JSON for the markers at `indexes`, as in
-    /// `ids = (SELECT ?)`. In an ordering comparison, it does that for JSON but not for VARCHAR.
-    async fn check_meets_only_text(&self, indexes: &[usize]) -> Result<(), HttpError> {
-        let format_probe = |type_name: &str| {
-            let mut texts = self.format_texts(indexes, &format!("CAST(NULL AS {type_name})"));
-            replace_equalities(self.tokens, &mut texts);
-            join_texts(self.tokens, &texts)
+    /// The number of each `cast` in the plan with `text` for the markers at `indexes`, if it has one.
+    async fn count_casts(
+        &self,
+        cast: TextCast,
+        indexes: &[usize],
+        text: &str,
+    ) -> Result<Option<usize>, RequestError> {
+        let mut texts = self.format_texts(indexes, &format!("({text})"));
+        // Outside the statement's tokens, the comment could be dropped as another statement.
+        texts[self.markers[indexes[0]].token_range.start] = format!(" ({text} {PROBE_COMMENT}) ");
+        let probe = join_texts(self.tokens, &texts);
+        match self.backend.describe(self.context, &probe).await {
+            Ok(description) => {
+                let metadata = description.parameter_schema.metadata();
+                Ok((metadata.get(cast.get_metadata_key())).and_then(|count| count.parse().ok()))
+            }
+            Err(RequestError::Invalid(_)) => Ok(None),
+            Err(error) => Err(error),
+        }
+    }
+
+    /// Whether the statement has a `cast` with `text` for the markers at `indexes`, which must not
+    /// be empty, that it is not known to have with `control_text`.
+    async fn adds_casts(
+        &self,
+        cast: TextCast,
+        indexes: &[usize],
+        text: &str,
+        control_text: &str,
+    ) -> Result<bool, RequestError> {
+        let Some(cast_count @ 1..) = self.count_casts(cast, indexes, text).await? else {
+            return Ok(false);
         };
+        let control_count = self.count_casts(cast, indexes, control_text).await?;
+        Ok(cast_count > control_count.unwrap_or(0))
+    }
+
+    /// The first numbers of the parameters of the markers at `indexes`.
+    fn format_numbers(&self, indexes: &[usize]) -> String {
+        let numbers = indexes
+            .iter()
+            .map(|index| self.markers[*index].value_index + 1);
+        let numbers = BTreeSet::from_iter(numbers);
+        Vec::from_iter(numbers.iter().take(10).map(usize::to_string)).join(", ")
+    }
+
+    /// Fails if DuckDB would cast a nested type to JSON for the markers at `indexes`, as in
+    /// `ids = (SELECT ?)`. It does not do that for a VARCHAR, which has JSON's other uses.
+    async fn check_meets_only_text(&self, indexes: &[usize]) -> Result<(), HttpError> {
+        let (json, varchar) = ("CAST(NULL AS JSON)", "CAST(NULL AS VARCHAR)");
         if !indexes.is_empty()
-            && let Err(message) = self.describe_sql(&format_probe("VARCHAR")).await?
-            && is_nested_mismatch(&message)
-            && self.describe_sql(&format_probe("JSON")).await?.is_ok()
+            && (self.adds_casts(TextCast::NestedToJson, indexes, json, varchar)).await?
         {
-            let mut numbers = Vec::from_iter(
-                indexes
-                    .iter()
-                    .map(|index| self.markers[*index].value_index + 1),
-            );
-            numbers.sort_unstable();
-            numbers.dedup();
-            let numbers = Vec::from_iter(numbers.iter().take(10).map(usize::to_string)).join(", ");
+            let numbers = self.format_numbers(indexes);
             return Err(HttpError::invalid(format!(
                 "parameter {numbers}: an array or object is combined with a list, a struct or a map, but its type cannot be inferred: cast the parameter, as in ?::INTEGER[] or ?::JSON"
             )));
         }
         Ok(())
     }
-}
-
-/// Whether DuckDB's error `message` is about two operands, of which one has a nested type.
-fn is_nested_mismatch(message: &str) -> bool {
-    let text = message.split("\nLINE ").next().unwrap_or_default();
-    // A template's signature precedes the operands' types.
-    let types = text.rsplit("inferred to be").next().unwrap_or_default();
-    MISMATCH_MESSAGES.iter().any(|start| text.contains(start))
-        && ["]", "STRUCT(", "MAP(", "TUPLE("]
-            .iter()
-            .any(|name| types.contains(name))
 }
 
 /// False for a type that DuckDB has not inferred, or has inferred from `[]`.
@@ -202,26 +303,5 @@ fn is_complete(data_type: &DataType) -> bool {
         }
         Struct(fields) => fields.iter().all(|field| is_complete(field.data_type())),
         _ => true,
-    }
-}
-
-/// Puts `<=` in place of each operator that tests equality.
-fn replace_equalities(tokens: &[Token], texts: &mut [String]) {
-    let (assignment_flags, mut index) = (list_assignment_flags(tokens), 0);
-    while index < tokens.len() {
-        let rest = &tokens[index..];
-        let is_plain = rest[0].is("=")
-            && !assignment_flags[index]
-            && !is_any(tokens[..index].last(), "< > :")
-            && !is_any(rest.get(1), ">");
-        let after = EQUALITY_OPERATORS
-            .iter()
-            .find_map(|phrase| strip_phrase(rest, phrase));
-        let length = after.map_or(usize::from(is_plain), |after| rest.len() - after.len());
-        if length > 0 {
-            texts[index..index + length].fill(String::new());
-            texts[index] = " <= ".to_owned();
-        }
-        index += length.max(1);
     }
 }

@@ -27,7 +27,7 @@ use serde_json::{Value, json};
 use super::HttpError;
 use super::keyed_request::{convert_key_value, needs_expected_type};
 use super::list_parameters::{cast_searched_arrays, is_nested};
-use super::nested_types::bind_nested_values;
+use super::nested_types::{bind_nested_values, check_string_items};
 use super::parameter_probe::{MAX_PROBE_COUNT, format_probe, is_number, remove_quoted_numbers};
 use super::row_parameters::unify_row_fields;
 use crate::protocol::EXECUTION_HEADER;
@@ -174,6 +174,7 @@ async fn parse_json_request(
             Err(error) => return Err(error.into()),
         }
     }
+    check_string_items(backend, context, &request.sql, &values).await?;
     let literals;
     (request.sql, literals) = bind_nested_values(backend, context, request.sql, &values).await?;
     let (fields, columns): (Vec<_>, Vec<_>) = (literals.into_iter().enumerate())
