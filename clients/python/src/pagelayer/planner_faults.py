@@ -4,6 +4,7 @@ No setting avoids them for all statements at a bearable cost. So each statement 
 """
 
 import contextlib
+import itertools
 import json
 import re
 from typing import Any
@@ -77,6 +78,17 @@ TEXT_MATCH_QUERY = """
         UNION ALL SELECT macro_definition FROM system.main.duckdb_functions() WHERE NOT internal
     ) texts(text) WHERE system.main.regexp_matches(text, ?::VARCHAR) LIMIT 1
 """
+# What a name in a statement can stand for. A table's definition has its generated columns.
+DEFINITIONS_QUERY = """
+    SELECT view_name, sql FROM system.main.duckdb_views() WHERE NOT internal
+    UNION ALL SELECT function_name, macro_definition FROM system.main.duckdb_functions()
+        WHERE NOT internal AND macro_definition IS NOT NULL
+    UNION ALL SELECT type_name, logical_type FROM system.main.duckdb_types() WHERE NOT internal
+    UNION ALL SELECT table_name, sql FROM system.main.duckdb_tables()
+        WHERE system.main.contains(sql, 'GENERATED')
+"""
+# The words of which a cast to a date or to a time without a zone needs one.
+TIME_CAST_PATTERN = re.compile(r"\b(date|datetime|timestamp(_\w+)?|timestamptz_ns|cast_to_type)\b")
 
 DATE_PART_NAMES = ("date_part", "datepart")
 # The aggregate returns its only input, without statistics.
@@ -180,9 +192,9 @@ class StatementExecutor:
             must_disable_rewriter = self._may_have_wrong_range(sql, parameters, nodes)
         if self._may_extract_from_nanoseconds(nodes):
             must_disable_pushdown = not self._try_date_part_macro(sql, has_plan=nodes is not None)
-        may_cast = time_zone != "UTC" and (nodes is None or any(map(is_zoned_cast, nodes)))
+        may_cast = not is_utc(time_zone) and (nodes is None or any(map(is_zoned_cast, nodes)))
         if may_cast and not can_plan:
-            must_disable_pushdown = True
+            must_disable_pushdown |= self._may_reach_time_cast(sql)
         elif may_cast and self._may_have_wrong_bound(sql, parameters):
             if replacement := self._create_replacement(statement, parameters):
                 statement, sql = replacement, replacement.query
@@ -230,10 +242,33 @@ class StatementExecutor:
         return self._connection.extract_statements(hidden_sql)[0]
 
     def _describe_query(self, sql: str, parameters: object) -> list[tuple[Any, ...]] | None:
+        return self._try_fetch_rows(f"DESCRIBE\n{sql}", parameters)
+
+    def _try_fetch_rows(self, sql: str, parameters: object) -> list[tuple[Any, ...]] | None:
+        """Returns None for an error that the checked statement reports under its own text."""
         try:
-            return self._fetch_rows(f"DESCRIBE\n{sql}", parameters)
-        except (duckdb.BinderException, duckdb.ParserException):
+            return self._fetch_rows(sql, parameters)
+        except (duckdb.BinderException, duckdb.CatalogException, duckdb.ParserException) as error:
+            try:
+                self._fetch_rows("SELECT 1")
+            except duckdb.TransactionException:
+                # The error has aborted the transaction, so the statement could not report it.
+                raise error from None
             return None
+
+    def _may_reach_time_cast(self, sql: str) -> bool:
+        """Whether `sql`, or a definition that it may use, matches `TIME_CAST_PATTERN`."""
+        definitions = self._fetch_rows(DEFINITIONS_QUERY)
+        texts = [sql]
+        while texts:
+            text = texts.pop().lower()
+            if TIME_CAST_PATTERN.search(text):
+                return True
+            # A name with a quote is escaped in `text`.
+            flags = [re.split("['\"]", name.lower())[0] in text for name, _ in definitions]
+            texts += [definition for _, definition in itertools.compress(definitions, flags)]
+            definitions = [item for item, flag in zip(definitions, flags, strict=True) if not flag]
+        return False
 
     def _list_bound_nodes(self, sql: str) -> tuple[str, list[Node] | None]:
         """Returns the time zone, and each object in the unoptimized plan, if DuckDB gives one."""
@@ -243,11 +278,7 @@ class StatementExecutor:
 
     def _list_operators(self, sql: str, parameters: object) -> list[Node] | None:
         """Returns each object in the physical plan, if DuckDB gives one."""
-        try:
-            rows = self._fetch_rows(f"EXPLAIN (FORMAT JSON)\n{sql}", parameters)
-        except (duckdb.BinderException, duckdb.CatalogException, duckdb.ParserException):
-            # The statement reports it under its own text.
-            return None
+        rows = self._try_fetch_rows(f"EXPLAIN (FORMAT JSON)\n{sql}", parameters) or []
         return [node for _, text in rows for node in list_nodes(text)] or None
 
     def _may_extract_from_nanoseconds(self, nodes: list[Node] | None) -> bool:
@@ -364,7 +395,14 @@ def get_planned_sql(statement: duckdb.Statement) -> str:
 def names_pipe(sql: str, parameters: object) -> bool:
     """Each bind of a file's scan reads a sample, which the later scan of a pipe would lack."""
     values = list(parameters.values()) if isinstance(parameters, dict) else parameters
-    paths = [token.text.strip("'\"") for token in Tokens(sql).items if token.text[0] in "'\""]
+    tokens = Tokens(sql)
+    # No bind opens the target of a COPY.
+    target_index = tokens.find_word(0, "to") + 1 if tokens.get_word(0) == "copy" else None
+    paths = [
+        token.text.strip("'\"")
+        for index, token in enumerate(tokens.items)
+        if token.text[0] in "'\"" and index != target_index
+    ]
     return any(map(is_readable_once, paths + list_texts(values)))
 
 

@@ -234,6 +234,11 @@ impl ReaderSession {
                 && plan_size::has_oversized_plan(guard, connection, &sql)?
             {
                 suspected.sql = None;
+                if let Some(pattern) = suspected.zoned_type_pattern
+                    && !plan_size::reaches_column_type(guard, connection, &sql, pattern)?
+                {
+                    suspected.zoned_type_pattern = None;
+                }
             }
             approved = Some(statement);
             self.executor.private_guard = None;

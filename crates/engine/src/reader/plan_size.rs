@@ -31,6 +31,20 @@ pub fn has_oversized_plan(guard: &Guard, connection: &Connection, sql: &str) -> 
     Ok(size_bytes > MAX_TYPE_BYTES)
 }
 
+/// Whether the definition of a table that `sql` may read matches the regular expression `type_pattern`.
+pub fn reaches_column_type(
+    guard: &Guard,
+    connection: &Connection,
+    sql: &str,
+    type_pattern: &str,
+) -> EngineResult<bool> {
+    let reached_names = guard.list_reached_names(connection, sql)?;
+    let query = "SELECT table_name FROM system.main.duckdb_tables()
+        WHERE system.main.regexp_matches(sql, ?::VARCHAR)";
+    let rows = connection.query_strings(query, &[type_pattern])?;
+    Ok((rows.iter()).any(|[name]| reached_names.contains(&normalize_name(name))))
+}
+
 fn list_tables(connection: &Connection) -> EngineResult<&'static BTreeMap<String, Vec<TableName>>> {
     if let Some(tables) = TABLES.get() {
         return Ok(tables);

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use arrow::datatypes::{DataType, Field};
+use pagelayer_values::export::TYPE_KEY;
 use serde::Deserialize;
 use serde_json::value::RawValue;
 
@@ -223,7 +224,7 @@ fn format_item(json_text: &str, field: &Field) -> Result<String, String> {
 }
 
 fn is_json(field: &Field) -> bool {
-    field.extension_type_name() == Some("arrow.json")
+    (field.metadata().get(TYPE_KEY)).is_some_and(|name| name == "JSON")
 }
 
 fn parse_json<'a, T: Deserialize<'a>>(json_text: &'a str) -> Result<T, String> {
