@@ -6,7 +6,7 @@
 - Status: open
 - Found by: a model that tested the fixes of DuckDB's planner faults
 - Test: `tests/regressions/test_date_filter_makes_a_join_a_cross_product.py`
-- Known issue: If a view, a PIVOT, a write to a partitioned table, a result column without an alias, `nullif`, `IS TRUE` or `CASE ... WHEN day` compares `column::DATE` with a 25-hour day or a bound from a list or from a function such as `split_part`, or `date_trunc` of a column with such a bound or a repeated time, a server runs the statement without the optimizer, so a join in WHERE may never finish. So does a query service, outside UTC, for any `column::DATE` or `AS date` on tables with a TIMESTAMPTZ and 4 MiB of ENUM labels. Outside UTC, `reader.execute` has that effect on a statement that reads a pipe and names a date or timestamp type. Write JOIN ... ON, or compare the column with the day's bounds.
+- Known issue: If a view, a PIVOT, a write to a partitioned table, a result column without an alias, `nullif`, `IS TRUE` or `CASE ... WHEN day` compares `column::DATE` with a 25-hour day or a bound from a list or from a function such as `split_part`, or `date_trunc` of a column with such a bound or a repeated time, a server runs the statement without the optimizer, so a join in WHERE may never finish. So does a query service, outside UTC, for any `column::DATE` or `AS date` on tables with a TIMESTAMPTZ and 4 MiB of ENUM labels. Outside UTC, `reader.execute` has that effect on a statement that reads a pipe and names a date or timestamp type, and on a `column::DATE` in a view, a join or a function while another thread of a `SharedReader` needs such a workaround. Write JOIN ... ON, or compare the column with the day's bounds.
 
 ## Symptom
 

@@ -40,10 +40,38 @@ def hide_comparisons(sql: str, nodes: list[Node]) -> str:
 
 
 def is_local_time_comparison(node: Node) -> bool:
-    return str(node.get("type")).startswith("COMPARE_") and any(
-        child.get("return_type", {}).get("id", "").partition("_")[0] in ("DATE", "TIMESTAMP")
-        for child in node.get("children", [])
-    )
+    is_comparison = str(node.get("type")).startswith("COMPARE_")
+    return is_comparison and any(map(is_local_time, node.get("children", [])))
+
+
+def is_local_time(expression: Node) -> bool:
+    type_name = expression.get("return_type", {}).get("id", "")
+    return type_name.partition("_")[0] in ("DATE", "TIMESTAMP")
+
+
+def is_identity_call(node: Node) -> bool:
+    path = node.get("qname", {}).get("path")
+    return path == IDENTITY_FUNCTION.split(".") and len(node.get("children", [])) == 1
+
+
+def hides_all_local_times(plan: Node) -> bool:
+    """Whether only calls of the identity function derive a condition from a local time.
+
+    DuckDB then has no bound to convert, whichever of its rules are enabled.
+    """
+    # With each value, whether it is part of a join condition or of an expression of another type.
+    values: list[tuple[object, bool]] = [(plan, False)]
+    while values:
+        value, is_operand = values.pop()
+        if isinstance(value, list):
+            values += [(item, is_operand) for item in value]
+        elif isinstance(value, dict) and not is_identity_call(value):
+            # A TIMESTAMPTZ_NS also has casts between types with a zone.
+            if (is_operand and is_local_time(value)) or value.get("id") == "TIMESTAMPTZ_NS":
+                return False
+            is_operand |= "expression_class" in value and not is_local_time(value)
+            values += [(item, is_operand or "condition" in key) for key, item in value.items()]
+    return True
 
 
 def find_operand_start(tokens: Tokens, index: int) -> int:
@@ -68,8 +96,8 @@ def is_same_plan(left: Node, right: Node) -> bool:
 
 
 def normalize_node(node: Node) -> Node:
-    children: list[Node] = node.get("children", [])
-    if node.get("qname", {}).get("path") == IDENTITY_FUNCTION.split(".") and len(children) == 1:
+    if is_identity_call(node):
+        children: list[Node] = node["children"]
         return children[0]
     return {
         key: value

@@ -13,7 +13,7 @@ import duckdb
 
 from pagelayer.dbapi.pipes import is_readable_once
 from pagelayer.dbapi.tokens import Tokens
-from pagelayer.hidden_comparisons import hide_comparisons, is_same_plan
+from pagelayer.hidden_comparisons import hide_comparisons, hides_all_local_times, is_same_plan
 from pagelayer.optimizers import DUCKDB_VERSION, OptimizerSwitch
 from pagelayer.positional_joins import Node, check_positional_joins
 from pagelayer.zoned_times import (
@@ -89,6 +89,7 @@ DEFINITIONS_QUERY = """
 """
 # The words of which a cast to a date or to a time without a zone needs one.
 TIME_CAST_PATTERN = re.compile(r"\b(date|datetime|timestamp(_\w+)?|timestamptz_ns|cast_to_type)\b")
+TRUNCATION_PATTERN = re.compile("date_?trunc")
 
 DATE_PART_NAMES = ("date_part", "datepart")
 # The aggregate returns its only input, without statistics.
@@ -194,7 +195,7 @@ class StatementExecutor:
             must_disable_pushdown = not self._try_date_part_macro(sql, has_plan=nodes is not None)
         may_cast = not is_utc(time_zone) and (nodes is None or any(map(is_zoned_cast, nodes)))
         if may_cast and not can_plan:
-            must_disable_pushdown |= self._may_reach_time_cast(sql)
+            must_disable_pushdown |= self._may_reach_text(sql, TIME_CAST_PATTERN)
         elif may_cast and self._may_have_wrong_bound(sql, parameters):
             if replacement := self._create_replacement(statement, parameters):
                 statement, sql = replacement, replacement.query
@@ -229,7 +230,7 @@ class StatementExecutor:
         hidden_nodes = self._list_bound_nodes(hidden_sql)[1]
         if not hidden_nodes or not is_same_plan(nodes[-1], hidden_nodes[-1]):
             return None
-        if self._may_have_wrong_bound(hidden_sql, parameters):
+        if self._may_have_wrong_bound(hidden_sql, parameters, hidden_nodes[-1]):
             return None
         if statement.type.name == "SELECT":
             # A query's plan lacks the column names that DuckDB derives from the text.
@@ -256,13 +257,13 @@ class StatementExecutor:
                 raise error from None
             return None
 
-    def _may_reach_time_cast(self, sql: str) -> bool:
-        """Whether `sql`, or a definition that it may use, matches `TIME_CAST_PATTERN`."""
+    def _may_reach_text(self, sql: str, pattern: re.Pattern[str]) -> bool:
+        """Whether `sql`, or a definition that it may use, matches `pattern` in lowercase."""
         definitions = self._fetch_rows(DEFINITIONS_QUERY)
         texts = [sql]
         while texts:
             text = texts.pop().lower()
-            if TIME_CAST_PATTERN.search(text):
+            if pattern.search(text):
                 return True
             # A name with a quote is escaped in `text`.
             flags = [re.split("['\"]", name.lower())[0] in text for name, _ in definitions]
@@ -322,7 +323,7 @@ class StatementExecutor:
     def _may_have_wrong_range(self, sql: str, parameters: object, nodes: list[Node] | None) -> bool:
         """For a comparison of `date_trunc(part, column)`, DuckDB uses a range of the column."""
         if nodes is None:
-            return bool(self._fetch_rows(TEXT_MATCH_QUERY, [sql, "(?i)date_?trunc"]))
+            return self._may_reach_text(sql, TRUNCATION_PATTERN)
         if not (comparisons := list(filter(compares_truncated_column, nodes))):
             return False
         # A physical plan shows the expressions of filters, and only the aliases of others.
@@ -354,11 +355,14 @@ class StatementExecutor:
             timeout,
         )
 
-    def _may_have_wrong_bound(self, sql: str, parameters: object) -> bool:
-        """For a filter on a cast of a column, a scan skips what is outside the converted bound."""
+    def _may_have_wrong_bound(self, sql: str, parameters: object, plan: Node | None = None) -> bool:
+        """For a filter on a cast of a column, a scan skips what is outside the converted bound.
+
+        The bound `plan` decides if there is no physical one, as while another thread lacks a rule.
+        """
         operators = self._list_operators_with_bounds(sql, parameters)
         if operators is None:
-            return True
+            return plan is None or not hides_all_local_times(plan)
         filters = [text for node in operators for text in list_texts(node.get("Filters"))]
         bounds = [bound for text in filters for bound in SCAN_BOUND_PATTERN.findall(text)]
         # The conversion to TIMESTAMPTZ_NS ignores the time zone.

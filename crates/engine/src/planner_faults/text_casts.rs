@@ -1,7 +1,5 @@
 //! Counts the casts of nested values to text in a front end's probe.
 
-use std::collections::HashMap;
-
 use pagelayer_engine_protocol::text_casts::TextCast;
 use pagelayer_engine_protocol::types::EngineResult;
 use serde_json::Value;
@@ -18,7 +16,7 @@ pub fn count_text_casts(
     approved: &ApprovedStatement,
     sql: &str,
     is_in_transaction: bool,
-) -> EngineResult<HashMap<String, String>> {
+) -> EngineResult<Vec<(String, String)>> {
     let planner = Planner {
         connection,
         parameters: None,
@@ -32,9 +30,9 @@ pub fn count_text_casts(
         _ => planner.plan_statement(sql)?,
     };
     let Some(plan) = plan else {
-        return Ok(HashMap::new());
+        return Ok(Vec::new());
     };
-    Ok(HashMap::from(TextCast::ALL.map(|cast| {
+    Ok(Vec::from(TextCast::ALL.map(|cast| {
         let mut cast_count = 0;
         visit_nodes(&plan.root, &mut |node| {
             if node["type"] == "OPERATOR_CAST"
