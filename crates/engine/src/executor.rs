@@ -144,8 +144,7 @@ impl StatementExecutor {
             let counts = run_planning(|| {
                 count_text_casts(connection, approved, sql, self.is_in_transaction)
             })?;
-            schemas[0] =
-                Arc::new(Schema::clone(&schemas[0]).with_metadata(counts.into_iter().collect()));
+            schemas[0] = Arc::new(Schema::clone(&schemas[0]).with_metadata(counts));
         }
         let mut analysis = statement.approved.analysis.clone();
         let view_change = statement.approved.view_change.as_ref();

@@ -1,5 +1,7 @@
 //! Counts the casts of nested values to text in a front end's probe.
 
+use std::collections::BTreeMap;
+
 use pagelayer_engine_protocol::text_casts::TextCast;
 use pagelayer_engine_protocol::types::EngineResult;
 use serde_json::Value;
@@ -16,7 +18,7 @@ pub fn count_text_casts(
     approved: &ApprovedStatement,
     sql: &str,
     is_in_transaction: bool,
-) -> EngineResult<Vec<(String, String)>> {
+) -> EngineResult<BTreeMap<String, String>> {
     let planner = Planner {
         connection,
         parameters: None,
@@ -30,9 +32,9 @@ pub fn count_text_casts(
         _ => planner.plan_statement(sql)?,
     };
     let Some(plan) = plan else {
-        return Ok(Vec::new());
+        return Ok(BTreeMap::new());
     };
-    Ok(Vec::from(TextCast::ALL.map(|cast| {
+    Ok(BTreeMap::from(TextCast::ALL.map(|cast| {
         let mut cast_count = 0;
         visit_nodes(&plan.root, &mut |node| {
             if node["type"] == "OPERATOR_CAST"
