@@ -8,13 +8,14 @@
 
 use std::collections::BTreeMap;
 use std::io::Write;
+use std::ops::RangeInclusive;
 use std::time::{Duration, Instant};
 
 use pagelayer_engine_protocol::types::{
     EngineResult, PROTECTED_SCHEMA, quote_identifier, quote_string,
 };
 
-use super::merges::{Merge, VECTOR_ROWS, list_merges};
+use super::merges::{Merge, VECTOR_ROWS, list_merges, unite_live_rows};
 use crate::catalog::query_number;
 use crate::duckdb::{Connection, Instance};
 
@@ -55,7 +56,7 @@ impl Examination {
     }
 }
 
-/// A column that holds text or BLOB values, at any depth.
+/// A column that may hold text or BLOB values, at any depth.
 struct StringColumn {
     /// Quoted.
     name: String,
@@ -68,8 +69,9 @@ impl StringColumn {
         let length = match &*self.type_name {
             "VARCHAR" | "JSON" => format!("system.main.strlen({name})"),
             "BLOB" => format!("system.main.octet_length({name})"),
+            // Without the text key, a short type such as ENUM('JSON') would yield a BIGINT.
             _ => format!(
-                "system.main.octet_length(system.main.create_sort_key({name}, 'ASC NULLS LAST'))"
+                "system.main.octet_length(system.main.create_sort_key({name}, 'ASC NULLS LAST', '', 'ASC NULLS LAST'))"
             ),
         };
         format!("coalesce({length}, 0)")
@@ -186,9 +188,9 @@ impl LargeValues {
         if live_count == row_count && merges.iter().any(is_too_large) {
             return Ok(ValueSize::Unmergeable);
         }
-        for merge in &merges {
+        for live_rows in unite_live_rows(&merges) {
             let started_at = Instant::now();
-            let result = self.has_large_vector(connection, table, &columns, merge);
+            let result = self.has_large_vector(connection, table, &columns, live_rows);
             self.read_duration += started_at.elapsed();
             // The merge reads the same vectors, with their deleted values, and its failure is fatal.
             if result.unwrap_or(true) {
@@ -198,20 +200,20 @@ impl LargeValues {
         Ok(ValueSize::Large)
     }
 
-    /// Returns whether the adjacent live rows of one vector exceed the limit anywhere in `merge`.
+    /// Returns whether the adjacent live rows of one vector exceed the limit anywhere in `live_rows`.
     fn has_large_vector(
         &self,
         connection: &Connection,
         table: &str,
         columns: &[StringColumn],
-        merge: &Merge,
+        live_rows: RangeInclusive<u64>,
     ) -> EngineResult<bool> {
         let query_row_id = |index: u64| {
             let sql = format!("SELECT rowid FROM {table} LIMIT 1 OFFSET {index}");
             query_number(connection, &sql)
         };
-        let first_row_id = query_row_id(*merge.live_rows.start())?;
-        let last_row_id = query_row_id(*merge.live_rows.end())?;
+        let first_row_id = query_row_id(*live_rows.start())?;
+        let last_row_id = query_row_id(*live_rows.end())?;
         let length = Vec::from_iter(columns.iter().map(StringColumn::format_length)).join(" + ");
         // DuckDB streams both windows on one thread, which holds one vector, if the offset is below
         // `VECTOR_ROWS`. So the first row of a vector is left to the limit's margin.

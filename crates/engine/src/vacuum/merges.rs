@@ -59,6 +59,20 @@ pub fn list_merges(
     Ok(predict_merges(&row_groups, live_count))
 }
 
+/// Disjoint ranges that cover the `live_rows` of `merges`, which are in row order.
+pub fn unite_live_rows(merges: &[Merge]) -> Vec<RangeInclusive<u64>> {
+    let mut ranges = Vec::<RangeInclusive<u64>>::new();
+    for Merge { live_rows, .. } in merges {
+        match ranges.last_mut() {
+            Some(last) if live_rows.start() <= last.end() => {
+                *last = *last.start()..=*live_rows.end();
+            }
+            _ => ranges.push(live_rows.clone()),
+        }
+    }
+    ranges
+}
+
 fn predict_merges(mut row_groups: &[RowGroup], live_count: u64) -> Vec<Merge> {
     let count_rows = |groups: &[RowGroup]| groups.iter().map(|group| group.stored_count).sum();
     let deleted_count = u64::saturating_sub(count_rows(row_groups), live_count);
@@ -153,5 +167,15 @@ mod tests {
         let sizes = [(ROW_GROUP_ROWS, 1), (10, 1), (10, 1)];
         assert_eq!(predict(&sizes, 0)[0].live_rows, 122_880..=122_899);
         assert_eq!(predict(&sizes, 5)[0].live_rows, 122_875..=122_894);
+    }
+
+    #[test]
+    fn united_ranges_hold_each_live_row_once() {
+        let merges = predict(&[(50_000, 1); 120], 1_000_000);
+        assert_eq!(merges.len(), 60);
+        assert_eq!(unite_live_rows(&merges), [0..=4_999_999]);
+        let sizes = [(10, 1), (10, 1), (ROW_GROUP_ROWS, 1), (10, 1), (10, 1)];
+        let ranges = unite_live_rows(&predict(&sizes, 5));
+        assert_eq!(ranges, [0..=19, 122_895..=122_914]);
     }
 }
