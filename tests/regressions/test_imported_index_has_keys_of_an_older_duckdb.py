@@ -21,13 +21,17 @@ CASES = [
     # Controls: these versions compute the keys that the gateway's DuckDB computes.
     ("1.5.6", DAY),
     (None, TOTAL),
+    ("1.4.5", "date_trunc('hour', sent_at)"),
 ]
 
 
-def import_reports(cluster, duckdb_version, expression):
+def import_reports(cluster, duckdb_version, expression, is_upgraded=False):
     path = cluster.directory / "freight.duckdb"
     sql = SETUP.format(expression=expression)
     run_python(CREATE_FILE, path, sql, duckdb_version=duckdb_version)
+    if is_upgraded:
+        sql = f"ATTACH '{path}' (STORAGE_VERSION 'v2.0.0'); CREATE TABLE freight.marker AS SELECT 1"
+        run_python(CREATE_FILE, ":memory:", sql)
     cluster.run_cli("import", path, "--state-dir", cluster.directory)
 
 
@@ -52,3 +56,10 @@ def test_imported_row_can_be_deleted(start_cluster, duckdb_version, expression):
     assert cluster.execute("SELECT count(*) FROM reports") == [(9,)]
     sql = "SELECT index_name FROM duckdb_indexes() ORDER BY ALL"
     assert cluster.execute(sql) == [("by_key",), ("by_value",)]
+
+
+def test_index_of_an_upgraded_file_refuses_a_duplicate(start_cluster):
+    cluster = start_cluster(**SERVERS_ONLY)
+    import_reports(cluster, "1.5.6", TOTAL, is_upgraded=True)
+    result = cluster.run_cli("sql", "INSERT INTO reports FROM reports WHERE id = 3", check=False)
+    assert "Duplicate key" in result.stderr

@@ -25,6 +25,8 @@ pub struct Header {
     pub block_bytes: u32,
     /// The oldest DuckDB release that reads the file.
     pub storage_version: &'static str,
+    /// Whether the file was created with storage version 2.0. An upgrade does not set it.
+    pub has_version_marker: bool,
 }
 
 fn read_word(page: &[u8; 4096], offset: usize) -> u64 {
@@ -83,6 +85,7 @@ impl Header {
                     ));
                 }
             },
+            has_version_marker: version == VERSION_MARKER,
             block_bytes: match read_word(active, 40) {
                 0 => DEFAULT_BLOCK_BYTES,
                 size @ 16_384..=262_144 if size.is_power_of_two() => size as u32,

@@ -258,7 +258,7 @@ fn open_file(mut instance: Instance, options: &OpenOptions) -> EngineResult<Inst
     )?;
     // A fork replays the repair of the engine that it copies.
     if writer.is_some_and(|writer| !writer.is_fork) {
-        repair_unstable_indexes(&instance)?;
+        repair_unstable_indexes(&instance, database_file)?;
     }
     crate::index_records::detect_records(&instance.connect()?)?;
     bind_indexes(&instance)?;

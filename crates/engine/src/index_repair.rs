@@ -5,7 +5,11 @@
 //! view, and [`crate::index_records`] refuses the writes that a UNIQUE index would have checked.
 
 use std::collections::BTreeMap;
+use std::fs::File;
+use std::io::Read;
+use std::path::Path;
 
+use pagelayer_duckdb_format::Header;
 use pagelayer_engine_protocol::types::*;
 use serde_json::Value;
 
@@ -68,9 +72,9 @@ pub fn repair_indexes(instance: &Instance, checkpoint_error: &EngineError) -> En
 
 /// Repairs the unstable indexes, and repeats each rebuild that failed or was interrupted at an earlier
 /// start. Call it before the indexes are bound.
-pub fn repair_unstable_indexes(instance: &Instance) -> EngineResult<()> {
+pub fn repair_unstable_indexes(instance: &Instance, database_file: &Path) -> EngineResult<()> {
     let records = list_records(&instance.connect()?)?;
-    let mut rebuilt_indexes = drop_unstable_indexes(instance)?;
+    let mut rebuilt_indexes = drop_unstable_indexes(instance, database_file)?;
     for record in records {
         let Some(comment) = record.rebuild_comment else {
             continue;
@@ -109,7 +113,10 @@ pub fn repair_unstable_indexes(instance: &Instance) -> EngineResult<()> {
 /// Drops each index whose stored keys may differ from those that it would compute now: binding it
 /// fails fatally at a replayed delete. An imported file can have one, as can a database of release 0.3.0.
 /// Returns the indexes to build again, each with a connection that can build it.
-fn drop_unstable_indexes(instance: &Instance) -> EngineResult<Vec<(Index, Connection)>> {
+fn drop_unstable_indexes(
+    instance: &Instance,
+    database_file: &Path,
+) -> EngineResult<Vec<(Index, Connection)>> {
     let connection = instance.connect()?;
     // A field access is listed as a plain column if its struct has the table's name.
     let sql = "SELECT 1 FROM system.main.duckdb_indexes() AS indexes
@@ -126,6 +133,7 @@ fn drop_unstable_indexes(instance: &Instance) -> EngineResult<Vec<(Index, Connec
     let sql =
         "SELECT 1 FROM system.main.duckdb_schemas() WHERE database_name = $1 AND schema_name = $2";
     let is_imported = !connection.has_rows(sql, &[connection.get_catalog(), PROTECTED_SCHEMA])?;
+    let may_have_old_keys = is_imported && !is_created_as_version_2(database_file);
     let mut rebuilt_indexes = Vec::new();
     for entry in entries
         .iter()
@@ -150,7 +158,7 @@ fn drop_unstable_indexes(instance: &Instance) -> EngineResult<Vec<(Index, Connec
             let cause =
                 format!("it uses {conversion}, so its keys can depend on a session's time zone");
             (cause, entry["constraint_type"] == "UNIQUE")
-        } else if is_imported && let Some(key_type) = find_version_dependent_type(&keys) {
+        } else if may_have_old_keys && let Some(key_type) = find_version_dependent_type(&keys) {
             let cause = format!(
                 "it computes a {key_type}, for which the imported file may hold the keys of an older DuckDB"
             );
@@ -166,6 +174,13 @@ fn drop_unstable_indexes(instance: &Instance) -> EngineResult<Vec<(Index, Connec
         }
     }
     Ok(rebuilt_indexes)
+}
+
+/// No older DuckDB can have written such a file. An upgrade to storage version 2.0 keeps the old keys.
+fn is_created_as_version_2(database_file: &Path) -> bool {
+    let mut headers = [0; 3 * 4096];
+    let result = File::open(database_file).and_then(|mut file| file.read_exact(&mut headers));
+    result.is_ok() && Header::parse(&headers).is_ok_and(|header| header.has_version_marker)
 }
 
 /// A column that `index` names, although it follows all columns that the index was created on.
