@@ -3,10 +3,9 @@
 - Id: new
 - Section: availability
 - Rank: 3
-- Status: open
+- Status: fixed
 - Found by: a model that tested the fixes of the vacuum
 - Test: `tests/regressions/test_enum_label_suspends_the_vacuum.py`
-- Known issue: If a table with large text values has an ENUM column with a label that contains `JSON`, `BLOB` or `VARCHAR`, the gateway can suspend all vacuums although the merge fits in memory.
 
 ## Symptom
 
@@ -18,4 +17,4 @@ The gateway logs "vacuums are suspended, because merging the row groups of table
 
 ## Fix
 
-None yet.
+The sort key also holds an empty string, so it is a BLOB for every type. That adds two bytes to the length of each nested value.

@@ -18,4 +18,7 @@ The duplicate of an imported row is stored in spite of the UNIQUE index.
 
 ## Fix
 
-None yet.
+None. Two were considered, and neither was built:
+
+- A rebuild in every file of an older storage version would also run at each failover, and [can lack memory](imported-index-is-dropped-for-memory.md) for an index that the gateway built itself. The engine is not told whether a snapshot is an import, and a file does not record which DuckDB built an index.
+- A probe of the stored keys has no safe statement: a DELETE of a row with an old key invalidates the database, and another constraint can refuse an INSERT first.

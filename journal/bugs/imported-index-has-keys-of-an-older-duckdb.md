@@ -21,6 +21,7 @@ DuckDB stores an index's expression without its type, and 2.0 binds it to anothe
 ## Fix
 
 If the file has no schema `__pagelayer`, no gateway has written to it. The engine then builds each index that computes a DECIMAL or a TIMESTAMP again, as it does for unstable UNIQUE ones.
+It [skips those](imported-index-is-dropped-for-memory.md) that cannot have old keys, and [misses an exported file](exported-file-keeps-old-index-keys.md).
 Rebuilding every expression index was rejected: one on `lower(email)` of a large table works today, and its rebuild could lack memory. A file does not record which DuckDB built an index, so databases that were imported earlier and have been written to need the changelog's step.
 
 ## Cost

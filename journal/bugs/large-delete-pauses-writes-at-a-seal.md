@@ -3,10 +3,9 @@
 - Id: new
 - Section: availability
 - Rank: 2
-- Status: open
+- Status: fixed
 - Found by: a model that tested the fixes of the engine
 - Test: `tests/regressions/test_large_delete_pauses_writes_at_a_seal.py`
-- Known issue: After a large DELETE from a table of millions of long strings, one of which exceeds 1/2,700 of `--engine-memory-limit`, a seal can pause all statements that write for over 10 s.
 
 ## Symptom
 
@@ -18,4 +17,11 @@ With 15 million rows of 450 bytes, one value of 100 KB and a limit of 128 MiB, a
 
 ## Fix
 
-None yet.
+Overlapping ranges are united before they are read (`unite_live_rows`), so an examination reads each row at most once. In the test, which counts the engine's reads, they fell from 1,170 MB to 140 MB.
+The wait in the case above fell to 0.7 s.
+
+Reading only as many merges as DuckDB schedules at once was rejected: uneven deletes change which those are, and a missed merge is a failover.
+
+## Cost
+
+The one pass remains, as the cost of [reading the lengths](vacuum-of-adjacent-documents-fails-over.md). With 15 million distinct values of 450 bytes, the UPDATE waited 6.0 s. Each figure is from one run on a loaded machine.

@@ -42,7 +42,7 @@ fn check_dropped_indexes(database: &DatabaseObservation) -> Vec<Problem> {
             index.schema, index.name
         ),
         remedy: format!(
-            "If its rebuild lacked memory, raise --engine-memory-limit and restart the gateway. Otherwise create it again on a stored type or column. The view {:?}.{:?} has its statement and the cause; drop that view to accept writes without the index, and to clear this problem.",
+            "If it is UNIQUE and its rebuild lacked memory, raise --engine-memory-limit and restart the gateway. Otherwise create it again on a stored type or column. The view {:?}.{:?} has its statement and the cause; drop that view to accept writes without the index, and to clear this problem.",
             index.schema, index.view_name
         ),
     });

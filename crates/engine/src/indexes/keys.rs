@@ -45,9 +45,19 @@ pub fn find_unstable_conversion(expressions: &Value) -> Option<&'static str> {
 /// another: a narrower DECIMAL for arithmetic, or DATE for `date_trunc`. An index stores no key type.
 pub fn find_version_dependent_type(expressions: &Value) -> Option<&str> {
     (list_nodes(expressions).into_iter())
-        .filter(|node| !get_items(&node["children"]).is_empty())
+        .filter(|node| !get_items(&node["children"]).is_empty() && !is_time_truncation(node))
         .filter_map(|node| node["return_type"]["id"].as_str())
         .find(|id| ["DECIMAL", "TIMESTAMP"].contains(id))
+}
+
+/// Whether `node` is a `date_trunc` to a part below a day, which is a TIMESTAMP in every version.
+fn is_time_truncation(node: &Value) -> bool {
+    let name = get_items(&node["qname"]["path"]).last();
+    let part = node["children"][0]["value"]["value"].as_str();
+    let part = part.unwrap_or_default().to_ascii_lowercase();
+    name.is_some_and(|name| name == "date_trunc" || name == "datetrunc")
+        && ["hour", "minute", "second", "millisecond", "microsecond"]
+            .contains(&part.trim_end_matches('s'))
 }
 
 /// The names that DuckDB first looks up among the table's columns, when it binds the serialized `index`.
