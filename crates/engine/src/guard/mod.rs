@@ -491,9 +491,11 @@ impl Guard {
         let alters_type = cursor.is_at(0, &["alter", "table"]) && references.has_word("type");
         approved.has_planned_types = inspector.has_plan && !alters_type;
         avoid_equal_intervals(cursor, &reached, &mut inspector, approved)?;
-        if inspector.analysis.kind != StatementKind::Query
+        let is_query = inspector.analysis.kind == StatementKind::Query;
+        let has_plan_hash = inspector.has_plan && !is_query;
+        if (!is_query || inspector.analysis.sets_sequences)
             && let Some(hash) =
-                binding_hash::hash_unbound_names(connection, cursor, &reached, inspector.has_plan)?
+                binding_hash::hash_unbound_names(connection, cursor, &reached, has_plan_hash)?
         {
             inspector.analysis.binding_hash = hash;
         }
