@@ -121,6 +121,7 @@ Each comes from reading, or from one run. None has a test.
 
 | Rank | Id | Bug |
 | --- | --- | --- |
+| 1 | new | [A DATE or TIMESTAMP bound on a TIMESTAMPTZ_NS column is read in UTC](date-bound-of-zoned-nanoseconds-ignores-the-zone.md) |
 | 1 | new | [A filter on the date of a TIMESTAMPTZ_NS loses rows on every day](zoned-cast-filter-skips-rows.md) |
 | 2 | writes-38 | [A proxy that retries applies an HTTP write without a key twice](proxy-repeats-http-write.md) |
 | 2 | new | [A job that runs again after its key has expired stores its write twice](rerun-after-the-key-retention-writes-twice.md) |
@@ -129,7 +130,7 @@ Each comes from reading, or from one run. None has a test.
 | 2 | new | [A filter on the date of a TIMESTAMPTZ column makes a join in WHERE a cross product](date-filter-makes-a-join-a-cross-product.md) |
 | 2 | new | [`extract(year FROM x) = 2020` matches no row of a TIMESTAMP_NS column](extract-from-nanoseconds-matches-no-row.md) |
 | 2 | answers-21 | [Another token's failed allocation arrives as a value](failed-allocation-arrives-as-a-value.md) |
-| 2 | new | [Over HTTP, a JSON array that a subquery selects can compare with a list as text](json-array-from-a-subquery-compares-as-text.md) |
+| 2 | new | [A filter on `date_trunc('hour', column)` matches two hours before the clocks go back](hour-filter-matches-the-repeated-hour.md) |
 | 2 | answers-22 | [POSITIONAL JOIN of a partitioned table pairs the wrong rows](positional-join-of-partitions-pairs-wrong-rows.md) |
 | 2 | new | [A reader's join in WHERE becomes a cross product on a 25-hour day](reader-join-beside-a-subquery-is-a-cross-product.md) |
 | 2 | new | [A semi join on inequalities turns NULLs into other values](semi-join-on-inequalities-loses-nulls.md) |
@@ -137,12 +138,18 @@ Each comes from reading, or from one run. None has a test.
 | 2 | new | [A new or fractional column takes `12.500` as a fraction, even if the point groups digits](fractional-column-takes-grouped-digits.md) |
 | 2 | clients-27 | [A load guesses numbers and separators](load-guesses-numbers-and-separators.md) |
 | 2 | clients-28 | [A load takes a row for the header, or a total for a row](load-mistakes-headers-and-totals.md) |
+| 2 | new | [A load stores `2026-07-06 13:00-17:00` as a time on the next day](load-reads-a-time-range-as-an-offset.md) |
 | 2 | clients-22 | [The Python package of 0.2.0 reports a stored write as failed](old-package-denies-a-stored-write.md) |
 | 2 | new | [A commit that loads more index pages than its memory reserve causes a failover](commit-that-loads-a-large-index-fails-over.md) |
 | 2 | availability-7 | [A vacuum that runs out of memory causes a failover](failing-vacuum-causes-failovers.md) |
 | 2 | availability-4 | [A failover beside a long transaction stops writes until the whole WAL is replayed](large-wal-stops-writes-after-failover.md) |
 | 2 | availability-6 | [One statement's memory fails other clients' commits and connections](memory-of-one-statement-fails-others.md) |
 | 2 | new | [Large values in mostly empty lists fail each checkpoint, and then halt the database](sparse-list-of-documents-fails-checkpoints.md) |
+| 3 | new | [With a storage version before 1.4, a new cluster's backup supersedes the lost cluster's after one early write](early-job-supersedes-backups-of-an-old-format.md) |
+| 3 | new | [An index that DuckDB 1.5 adds to an exported file admits duplicates after an import](exported-file-keeps-old-index-keys.md) |
+| 3 | new | [A DELETE that runs out of memory leaves rows that cannot be deleted](failed-delete-leaves-undeletable-rows.md) |
+| 3 | new | [A failed script that ends with `ROLLBACK` keeps its `USE` and variables](failed-rollback-script-keeps-its-settings.md) |
+| 3 | new | [An import drops a valid UNIQUE index that the gateway lacks the memory to build again](imported-index-is-dropped-for-memory.md) |
 | 3 | new | [An update of an INTERVAL can fail on the CHECK of another column](interval-update-checks-other-columns.md) |
 | 3 | new | [Some valid updates of an INTERVAL are refused as inexact](interval-update-of-a-referenced-table-is-refused.md) |
 | 3 | new | [The retry of a write that 0.3.0 committed during a failback is refused](key-of-a-failback-is-refused.md) |
@@ -151,12 +158,12 @@ Each comes from reading, or from one run. None has a test.
 | 3 | new | [Any spill refuses scripts that create a sequence, and a late sequence fails other clients' commits](spill-refuses-scripts-with-a-new-sequence.md) |
 | 3 | new | [An explicit decimal cast in a macro, a lambda or a reused alias is refused as an implicit one](explicit-decimal-cast-is-refused.md) |
 | 3 | new | [Over JDBC, `? * ?` with two small longs overflows](jdbc-product-of-longs-overflows.md) |
-| 3 | new | [On the PostgreSQL port, `FETCH 0` returns no row](postgres-fetch-zero-returns-no-row.md) |
 | 3 | new | [The check for rounded decimals refuses queries whose results were exact](rounding-check-refuses-exact-results.md) |
 | 3 | new | [After a failed ingest, a new stream without rows cannot replace the table](empty-stream-is-refused-after-a-failure.md) |
 | 3 | new | [A keyed load stops at a file that 0.3.0 loaded and the new rules refuse](keyed-load-stops-at-a-file-of-the-previous-release.md) |
 | 3 | new | [A load refuses a title such as `Generated,2026-01-05` above a header of two columns](load-refuses-a-title-of-two-columns.md) |
 | 3 | new | [A load refuses Parquet durations for the BIGINT column of an earlier load](load-refuses-durations-for-a-numeric-column.md) |
+| 3 | new | [The expression of a relation's method cannot name a stored table or macro](relation-method-cannot-name-stored-objects.md) |
 | 3 | new | [A gateway that was down during an engine crash repeats that crash](absent-gateway-repeats-a-crash.md) |
 | 3 | availability-35 | [Full or failing disks fail queries on the gateway, or are reported as `invalid`](disk-faults-fail-gateway-requests.md) |
 | 3 | new | [A temporary table stays at the limit of temporary indexes after `DROP INDEX`](dropped-temporary-index-keeps-its-memory.md) |
@@ -171,7 +178,6 @@ Each comes from reading, or from one run. None has a test.
 | 3 | availability-22 | [One open transaction makes snapshots over a minute old](open-transaction-delays-snapshots.md) |
 | 3 | new | [Reconnecting to `snapshots/<id>` does not cure a lost lease](reconnect-to-a-snapshot-id-stays-stale.md) |
 | 3 | availability-33 | [With two of three metadata nodes up, a restarted one does not vote](restarted-metadata-node-does-not-vote.md) |
-| 3 | new | [A service's `--statement-timeout` does not limit a whole type inference](type-inference-ignores-the-services-timeout.md) |
 | 3 | availability-23 | [An unrelated transaction fails or stalls a write to another table](unrelated-transaction-fails-a-write.md) |
 
 ## Fixed bugs
@@ -213,6 +219,7 @@ Each comes from reading, or from one run. None has a test.
 | 1 | answers-10 | [An Arrow result that fails late looks complete](failed-arrow-result-looks-complete.md) |
 | 1 | answers-11 | [A limited token read any table through Flight SQL's GetTables](flight-metadata-reads-any-table.md) |
 | 1 | answers-3 | [A generated query met faults of DuckDB that the client's SQL did not](generated-query-meets-duckdb-faults.md) |
+| 1 | new | [Over HTTP, a write changes the JSON items of an array or object](http-update-changes-json-items.md) |
 | 1 | new | [Over HTTP, `code IN ?` with an array matches every substring of the array's text](json-array-parameter-matches-substrings.md) |
 | 1 | answers-6 | [A JSON parameter of 16 digits was rounded to an integer](json-parameter-is-rounded.md) |
 | 1 | answers-4 | [A bare `::numeric` rounded the values beside it, and overflowed in products](numeric-cast-rounds-other-values.md) |
@@ -225,6 +232,7 @@ Each comes from reading, or from one run. None has a test.
 | 1 | new | [A reader's script returns no rows if its query is not its last statement](reader-script-drops-its-rows.md) |
 | 1 | answers-1 | [The analysis substituted parameters as text, so a dashboard changed its answer, and another token's](reuse-substitutes-parameters-as-text.md) |
 | 1 | new | [On the PostgreSQL port, a lookup by a composite key compares text, and finds no row](row-equality-compares-text.md) |
+| 1 | new | [A `SharedReader`'s concurrent date filters lose rows](shared-reader-threads-miss-a-workaround.md) |
 | 1 | answers-15 | [One stored object of any writer stopped other tokens' queries](stored-object-stops-other-tokens-queries.md) |
 | 1 | answers-2 | [`ORDER BY ... LIMIT` returned the wrong row after a DELETE or an UPDATE](top-row-is-wrong-after-delete.md) |
 | 1 | new | [Triggers, generated columns and enums miss the workarounds for DuckDB's planner](trigger-or-generated-column-skips-workarounds.md) |
@@ -273,6 +281,7 @@ Each comes from reading, or from one run. None has a test.
 | 2 | writes-35 | [A large ingest fires a statement trigger several times](large-ingest-fires-statement-trigger-twice.md) |
 | 2 | new | [A metadata leader whose clock is ahead erases the hourly history](leader-clock-erases-history.md) |
 | 2 | new | [During an upgrade, a gateway of 0.3.0 refuses the retry of a write that a newer one has stored](load-retry-is-refused-after-a-failback.md) |
+| 2 | new | [A long query misses a write that a failover has recovered without its commit record](long-query-drops-a-recovered-write.md) |
 | 2 | new | [Pages stay lost after read errors have ended, so replication is reported complete too early](lost-mark-outlives-read-errors.md) |
 | 2 | new | [A lost session can go unnoticed beyond 262,144 records](lost-session-is-unnoticed-beyond-the-record-limit.md) |
 | 2 | new | [A volatile subquery in a macro runs once for each partition](macro-subquery-repeats-per-partition.md) |
@@ -305,19 +314,25 @@ Each comes from reading, or from one run. None has a test.
 | 2 | new | [An acknowledged update from `'1 month'` to `'30 days'` is not stored](update-to-an-equal-interval-is-lost.md) |
 | 2 | new | [A `Writer` writes to another database that has taken over a gateway's address](writer-follows-a-reused-address.md) |
 | 2 | writes-36 | [Three writes that DuckDB refuses succeed, and change stored tables](writes-that-duckdb-refuses-succeed.md) |
+| 2 | new | [A cast to an alias of DATE drops the 25th hour on a server](cast-without-the-word-date-drops-the-25th-hour.md) |
 | 2 | answers-26 | [An error shows another token's SQL](checkpoint-error-shows-other-tokens-sql.md) |
 | 2 | new | [On the PostgreSQL port, a composite key with a TIMESTAMP_NS matches no row](composite-key-loses-its-nanoseconds.md) |
 | 2 | new | [A date filter whose bound comes from a list or a struct still drops the rows of a day's 25th hour](computed-date-bound-drops-the-25th-hour.md) |
 | 2 | answers-32 | [A cut-off query service accepts a revoked token without end](cut-off-service-accepts-a-revoked-token.md) |
+| 2 | new | [A date filter whose bound is a constant column of a subquery loses rows on a server](day-from-a-constant-column-loses-rows.md) |
 | 2 | new | [A decimal sum over joins was 100 times too large](decimal-sum-over-joins-loses-scale.md) |
 | 2 | new | [On the PostgreSQL port, the search path `"$user", public` skips a stored schema `public`](default-search-path-skips-public.md) |
 | 2 | new | [`/v1/snapshot` names a snapshot for a write that `recover` has dropped](dropped-write-is-reported-as-visible.md) |
 | 2 | new | [With a late gateway clock, a seal after an election changes the snapshot of past times](election-changes-past-times.md) |
+| 2 | new | [Over HTTP, an array is a list in list_contains and text in len](http-array-has-the-length-of-its-text.md) |
 | 2 | answers-23 | [`latest` over HTTP stays old under DuckDB's metadata cache](http-metadata-cache-keeps-old-latest.md) |
 | 2 | new | [Over HTTP, an equality of rows compares a string parameter as text](http-row-of-strings-compares-as-text.md) |
+| 2 | new | [Over HTTP, an equality with a list or struct literal compares a string parameter as text](http-string-in-a-list-compares-as-text.md) |
 | 2 | new | [A date filter on a table that is joined to a PIVOT drops the 25th hour](join-with-a-pivot-drops-the-25th-hour.md) |
 | 2 | new | [Over HTTP, a list does not equal a JSON array after a parameter in arithmetic](json-array-after-arithmetic-compares-as-text.md) |
+| 2 | new | [Over HTTP, a JSON array that a subquery selects can compare with a list as text](json-array-from-a-subquery-compares-as-text.md) |
 | 2 | new | [Over HTTP, the numbers of a compared array or object are rounded](json-list-parameter-is-rounded.md) |
+| 2 | new | [Outside UTC, a query on a table with a large ENUM runs without the optimizer](large-enum-makes-a-cross-product.md) |
 | 2 | new | [One seal while the gateway's clock is behind changes the snapshot of past times](late-clock-changes-past-times.md) |
 | 2 | answers-28 | [A limited token's ingest probes a forbidden table's keys](limited-ingest-probes-a-foreign-key.md) |
 | 2 | answers-27 | [A limited token drops an administrator's trigger](limited-token-drops-a-trigger.md) |
@@ -329,6 +344,7 @@ Each comes from reading, or from one run. None has a test.
 | 2 | new | [A JDBC script that reads an older snapshot cannot reset it, and leaves its connection there](pipeline-cannot-reset-its-snapshot.md) |
 | 2 | new | [A PIVOT with the word DATE, or an aliased comparison, runs without the optimizer](pivot-with-a-date-literal-is-a-cross-product.md) |
 | 2 | new | [On the PostgreSQL port, `round(id) > '1.6'` rounds the literal](postgres-literal-is-rounded-to-an-integer.md) |
+| 2 | new | [Outside UTC, a reader's statement that names a pipe runs its joins as cross products](reader-join-beside-a-pipe-is-a-cross-product.md) |
 | 2 | new | [The later statements of a reader's script can miss the planner workarounds](reader-script-skips-planner-workarounds.md) |
 | 2 | answers-33 | [A reader token can run `node forget` and `token list`](reader-token-runs-administrator-commands.md) |
 | 2 | answers-24 | [`at/TIME` changes its snapshot for a time just past](recent-time-names-an-older-snapshot.md) |
@@ -336,6 +352,7 @@ Each comes from reading, or from one run. None has a test.
 | 2 | answers-20 | [Reuse answers where DuckDB fails](reuse-answers-where-duckdb-fails.md) |
 | 2 | answers-19 | [Reuse changed the result type of `equi_width_bins`](reuse-changes-result-type.md) |
 | 2 | answers-18 | [ROLLBACK does not undo SET on the PostgreSQL port](rollback-keeps-postgres-setting.md) |
+| 2 | new | [One thread's query on a SharedReader makes another thread's join a cross product](shared-reader-thread-makes-another-a-cross-product.md) |
 | 2 | new | [On the PostgreSQL port, `lag` rounds the decimals of a struct default without a refusal](struct-default-rounds-its-decimals.md) |
 | 2 | new | [The PostgreSQL port drops the time after a lowercase `t`, a `PM` before an offset, and the `ago` of an interval literal](time-text-loses-its-time-or-sign.md) |
 | 2 | new | [On the PostgreSQL port, an untyped timestamp is rounded to the precision of its column](timestamp-bound-is-rounded-to-its-column.md) |
@@ -353,6 +370,7 @@ Each comes from reading, or from one run. None has a test.
 | 2 | clients-25 | [A connection never finds a gateway that was down when it opened](connection-never-finds-the-new-gateway.md) |
 | 2 | new | [A query with parameters returns no rows if a common table expression is named `merge`, `update`, `insert` or `delete`](cte-name-is-taken-for-the-verb.md) |
 | 2 | new | [`dbt retry` appends an incremental model's rows twice if a hook follows its commit](dbt-retry-repeats-a-committed-model.md) |
+| 2 | new | [dlt stores a file twice if no gateway answers for over two minutes](dlt-repeats-a-file-after-a-long-outage.md) |
 | 2 | clients-18 | [A download loses a nested collation](download-loses-a-nested-collation.md) |
 | 2 | clients-30 | [An escaped partition directory leaves its column NULL](escaped-partition-directory-leaves-null.md) |
 | 2 | new | [`executemany` gives `None` the type of other rows' values, so `coalesce(?, column)` changes stored values](executemany-gives-null-the-type-of-other-rows.md) |
@@ -374,6 +392,7 @@ Each comes from reading, or from one run. None has a test.
 | 2 | clients-26 | [A load misreads dates](load-misreads-dates.md) |
 | 2 | new | [A load reads `BST` as the time zone of Bangladesh](load-misreads-zone-abbreviations.md) |
 | 2 | new | [A load pairs the ids of a pandas range index with the wrong rows](load-pairs-a-range-index-with-the-wrong-rows.md) |
+| 2 | new | [A load reads the points of two files in different ways](load-reads-a-point-in-two-ways.md) |
 | 2 | new | [A key that 0.3.0 used for `./a.csv` does not skip that file after the upgrade](load-repeats-a-file-after-the-upgrade.md) |
 | 2 | new | [`load` succeeds with part of a file that is rewritten during its upload](load-stores-a-file-that-changed-during-its-upload.md) |
 | 2 | new | [A load stores a file twice if a link gives it a second path](load-stores-a-linked-file-twice.md) |
@@ -423,6 +442,7 @@ Each comes from reading, or from one run. None has a test.
 | 2 | new | [An index on `age(t)` is accepted, and a DELETE from its table causes a failover](index-on-age-causes-failover.md) |
 | 2 | availability-21 | [One ingest locks DuckDB 1.5 readers out of their database](ingest-locks-out-old-readers.md) |
 | 2 | new | [After an interrupted `node add`, a metadata node without a vote looks like a follower](interrupted-node-add-leaves-a-hidden-learner.md) |
+| 2 | new | [A seal after a large DELETE pauses writes to read a table's lengths many times](large-delete-pauses-writes-at-a-seal.md) |
 | 2 | availability-18 | [Without a metadata leader, opens of `latest` hang for minutes](latest-hangs-without-a-leader.md) |
 | 2 | availability-17 | [A storage node is "catching up" for ever after transient read errors](node-catches-up-for-ever-after-read-errors.md) |
 | 2 | new | [A storage node that is replaced in another node's failure domain leaves two domains, and `status` reports nothing](node-joins-another-nodes-failure-domain.md) |
@@ -432,6 +452,7 @@ Each comes from reading, or from one run. None has a test.
 | 2 | new | [A renamed child table leaves a stale foreign key, and a DELETE from its parent causes a failover](renamed-child-table-causes-failover.md) |
 | 2 | new | [`restore` of an intact snapshot hangs if the gateway needs a page without a valid copy](restore-hangs-if-the-gateway-needs-a-lost-page.md) |
 | 2 | new | [After a restore away from a lost page, no gateway starts while a storage node is down](restored-database-waits-for-lost-page.md) |
+| 2 | new | [The rollback of a DELETE that has exhausted the memory causes a failover](rollback-runs-out-of-memory.md) |
 | 2 | new | [An ALTER TABLE blocks the gateway while a slow view of its table is bound](slow-view-blocks-alter-checkpoint.md) |
 | 2 | availability-13 | [An engine cannot spill again after its disk was full](spilling-stays-broken-after-a-full-disk.md) |
 | 2 | new | [`table restore` fails for a table with an index on a VARIANT value or a cast to JSON](table-restore-refuses-existing-index.md) |
@@ -444,6 +465,7 @@ Each comes from reading, or from one run. None has a test.
 | 3 | new | [The key of a commit does not cover `SELECT setval`](commit-key-ignores-setval.md) |
 | 3 | new | [Two concurrent `node remove` commands leave one metadata node without `--allow-single-metadata-node`](concurrent-node-removes-leave-one-voter.md) |
 | 3 | new | [Valid updates of a referenced table are refused as inexact](interval-workaround-refuses-updates.md) |
+| 3 | new | [The key of an autocommit script does not cover the sequence of `SELECT setval`](key-ignores-the-search-path-of-setval.md) |
 | 3 | new | [`pages_lost` outlives the read errors by up to two repair passes](lost-mark-waits-for-a-repair-pass.md) |
 | 3 | new | [A small transaction cannot use a sequence after another session has spilled](other-sessions-spill-refuses-a-sequence.md) |
 | 3 | new | [A MERGE into a partitioned table cannot bind some columns of a table function](partitioned-merge-loses-function-columns.md) |
@@ -464,6 +486,8 @@ Each comes from reading, or from one run. None has a test.
 | 3 | new | [The median of a timestamp fails if its expression has a bare cast to `numeric`](median-of-timestamp-arithmetic-fails.md) |
 | 3 | answers-35 | [A parameter in both the select list and GROUP BY is refused](parameter-repeated-in-group-by-is-refused.md) |
 | 3 | new | [On the PostgreSQL port, `'abcd'::char` keeps all characters](postgres-char-cast-is-not-truncated.md) |
+| 3 | new | [On the PostgreSQL port, `FETCH 0` returns no row](postgres-fetch-zero-returns-no-row.md) |
+| 3 | new | [In a transaction, a reader reports an invalid statement as an aborted transaction](reader-hides-an-error-in-a-transaction.md) |
 | 3 | answers-37 | [`RESET snapshot` fails for good after a snapshot that lacks the session's schema](reset-snapshot-is-refused.md) |
 | 3 | answers-34 | [A rewritten extract fails where DuckDB answers](rewritten-extract-fails-late.md) |
 | 3 | new | [Untyped values after a `*` in a set operation are matched with the wrong columns of other branches](set-column-is-misaligned-after-star.md) |
@@ -525,6 +549,7 @@ Each comes from reading, or from one run. None has a test.
 | 3 | availability-32 | [A dictionary is spooled again for each batch](dictionary-is-spooled-for-each-batch.md) |
 | 3 | new | [The gateway of a dropped database is reported as down for a new clone of that name](dropped-databases-gateway-is-reported-down.md) |
 | 3 | new | [The record of a dropped UNIQUE index outlives its table, and refuses a new table of that name](dropped-index-record-outlives-its-table.md) |
+| 3 | new | [An ENUM with the label 'JSON' beside large values suspends every vacuum](enum-label-suspends-the-vacuum.md) |
 | 3 | new | [`import` refuses a valid file with a small block size](import-refuses-a-small-block-size.md) |
 | 3 | new | [After `node remove`, `pagelayer up` no longer starts on its directory](local-cluster-fails-after-node-remove.md) |
 | 3 | new | [A storage node that closes an idle clone's log is reported as a gateway that is down](log-repair-is-reported-as-a-gateway.md) |
@@ -559,6 +584,7 @@ Each comes from reading, or from one run. None has a test.
 | 3 | new | [A timeout during a slow binding drops the temporary tables of its session](timeout-in-a-binding-ends-the-session.md) |
 | 3 | availability-25 | [Timeouts and cancellations are ignored in a queue, or while binding](timeout-is-ignored-in-queue-or-binding.md) |
 | 3 | new | [With five or more storage nodes, two that are down stop the statements that write pages, and make the gateways fail over in a loop](two-storage-nodes-down-stop-writes.md) |
+| 3 | new | [A service's `--statement-timeout` does not limit a whole type inference](type-inference-ignores-the-services-timeout.md) |
 | 3 | new | [A type inference on the PostgreSQL port ran for up to 256 statement timeouts](type-inference-ignores-the-timeout.md) |
 | 3 | new | [A storage node that sends heartbeats but accepts no connection causes no problem in `status`](unreachable-storage-node-is-no-problem.md) |
 | 3 | new | [A publication waits 1.75 times `--warm-up-time`](warm-up-time-is-no-hard-limit.md) |
