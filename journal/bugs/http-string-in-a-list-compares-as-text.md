@@ -18,7 +18,7 @@ A string in a list or struct literal is a VARCHAR, and for an equality DuckDB ca
 ## Fix
 
 The request is refused with the cast to add, by [the check of the bound plan](json-array-from-a-subquery-compares-as-text.md). It compares the casts of items to VARCHAR with a string and with NULL for each string parameter inside a list, struct or map literal.
-Items of the types VARCHAR, ENUM and JSON need no cast.
+Items of the types VARCHAR, ENUM and JSON need no cast. The variants have the values of short strings, because `key[?]` does not bind without its field name.
 
 [The rewrite of rows](http-row-of-strings-compares-as-text.md) was not extended: the other operand is often a JSON column, whose field would require the string to be JSON.
 

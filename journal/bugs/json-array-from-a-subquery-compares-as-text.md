@@ -25,4 +25,4 @@ Tried or rejected: a stand-in of a UNION type, in the hope that its cast from a 
 
 ## Cost
 
-The check takes one description with one more plan, or two if the statement has such a cast. Not measured. No message changed its format.
+The check takes one description with one more plan, or two if the statement has such a cast. Not measured. A statement that takes a field of such a parameter with a dot, and also casts any list to JSON, needs `?::JSON`, because its variant with a VARCHAR does not bind. No message changed its format.

@@ -87,9 +87,20 @@ def test_string_in_a_list_or_struct_matches(shared_cluster, condition):
     assert post_sql(shared_cluster, uri, sql.replace("?", "?::TIMESTAMP"), [TIME]) == [{"id": 1}]
 
 
+@pytest.mark.parametrize("condition", ["key[$2] = 1", "struct_extract(key, $2) = 1"])
+def test_string_in_a_list_is_checked_beside_a_field_name(shared_cluster, condition):
+    sql = f"SELECT id FROM {TABLE} WHERE [time] = [$1] AND {condition}"
+    uri, parameters = shared_cluster.endpoints.http_uris[0], [TIME, "id"]
+    check_one_of(post_sql(shared_cluster, uri, sql, parameters), [{"id": 1}], None)
+    sql = sql.replace("$1", "$1::TIMESTAMP")
+    assert post_sql(shared_cluster, uri, sql, parameters) == [{"id": 1}]
+
+
 @pytest.mark.parametrize(
     ("condition", "value"),
     [
+        ("[code] <> [?]", "'; \\"),
+        ("[code] <> [?]", "long" * 100),
         ("[code] = [?]", "007"),
         ("[kind] = [?]", "a"),
         ("{'id': id, 'code': code} = {'code': ?, 'id': 1}", "007"),

@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use arrow::datatypes::DataType;
 use pagelayer_engine_protocol::text_casts::{PROBE_COMMENT, TextCast};
+use pagelayer_engine_protocol::types::quote_string;
 
 use super::list_parameters::{
     format_nested_literal, is_cast_to_text_list, is_nested, is_read_as_text, list_uncast_markers,
@@ -18,6 +19,8 @@ use crate::{Backend, RequestContext, RequestError};
 
 /// The functions that do what a list, struct or map literal does.
 const CONSTRUCTOR_NAMES: &str = "array_value list_pack list_value struct_pack";
+/// A probe has a copy of such a string for each of its markers.
+const MAX_PROBE_STRING_BYTES: usize = 128;
 /// A statement without these tokens, such as a plain `INSERT ... VALUES`, compares nothing.
 const COMPARISON_TOKENS: &str = "= > from in nullif select when";
 
@@ -141,7 +144,7 @@ pub(super) async fn check_string_items(
     };
     if !indexes.is_empty()
         && tokens.iter().any(may_compare)
-        && (prober.adds_casts(TextCast::ItemToVarchar, &indexes, "''", "NULL")).await?
+        && (prober.adds_casts(TextCast::ItemToVarchar, &indexes, None, "NULL")).await?
     {
         return Err(HttpError::invalid(format!(
             "parameter {}: a string in a list or struct literal is a VARCHAR, so the items that it is combined with would become text: cast the parameter, as in [?::TIMESTAMP], or send the whole list or struct as one parameter",
@@ -231,16 +234,39 @@ impl Prober<'_> {
         Ok(types)
     }
 
+    /// The literal of a string that binding may need, as in `key[?]`.
+    fn format_short_string(&self, marker: &Marker) -> Option<String> {
+        let json_text = self.values.get(marker.value_index)?;
+        // There, a parenthesis would start a list.
+        let is_searched = is_any(self.tokens[..marker.token_range.start].last(), "in");
+        if json_text.len() > MAX_PROBE_STRING_BYTES || is_searched {
+            return None;
+        }
+        let text = serde_json::from_str::<String>(json_text).ok()?;
+        (!text.contains('\0')).then(|| format!("({})", quote_string(&text)))
+    }
+
     /// The number of each `cast` in the plan with `text` for the markers at `indexes`, if it has one.
+    /// Without `text`, they are strings.
     async fn count_casts(
         &self,
         cast: TextCast,
         indexes: &[usize],
-        text: &str,
+        text: Option<&str>,
     ) -> Result<Option<usize>, RequestError> {
-        let mut texts = self.format_texts(indexes, &format!("({text})"));
+        let mut texts = replace_markers(self.tokens, self.markers, |index| {
+            let marker = &self.markers[index];
+            let literal = self.format_short_string(marker);
+            match (indexes.binary_search(&index), text, literal) {
+                (Ok(_), Some(text), _) => format!("({text})"),
+                (_, _, Some(literal)) => literal,
+                (Ok(_), ..) => "('')".to_owned(),
+                (Err(_), ..) => format_constant(self.tokens, marker, self.values),
+            }
+        });
         // Outside the statement's tokens, the comment could be dropped as another statement.
-        texts[self.markers[indexes[0]].token_range.start] = format!(" ({text} {PROBE_COMMENT}) ");
+        texts[self.markers[indexes[0]].token_range.start]
+            .insert_str(0, &format!(" {PROBE_COMMENT}"));
         let probe = join_texts(self.tokens, &texts);
         match self.backend.describe(self.context, &probe).await {
             Ok(description) => {
@@ -258,13 +284,13 @@ impl Prober<'_> {
         &self,
         cast: TextCast,
         indexes: &[usize],
-        text: &str,
+        text: Option<&str>,
         control_text: &str,
     ) -> Result<bool, RequestError> {
         let Some(cast_count @ 1..) = self.count_casts(cast, indexes, text).await? else {
             return Ok(false);
         };
-        let control_count = self.count_casts(cast, indexes, control_text).await?;
+        let control_count = self.count_casts(cast, indexes, Some(control_text)).await?;
         Ok(cast_count > control_count.unwrap_or(0))
     }
 
@@ -282,7 +308,7 @@ impl Prober<'_> {
     async fn check_meets_only_text(&self, indexes: &[usize]) -> Result<(), HttpError> {
         let (json, varchar) = ("CAST(NULL AS JSON)", "CAST(NULL AS VARCHAR)");
         if !indexes.is_empty()
-            && (self.adds_casts(TextCast::NestedToJson, indexes, json, varchar)).await?
+            && (self.adds_casts(TextCast::NestedToJson, indexes, Some(json), varchar)).await?
         {
             let numbers = self.format_numbers(indexes);
             return Err(HttpError::invalid(format!(
