@@ -3,7 +3,9 @@
 import datetime
 import operator
 
+import pyarrow as pa
 import pytest
+from pagelayer import Reader
 
 from tests.regressions.outcome_support import WrongOutcomeError, check_one_of, create_schema
 from tests.regressions.planner_support import SERVERS, open_engine
@@ -76,6 +78,78 @@ def test_hour_of_another_day_stays_a_range(shared_cluster, schema, kind):
         query(SET_ZONE)
         [(_, plan)] = query(f"EXPLAIN (ANALYZE, FORMAT JSON) {sql}")
         assert "2025-11-01 05:00:00+00" in plan
+
+
+@pytest.fixture
+def reader(shared_cluster, schema):
+    endpoints = shared_cluster.endpoints
+    snapshot_id = shared_cluster.seal()
+    with Reader(endpoints.mounts[0], endpoints.database, snapshot_id, {"threads": 2}) as reader:
+        reader.execute(f"{SET_ZONE}; USE {schema}")
+        # DuckDB cannot serialize a plan that scans it.
+        reader.connection.register("arrow_row", pa.table({"id": [1]}))
+        yield reader
+
+
+def count_rows(reader, sql, parameters):
+    """Returns the count of `sql`, and whether it ran with the expression rewriter."""
+    sql = sql.replace("SELECT", "SELECT current_setting('disabled_optimizers'),", 1)
+    [(setting, row_count)] = reader.execute(sql, parameters).fetchall()
+    return row_count, "expression_rewriter" not in setting
+
+
+@pytest.mark.parametrize(("day", "has_rewriter"), [(1, True), (2, False)])
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT count(*) FILTER (date_trunc('hour', time) = {hour}) FROM scans",
+        "SELECT count(CASE WHEN date_trunc('hour', nanoseconds) = {hour} THEN 1 END) FROM scans",
+        "SELECT count(*) FILTER (date_trunc('hour', time) = ?) FROM scans",
+        "SELECT count(*) FILTER (date_trunc('hour', time) = ? - INTERVAL 0 DAY) FROM scans",
+        "SELECT count(*) FROM scans JOIN range(1) ON date_trunc('hour', time) = {hour}",
+        "SELECT count(*) FILTER (date_trunc('hour', time) = {hour}) FROM scans, arrow_row",
+        "SELECT count(*) FILTER (date_trunc('hour', time) = ?) FROM scans, arrow_row",
+        """SELECT count(*) FROM scans, arrow_row
+            WHERE date_trunc('hour', time) = make_timestamptz(2025, 11, {day}, 0, 0, 0)""",
+    ],
+)
+def test_reader_disables_the_rewriter_only_near_a_change(reader, sql, day, has_rewriter):
+    hour = datetime.datetime(2025, 11, day, 4, tzinfo=datetime.UTC)
+    sql = sql.format(hour=f"'{hour}'", day=day)
+    assert count_rows(reader, sql, [hour] if "?" in sql else None) == (4, has_rewriter)
+
+
+@pytest.mark.parametrize(
+    ("condition", "parameters"),
+    [
+        ("date_trunc('day', time) = date_trunc('day', nanoseconds)", None),
+        ("date_trunc('day', time) = '2025-11-01 12:00:00' AND false", None),
+        ("date_trunc('day', time) < 'infinity'", None),
+        ("date_trunc('day', time) > ? AND 1 IN (SELECT unnest(?))", ["2025-06-01", [1, 2]]),
+        ("date_trunc('day', time) > ? AND 1 IN (SELECT unnest(?))", [None, []]),
+        ("time >= ? - INTERVAL 1 DAY", [datetime.datetime(2025, 11, 3, 6, tzinfo=datetime.UTC)]),
+    ],
+)
+def test_reader_keeps_the_rewriter(reader, condition, parameters):
+    sql = f"SELECT count(*) FROM scans WHERE {condition}"
+    [(expected_count,)] = reader.connection.execute(sql, parameters).fetchall()
+    assert count_rows(reader, sql, parameters) == (expected_count, True)
+
+
+def test_reader_during_the_first_pass(reader):
+    """The wrong range is empty beside another bound, and beyond the statistics of `recent`."""
+    is_early = "time < '2025-11-02 05:40:00Z'"
+    reader.execute(f"CREATE TEMP TABLE recent AS FROM scans WHERE {is_early}")
+    sql = f"SELECT count(*) FROM {{}} WHERE date_trunc('hour', time) > {HOUR}"
+    assert reader.execute(sql.format("recent")).fetchall() == [(3,)]
+    assert reader.execute(f"{sql.format('scans')} AND {is_early}").fetchall() == [(3,)]
+
+
+@pytest.mark.xfail(strict=True, raises=WrongOutcomeError, reason="no plan shows the range")
+def test_computed_bound_beside_an_arrow_table(reader):
+    condition = "date_trunc('hour', time) = make_timestamptz(2025, 11, 2, 0, 0, 0)"
+    rows = reader.execute(f"SELECT {condition} AS is_hour FROM scans, arrow_row").fetchall()
+    check_one_of(rows.count((True,)), 4)
 
 
 def test_recurring_query(start_cluster):

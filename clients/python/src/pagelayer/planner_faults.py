@@ -12,7 +12,7 @@ from typing import Any
 import duckdb
 
 from pagelayer.dbapi.pipes import is_readable_once
-from pagelayer.dbapi.tokens import Tokens
+from pagelayer.dbapi.tokens import Tokens, quote_literal
 from pagelayer.hidden_comparisons import hide_comparisons, hides_all_local_times, is_same_plan
 from pagelayer.optimizers import DUCKDB_VERSION, OptimizerSwitch
 from pagelayer.positional_joins import Node, check_positional_joins
@@ -23,8 +23,8 @@ from pagelayer.zoned_times import (
     compares_truncated_column,
     has_local_time,
     is_utc,
-    list_objects,
     list_parameter_values,
+    list_zoned_constants,
 )
 
 HAS_PLANNER_FAULTS = DUCKDB_VERSION >= (2, 0)
@@ -42,6 +42,7 @@ NO_OP_SQL = "DEALLOCATE __pagelayer_no_op"
 RESULT_VIEW_NAME = "__pagelayer_result"
 PLAN_QUERY = """SELECT system.main.current_setting('TimeZone'), system.main.json_serialize_plan(
     ?::VARCHAR, skip_null := true, skip_empty := true, skip_default := true)"""
+OPTIMIZED_PLAN_QUERY = "SELECT system.main.json_serialize_plan(?::VARCHAR, optimize := true)"
 
 # Each can move a filter into a scan.
 PUSHDOWN_OPTIMIZERS = [
@@ -60,7 +61,7 @@ OFFSET_CHANGE_QUERY = """
     WHERE try(system.main.timezone(system.main.make_timestamptz(bound - 86400000000))
         <> system.main.timezone(system.main.make_timestamptz(bound + 1000000)))
 """
-ZONED_CONSTANT_PATTERN = re.compile(rf"'([^']*)'::(?:{'|'.join(ZONED_TYPES)})")
+TIME_LITERAL_PATTERN = re.compile(r"'(\d{4}-\d\d-\d\d[^']*)'")
 # A wrong range ends near a change of the offset, or one part after a repeated midnight.
 NEAR_OFFSET_CHANGE_QUERY = """
     SELECT 1 FROM (SELECT TRY_CAST(system.main.unnest(?::VARCHAR[]) AS TIMESTAMPTZ)) bounds(bound),
@@ -190,7 +191,7 @@ class StatementExecutor:
         if not is_utc(time_zone):
             if can_plan:
                 self._check_zoned_casts(sql, parameters, nodes, time_zone)
-            must_disable_rewriter = self._may_have_wrong_range(sql, parameters, nodes)
+            must_disable_rewriter = self._may_have_wrong_range(sql, parameters, nodes, can_plan)
         if self._may_extract_from_nanoseconds(nodes):
             must_disable_pushdown = not self._try_date_part_macro(sql, has_plan=nodes is not None)
         may_cast = not is_utc(time_zone) and (nodes is None or any(map(is_zoned_cast, nodes)))
@@ -320,24 +321,64 @@ class StatementExecutor:
             typed_nodes = self._list_bound_nodes(Tokens(sql).replace_spans(insertions))[1]
             check_zoned_casts(typed_nodes or [], time_zone)
 
-    def _may_have_wrong_range(self, sql: str, parameters: object, nodes: list[Node] | None) -> bool:
-        """For a comparison of `date_trunc(part, column)`, DuckDB uses a range of the column."""
-        if nodes is None:
-            return self._may_reach_text(sql, TRUNCATION_PATTERN)
-        if not (comparisons := list(filter(compares_truncated_column, nodes))):
+    def _may_have_wrong_range(
+        self, sql: str, parameters: object, nodes: list[Node] | None, can_plan: bool
+    ) -> bool:
+        """For a comparison of `date_trunc(part, column)`, DuckDB uses a range of the column.
+
+        The workaround costs all connections their rewrites, so it needs a time near a change.
+        """
+        if nodes is None and not self._may_reach_text(sql, TRUNCATION_PATTERN):
             return False
-        # A physical plan shows the expressions of filters, and only the aliases of others.
-        filters = [
-            node.get("expressions") for node in nodes if node.get("type") == "LOGICAL_FILTER"
-        ]
-        if not set(map(id, comparisons)) <= set(map(id, list_objects(filters))):
-            return True
-        operators = self._list_operators_with_bounds(sql, parameters)
-        if operators is None or any(node.get("name") == "EMPTY_RESULT" for node in operators):
-            return True
-        texts = [text for node in operators for text in list_texts(list(node.values()))]
-        times = [time for text in texts for time in ZONED_CONSTANT_PATTERN.findall(text)]
-        return bool(times and self._fetch_rows(NEAR_OFFSET_CHANGE_QUERY, [times]))
+        if nodes is not None and not any(map(compares_truncated_column, nodes)):
+            return False
+        literal_sql = self._inline_parameters(sql, parameters)
+        if nodes is None and can_plan:
+            nodes = self._list_bound_nodes(literal_sql)[1]
+            if nodes is not None and not any(map(compares_truncated_column, nodes)):
+                return False
+
+        def list_times() -> list[str]:
+            # With statistics, the wrong range can remove the comparison from the plan.
+            with self._optimizer_switch.disable(["statistics_propagation"]):
+                return self._list_range_times(sql, parameters, literal_sql)
+
+        times: list[str] | None = TIME_LITERAL_PATTERN.findall(literal_sql)
+        if can_plan:
+            times = self._optimizer_switch.run_with_rule(
+                "expression_rewriter", list_times, PUSHDOWN_TIMEOUT_SECONDS
+            )
+        return times is None or bool(times and self._fetch_rows(NEAR_OFFSET_CHANGE_QUERY, [times]))
+
+    def _list_range_times(self, sql: str, parameters: object, literal_sql: str) -> list[str]:
+        """Returns the times in the optimized plan, which include the ends of each range.
+
+        If that plan is missing or has lost a filter, it adds those that DuckDB shows as text.
+        """
+        [(text,)] = self._fetch_rows(OPTIMIZED_PLAN_QUERY, [literal_sql])
+        nodes = list_nodes(text)
+        times = list_zoned_constants(nodes)
+        has_plan = nodes and nodes[-1].get("error") is False
+        if not has_plan or any(node.get("type") == "LOGICAL_EMPTY_RESULT" for node in nodes):
+            operators = self._list_operators(sql, parameters) or []
+            texts = [literal_sql, *list_texts([list(node.values()) for node in operators])]
+            times += [time for text in texts for time in TIME_LITERAL_PATTERN.findall(text)]
+        return times
+
+    def _inline_parameters(self, sql: str, parameters: object) -> str:
+        """Returns `sql` with a constant for each parameter, to be planned but never executed."""
+        replacements = []
+        for span, value in list_parameter_values(sql, parameters):
+            if isinstance(value, str):
+                literal = quote_literal(value)
+            elif isinstance(value, int | None):
+                literal = "NULL" if value is None else str(value)
+            else:
+                query = "SELECT system.main.typeof($1), $1::VARCHAR"
+                [(type_name, text)] = self._fetch_rows(query, [value])
+                literal = "NULL" if text is None else f"CAST({quote_literal(text)} AS {type_name})"
+            replacements.append((span, f" ({literal}) "))
+        return Tokens(sql).replace_spans(replacements)
 
     def _list_operators_with_bounds(self, sql: str, parameters: object) -> list[Node] | None:
         """As `_list_operators`, with the rules that derive bounds."""

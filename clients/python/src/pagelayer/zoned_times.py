@@ -1,5 +1,6 @@
 """Finds the expressions in a bound plan that DuckDB 2.0 computes wrongly outside UTC."""
 
+import contextlib
 import datetime
 from collections import Counter
 from collections.abc import Iterator
@@ -19,6 +20,7 @@ ZONELESS_CASTS = {
     *((NANOSECOND_TYPE, target) for target in ("TIME WITH TIME ZONE", *COARSE_TYPES)),
 }
 TRUNCATION_FUNCTIONS = ("date_trunc", "datetrunc")
+EPOCH = datetime.datetime(1970, 1, 1, tzinfo=datetime.UTC)
 
 
 def is_utc(time_zone: str) -> bool:
@@ -101,3 +103,16 @@ def compares_truncated_column(node: Node) -> bool:
         for operand in node.get("children", [])
         for item in list_objects(list_truncations(operand))
     )
+
+
+def list_zoned_constants(nodes: list[Node]) -> list[str]:
+    """Returns each time with a zone that is a constant in `nodes`, for the years 1 to 9999."""
+    times = []
+    for node in nodes:
+        data_type, value = node.get("type"), node.get("value")
+        type_name = data_type.get("id") if isinstance(data_type, dict) else None
+        if type_name in ZONED_TYPES and isinstance(value, int):
+            microseconds = value // 1000 if type_name == NANOSECOND_TYPE else value
+            with contextlib.suppress(OverflowError):
+                times.append(str(EPOCH + datetime.timedelta(microseconds=microseconds)))
+    return times
