@@ -15,7 +15,9 @@ use pagelayer_analysis::format_constant_expression;
 use pagelayer_engine_protocol::types::EngineResult;
 use serde_json::Value;
 
-use self::constant_columns::{ConstantColumns, Constants, substitute_constants};
+use self::constant_columns::{
+    ConstantColumns, Constants, list_branches, list_reduced_constants, substitute_constants,
+};
 use super::bound_plan::BoundPlan;
 use crate::catalog::{get_items, get_type, query_number, visit_nodes};
 use crate::duckdb::Connection;
@@ -239,13 +241,8 @@ fn list_truncations(expression: &Value) -> Vec<&Value> {
         return vec![expression];
     }
     let branches = match expression["type"].as_str().unwrap_or_default() {
-        "CASE_EXPR" => Vec::from_iter(
-            (get_items(&expression["case_checks"]).iter())
-                .map(|check| &check["then_expr"])
-                .chain([&expression["else_expr"]]),
-        ),
-        "OPERATOR_CAST" | "OPERATOR_COALESCE" => Vec::from_iter(get_items(&expression["children"])),
-        _ => Vec::new(),
+        "OPERATOR_CAST" => Vec::from_iter(get_items(&expression["children"])),
+        _ => list_branches(expression),
     };
     Vec::from_iter(branches.into_iter().flat_map(list_truncations))
 }
@@ -267,10 +264,13 @@ fn may_be_text_of_time(expression: &Value) -> bool {
 fn remove_safe_bounds<'a>(
     connection: &Connection,
     plan: &BoundPlan,
-    mut bounds: Vec<(&'a Value, Value)>,
+    bounds: Vec<(&'a Value, Value)>,
     type_name: &str,
     faulty_condition: &str,
 ) -> EngineResult<Vec<&'a Value>> {
+    let mut bounds = Vec::from_iter(bounds.into_iter().flat_map(|(node, bound)| {
+        (list_reduced_constants(&bound).into_iter()).map(move |constant| (node, constant))
+    }));
     if plan.has_final_constants && !bounds.is_empty() {
         let texts = BTreeSet::from_iter(bounds.iter().map(|(_, bound)| bound.to_string()));
         let safe_bounds = list_safe_bounds(connection, texts, type_name, faulty_condition)?;

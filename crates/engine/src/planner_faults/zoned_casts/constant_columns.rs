@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use serde_json::{Value, json};
 
 use crate::catalog::{get_items, get_type};
+use crate::planner_faults::has_node;
 
 /// They bound the work on a plan. Beyond them, a constant's value counts as unknown.
 const MAX_PATH_COUNT: usize = 64;
@@ -177,6 +178,42 @@ pub fn substitute_constants(expression: &Value, constants: &Constants) -> Option
         }
     }
     Some(output)
+}
+
+/// The results of a CASE, or the arguments of a COALESCE. Empty for another expression.
+pub fn list_branches(expression: &Value) -> Vec<&Value> {
+    match expression["type"].as_str().unwrap_or_default() {
+        "CASE_EXPR" => Vec::from_iter(
+            (get_items(&expression["case_checks"]).iter())
+                .map(|check| &check["then_expr"])
+                .chain([&expression["else_expr"]]),
+        ),
+        "OPERATOR_COALESCE" => Vec::from_iter(get_items(&expression["children"])),
+        _ => Vec::new(),
+    }
+}
+
+/// The constants that the optimizer may reduce `expression` to by removing branches. An item still
+/// has a column if several operands of one function have branches with columns.
+pub fn list_reduced_constants(expression: &Value) -> Vec<Value> {
+    let has_column = |root: &Value| has_node(root, |node| node["type"] == "BOUND_REF");
+    if !may_become_constant(expression, &|_| false) {
+        return Vec::new();
+    }
+    let branches = list_branches(expression);
+    if !branches.is_empty() && has_column(expression) {
+        return Vec::from_iter(branches.into_iter().flat_map(list_reduced_constants));
+    }
+    let children = get_items(&expression["children"]).iter().enumerate();
+    let [(index, child)] = Vec::from_iter(children.filter(|(_, child)| has_column(child)))[..]
+    else {
+        return vec![expression.clone()];
+    };
+    let mut parent = expression.clone();
+    Vec::from_iter(list_reduced_constants(child).into_iter().map(|constant| {
+        parent["children"][index] = constant;
+        parent.clone()
+    }))
 }
 
 /// The optimizer removes the branches that a constant rules out.
