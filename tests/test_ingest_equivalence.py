@@ -112,10 +112,15 @@ def insert_embedded(embedded, columns, rows):
     embedded.execute(f"CREATE OR REPLACE TABLE expected ({columns})")
     embedded.register("batch", rows)
     # DuckDB's own casts of zoned nanoseconds to these types ignore the session's zone.
+    offset = "to_microseconds(epoch_us({0}::TIMESTAMPTZ::TIMESTAMP) - epoch_us({0}::TIMESTAMPTZ))"
+    zoned_casts = {
+        "TIMESTAMP_S": f"{{0}}::TIMESTAMP_S + {offset}",
+        "TIME WITH TIME ZONE": "{0}::TIMESTAMPTZ",
+    }
     target_types = map(str, embedded.table("expected").types)
     expressions = [
-        f"{name}::TIMESTAMPTZ AS {name}"
-        if str(source) == "TIMESTAMPTZ_NS" and target in ("TIMESTAMP_S", "TIME WITH TIME ZONE")
+        f"{zoned_casts[target].format(name)} AS {name}"
+        if str(source) == "TIMESTAMPTZ_NS" and target in zoned_casts
         else name
         for name, source, target in zip(
             rows.column_names, embedded.table("batch").types, target_types, strict=True

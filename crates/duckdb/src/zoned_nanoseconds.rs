@@ -18,12 +18,12 @@ const EXPLICIT_CAST_COST: i64 = -1;
 
 pub(super) fn register_casts(connection: &Connection) -> EngineResult<()> {
     for source in ["DATE", "TIMESTAMP", "TIMESTAMP_MS", "TIMESTAMP_S"] {
-        register_cast(connection, source, TYPE_NAME, IMPLICIT_CAST_COST)?;
+        register_cast::<false>(connection, source, TYPE_NAME, IMPLICIT_CAST_COST)?;
     }
-    for target in ["TIMESTAMP_MS", "TIMESTAMP_S", "TIMETZ"] {
-        register_cast(connection, TYPE_NAME, target, EXPLICIT_CAST_COST)?;
+    for target in ["TIMESTAMP_MS", "TIMESTAMP_S"] {
+        register_cast::<true>(connection, TYPE_NAME, target, EXPLICIT_CAST_COST)?;
     }
-    Ok(())
+    register_cast::<false>(connection, TYPE_NAME, "TIMETZ", EXPLICIT_CAST_COST)
 }
 
 /// # Safety
@@ -42,7 +42,7 @@ unsafe fn create_type(
     }
 }
 
-fn register_cast(
+fn register_cast<const ROUNDS_TO_ODD: bool>(
     connection: &Connection,
     source_name: &str,
     target_name: &str,
@@ -69,7 +69,7 @@ fn register_cast(
         ))?;
         call!(duckdb_v2_cast_function_set_exec_callback(
             function.handle,
-            Some(cast_vector)
+            Some(cast_vector::<ROUNDS_TO_ODD>)
         ))?;
         call!(duckdb_v2_connection_register_cast_function(
             connection.as_raw(),
@@ -78,8 +78,45 @@ fn register_cast(
     }
 }
 
+/// Replaces each rounded value in `microseconds` with the odd one of the two that enclose the value
+/// in `nanoseconds`. That is never a midpoint of a coarser unit, so a second rounding is exact.
+///
+/// # Safety
+/// The handles are alive. `microseconds` is the result of a cast of `nanoseconds` to TIMESTAMPTZ.
+unsafe fn round_to_odd(
+    factory: duckdb_v2_factory_handle,
+    nanoseconds: duckdb_v2_vector_handle,
+    microseconds: duckdb_v2_vector_handle,
+) -> EngineResult<()> {
+    // SAFETY: both types are stored as i64, and both vectors have at least `row_count` flat values.
+    unsafe {
+        let input_type = get!(duckdb_v2_vector_get_logical_type(nanoseconds))?;
+        let input_type = Owned::new(input_type, duckdb_v2_logical_type_destroy);
+        let chunk = get!(duckdb_v2_data_chunk_create(factory, &input_type.handle, 1))?;
+        let chunk = Owned::new(chunk, duckdb_v2_data_chunk_destroy);
+        let flat_input = get!(duckdb_v2_data_chunk_get_vector(chunk.handle, 0))?;
+        call!(duckdb_v2_vector_reference(flat_input, nanoseconds))?;
+        call!(duckdb_v2_vector_flatten(flat_input))?;
+        let mut row_count = get!(duckdb_v2_vector_get_size(flat_input))? as usize;
+        match get!(duckdb_v2_vector_get_vector_type(microseconds))? {
+            DUCKDB_V2_VECTOR_TYPE::DUCKDB_V2_VECTOR_TYPE_CONSTANT => row_count = row_count.min(1),
+            _ => call!(duckdb_v2_vector_flatten(microseconds))?,
+        }
+        let inputs = get!(duckdb_v2_vector_get_data_mutable(flat_input))?.cast::<i64>();
+        let outputs = get!(duckdb_v2_vector_get_data_mutable(microseconds))?.cast::<i64>();
+        for index in 0..row_count {
+            let value = inputs.add(index).read();
+            let is_infinite = value.unsigned_abs() == i64::MAX as u64;
+            if value % 1000 != 0 && !is_infinite {
+                outputs.add(index).write(value.div_euclid(1000) | 1);
+            }
+        }
+    }
+    Ok(())
+}
+
 /// Casts the input to TIMESTAMPTZ, and that to the output's type.
-unsafe extern "C" fn cast_vector(
+unsafe extern "C" fn cast_vector<const ROUNDS_TO_ODD: bool>(
     info: duckdb_v2_cast_function_exec_info_handle,
     context: duckdb_v2_context_handle,
     error: *mut duckdb_v2_error_info_handle,
@@ -122,6 +159,9 @@ unsafe extern "C" fn cast_vector(
                 null_mut()
             ))?;
             has_converted_all &= has_converted;
+            if ROUNDS_TO_ODD && target == intermediate {
+                round_to_odd(factory, input, intermediate)?;
+            }
         }
         // Only a TRY_CAST gets here after a failure, and it keeps the output with its NULLs.
         match has_converted_all {
