@@ -26,6 +26,14 @@ pub struct Analysis {
     pub has_converted_bounds: bool,
 }
 
+/// Whether the time zone database has `zone_name` as a name of UTC.
+fn is_utc_name(zone_name: &str) -> bool {
+    matches!(
+        zone_name.strip_prefix("Etc/").unwrap_or(zone_name),
+        "UTC" | "UCT" | "Universal" | "Zulu" | "GMT" | "GMT0" | "GMT+0" | "GMT-0" | "Greenwich"
+    )
+}
+
 impl Analyser {
     pub fn new() -> Self {
         Self {
@@ -90,7 +98,9 @@ impl Analyser {
             ));
         }
         // Generated queries run without the engine's workarounds.
-        let has_time_zone = settings.iter().any(|sql| sql.starts_with("SET TimeZone "));
+        let has_time_zone = (settings.iter())
+            .filter_map(|sql| sql.strip_prefix("SET TimeZone = "))
+            .any(|literal| !is_utc_name(literal.trim_matches('\'')));
         if has_time_zone && plan.has_truncation_bound() {
             return Err(Unsupported::from_construct(
                 "a bound on date_trunc() outside UTC",
