@@ -13,10 +13,12 @@ use crate::suspected_faults::phrases::*;
 /// It is on every search path.
 const DEFAULT_SCHEMA: &str = "main";
 /// A table's name reaches these words of its generated columns, which may trigger a planner fault.
-const GENERATED_COLUMN_WORDS: [&str; 8] = [
+const GENERATED_COLUMN_WORDS: [&str; 10] = [
     "date",
     "date_part",
+    "date_trunc",
     "datepart",
+    "datetrunc",
     "extract",
     "timestamp",
     COARSE_TIME_CAST,
@@ -187,7 +189,10 @@ impl Scanner {
                 let words =
                     (GENERATED_COLUMN_WORDS.into_iter()).filter(|word| references.has_word(word));
                 let keywords = words.map(|word| Reference::Keyword(word.to_owned()));
-                return definitions.add(Reference::Name(name), keywords.collect());
+                let keywords = BTreeSet::from_iter(keywords);
+                // The target of an UPDATE, DELETE or MERGE is no `Reference::Name`.
+                definitions.add(Reference::Write(name.clone()), keywords.clone());
+                return definitions.add(Reference::Name(name), keywords);
             }
             // It may be an alias of DATE, also through another alias.
             "type" if !references.has_word("enum") => {
