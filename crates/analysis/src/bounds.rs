@@ -85,6 +85,15 @@ fn is_unevaluated_time(node: &Expression) -> bool {
     node.data_type.is_temporal() && !node.arguments.is_empty() && node.is_constant()
 }
 
+/// DuckDB's optimizer removes the branches that a constant rules out.
+fn may_become_constant(node: &Expression) -> bool {
+    match (&node.kind, &*node.arguments) {
+        (Kind::Column(_) | Kind::Unsupported(_), _) => false,
+        (Kind::Case | Kind::Keyword("COALESCE"), [first, ..]) => may_become_constant(first),
+        (_, arguments) => arguments.iter().all(may_become_constant),
+    }
+}
+
 impl Plan {
     fn list_unevaluated_times(&mut self) -> Vec<Expression> {
         let mut times = Vec::new();
@@ -137,7 +146,7 @@ impl Plan {
                 && operands
                     .iter()
                     .all(|item| item.data_type == DataType::TimestampTz)
-                && operands.iter().any(Expression::is_constant)
+                && operands.iter().any(may_become_constant)
                 && node.has_node(&is_truncation)
         };
         let mut is_found = false;
