@@ -53,6 +53,22 @@ Later changes were checked by two other models that wrote none of them:
 
 The harness's `fill_disk` now repeats its allocation if the node has written since it read the free space. That race failed a test before any fault was injected.
 
+The changes after c5710121 were checked by four models that wrote none of them:
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| `test_query_that_is_rewritten_with_the_current_time_is_quarantined` (6777df5) | Five attempts, with and without fills | Restored, and stricter than the original |
+| The tests of the default publication waits (8599cfa) | Each snapshot is checked by the servers' own times | **Still weaker than the original**, which asserted a speed. A first query of over 1 s excuses a cluster's first cold snapshot |
+| `test_long_upsert_meets_the_rows_of_its_commit` | The concurrent update now waits | The old test was wrong: it required an update to pass the upsert's exclusive lock. The new one fails on the old code |
+| `test_restored_database_waits_for_lost_page`, `test_open_file_is_read`, `test_deleted_documents_suspend_the_vacuum` | Timeouts of 60 or 120 s | As strict: the short ones only shortened expected failures |
+| `test_new_snapshot_takes_the_spare_engine_and_a_dead_spare_is_replaced` | It accepts a process that has already exited | As strict |
+| The harness's `connect_writer` | It waits until a restarted gateway has loaded the tokens | No assertion is lost |
+| `test_load_guesses_numbers_and_separators` | A new table no longer refuses `1.234` | **Weaker**, on purpose: 0.3.0 loads such files. The difference is [an open bug](bugs/fractional-column-takes-grouped-digits.md) |
+| `tests/test_ingest_equivalence.py` | The reference casts zoned nanoseconds in the session's zone | As strict but for two pairs of types, where it hid [a double rounding](bugs/nanoseconds-are-rounded-twice.md) |
+| `test_member_at_a_new_address_is_moved_or_refused` | New | Weak: any failure of `node add` passes it |
+
+`test_missing_pages_are_counted` failed once and is unchanged: [the system was wrong](bugs/lost-mark-waits-for-a-repair-pass.md).
+
 ## Failures that remained in fixed entries
 
 Besides the six above, each of these now has an open entry.

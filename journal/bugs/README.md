@@ -45,6 +45,10 @@ Each comes from reading, or from one run. None has a test.
 
 **Commits and restores**
 
+- Any error of the vacuum's length query suspends the vacuum. A non-unique imported index whose rebuild fails or is interrupted is not built again.
+- CHECK constraints and generated columns that DuckDB 1.4 or 1.5 evaluated differently, and a gateway's index keys after an `export` to an older DuckDB.
+- After a restore that has lost its fences, a `Writer` without retries or a load from a pipe should get `conflict` for an hour. The applier's rewrite of a tail may mark rows as a failed DELETE does. A failed script keeps its `setseed`.
+- A partition merge runs in UTC, so a CHECK that compares a TIMESTAMPTZ_NS with a date may fail there. `at/TIME` and `tags/NAME` of a reused clone name can give other bytes.
 - A `backup restore` of the fixture of 0.3.0 failed once, without effect, because the engine that checks the file ended ("unexpected end of file"). The machine ran out of process ids within two minutes of that, but the cause is not proven. It passed in 36 further runs.
 - At `--max-idempotency-keys`, `USE` and beginning a transaction fail, so such a job cannot confirm its retry. `IF(EXISTS(...))` in a definition counts as a condition for its key.
 - The vacuum's estimate with partitioned tables, forked seals and hundreds of tables. Keys in clones.
@@ -78,6 +82,8 @@ Each comes from reading, or from one run. None has a test.
 
 **Queries**
 
+- The checks of HTTP parameters see nothing if the statement has no plan, or does not bind with NULL for its other arrays and long strings. `(?, ?) IN ((id, 1), (code, 1))` with `"007"` misses the row of `code`, and a row comparison with over 33 arrays is refused (each seen once).
+- After a query in a reader's script, `EXECUTE` or `RETURNING` with a single column named `Count` returns the earlier query's rows (seen once).
 - Over HTTP, quoted items are rounded, so `["12.504"]` equals a `DECIMAL(10, 2)[]` of 12.50, and `[1.5::VARIANT] = ?` and `position('a' IN ?)` with an array are refused. On the PostgreSQL port, `CASE $1 WHEN column` rounds the parameter to a TIMESTAMP_S. Each was seen once.
 - A reader's statement without a plan that reaches `system.main.date_part` only through a macro should keep the TIMESTAMP_NS fault. On a server, a cast to an alias of DATE in a statement without a plan is not judged unsafe.
 - A `SharedReader`'s check for semi joins may see a plan without the pushdown while another thread disables it.

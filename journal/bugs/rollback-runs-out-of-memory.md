@@ -20,6 +20,8 @@ A rollback loads the transaction's undo data, and its failure invalidates DuckDB
 The rollback of a write gets one more memory limit than it finds, as a commit beside a large query does. Two runs of about 370 attempts caused no failover.
 Another client's growing query can still take that memory first, which is [an open bug](memory-of-one-statement-fails-others.md).
 
+Its author saw the test fail in 5 of 5 runs without the fix. On c5710121 it passed in 7 of 7, presumably because the first failed DELETE leaves [marked rows](failed-delete-leaves-undeletable-rows.md) there, so that later ones end early.
+
 ## Cost
 
 Each rollback of a write changes DuckDB's limit twice, which empties the allocator's caches, and other statements' large allocations wait for it for up to 1 s. Not measured.
