@@ -64,8 +64,8 @@ The changes after c5710121 were checked by four models that wrote none of them:
 | `test_new_snapshot_takes_the_spare_engine_and_a_dead_spare_is_replaced` | It accepts a process that has already exited | As strict |
 | The harness's `connect_writer` | It waits until a restarted gateway has loaded the tokens | No assertion is lost |
 | `test_load_guesses_numbers_and_separators` | A new table no longer refuses `1.234` | **Weaker**, on purpose: 0.3.0 loads such files. The difference is [an open bug](bugs/fractional-column-takes-grouped-digits.md) |
-| `tests/test_ingest_equivalence.py` | The reference casts zoned nanoseconds in the session's zone | As strict but for two pairs of types, where it hid [a double rounding](bugs/nanoseconds-are-rounded-twice.md) |
-| `test_member_at_a_new_address_is_moved_or_refused` | New | Weak: any failure of `node add` passes it |
+| `tests/test_ingest_equivalence.py` | The reference casts zoned nanoseconds in the session's zone | As strict but for two pairs of types, where it hid [a double rounding](bugs/nanoseconds-are-rounded-twice.md). The reference now adds the offset to DuckDB's own rounding |
+| `test_member_at_a_new_address_is_moved_or_refused` | New | Any failure of `node add` passed it. **Tightened**: the error must name the known address |
 
 `test_missing_pages_are_counted` failed once and is unchanged: [the system was wrong](bugs/lost-mark-waits-for-a-repair-pass.md).
 

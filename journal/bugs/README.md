@@ -137,8 +137,10 @@ Each comes from reading, or from one run. None has a test.
 | 2 | new | [`extract(year FROM x) = 2020` matches no row of a TIMESTAMP_NS column](extract-from-nanoseconds-matches-no-row.md) |
 | 2 | answers-21 | [Another token's failed allocation arrives as a value](failed-allocation-arrives-as-a-value.md) |
 | 2 | new | [A filter on `date_trunc('hour', column)` matches two hours before the clocks go back](hour-filter-matches-the-repeated-hour.md) |
+| 2 | new | [Over HTTP, a row of parameters takes its types from the first row of an IN list](http-row-takes-the-types-of-one-list-item.md) |
 | 2 | answers-22 | [POSITIONAL JOIN of a partitioned table pairs the wrong rows](positional-join-of-partitions-pairs-wrong-rows.md) |
 | 2 | new | [A reader's join in WHERE becomes a cross product on a 25-hour day](reader-join-beside-a-subquery-is-a-cross-product.md) |
+| 2 | new | [After a query, a reader's script drops a last result whose only column is named Count](reader-script-changes-its-last-result.md) |
 | 2 | new | [A semi join on inequalities turns NULLs into other values](semi-join-on-inequalities-loses-nulls.md) |
 | 2 | answers-25 | [Snapshots of two databases share size and mtime](two-databases-share-an-mtime.md) |
 | 2 | new | [A new or fractional column takes `12.500` as a fraction, even if the point groups digits](fractional-column-takes-grouped-digits.md) |
@@ -148,6 +150,7 @@ Each comes from reading, or from one run. None has a test.
 | 2 | clients-22 | [The Python package of 0.2.0 reports a stored write as failed](old-package-denies-a-stored-write.md) |
 | 2 | new | [A commit that loads more index pages than its memory reserve causes a failover](commit-that-loads-a-large-index-fails-over.md) |
 | 2 | availability-7 | [A vacuum that runs out of memory causes a failover](failing-vacuum-causes-failovers.md) |
+| 2 | new | [A CASE on a constant column makes a join a cross product](label-column-makes-a-join-a-cross-product.md) |
 | 2 | availability-4 | [A failover beside a long transaction stops writes until the whole WAL is replayed](large-wal-stops-writes-after-failover.md) |
 | 2 | availability-6 | [One statement's memory fails other clients' commits and connections](memory-of-one-statement-fails-others.md) |
 | 2 | new | [Large values in mostly empty lists fail each checkpoint, and then halt the database](sparse-list-of-documents-fails-checkpoints.md) |
@@ -330,6 +333,7 @@ Each comes from reading, or from one run. None has a test.
 | 2 | new | [On the PostgreSQL port, the search path `"$user", public` skips a stored schema `public`](default-search-path-skips-public.md) |
 | 2 | new | [`/v1/snapshot` names a snapshot for a write that `recover` has dropped](dropped-write-is-reported-as-visible.md) |
 | 2 | new | [With a late gateway clock, a seal after an election changes the snapshot of past times](election-changes-past-times.md) |
+| 2 | new | [A filter on a generated date or hour matches wrong rows on the gateway](generated-time-column-misses-the-workaround.md) |
 | 2 | new | [Over HTTP, an array is a list in list_contains and text in len](http-array-has-the-length-of-its-text.md) |
 | 2 | answers-23 | [`latest` over HTTP stays old under DuckDB's metadata cache](http-metadata-cache-keeps-old-latest.md) |
 | 2 | new | [Over HTTP, an equality of rows compares a string parameter as text](http-row-of-strings-compares-as-text.md) |
@@ -354,6 +358,7 @@ Each comes from reading, or from one run. None has a test.
 | 2 | new | [The later statements of a reader's script can miss the planner workarounds](reader-script-skips-planner-workarounds.md) |
 | 2 | answers-33 | [A reader token can run `node forget` and `token list`](reader-token-runs-administrator-commands.md) |
 | 2 | answers-24 | [`at/TIME` changes its snapshot for a time just past](recent-time-names-an-older-snapshot.md) |
+| 2 | new | [A recurring filter on `date_trunc` with a CASE as its bound matches the repeated hour](recurring-optional-hour-filter.md) |
 | 2 | new | [A server that restarts without a metadata leader accepts a revoked token of `init`](restart-accepts-a-revoked-bootstrap-token.md) |
 | 2 | answers-20 | [Reuse answers where DuckDB fails](reuse-answers-where-duckdb-fails.md) |
 | 2 | answers-19 | [Reuse changed the result type of `equi_width_bins`](reuse-changes-result-type.md) |
@@ -490,6 +495,7 @@ Each comes from reading, or from one run. None has a test.
 | 3 | new | [A JSON integer above 64 bits fails beside a text column, after a parameter in arithmetic](long-json-integer-fails-beside-text.md) |
 | 3 | new | [On the PostgreSQL port, a statement with 130 untyped timestamps fails](many-fractional-timestamps-are-refused.md) |
 | 3 | new | [The median of a timestamp fails if its expression has a bare cast to `numeric`](median-of-timestamp-arithmetic-fails.md) |
+| 3 | new | [A cast of a TIMESTAMPTZ_NS to milliseconds rounds twice](nanoseconds-are-rounded-twice.md) |
 | 3 | answers-35 | [A parameter in both the select list and GROUP BY is refused](parameter-repeated-in-group-by-is-refused.md) |
 | 3 | new | [On the PostgreSQL port, `'abcd'::char` keeps all characters](postgres-char-cast-is-not-truncated.md) |
 | 3 | new | [On the PostgreSQL port, `FETCH 0` returns no row](postgres-fetch-zero-returns-no-row.md) |
@@ -593,4 +599,5 @@ Each comes from reading, or from one run. None has a test.
 | 3 | new | [A service's `--statement-timeout` does not limit a whole type inference](type-inference-ignores-the-services-timeout.md) |
 | 3 | new | [A type inference on the PostgreSQL port ran for up to 256 statement timeouts](type-inference-ignores-the-timeout.md) |
 | 3 | new | [A storage node that sends heartbeats but accepts no connection causes no problem in `status`](unreachable-storage-node-is-no-problem.md) |
+| 3 | new | [A filter on `date_trunc` gets no incremental refresh in `Etc/UTC`](utc-alias-loses-incremental-refresh.md) |
 | 3 | new | [A publication waits 1.75 times `--warm-up-time`](warm-up-time-is-no-hard-limit.md) |

@@ -25,6 +25,8 @@ def check_node_add(cluster, is_moved):
     result = cluster.run_cli(*arguments, check=not is_moved)
     if result.returncode == 0:
         assert find_address(json.loads(result.stdout)["metadata_nodes"]) == address
+    else:
+        assert f"has the address {old_address}" in result.stderr
 
 
 def test_member_at_a_new_address_is_moved_or_refused(start_cluster):
