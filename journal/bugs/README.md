@@ -82,8 +82,8 @@ Each comes from reading, or from one run. None has a test.
 
 **Queries**
 
-- The checks of HTTP parameters see nothing if the statement has no plan, or does not bind with NULL for its other arrays and long strings. `(?, ?) IN ((id, 1), (code, 1))` with `"007"` misses the row of `code`, and a row comparison with over 33 arrays is refused (each seen once).
-- After a query in a reader's script, `EXECUTE` or `RETURNING` with a single column named `Count` returns the earlier query's rows (seen once).
+- The checks of HTTP parameters see nothing if the statement has no plan, or does not bind with NULL for its other arrays and long strings.
+- `reader.execute("SELECT ?", 5)` raises TypeError instead of DuckDB's error (seen once).
 - Over HTTP, quoted items are rounded, so `["12.504"]` equals a `DECIMAL(10, 2)[]` of 12.50, and `[1.5::VARIANT] = ?` and `position('a' IN ?)` with an array are refused. On the PostgreSQL port, `CASE $1 WHEN column` rounds the parameter to a TIMESTAMP_S. Each was seen once.
 - A reader's statement without a plan that reaches `system.main.date_part` only through a macro should keep the TIMESTAMP_NS fault. On a server, a cast to an alias of DATE in a statement without a plan is not judged unsafe.
 - A `SharedReader`'s check for semi joins may see a plan without the pushdown while another thread disables it.
@@ -137,6 +137,7 @@ Each comes from reading, or from one run. None has a test.
 | 2 | new | [`extract(year FROM x) = 2020` matches no row of a TIMESTAMP_NS column](extract-from-nanoseconds-matches-no-row.md) |
 | 2 | answers-21 | [Another token's failed allocation arrives as a value](failed-allocation-arrives-as-a-value.md) |
 | 2 | new | [A filter on `date_trunc('hour', column)` matches two hours before the clocks go back](hour-filter-matches-the-repeated-hour.md) |
+| 2 | new | [A date_trunc filter with a folded bound matches the repeated hour](hour-filter-with-a-folded-bound.md) |
 | 2 | new | [Over HTTP, a row of parameters takes its types from the first row of an IN list](http-row-takes-the-types-of-one-list-item.md) |
 | 2 | answers-22 | [POSITIONAL JOIN of a partitioned table pairs the wrong rows](positional-join-of-partitions-pairs-wrong-rows.md) |
 | 2 | new | [A reader's join in WHERE becomes a cross product on a 25-hour day](reader-join-beside-a-subquery-is-a-cross-product.md) |
@@ -199,6 +200,7 @@ Each comes from reading, or from one run. None has a test.
 | 1 | writes-14 | [A transaction can commit after one of its requests has failed](failed-request-leaves-transaction-committable.md) |
 | 1 | writes-5 | [After a failover, an indexed table's new rows have other rows' STRUCT values](failover-shifts-structs-of-indexed-table.md) |
 | 1 | writes-9 | [Inserts into a keyed table halt the database once its index outgrows the memory limit](growing-index-halts-the-database.md) |
+| 1 | new | [Over HTTP, an update stores an array in a VARIANT column as text](http-update-stores-a-variant-as-text.md) |
 | 1 | writes-17 | [After `backup restore` or `import`, old commit sequences make retries hang or lie](imported-keys-name-foreign-sequences.md) |
 | 1 | writes-12 | [An imported view without SQL text hid its tables from the guard](imported-view-without-text-hides-tables.md) |
 | 1 | writes-8 | [Index keys that bound differently later halted the database or crashed the engine](index-keys-bind-differently.md) |
@@ -277,6 +279,7 @@ Each comes from reading, or from one run. None has a test.
 | 2 | new | [A failed script reports `not_applied` although its first transaction has changed the session](failed-script-keeps-its-first-transaction.md) |
 | 2 | writes-32 | [A failover drops a UNIQUE index that names a temporary type](failover-drops-unique-index.md) |
 | 2 | new | [A gateway halts on old failures although another gateway has served since](halt-outlives-another-gateways-term.md) |
+| 2 | new | [Over HTTP, a default literal changes or refuses the value beside it](http-default-literal-changes-the-value.md) |
 | 2 | new | [The retry of an HTTP write with an array or a long number is refused after the upgrade](http-retry-is-refused-after-the-upgrade.md) |
 | 2 | new | [An imported expression index keeps the keys of an older DuckDB, so it admits duplicates and a DELETE crashes the engine](imported-index-has-keys-of-an-older-duckdb.md) |
 | 2 | writes-29 | [After a timed-out begin or commit, ADBC's ingests are lost or stored wrongly](ingest-after-timed-out-begin-or-commit.md) |
@@ -355,6 +358,7 @@ Each comes from reading, or from one run. None has a test.
 | 2 | new | [A PIVOT with the word DATE, or an aliased comparison, runs without the optimizer](pivot-with-a-date-literal-is-a-cross-product.md) |
 | 2 | new | [On the PostgreSQL port, `round(id) > '1.6'` rounds the literal](postgres-literal-is-rounded-to-an-integer.md) |
 | 2 | new | [Outside UTC, a reader's statement that names a pipe runs its joins as cross products](reader-join-beside-a-pipe-is-a-cross-product.md) |
+| 2 | new | [Beside a pipe, a reader misses a view whose name is a parameter](reader-misses-a-view-beside-a-pipe.md) |
 | 2 | new | [The later statements of a reader's script can miss the planner workarounds](reader-script-skips-planner-workarounds.md) |
 | 2 | answers-33 | [A reader token can run `node forget` and `token list`](reader-token-runs-administrator-commands.md) |
 | 2 | answers-24 | [`at/TIME` changes its snapshot for a time just past](recent-time-names-an-older-snapshot.md) |
@@ -499,6 +503,7 @@ Each comes from reading, or from one run. None has a test.
 | 3 | answers-35 | [A parameter in both the select list and GROUP BY is refused](parameter-repeated-in-group-by-is-refused.md) |
 | 3 | new | [On the PostgreSQL port, `'abcd'::char` keeps all characters](postgres-char-cast-is-not-truncated.md) |
 | 3 | new | [On the PostgreSQL port, `FETCH 0` returns no row](postgres-fetch-zero-returns-no-row.md) |
+| 3 | new | [Outside UTC, a reader fails on a NaN beside a date_trunc filter](reader-fails-on-a-nan.md) |
 | 3 | new | [In a transaction, a reader reports an invalid statement as an aborted transaction](reader-hides-an-error-in-a-transaction.md) |
 | 3 | answers-37 | [`RESET snapshot` fails for good after a snapshot that lacks the session's schema](reset-snapshot-is-refused.md) |
 | 3 | answers-34 | [A rewritten extract fails where DuckDB answers](rewritten-extract-fails-late.md) |

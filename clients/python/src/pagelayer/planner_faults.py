@@ -71,6 +71,8 @@ NEAR_OFFSET_CHANGE_QUERY = """
         OR try(system.main.date_trunc('day', bound - part::INTERVAL - INTERVAL 1 MICROSECOND)
             = bound - part::INTERVAL)
 """
+# The argument of these functions can be any query or name.
+COMPUTED_SOURCE_PATTERN = re.compile(r'\bquery(_table)?"?\s*\(')
 INEQUALITY_PATTERN = re.compile(r" [<>]=? ")
 # Whether a statement, a view or a macro matches a pattern.
 TEXT_MATCH_QUERY = """
@@ -264,7 +266,7 @@ class StatementExecutor:
         texts = [sql]
         while texts:
             text = texts.pop().lower()
-            if pattern.search(text):
+            if pattern.search(text) or COMPUTED_SOURCE_PATTERN.search(text):
                 return True
             # A name with a quote is escaped in `text`.
             flags = [re.split("['\"]", name.lower())[0] in text for name, _ in definitions]
@@ -467,7 +469,8 @@ def list_nodes(json_text: str) -> list[Node]:
         return node
 
     try:
-        json.loads(json_text, object_hook=add_node)
+        # DuckDB writes a NaN constant as NAN. Inside a string, these quotes would be escaped.
+        json.loads(json_text.replace('"value":NAN', '"value":NaN'), object_hook=add_node)
     except RecursionError:
         return []
     return nodes

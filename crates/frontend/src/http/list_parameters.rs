@@ -1,6 +1,7 @@
 //! Makes DuckDB read a JSON array as a list where it would search or compare the array's text.
 
 use std::collections::BTreeMap;
+use std::iter::successors;
 use std::ops::Range;
 
 use arrow::datatypes::{DataType, Field};
@@ -16,6 +17,9 @@ use crate::postgres::tokens::{Token, TokenKind, is_any, strip_phrase, tokenize_s
 const OPERAND_KEYWORDS: &str = "and between case else from having not on or select then when where";
 /// The functions that take a list or a string, and so read the characters of JSON.
 const LIST_OR_TEXT_FUNCTIONS: &str = "array_extract array_slice char_length character_length len length list_element list_extract list_slice repeat";
+pub(super) const VARIANT_EXTENSION_NAME: &str = "arrow.parquet.variant";
+/// A parameter in more nested `coalesce` calls and CASEs does not count as stored.
+const MAX_CHOICE_DEPTH: usize = 64;
 
 pub(super) fn is_nested(json_text: &str) -> bool {
     json_text.starts_with(['[', '{'])
@@ -93,6 +97,43 @@ pub(super) fn is_read_as_text(tokens: &[Token], marker: &Marker) -> bool {
     is_any(name, LIST_OR_TEXT_FUNCTIONS)
 }
 
+/// For each token, the tokens of the innermost brackets or CASE around it, with their delimiters.
+fn list_enclosures(tokens: &[Token]) -> Vec<Option<Range<usize>>> {
+    let (mut stack, mut starts) = (Vec::new(), Vec::new());
+    let mut ends = vec![None; tokens.len()];
+    for (index, token) in tokens.iter().enumerate() {
+        let is_in_case = stack
+            .last()
+            .is_some_and(|start: &usize| tokens[*start].is("case"));
+        if (is_any(Some(token), ") ] }") || (token.is("end") && is_in_case))
+            && let Some(start) = stack.pop()
+        {
+            ends[start] = Some(index + 1);
+        }
+        starts.push(stack.last().copied());
+        stack.extend(is_any(Some(token), "( [ { case").then_some(index));
+    }
+    Vec::from_iter((starts.into_iter()).map(|start| Some(start?..ends[start?]?)))
+}
+
+/// The `coalesce`, `ifnull` or CASE that may return the expression `range` unchanged.
+fn find_choice(
+    tokens: &[Token],
+    enclosures: &[Option<Range<usize>>],
+    range: Range<usize>,
+) -> Option<Range<usize>> {
+    let range = include_parentheses(tokens, range);
+    let enclosure = enclosures[range.start].clone()?;
+    let (previous, next) = (tokens[..range.start].last(), tokens.get(range.end));
+    if tokens[enclosure.start].is("case") {
+        return (is_any(previous, "then else") && is_any(next, "when else end"))
+            .then_some(enclosure);
+    }
+    let is_call = is_any(tokens[..enclosure.start].last(), "coalesce ifnull");
+    (is_call && is_any(previous, "( ,") && is_any(next, ", )"))
+        .then(|| enclosure.start - 1..enclosure.end)
+}
+
 /// The indexes in `markers` of the arrays and objects that may meet a list or a struct, which DuckDB
 /// would cast to JSON. That is each one, unless it is cast, indexed or only stored.
 pub(super) fn list_uncast_markers(
@@ -119,14 +160,22 @@ pub(super) fn list_uncast_markers(
         }
         starts_stored_item[index + 1] = levels.last() == Some(&true) && is_any(Some(token), "( ,");
     }
+    let is_stored_item = |range: Range<usize>| {
+        let outer = include_parentheses(tokens, range.clone());
+        let next = tokens.get(outer.end);
+        let ends_item = next.is_none() || is_any(next, ", ) ; from when where returning");
+        (assignment_flags[..outer.start].ends_with(&[true]) && ends_item)
+            || (starts_stored_item[range.start] && is_any(tokens.get(range.end), ", )"))
+    };
+    let enclosures = list_enclosures(tokens);
     let is_uncast = |marker: &Marker| {
         let range = &marker.token_range;
         let outer = include_parentheses(tokens, range.clone());
         let (previous, next) = (tokens[..outer.start].last(), tokens.get(outer.end));
-        let ends_item = next.is_none() || is_any(next, ", ) ; from when where returning");
-        let is_assigned = previous.is_some() && assignment_flags[outer.start - 1];
-        let is_stored = (is_assigned && ends_item)
-            || (starts_stored_item[range.start] && is_any(tokens.get(range.end), ", )"));
+        let candidates = successors(Some(range.clone()), |inner| {
+            find_choice(tokens, &enclosures, inner.clone())
+        });
+        let is_stored = candidates.take(MAX_CHOICE_DEPTH).any(is_stored_item);
         let is_cast = is_any(next, ": [ . -")
             || (is_any(next, "as")
                 && is_any(tokens[..outer.start].iter().nth_back(1), "cast try_cast"));
@@ -212,7 +261,7 @@ fn format_item(json_text: &str, field: &Field) -> Result<String, String> {
     match field.extension_type_name() {
         _ if json_text == "null" => Ok(json_text.to_owned()),
         _ if is_json(field) => Ok(quote_item(json_text)),
-        Some("arrow.parquet.variant") => {
+        Some(VARIANT_EXTENSION_NAME) => {
             Err("a value of a VARIANT needs a cast, as in ?::JSON".to_owned())
         }
         _ if has_json_items => Ok(quote_item(&format_nested_literal(

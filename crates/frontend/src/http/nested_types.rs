@@ -9,7 +9,8 @@ use pagelayer_engine_protocol::text_casts::{PROBE_COMMENT, TextCast};
 use pagelayer_engine_protocol::types::quote_string;
 
 use super::list_parameters::{
-    format_nested_literal, is_cast_to_text_list, is_nested, is_read_as_text, list_uncast_markers,
+    VARIANT_EXTENSION_NAME, format_nested_literal, is_cast_to_text_list, is_nested,
+    is_read_as_text, list_uncast_markers,
 };
 use super::markers::{Marker, join_texts, list_markers, replace_markers};
 use super::parameter_probe::{MAX_PROBE_COUNT, format_constant};
@@ -184,7 +185,12 @@ impl Prober<'_> {
         match self.backend.describe(self.context, sql).await {
             Ok(description) => {
                 let fields = description.parameter_schema.fields().iter();
-                Ok(Ok(fields.map(|field| field.data_type().clone()).collect()))
+                // Arrow describes a VARIANT as a struct, but it takes JSON as it is.
+                let types = fields.map(|field| match field.extension_type_name() {
+                    Some(VARIANT_EXTENSION_NAME) => DataType::Utf8,
+                    _ => field.data_type().clone(),
+                });
+                Ok(Ok(types.collect()))
             }
             Err(RequestError::Invalid(message)) => Ok(Err(message)),
             Err(error) => Err(error),
