@@ -22,10 +22,13 @@ Six services and their mounts had two cores each, in a private network namespace
 - The machine's load average was 125 to 227, so the capacity drifted. The round with 842 of the pause's failures and all of the cut's was at about 88% when it was measured again, and the first three were probably below 70%. Answers were not compared.
 - So this neither proves the failures at 70%, nor refutes the benchmark (12 hosts, 168 refreshes a second, incremental dashboards under ingest). No fix was tried, and there is no test: a refusal depends on speed.
 
-### History seed 9100: passed in this one run
+### History seeds 9100 and 5010: three runs of three passed
 
-- Ran once, unchanged: `taskset -c 0-7 .venv/bin/python -m tests.history --faults 1 --seed 9100 --duration 120`. Exit 0: 91 faults, 8 snapshots, 136,266 rows/s, longest write gap 16.7 s, 0 violations.
-- That shows no fix: a seed does not fix the interleaving, and journal/starved-statements.md has passes and failures of the same code. No test: it takes over 120 s and cannot be forced.
+[The runs](../promise-check-0.3.1.md#the-seeds-that-failed-on-8-cores) show no fix: a seed does not fix the interleaving, and journal/starved-statements.md has passes and failures of the same code. No test: it takes over 120 s and cannot be forced.
+
+### Deeply nested HTTP parameters are refused slowly
+
+A model that tested the last fix sent 20,000 parentheses around a `coalesce` with 20,000 markers (100 KB). The refusal took 8 to 11 s, against 0.02 s in 0.3.0. Each marker walks all the parentheses in `include_parentheses` (crates/frontend/src/http/list_parameters.rs), before the limit on brackets applies. Not fixed, and no test: it would assert a speed.
 
 ## Untried leads
 
@@ -82,6 +85,7 @@ Each comes from reading, or from one run. None has a test.
 
 **Queries**
 
+- Over HTTP, an object in a VARCHAR item keeps the request's spaces in a comparison, but not when it is stored. `{'d': list_aggregate(ids, ?), 'l': ids::VARCHAR[]}` is refused, because its control probe does not bind (each seen once).
 - The checks of HTTP parameters see nothing if the statement has no plan, or does not bind with NULL for its other arrays and long strings.
 - `reader.execute("SELECT ?", 5)` raises TypeError instead of DuckDB's error (seen once).
 - Over HTTP, quoted items are rounded, so `["12.504"]` equals a `DECIMAL(10, 2)[]` of 12.50, and `[1.5::VARIANT] = ?` and `position('a' IN ?)` with an array are refused. On the PostgreSQL port, `CASE $1 WHEN column` rounds the parameter to a TIMESTAMP_S. Each was seen once.
@@ -129,6 +133,9 @@ Each comes from reading, or from one run. None has a test.
 | --- | --- | --- |
 | 1 | new | [A DATE or TIMESTAMP bound on a TIMESTAMPTZ_NS column is read in UTC](date-bound-of-zoned-nanoseconds-ignores-the-zone.md) |
 | 1 | new | [A filter on the date of a TIMESTAMPTZ_NS loses rows on every day](zoned-cast-filter-skips-rows.md) |
+| 2 | new | [Over HTTP, an assigned comparison in parentheses compares JSON text](http-assigned-comparison-compares-text.md) |
+| 2 | new | [Over HTTP, a default literal changes the value that INSERT ... SELECT stores](http-insert-select-changes-the-value.md) |
+| 2 | new | [Over HTTP, an update with CASE rounds JSON numbers in the rows that it keeps](http-update-changes-kept-values.md) |
 | 2 | writes-38 | [A proxy that retries applies an HTTP write without a key twice](proxy-repeats-http-write.md) |
 | 2 | new | [A job that runs again after its key has expired stores its write twice](rerun-after-the-key-retention-writes-twice.md) |
 | 2 | new | [A stock client writes to another database that has taken over a gateway's address](stock-client-follows-a-reused-address.md) |
