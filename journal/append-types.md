@@ -14,7 +14,7 @@ generated columns, volatile defaults or a UNION. Each of these got through that 
 | A millisecond timestamp of 1.8e18 | An internal error invalidated the cast instance | Refused on arrival, on every path |
 | VARIANT with 5,000 keys, or 1,500 columns at 256 MiB | No seal completed | See below |
 
-The list is now of what is allowed (`crates/engine/src/append_types.rs`). The timestamp check is in
+The list is now of what is allowed (`crates/engine/src/writer/append_types.rs`). The timestamp check is in
 the gateway and not in the importer, because records of 0.1.0 may hold such values and must apply.
 Among extreme values of all temporal Arrow types cast to twelve DuckDB types, only second and
 millisecond timestamps without a time zone gave internal errors.

@@ -14,7 +14,7 @@ then failed for good (`ALTER ... TYPE` to a named type) or changed acknowledged 
 | Run a whole seal after an unlisted commit | Not needed. A file record in the log is the whole difference of the files, so commit, checkpoint and one capture give a recovery without that WAL. No snapshot, Raft entry or new format is involved |
 | **Commit, checkpoint, open the file, capture** | Chosen. `capture_lock` keeps every other capture out meanwhile |
 
-The list is in `crates/engine/src/replay.rs`. 3,000 generated programs of five transactions, with up to 14
+The list is in `crates/engine/src/writer/replay.rs`. 3,000 generated programs of five transactions, with up to 14
 statements each, replayed with equal catalogs, rows and row ids. They included tables with indexes, triggers,
 foreign keys and owned sequences. DDL on such tables is still unlisted, because `ALTER` binds their expressions
 again under another search path.

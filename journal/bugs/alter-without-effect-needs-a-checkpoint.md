@@ -16,7 +16,7 @@ The test's first version used `pagelayer sql`, and passed: that command retries,
 
 ## Cause
 
-[Both ALTERs left the list](replay-drops-updates-after-add-column.md) of changes that replay exactly. `replays_exactly` in crates/engine/src/replay.rs exempts a `CREATE` or `DROP` that changes nothing, but no such `ALTER`.
+[Both ALTERs left the list](replay-drops-updates-after-add-column.md) of changes that replay exactly. `replays_exactly` in crates/engine/src/writer/replay.rs exempts a `CREATE` or `DROP` that changes nothing, but no such `ALTER`.
 
 ## Fix
 

@@ -13,7 +13,7 @@
 
 ## Cause
 
-[The fix for semi joins](semi-join-on-inequalities-loses-nulls.md) raises `nested_loop_join_threshold` for the whole statement (crates/engine/src/planner_faults.rs:34). `is_complex_semi_join` accepts a join without any inequality, which cannot become an IEJoin.
+[The fix for semi joins](semi-join-on-inequalities-loses-nulls.md) raises `nested_loop_join_threshold` for the whole statement (crates/engine/src/guard/planner_faults.rs:34). `is_complex_semi_join` accepts a join without any inequality, which cannot become an IEJoin.
 
 ## Fix
 

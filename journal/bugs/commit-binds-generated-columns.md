@@ -15,7 +15,7 @@ Each succeeds on 0.3.0, so this is a regression.
 
 ## Cause
 
-Before the commit, [the rule for updated bulk loads](replay-invents-values-after-bulk-load.md) counts the table's uncommitted rows. To find a column named `rowid`, `count_uncommitted_rows` in crates/engine/src/replay.rs
+Before the commit, [the rule for updated bulk loads](replay-invents-values-after-bulk-load.md) counts the table's uncommitted rows. To find a column named `rowid`, `count_uncommitted_rows` in crates/engine/src/writer/replay.rs
 runs `FROM table LIMIT 0`, which binds every generated column with the session's last search path and variables.
 
 ## Fix

@@ -20,7 +20,7 @@ Inferred for `list_max`: its serialized aggregate has a `BOUND_REF`, so `reads_c
 
 ## Fix
 
-A bound now counts as faulty unless it is evaluated and found harmless (crates/engine/src/planner_faults/zoned_casts.rs). That is cheap, because [the comparison is hidden](date-filter-makes-a-join-a-cross-product.md) and the optimizer stays on.
+A bound now counts as faulty unless it is evaluated and found harmless (crates/engine/src/guard/planner_faults/zoned_casts.rs). That is cheap, because [the comparison is hidden](date-filter-makes-a-join-a-cross-product.md) and the optimizer stays on.
 An operand is a bound unless a column must remain in it, which `CASE WHEN false THEN column ELSE day END` had shown too. With several rows of parameters, every bound counts.
 
 The same kind had three more gaps. A statement that calls a sequence function is now planned too, in a transaction that may write. A PIVOT without an IN list is planned with `FROM source` in its place, and runs without the optimizer if that fails or finds a bound.

@@ -18,7 +18,7 @@ DuckDB's `FilterCombiner` converts the bound to the column's type and widens it 
 
 ## Fix
 
-Fixed on gateways and query services (crates/engine/src/planner_faults.rs). If the session's zone is not UTC and a statement reaches the word `date`, the engine inspects its bound plan.
+Fixed on gateways and query services (crates/engine/src/guard/planner_faults.rs). If the session's zone is not UTC and a statement reaches the word `date`, the engine inspects its bound plan.
 If that casts a TIMESTAMPTZ column to DATE, and a constant upper bound is on a day of more than 24 hours or cannot be evaluated, [that comparison is hidden](date-filter-makes-a-join-a-cross-product.md), or else the statement runs with `enable_optimizer = false`.
 The optimized plan cannot tell, because the faulty filter can replace the scan by an empty result. `disabled_optimizers` is global, so it would slow other connections.
 A statement that DuckDB cannot plan with its parameters, or whose plan is too large, runs without the optimizer if it reaches such a cast's syntax and any table has such a column.

@@ -20,7 +20,7 @@ In `Europe/Berlin`, `FROM f, g WHERE f.k = g.k AND time::DATE = current_date - I
 
 Partly fixed. The plan omits the zero fields of an interval, which the reader of constants required, so no bound with an INTERVAL was evaluated. It now is.
 
-DuckDB's rule (`TryPushdownTemporalCastFilter`) needs a comparison at the top of a filter. So the engine now encloses each suspect comparison in `least(...)`, which returns its only argument, and keeps the optimizer (crates/engine/src/planner_faults/zoned_casts.rs).
+DuckDB's rule (`TryPushdownTemporalCastFilter`) needs a comparison at the top of a filter. So the engine now encloses each suspect comparison in `least(...)`, which returns its only argument, and keeps the optimizer (crates/engine/src/guard/planner_faults/zoned_casts.rs).
 That also covers a cast in a view or a macro. It runs the new text only if its plan equals the old one apart from those calls, has no suspect comparison left, and has the same column names.
 
 Still open where that fails: the comparison is in a view's text, in a PIVOT, in a write to a partitioned table, in a result column without an alias, or in `nullif`, `IS TRUE` or a simple CASE (`tests/regressions/test_workaround_makes_a_cross_product.py` has two). The statement then runs without the optimizer. These were considered:

@@ -13,11 +13,11 @@
 
 ## Cause
 
-`may_become_constant` (`crates/engine/src/planner_faults/zoned_casts.rs`) takes every column reference for variable. DuckDB pushes the filter through the projection, where the column is a constant, and derives [the faulty bound](zoned-cast-filter-skips-rows.md).
+`may_become_constant` (`crates/engine/src/guard/planner_faults/zoned_casts.rs`) takes every column reference for variable. DuckDB pushes the filter through the projection, where the column is a constant, and derives [the faulty bound](zoned-cast-filter-skips-rows.md).
 
 ## Fix
 
-The check follows each column reference through the plan's operators to the projections that define it (`crates/engine/src/planner_faults/zoned_casts/constant_columns.rs`), with one set of constants for each branch of a union and each side of a join.
+The check follows each column reference through the plan's operators to the projections that define it (`crates/engine/src/guard/planner_faults/zoned_casts/constant_columns.rs`), with one set of constants for each branch of a union and each side of a join.
 It evaluates the bound with those constants, so only a faulty day gets the workaround. Matching constants to references by type was rejected: one `now()` in a subquery would have made every `column::DATE` a bound.
 
 ## Cost

@@ -16,7 +16,7 @@ This is a regression of [the estimate](failing-vacuum-causes-failovers.md). The 
 
 ## Cause
 
-The estimate (`crates/engine/src/vacuum/large_values.rs`) scaled the stored string bytes by the share of live rows, so it counted 92% of the deleted values. Only the suspended vacuum would remove them.
+The estimate (`crates/engine/src/writer/vacuum/large_values.rs`) scaled the stored string bytes by the share of live rows, so it counted 92% of the deleted values. Only the suspended vacuum would remove them.
 
 ## Fix
 

@@ -14,7 +14,7 @@ A regression of [failed-index-rebuild-admits-duplicates](failed-index-rebuild-ad
 
 ## Cause
 
-The record names its table by text, and DROP TABLE leaves it (`find_record`, `crates/engine/src/index_records.rs`).
+The record names its table by text, and DROP TABLE leaves it (`find_record`, `crates/engine/src/writer/index_records.rs`).
 
 ## Fix
 

@@ -13,7 +13,7 @@ The gateway logs "vacuums are suspended, because merging the row groups of table
 
 ## Cause
 
-`list_string_columns` (`crates/engine/src/vacuum/large_values.rs`) searches the type's name for those words, so it takes the ENUM for a nested string type. `create_sort_key` of an ENUM is a BIGINT, `octet_length(BIGINT)` does not bind, and `examine_table` takes each error for a merge that is too large.
+`list_string_columns` (`crates/engine/src/writer/vacuum/large_values.rs`) searches the type's name for those words, so it takes the ENUM for a nested string type. `create_sort_key` of an ENUM is a BIGINT, `octet_length(BIGINT)` does not bind, and `examine_table` takes each error for a merge that is too large.
 
 ## Fix
 

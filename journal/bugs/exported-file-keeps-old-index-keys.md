@@ -14,7 +14,7 @@ The duplicate of an imported row is stored in spite of the UNIQUE index.
 
 ## Cause
 
-`drop_unstable_indexes` (`crates/engine/src/index_repair.rs`) takes a file for imported only if it lacks the schema `__pagelayer`, which an exported file has.
+`drop_unstable_indexes` (`crates/engine/src/writer/index_repair.rs`) takes a file for imported only if it lacks the schema `__pagelayer`, which an exported file has.
 
 ## Fix
 

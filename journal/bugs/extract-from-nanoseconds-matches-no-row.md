@@ -18,7 +18,7 @@ The count is 0 instead of 366. Stock DuckDB 2.0.1 gives the same. `year(x)` and 
 
 ## Fix
 
-Fixed on gateways and query services (crates/engine/src/planner_faults.rs). If a statement's bound plan has such a call, a temporary macro `date_part` hides the value's statistics until the statement ends. It also applies in views.
+Fixed on gateways and query services (crates/engine/src/guard/planner_faults.rs). If a statement's bound plan has such a call, a temporary macro `date_part` hides the value's statistics until the statement ends. It also applies in views.
 A cast to TIMESTAMP would round, and so change the part. The macro also applies in generated columns.
 A call with the qualifier `system` bypasses it, and it would hide a database's own macro of that name. The plan then still has an unprotected call, and the statement runs without the optimizer.
 

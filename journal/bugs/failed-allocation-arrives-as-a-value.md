@@ -24,7 +24,7 @@ The query is not repeated, because the one that overruns gets the same error. So
 `test_memory_that_duckdb_does_not_count_fails_only_its_own_query` had asserted the value, and now requires the error.
 
 DuckDB's own memory limit refuses an allocation without calling those functions, and that error still arrived as a value, in 2 of 2 runs of the test.
-So during such a statement a temporary macro `json_serialize_sql` raises the error that the value holds (crates/engine/src/planner_faults.rs). Clients cannot call `json_serialize_plan`. The test now always fails on a wrong value.
+So during such a statement a temporary macro `json_serialize_sql` raises the error that the value holds (crates/engine/src/guard/planner_faults.rs). Clients cannot call `json_serialize_plan`. The test now always fails on a wrong value.
 
 A call with the qualifier `system` bypasses the macro, so it is refused, also in a view or a macro. Removing the qualifier instead would rename a result column, and would not reach into a view.
 

@@ -19,7 +19,7 @@ The marks are those of a transaction that never commits, so reads and checkpoint
 
 ## Fix
 
-Partly fixed. After any request has run out of memory, such a conflict starts a seal, and the engine reopens the database after its checkpoint (`crates/engine/src/reopen.rs`). So a retry succeeds, without a failover, and the error names the cause.
+Partly fixed. After any request has run out of memory, such a conflict starts a seal, and the engine reopens the database after its checkpoint (`crates/engine/src/writer/reopen.rs`). So a retry succeeds, without a failover, and the error names the cause.
 The finder's script now fails in its setup: it expects an error from the first DELETE, but the gateway's own retry succeeds after that seal. The tests keep a transaction open meanwhile.
 
 A reopen needs a moment without any transaction or running query, and leaves temporary tables as they are. No SQL removes the marks. These were rejected on paper:

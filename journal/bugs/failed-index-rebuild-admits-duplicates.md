@@ -16,11 +16,11 @@ A regression of the [fix of unstable index keys](index-keys-bind-differently.md)
 
 ## Cause
 
-`repair_unstable_indexes` (crates/engine/src/index_repair.rs) commits the DROP INDEX first, and only prints the error of the rebuild. No later start tries again.
+`repair_unstable_indexes` (crates/engine/src/writer/index_repair.rs) commits the DROP INDEX first, and only prints the error of the rebuild. No later start tries again.
 
 ## Fix
 
-The view that records a dropped UNIQUE index now names its table (crates/engine/src/index_records.rs). While it exists, that table refuses inserts, updates, merges, ingests and ALTER TABLE. It accepts DELETE and DROP TABLE. Each start tries the rebuild again, so a user can delete the duplicates or raise the memory limit, and restart the gateway. `DROP VIEW` of the record accepts writes without the index; the error has that statement.
+The view that records a dropped UNIQUE index now names its table (crates/engine/src/writer/index_records.rs). While it exists, that table refuses inserts, updates, merges, ingests and ALTER TABLE. It accepts DELETE and DROP TABLE. Each start tries the rebuild again, so a user can delete the duplicates or raise the memory limit, and restart the gateway. `DROP VIEW` of the record accepts writes without the index; the error has that statement.
 
 A start runs the record's statement, so clients may no longer create or alter a view with the records' prefix. A record of 0.3.0 names no table, and refuses nothing.
 

@@ -14,7 +14,7 @@ Appends of 4 MB documents under `--engine-memory-limit=512MiB` caused failovers,
 
 ## Cause
 
-The vacuum merges those row groups and pins a vector of up to 2,048 values. Running out of memory invalidates DuckDB. Nothing remembers the failure, so a later seal repeats it (crates/engine/src/vacuum.rs).
+The vacuum merges those row groups and pins a vector of up to 2,048 values. Running out of memory invalidates DuckDB. Nothing remembers the failure, so a later seal repeats it (crates/engine/src/writer/vacuum.rs).
 
 ## Fix
 

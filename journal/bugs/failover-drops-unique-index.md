@@ -13,7 +13,7 @@ A session creates the type and inserts a row, and the gateway is killed. After t
 
 ## Cause
 
-The new engine cannot bind the index, so crates/engine/src/index_repair.rs drops it to let the checkpoint run.
+The new engine cannot bind the index, so crates/engine/src/writer/index_repair.rs drops it to let the checkpoint run.
 
 ## Fix
 

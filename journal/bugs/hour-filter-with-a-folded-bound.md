@@ -14,7 +14,7 @@ The hour before the repeated one has twice its rows.
 
 ## Cause
 
-`may_become_constant` in crates/analysis/src/bounds.rs takes no column for a constant. Its namesake in crates/engine/src/planner_faults/zoned_casts/constant_columns.rs needs all operands of AND and OR to be constant.
+`may_become_constant` in crates/analysis/src/bounds.rs takes no column for a constant. Its namesake in crates/engine/src/guard/planner_faults/zoned_casts/constant_columns.rs needs all operands of AND and OR to be constant.
 
 ## Fix
 

@@ -16,7 +16,7 @@ Of about 70 expressions, these were affected: from 1.4.5, `date_trunc` with `'da
 ## Cause
 
 DuckDB stores an index's expression without its type, and 2.0 binds it to another type than the file's writer did (by inference: TIMESTAMP instead of DATE, and a 128-bit instead of a 64-bit DECIMAL). So the stored keys differ from the computed ones.
-`drop_unstable_indexes` (`crates/engine/src/index_repair.rs:109`) looks only for time zones, connection functions and added columns, and `import` checks only that an index binds.
+`drop_unstable_indexes` (`crates/engine/src/writer/index_repair.rs:109`) looks only for time zones, connection functions and added columns, and `import` checks only that an index binds.
 
 ## Fix
 

@@ -14,7 +14,7 @@
 
 ## Cause
 
-`drop_unstable_indexes` (`crates/engine/src/index_repair.rs`) drops the index without a check that its keys differ.
+`drop_unstable_indexes` (`crates/engine/src/writer/index_repair.rs`) drops the index without a check that its keys differ.
 
 ## Fix
 

@@ -17,7 +17,7 @@ The new column is TIMESTAMPTZ_NS, which 1.5 does not know. Neither the gateway n
 
 ## Fix
 
-Before storage version 2.0, a definition or a created table with TIMESTAMPTZ_NS is refused (`crates/engine/src/stored_types.rs`). It is the only new type id that DuckDB 2.0.1 does not check itself.
+Before storage version 2.0, a definition or a created table with TIMESTAMPTZ_NS is refused (`crates/engine/src/writer/stored_types.rs`). It is the only new type id that DuckDB 2.0.1 does not check itself.
 A database that already has such a column accepts more. Storing TIMESTAMPTZ instead was rejected, because it would silently drop digits. A type that only a parameter's value gives to `CREATE TABLE AS` is checked after the statement.
 
 ## Cost

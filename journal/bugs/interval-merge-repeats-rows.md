@@ -14,7 +14,7 @@ Release 0.3.0 has DuckDB's result. This is a regression of [update-to-an-equal-i
 
 ## Cause
 
-With `debug_force_update_to_del_and_insert` (`Fault::EqualInterval` in crates/engine/src/planner_faults.rs), each action inserts its own copy of the row. Embedded DuckDB does the same with that setting.
+With `debug_force_update_to_del_and_insert` (`Fault::EqualInterval` in crates/engine/src/guard/planner_faults.rs), each action inserts its own copy of the row. Embedded DuckDB does the same with that setting.
 
 ## Fix
 

@@ -13,7 +13,7 @@
 
 ## Cause
 
-To plan the statement, `format_null_columns` (crates/engine/src/planner_faults.rs) gives the PIVOT a NULL column for each word of the statement, here also `day`. That column precedes the real `day` of the joined table, so the filter binds to it. The plan then has no faulty comparison, and the statement runs without a workaround. Before that function existed (commit 3989e038), a failed plan turned the optimizer off.
+To plan the statement, `format_null_columns` (crates/engine/src/guard/planner_faults.rs) gives the PIVOT a NULL column for each word of the statement, here also `day`. That column precedes the real `day` of the joined table, so the filter binds to it. The plan then has no faulty comparison, and the statement runs without a workaround. Before that function existed (commit 3989e038), a failed plan turned the optimizer off.
 
 ## Fix
 

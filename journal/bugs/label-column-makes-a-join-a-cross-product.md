@@ -14,7 +14,7 @@ A join of 600,000 and 3,000 rows took 2.7 s instead of 0.12 s.
 
 ## Cause
 
-`may_become_constant` (`crates/engine/src/planner_faults/zoned_casts/constant_columns.rs`) ignores a CASE's result branches, and a bound that cannot be evaluated counts as faulty.
+`may_become_constant` (`crates/engine/src/guard/planner_faults/zoned_casts/constant_columns.rs`) ignores a CASE's result branches, and a bound that cannot be evaluated counts as faulty.
 
 ## Fix
 

@@ -13,7 +13,7 @@ With 15 million rows of 450 bytes, one value of 100 KB and a limit of 128 MiB, a
 
 ## Cause
 
-`predict_merges` (`crates/engine/src/vacuum/merges.rs`) extends the `live_rows` of each merge by all deleted rows of the table, and `examine_table` reads each range. So the time is quadratic in the row count. `MAX_SCAN_DURATION` is checked only between tables.
+`predict_merges` (`crates/engine/src/writer/vacuum/merges.rs`) extends the `live_rows` of each merge by all deleted rows of the table, and `examine_table` reads each range. So the time is quadratic in the row count. `MAX_SCAN_DURATION` is checked only between tables.
 
 ## Fix
 

@@ -13,7 +13,7 @@ A join in WHERE is a cross product, although the query reads no TIMESTAMPTZ.
 
 ## Cause
 
-The plan is too large to inspect. `find_fault_phrase` takes the alias for a cast, and `has_column_type` (crates/engine/src/planner_faults.rs) tests all tables.
+The plan is too large to inspect. `find_fault_phrase` takes the alias for a cast, and `has_column_type` (crates/engine/src/guard/planner_faults.rs) tests all tables.
 
 ## Fix
 

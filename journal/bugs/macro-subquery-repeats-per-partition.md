@@ -14,7 +14,7 @@ if the statement has the subquery itself. A `DELETE` with such a macro in its fi
 
 ## Cause
 
-`modify_rows` in `crates/engine/src/partition/execution.rs` runs a volatile statement only once if it has a source. `Modification::parse` in `clauses.rs` derives `has_source` from the statement's words, which do not show a macro's subquery.
+`modify_rows` in `crates/engine/src/writer/partition/execution.rs` runs a volatile statement only once if it has a source. `Modification::parse` in `clauses.rs` derives `has_source` from the statement's words, which do not show a macro's subquery.
 
 ## Fix
 

@@ -14,7 +14,7 @@ A list's elements behave the same, and so does 0.3.0. A collation of a whole col
 
 ## Cause
 
-`read_copy_columns` in `crates/engine/src/partition/layout.rs` creates each partition from the table's SQL, which omits nested collations. A query takes the collation from the view's first branch, but a `DELETE` runs on each partition.
+`read_copy_columns` in `crates/engine/src/writer/partition/layout.rs` creates each partition from the table's SQL, which omits nested collations. A query takes the collation from the view's first branch, but a `DELETE` runs on each partition.
 Staged loads into a plain table avoid that SQL for this reason (`copy_columns` in `staging.rs`).
 
 ## Fix

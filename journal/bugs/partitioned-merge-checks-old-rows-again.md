@@ -14,7 +14,7 @@ A table had `CHECK (ts > now() - INTERVAL 3 SECOND)`. After that time, `MERGE ..
 
 ## Cause
 
-`modify_staged_rows` in `crates/engine/src/partition/execution.rs` inserts the matched rows into a staging table that has the table's constraints. From the code, merging partitions and `unpartition` insert old rows in the same way; neither was run.
+`modify_staged_rows` in `crates/engine/src/writer/partition/execution.rs` inserts the matched rows into a staging table that has the table's constraints. From the code, merging partitions and `unpartition` insert old rows in the same way; neither was run.
 
 ## Fix
 

@@ -23,7 +23,7 @@ A `MERGE` also made duplicates with `DISTINCT ... LIMIT`, `GROUP BY ... LIMIT` a
 
 ## Cause
 
-`modify_staged_rows` in `crates/engine/src/partition/execution.rs` evaluates the source once for each partition, to find the rows that it copies to a staging table. It evaluates the source again when it runs the statement on that table.
+`modify_staged_rows` in `crates/engine/src/writer/partition/execution.rs` evaluates the source once for each partition, to find the rows that it copies to a staging table. It evaluates the source again when it runs the statement on that table.
 A row that only the last evaluation chooses is not in the staging table, so it does not match. `modify_rows` and `delete_rows` also evaluate a subquery once for each partition.
 
 The guard refuses only volatile functions and samples. It takes any other query for repeatable, but ties depend on the threads, and a join's order on the columns that are read.

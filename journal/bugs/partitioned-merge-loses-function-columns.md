@@ -14,7 +14,7 @@ All work in release 0.3.0. This is a regression of [partitioned-merge-evaluates-
 
 ## Cause
 
-`StoredSource::create` (crates/engine/src/partition/sources.rs) copies the source with `SELECT *`. That names a function's only column after the alias, and omits hidden columns.
+`StoredSource::create` (crates/engine/src/writer/partition/sources.rs) copies the source with `SELECT *`. That names a function's only column after the alias, and omits hidden columns.
 
 ## Fix
 

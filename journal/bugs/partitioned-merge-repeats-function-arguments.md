@@ -14,7 +14,7 @@ Release 0.3.0 has this fault. [Storing the source](partitioned-merge-evaluates-i
 
 ## Cause
 
-`list_unrepeatable_operands` (crates/engine/src/partition/sources.rs) does not store a call of one of `REPEATABLE_FUNCTIONS`. The binder evaluates constant arguments, so the plan shows no volatile function,
+`list_unrepeatable_operands` (crates/engine/src/writer/partition/sources.rs) does not store a call of one of `REPEATABLE_FUNCTIONS`. The binder evaluates constant arguments, so the plan shows no volatile function,
 and the query for the staged rows gets other values than the `MERGE`.
 
 ## Fix

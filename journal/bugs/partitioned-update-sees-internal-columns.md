@@ -14,7 +14,7 @@ Both work in release 0.3.0. This is a regression of [partitioned-merge-evaluates
 
 ## Cause
 
-`store_rows` (crates/engine/src/partition/changes.rs) adds both columns to the relation that has the alias of the table, and `expands_columns` skips subqueries.
+`store_rows` (crates/engine/src/writer/partition/changes.rs) adds both columns to the relation that has the alias of the table, and `expands_columns` skips subqueries.
 
 ## Fix
 

@@ -17,7 +17,7 @@ The substitute for the PIVOT lacked the pivoted columns, and a statement without
 
 ## Fix
 
-The substitute gets a NULL column for each name in the statement. The check ignores aliases, since it compares the result's names, and numbers the markers too (crates/engine/src/planner_faults.rs).
+The substitute gets a NULL column for each name in the statement. The check ignores aliases, since it compares the result's names, and numbers the markers too (crates/engine/src/guard/planner_faults.rs).
 
 ## Cost
 

@@ -13,7 +13,7 @@ The restore fails with "cannot store the type TIMESTAMPTZ_NS", although the tabl
 
 ## Cause
 
-Inferred: the restore drops the table first, so `check_new_type_is_storable` (crates/engine/src/stored_types.rs) finds no column of the type.
+Inferred: the restore drops the table first, so `check_new_type_is_storable` (crates/engine/src/writer/stored_types.rs) finds no column of the type.
 
 ## Fix
 

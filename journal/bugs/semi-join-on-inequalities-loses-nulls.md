@@ -18,7 +18,7 @@ DuckDB's semi IEJoin with a residual condition drops the validity of its left in
 
 ## Fix
 
-Fixed on gateways and query services (crates/engine/src/planner_faults.rs). If a statement's bound plan has a semi or anti join with two inequalities and a residual or a third condition, it runs with the maximum `nested_loop_join_threshold`.
+Fixed on gateways and query services (crates/engine/src/guard/planner_faults.rs). If a statement's bound plan has a semi or anti join with two inequalities and a residual or a third condition, it runs with the maximum `nested_loop_join_threshold`.
 Hash joins do not depend on that setting. No optimizer rule chooses the IEJoin, and `merge_join_threshold` does not apply to semi joins.
 
 The `execute` of the package's readers does the same, by the physical plan (clients/python/src/pagelayer/planner_faults.py).

@@ -21,9 +21,9 @@ The test failed in 6 of 6 runs. Its control, with the default `--staging-thresho
 ## Cause
 
 From the code. `Guard::approve` (crates/engine/src/guard/mod.rs) plans a statement outside a transaction with several queries, and each has its own snapshot.
-`attach_partition` (crates/engine/src/partition/layout.rs) drops the newest partition if it is empty, as it is after each roll.
+`attach_partition` (crates/engine/src/writer/partition/layout.rs) drops the newest partition if it is empty, as it is after each roll.
 
-- If that commits between the two reads of `list_tables` (crates/engine/src/partition/registry.rs), the registry row looks stale, and the statement is planned on the view.
+- If that commits between the two reads of `list_tables` (crates/engine/src/writer/partition/registry.rs), the registry row looks stale, and the statement is planned on the view.
 - If it commits between `find_statement` and the binding, the rewritten statement names the dropped partition.
 
 `tables::find_table` has the same window, so an ingest can presumably fail with "table does not exist" (not seen).

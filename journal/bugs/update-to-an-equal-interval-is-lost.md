@@ -18,7 +18,7 @@ A differential test found it, because the gateway and an in-memory DuckDB skippe
 
 DuckDB skips the in-place update of a value that equals the stored one, while its vector has no other update. Intervals are equal if their lengths are, with 30 days to a month and 24 hours to a day.
 
-[The rules for the WAL](../wal-replay.md) know this, and `updates_replay_exactly` in `crates/engine/src/replay.rs` checkpoints such an update. That keeps a replay equal to the engine, but the engine has already skipped the value.
+[The rules for the WAL](../wal-replay.md) know this, and `updates_replay_exactly` in `crates/engine/src/writer/replay.rs` checkpoints such an update. That keeps a replay equal to the engine, but the engine has already skipped the value.
 The manual admits only the sign of a zero.
 
 ## Fix

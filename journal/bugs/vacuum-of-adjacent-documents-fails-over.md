@@ -14,7 +14,7 @@ The term ends with "Checkpoint failed" and "failed to pin block". It does not wi
 
 ## Cause
 
-The estimate (`crates/engine/src/vacuum/large_values.rs`) assumed that all rows of a row group have its mean size. By that formula a vector has about 15 MB, but the 144 large values are within 2,048 rows.
+The estimate (`crates/engine/src/writer/vacuum/large_values.rs`) assumed that all rows of a row group have its mean size. By that formula a vector has about 15 MB, but the 144 large values are within 2,048 rows.
 
 ## Fix
 

@@ -13,7 +13,7 @@ The recursive view hides all rows of the partitioned table. The ingest appends t
 
 ## Cause
 
-From reading: `find_target_table` (crates/engine/src/partition/statement.rs) expects the object's type at token 3. `resolve_table` (crates/engine/src/tables.rs) takes "not a table" for "missing". `divide_into_blocks` (crates/gateway/src/sequencer/request/script.rs) discards BEGIN's options.
+From reading: `find_target_table` (crates/engine/src/writer/partition/statement.rs) expects the object's type at token 3. `resolve_table` (crates/engine/src/writer/tables.rs) takes "not a table" for "missing". `divide_into_blocks` (crates/gateway/src/sequencer/request/script.rs) discards BEGIN's options.
 
 ## Fix
 

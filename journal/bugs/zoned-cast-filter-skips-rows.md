@@ -19,7 +19,7 @@ The rule of [the 25th hour](date-filter-drops-the-25th-hour.md) converts the bou
 
 ## Fix
 
-Servers [replace that conversion](date-bound-of-zoned-nanoseconds-ignores-the-zone.md), and treat a bound as faulty on a day on which the offset changes (crates/engine/src/planner_faults/zoned_casts.rs). The `execute` of the package's readers finds both in the scans' bounds.
+Servers [replace that conversion](date-bound-of-zoned-nanoseconds-ignores-the-zone.md), and treat a bound as faulty on a day on which the offset changes (crates/engine/src/guard/planner_faults/zoned_casts.rs). The `execute` of the package's readers finds both in the scans' bounds.
 
 Still open on a stock connection, where a test shows that the setting avoids it. [Both attempts for `reader.connection`](date-filter-drops-the-25th-hour.md#fix) failed. Also, servers do not check casts between TIMESTAMP and TIMESTAMPTZ, whose margin of two hours fails only for a larger change of the offset, such as that of `Pacific/Apia` in 2011.
 

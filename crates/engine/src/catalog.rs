@@ -8,7 +8,7 @@ use serde::Deserialize;
 use serde_json::Value;
 
 use crate::duckdb::Connection;
-use crate::memory_ceiling::create_allocation_error;
+use crate::memory::memory_ceiling::create_allocation_error;
 
 /// Selects one table in a catalog function. The parameters are the parts of its path.
 pub const CATALOG_FILTER: &str =

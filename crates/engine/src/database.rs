@@ -19,16 +19,17 @@ use pagelayer_engine_protocol::types::{
 };
 
 use self::memory_limit::{MemoryLimit, ReserveKind};
-use crate::checkpoint_threads::{CheckpointThreads, THREADS_SETTING};
 use crate::duckdb::{Connection, Instance, STREAMING_SETTING, convert_path};
+use crate::guard::planner_faults::WORKAROUND_SETTINGS;
 use crate::guard::{Guard, SESSION_SETTINGS};
-use crate::index_repair::{repair_indexes, repair_unstable_indexes};
-use crate::indexes::bind_indexes;
-use crate::planner_faults::WORKAROUND_SETTINGS;
-use crate::reopen::Reopener;
-use crate::spill_limit::{SPILL_LIMIT_SETTING, SpillLimit};
-use crate::vacuum::{VACUUM_SETTING, Vacuum};
-use crate::view_comments::ViewComments;
+use crate::memory::spill_limit::{SPILL_LIMIT_SETTING, SpillLimit};
+use crate::reader::ReaderState;
+use crate::writer::checkpoint_threads::{CheckpointThreads, THREADS_SETTING};
+use crate::writer::index_repair::{repair_indexes, repair_unstable_indexes};
+use crate::writer::indexes::bind_indexes;
+use crate::writer::reopen::Reopener;
+use crate::writer::vacuum::{VACUUM_SETTING, Vacuum};
+use crate::writer::view_comments::ViewComments;
 
 /// In DuckDB 2.0.1 the first takes a row group's statistics for values that exist, so `ORDER BY` with
 /// `LIMIT` returns wrong rows after a DELETE. The second can lose the scale of a decimal sum.
@@ -45,6 +46,7 @@ pub struct Database {
     pub memory_limit_bytes: u64,
     /// `None` if the database is read-only.
     pub writer: Option<WriterState>,
+    pub reader: ReaderState,
 }
 
 pub struct WriterState {
@@ -160,6 +162,7 @@ impl Database {
             };
             Ok(Self {
                 writer: options.writer.as_ref().map(create_writer).transpose()?,
+                reader: ReaderState::default(),
                 instance,
                 cast_instance,
                 guard,
@@ -260,10 +263,10 @@ fn open_file(mut instance: Instance, options: &OpenOptions) -> EngineResult<Inst
     if writer.is_some_and(|writer| !writer.is_fork) {
         repair_unstable_indexes(&instance, database_file)?;
     }
-    crate::index_records::detect_records(&instance.connect()?)?;
+    crate::writer::index_records::detect_records(&instance.connect()?)?;
     bind_indexes(&instance)?;
     if has_removed_comments {
-        crate::partition_comments::restore_column_comments(&instance)?;
+        crate::writer::partition_comments::restore_column_comments(&instance)?;
     }
     Ok(instance)
 }
@@ -271,10 +274,10 @@ fn open_file(mut instance: Instance, options: &OpenOptions) -> EngineResult<Inst
 /// Returns whether the replay will lack comments of partitions.
 fn prepare_replay(database_file: &Path, options: &WriterOptions) -> std::io::Result<bool> {
     if options.is_fork {
-        crate::wal_rewrite::merge_updates(database_file)?;
+        crate::writer::wal_rewrite::merge_updates(database_file)?;
     }
-    crate::wal_rewrite::preserve_zero_signs(database_file)?;
-    crate::wal_rewrite::remove_partition_comments(database_file)
+    crate::writer::wal_rewrite::preserve_zero_signs(database_file)?;
+    crate::writer::wal_rewrite::remove_partition_comments(database_file)
 }
 
 /// An instance without a database file, which exports Arrow without loss.

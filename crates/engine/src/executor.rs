@@ -15,21 +15,21 @@ use pagelayer_engine_protocol::text_casts::PROBE_COMMENT;
 use pagelayer_engine_protocol::types::*;
 
 use self::commit::TransactionWrites;
-use crate::bulk_insert::{BulkInsert, restore_parameter_types};
 use crate::cast::Caster;
 use crate::database::Database;
 use crate::duckdb::{Connection, Parameters, QueryResult, StatementType, TypedName};
+use crate::guard::planner_faults::{Workarounds, count_text_casts};
+use crate::guard::statement_cache::StatementCache;
 use crate::guard::{ApprovedStatement, Guard, mark_transaction_as_writing};
-use crate::index_records::run_definition;
 use crate::interrupt::CallState;
-use crate::memory_ceiling::{AllocationCheck, run_planning};
-use crate::new_views::{NewViews, ViewChange};
+use crate::memory::memory_ceiling::{AllocationCheck, run_planning};
+use crate::memory::variables::VariableCharge;
 use crate::output::Output;
-use crate::partition;
-use crate::planner_faults::{Workarounds, count_text_casts};
 use crate::sql::TokenCursor;
-use crate::statement_cache::StatementCache;
-use crate::variables::VariableCharge;
+use crate::writer::bulk_insert::{BulkInsert, restore_parameter_types};
+use crate::writer::index_records::run_definition;
+use crate::writer::new_views::{NewViews, ViewChange};
+use crate::writer::partition;
 
 enum OpenResult {
     Streaming(QueryResult),

@@ -6,8 +6,8 @@ use std::time::Duration;
 use pagelayer_engine_protocol::types::{EngineError, EngineErrorKind, EngineResult};
 use parking_lot::Mutex;
 
-use crate::data_limit::raise_data_limit;
 use crate::duckdb::InterruptHandle;
+use crate::memory::data_limit::raise_data_limit;
 
 /// DuckDB clears an interrupt when a statement starts, and one call can run several.
 const REPEAT_INTERVAL: Duration = Duration::from_millis(5);

@@ -2,46 +2,19 @@
 //!
 //! It ends only by `_exit` or a signal, so DuckDB never runs its shutdown code against the volume.
 
-mod append_types;
-mod bulk_insert;
 mod catalog;
-mod checkpoint_threads;
-mod data_limit;
 mod database;
-mod equal_intervals;
 mod executor;
 mod files;
 mod guard;
-mod index_listing;
-mod index_records;
-mod index_repair;
-mod indexes;
 mod interrupt;
-mod memory_ceiling;
-mod new_views;
+mod memory;
 mod output;
 mod parameters;
-mod partition;
-mod partition_comments;
-mod planner_faults;
 mod reader;
-mod reopen;
-mod replay;
-mod segments;
 mod server;
-mod session;
-mod spill_limit;
 mod sql;
-mod staging;
-mod statement_cache;
-mod stored_types;
-mod suspected_faults;
-mod tables;
-mod vacuum;
-mod variables;
-mod view_comments;
-mod wal_buffer;
-mod wal_rewrite;
+mod writer;
 
 use pagelayer_duckdb::{self as duckdb, cast};
 use pagelayer_engine_protocol::messages::{

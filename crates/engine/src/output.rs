@@ -5,7 +5,7 @@ use pagelayer_engine_protocol::types::{EngineError, EngineResult, StatementAnaly
 
 use crate::duckdb::{Connection, Instance, Parameters, Signature, Statement};
 use crate::interrupt::CallState;
-use crate::memory_ceiling::run_planning;
+use crate::memory::memory_ceiling::run_planning;
 
 /// The most that a write with RETURNING, or a query with several parameter rows, may return.
 const MAX_BUFFERED_RESULT_BYTES: usize = 1 << 30;

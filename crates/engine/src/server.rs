@@ -17,15 +17,15 @@ use pagelayer_engine_protocol::types::{EngineError, EngineErrorKind, EngineResul
 use parking_lot::Mutex;
 use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, recvmsg};
 
-use crate::data_limit::raise_data_limit;
 use crate::database::memory_limit::{MemoryReserve, ReserveKind};
 use crate::database::{Database, EmptyInstances};
 use crate::files::{FileReader, open_file};
 use crate::interrupt::CallState;
-use crate::memory_ceiling::{self, Activity};
+use crate::memory::data_limit::raise_data_limit;
+use crate::memory::memory_ceiling::{self, Activity};
+use crate::memory::segments::SegmentPool;
 use crate::reader::ReaderSession;
-use crate::segments::SegmentPool;
-use crate::session::Session;
+use crate::writer::session::Session;
 
 /// DuckDB's parser and binder recurse. Only the pages that are touched take memory.
 const STACK_BYTES: usize = 256 << 20;

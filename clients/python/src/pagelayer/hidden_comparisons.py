@@ -1,7 +1,7 @@
 """Hides the comparisons of dates and timestamps from DuckDB's optimizer.
 
 DuckDB derives a scan's bound only from a comparison at the top of a filter. The servers do the same
-in crates/engine/src/planner_faults/zoned_casts.rs.
+in crates/engine/src/guard/planner_faults/zoned_casts.rs.
 """
 
 import json

@@ -18,7 +18,7 @@ use pagelayer_engine_protocol::types::{EngineError, EngineErrorKind, EngineResul
 use parking_lot::Mutex;
 
 use crate::duckdb::Instance;
-use crate::memory_ceiling::{Activity, AllocationPause, run_activity};
+use crate::memory::memory_ceiling::{Activity, AllocationPause, run_activity};
 
 /// The sizes of the indexes, and of the running statements' operators. This connection exports a
 /// HUGEINT as bytes.

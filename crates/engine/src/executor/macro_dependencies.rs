@@ -8,8 +8,8 @@ use pagelayer_engine_protocol::types::*;
 
 use crate::catalog::{CATALOG_FILTER, query_catalog, read_column_definitions, read_definition};
 use crate::duckdb::Connection;
-use crate::replay::may_call_functions;
 use crate::sql::{TokenCursor, unquote};
+use crate::writer::replay::may_call_functions;
 
 /// Changes no definition. Call it in the transaction of the comment, which needs a checkpoint anyway.
 pub fn restore_macro_dependencies(connection: &Connection, table: &TableName) -> EngineResult<()> {

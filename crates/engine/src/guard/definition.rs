@@ -10,9 +10,9 @@ use super::index_types::check_index_types;
 use super::macros::{check_macro_name, check_stored_expressions};
 use super::plan::{Inspector, get_items, get_text};
 use crate::catalog::{create_table_name, get_path};
-use crate::index_listing::{has_index, query_indexes};
-use crate::index_records::check_view_name;
-use crate::stored_types::check_stored_types;
+use crate::writer::index_listing::{has_index, query_indexes};
+use crate::writer::index_records::check_view_name;
+use crate::writer::stored_types::check_stored_types;
 
 /// A database's objects but indexes and macros: oid, type, catalog, schema, name, and the table that it is part of.
 const OBJECTS_SQL: &str = "

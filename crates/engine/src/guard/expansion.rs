@@ -7,8 +7,8 @@ use pagelayer_engine_protocol::types::*;
 use super::references::{Reference, References, Scanner, normalize_name, split_name};
 use crate::catalog::entries::restore_view_statements;
 use crate::duckdb::Connection;
+use crate::guard::suspected_faults::phrases::*;
 use crate::sql::TokenCursor;
-use crate::suspected_faults::phrases::*;
 
 /// It is on every search path.
 const DEFAULT_SCHEMA: &str = "main";

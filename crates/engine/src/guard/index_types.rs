@@ -1,4 +1,4 @@
-//! Refuses the statements after which [`crate::indexes`] could not bind an index as it was created.
+//! Refuses the statements after which [`crate::writer::indexes`] could not bind an index as it was created.
 
 use pagelayer_engine_protocol::types::*;
 use serde_json::Value;
@@ -10,12 +10,12 @@ use crate::catalog::{
     query_catalog,
 };
 use crate::duckdb::Connection;
-use crate::index_listing::{has_index, list_index_types};
-use crate::indexes::is_table_restore;
-use crate::indexes::keys::{
+use crate::sql::TokenCursor;
+use crate::writer::index_listing::{has_index, list_index_types};
+use crate::writer::indexes::is_table_restore;
+use crate::writer::indexes::keys::{
     find_connection_function, find_unstable_conversion, list_column_names, list_nodes,
 };
-use crate::sql::TokenCursor;
 
 /// `node` is the plan of a CREATE INDEX. An index of a restored table is accepted: its connection has
 /// the default time zone, stays open, and runs nothing else.

@@ -14,7 +14,7 @@ use super::plan::{get_items, list_calls};
 use super::references::normalize_name;
 use crate::catalog::serialize_expression;
 use crate::duckdb::Connection;
-use crate::index_listing::query_indexes;
+use crate::writer::index_listing::query_indexes;
 
 /// `info` is that of the plan of a CREATE TABLE or CREATE INDEX.
 pub fn check_stored_expressions(connection: &Connection, info: &Value) -> EngineResult<()> {

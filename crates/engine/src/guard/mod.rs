@@ -11,6 +11,10 @@
 //!
 //! The analysis lists every table that the statement reads or writes, or says that it does not.
 
+pub mod planner_faults;
+pub mod statement_cache;
+pub mod suspected_faults;
+
 mod binding_hash;
 mod builtins;
 mod definition;
@@ -48,14 +52,14 @@ use self::seed::{SEED_FUNCTION, check_seed_calls, create_seed_error};
 pub use self::syntax::{check_spelling, get_control_kind, normalize_name};
 use crate::duckdb::StatementType::*;
 use crate::duckdb::{Connection, Signature, Statement};
-use crate::equal_intervals::{
+use crate::guard::suspected_faults::{Fault, SuspectedFaults, phrases};
+use crate::sql::TokenCursor;
+use crate::writer::equal_intervals::{
     IntervalUpdate, has_only_other_checks, has_referenced_table, list_stored_columns,
 };
-use crate::index_records::check_unique_indexes;
-use crate::new_views::ViewChange;
-use crate::partition::{self, PartitionStatement, Rewrite};
-use crate::sql::TokenCursor;
-use crate::suspected_faults::{Fault, SuspectedFaults, phrases};
+use crate::writer::index_records::check_unique_indexes;
+use crate::writer::new_views::ViewChange;
+use crate::writer::partition::{self, PartitionStatement, Rewrite};
 
 const SERIALIZING_FUNCTIONS: &[&str] = &["json_serialize_sql", "json_serialize_plan"];
 
@@ -113,7 +117,7 @@ impl ApprovedStatement {
             .filter(|_| may_add_columns)
             .try_for_each(|table| {
                 if self.analysis.kind == StatementKind::CreateTableAs {
-                    crate::stored_types::check_created_table(connection, table)?;
+                    crate::writer::stored_types::check_created_table(connection, table)?;
                 }
                 type_depth::check_column_depth(connection, table)
             })
@@ -219,7 +223,7 @@ impl Guard {
             None => None,
             Some(PartitionStatement::Rewrite(rewrite)) => Some(rewrite.get_newest_sql()),
             Some(PartitionStatement::Configure { table, .. }) => {
-                let name = crate::tables::resolve_table(connection, table)?;
+                let name = crate::writer::tables::resolve_table(connection, table)?;
                 check_table_is_writable(&name)?;
                 let analysis = &mut approved.analysis;
                 analysis.binding_hash = binding_hash::hash_binding(&name.to_sql());

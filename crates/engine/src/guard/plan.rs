@@ -17,9 +17,11 @@ use super::{create_file_error, create_protected_error};
 pub use crate::catalog::get_items;
 use crate::catalog::{create_table_name, get_path, get_plan};
 use crate::duckdb::Connection;
-use crate::equal_intervals::{IntervalColumn, has_several_matched_actions, list_planned_columns};
-use crate::new_views::ViewChange;
-use crate::partition;
+use crate::writer::equal_intervals::{
+    IntervalColumn, has_several_matched_actions, list_planned_columns,
+};
+use crate::writer::new_views::ViewChange;
+use crate::writer::partition;
 
 pub fn get_text<'a>(value: &'a Value, key: &str) -> &'a str {
     value[key].as_str().unwrap_or_default()
@@ -108,10 +110,10 @@ impl<'a> Inspector<'a> {
             return Ok(false);
         };
         self.analysis.needs_checkpoint |= self.analysis.kind == StatementKind::Definition
-            && !crate::replay::replays_exactly(self.connection, &plan)?;
+            && !crate::writer::replay::replays_exactly(self.connection, &plan)?;
         // The substitute of a statement without a plan is not that statement.
         self.analysis.is_skipped =
-            self.has_plan && crate::replay::is_skipped(self.connection, &plan)?;
+            self.has_plan && crate::writer::replay::is_skipped(self.connection, &plan)?;
         self.view_change = ViewChange::from_plan(&plan);
         self.visit(&plan)?;
         if self.analysis.kind != StatementKind::Query {
@@ -230,8 +232,8 @@ impl<'a> Inspector<'a> {
             operator == "INSERT" && matches!(get_text(node, "action_type"), "THROW" | "");
         self.add_change(only_inserts)?;
         self.analysis.needs_checkpoint |=
-            !crate::replay::updates_replay_exactly(self.connection, node)?
-                || crate::replay::may_extend_structs(self.connection, node)?;
+            !crate::writer::replay::updates_replay_exactly(self.connection, node)?
+                || crate::writer::replay::may_extend_structs(self.connection, node)?;
         self.analysis.updates_in_place |=
             crate::catalog::list_updated_columns(node).next().is_some();
         self.interval_columns.extend(list_planned_columns(node));

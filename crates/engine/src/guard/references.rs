@@ -15,8 +15,8 @@ use super::literals::{
 pub use super::syntax::normalize_name;
 use crate::catalog::{get_items, serialize_query};
 use crate::duckdb::{Connection, TokenType};
+use crate::guard::suspected_faults::phrases::*;
 use crate::sql::{TokenCursor, get_plain_string, is_number, is_string};
-use crate::suspected_faults::phrases::*;
 
 /// Each ambiguous name costs one more parse of the statement.
 pub const MAX_PROBE_COUNT: usize = 64;

@@ -16,7 +16,7 @@ use super::sequences::list_expression_references;
 use super::syntax::QUERY_VERBS;
 use crate::catalog::get_plan;
 use crate::sql::TokenCursor;
-use crate::stored_types::{NEW_TYPE_NAME, check_new_type_is_storable};
+use crate::writer::stored_types::{NEW_TYPE_NAME, check_new_type_is_storable};
 
 /// The statement with a placeholder for each `name` that precedes a dot, where it names no scanned table.
 fn replace_qualifiers(cursor: &TokenCursor, name: &str) -> String {
@@ -64,7 +64,7 @@ impl Inspector<'_> {
         let create_name =
             |[catalog, schema, name, _]: &[String; 4]| TableName::new(catalog, schema, name);
         let mut visible_names = Vec::from_iter(rows.iter().map(create_name));
-        crate::partition::replace_partition_names(self.connection, &mut visible_names)?;
+        crate::writer::partition::replace_partition_names(self.connection, &mut visible_names)?;
         let (mut search_path, mut named_tables) = (SearchPath::new(self.connection), Vec::new());
         for ([catalog, schema, name, sql], visible_name) in rows.into_iter().zip(visible_names) {
             let table = TableName::new(&catalog, &schema, &name);
@@ -123,10 +123,11 @@ impl Inspector<'_> {
                 name,
             } in &self.analysis.written_tables
             {
-                self.analysis.needs_checkpoint |= !crate::replay::all_updates_replay_exactly(
-                    self.connection,
-                    &[catalog, schema, name],
-                )?;
+                self.analysis.needs_checkpoint |=
+                    !crate::writer::replay::all_updates_replay_exactly(
+                        self.connection,
+                        &[catalog, schema, name],
+                    )?;
             }
         }
         self.analysis.reads_unknown_tables |=
@@ -165,7 +166,7 @@ impl Inspector<'_> {
         table: &TableReference,
         expand: impl Fn(&References) -> EngineResult<References>,
     ) -> EngineResult<bool> {
-        let name = crate::tables::resolve_table(self.connection, table)?;
+        let name = crate::writer::tables::resolve_table(self.connection, table)?;
         let plan = get_plan(self.connection, &format!("DELETE FROM {}", table.to_sql()))?;
         let Some(info) = plan.as_ref().and_then(|plan| find_table_info(plan, &name)) else {
             return Ok(false);

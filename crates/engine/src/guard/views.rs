@@ -11,10 +11,10 @@ use pagelayer_engine_protocol::types::*;
 use super::Guard;
 use super::builtins::{GENERATING_FUNCTIONS, SEQUENCE_FUNCTIONS};
 use super::references::{Reference, References, normalize_name};
-use crate::data_limit::raise_data_limit;
 use crate::duckdb::{Connection, Instance};
+use crate::memory::data_limit::raise_data_limit;
 use crate::sql::TokenCursor;
-use crate::view_comments::{COMMENTS_SQL, stores_comments_by_position};
+use crate::writer::view_comments::{COMMENTS_SQL, stores_comments_by_position};
 
 /// Binding evaluates the arguments of table functions and expands nested views, so it has no bound.
 const BIND_TIMEOUT: Duration = Duration::from_secs(1);

@@ -25,8 +25,12 @@ use crate::sql::TokenCursor;
 /// A reply ends with the batch that reaches this size.
 const REPLY_BYTES: usize = 1 << 20;
 
-/// The process has one database, which never changes.
-static VOLATILE_TABLES: OnceLock<VolatileTables> = OnceLock::new();
+/// What the sessions have learned about the catalog of a read-only database, which never changes.
+#[derive(Default)]
+pub struct ReaderState {
+    volatile_tables: OnceLock<VolatileTables>,
+    scan_sizes: plan_size::ScanSizes,
+}
 
 struct ClassifiedStatement {
     sql: String,
@@ -136,7 +140,7 @@ impl ReaderSession {
                     .ok_or_else(|| EngineError::invalid("the query is not deterministic"))?;
                 let (connection, parameters) =
                     (&self.executor.connection, get_batch(streams.next()));
-                if plan_size::has_oversized_plan(&self.database.guard, connection, sql)? {
+                if plan_size::has_oversized_plan(self.database, connection, sql)? {
                     return Err(EngineError::invalid(
                         "the column types of its tables exceed 4 MiB",
                     ));
@@ -231,7 +235,7 @@ impl ReaderSession {
             )?
         {
             if let Some(suspected) = &mut statement.suspected_faults
-                && plan_size::has_oversized_plan(guard, connection, &sql)?
+                && plan_size::has_oversized_plan(self.database, connection, &sql)?
             {
                 suspected.sql = None;
                 if let Some(pattern) = suspected.zoned_type_pattern
@@ -273,11 +277,11 @@ impl ReaderSession {
     }
 
     fn get_volatile_tables(&self) -> EngineResult<&'static VolatileTables> {
-        if let Some(tables) = VOLATILE_TABLES.get() {
+        if let Some(tables) = self.database.reader.volatile_tables.get() {
             return Ok(tables);
         }
         let tables = (self.database.guard).list_volatile_tables(&self.executor.connection)?;
-        Ok(VOLATILE_TABLES.get_or_init(|| tables))
+        Ok(self.database.reader.volatile_tables.get_or_init(|| tables))
     }
 
     /// Also returns the parameter schema and the result schema.

@@ -10,22 +10,32 @@ use pagelayer_engine_protocol::types::*;
 use parking_lot::Mutex;
 
 use crate::catalog::query_number;
+use crate::database::Database;
 use crate::duckdb::Connection;
 use crate::guard::{Guard, normalize_name};
 
 /// The analysis refuses a larger plan anyway.
 const MAX_TYPE_BYTES: usize = 4 << 20;
 
-/// By normalized name. The process has one database, which never changes.
-static TABLES: OnceLock<BTreeMap<String, Vec<TableName>>> = OnceLock::new();
-/// The serialized size of a table's scan, which has all of its column types, by its schema and its name without a partition number.
-static TYPE_BYTES: Mutex<BTreeMap<(String, String), usize>> = Mutex::new(BTreeMap::new());
+/// The tables of one read-only database, and the sizes of their scans.
+#[derive(Default)]
+pub struct ScanSizes {
+    /// By normalized name.
+    tables: OnceLock<BTreeMap<String, Vec<TableName>>>,
+    /// The serialized size of a table's scan, which has all of its column types, by its schema and its name without a partition number.
+    type_bytes: Mutex<BTreeMap<(String, String), usize>>,
+}
 
-pub fn has_oversized_plan(guard: &Guard, connection: &Connection, sql: &str) -> EngineResult<bool> {
-    let (tables, mut size_bytes) = (list_tables(connection)?, 0);
-    for name in guard.list_reached_names(connection, sql)? {
+pub fn has_oversized_plan(
+    database: &Database,
+    connection: &Connection,
+    sql: &str,
+) -> EngineResult<bool> {
+    let sizes = &database.reader.scan_sizes;
+    let (tables, mut size_bytes) = (list_tables(sizes, connection)?, 0);
+    for name in database.guard.list_reached_names(connection, sql)? {
         for table in tables.get(&name).into_iter().flatten() {
-            size_bytes += measure_types(connection, table)?;
+            size_bytes += measure_types(sizes, connection, table)?;
         }
     }
     Ok(size_bytes > MAX_TYPE_BYTES)
@@ -45,8 +55,11 @@ pub fn reaches_column_type(
     Ok((rows.iter()).any(|[name]| reached_names.contains(&normalize_name(name))))
 }
 
-fn list_tables(connection: &Connection) -> EngineResult<&'static BTreeMap<String, Vec<TableName>>> {
-    if let Some(tables) = TABLES.get() {
+fn list_tables<'a>(
+    sizes: &'a ScanSizes,
+    connection: &Connection,
+) -> EngineResult<&'a BTreeMap<String, Vec<TableName>>> {
+    if let Some(tables) = sizes.tables.get() {
         return Ok(tables);
     }
     let sql = "SELECT database_name, schema_name, table_name FROM system.main.duckdb_tables() WHERE NOT temporary";
@@ -55,13 +68,17 @@ fn list_tables(connection: &Connection) -> EngineResult<&'static BTreeMap<String
         let table = TableName::new(&catalog, &schema, &name);
         tables.entry(normalize_name(&name)).or_default().push(table);
     }
-    Ok(TABLES.get_or_init(|| tables))
+    Ok(sizes.tables.get_or_init(|| tables))
 }
 
-fn measure_types(connection: &Connection, table: &TableName) -> EngineResult<usize> {
+fn measure_types(
+    sizes: &ScanSizes,
+    connection: &Connection,
+    table: &TableName,
+) -> EngineResult<usize> {
     let stem = table.name.split(PARTITION_INFIX).next().unwrap_or_default();
     let key = (table.schema.clone(), stem.to_owned());
-    if let Some(size_bytes) = TYPE_BYTES.lock().get(&key) {
+    if let Some(size_bytes) = sizes.type_bytes.lock().get(&key) {
         return Ok(*size_bytes);
     }
     let scan_sql = quote_string(&format!("SELECT 1 FROM {}", table.to_sql()));
@@ -69,6 +86,6 @@ fn measure_types(connection: &Connection, table: &TableName) -> EngineResult<usi
         "SELECT system.main.strlen(system.main.json_serialize_plan({scan_sql}, optimize := false))"
     );
     let size_bytes = query_number(connection, &sql)? as usize;
-    TYPE_BYTES.lock().insert(key, size_bytes);
+    sizes.type_bytes.lock().insert(key, size_bytes);
     Ok(size_bytes)
 }

@@ -12,8 +12,8 @@ use pagelayer_engine_protocol::types::*;
 use crate::cast::Caster;
 use crate::catalog::{self, CATALOG_FILTER, query_number};
 use crate::duckdb::Connection;
-use crate::partition;
-use crate::tables;
+use crate::writer::partition;
+use crate::writer::tables;
 
 /// Runs in the caller's transaction.
 pub fn run_command(

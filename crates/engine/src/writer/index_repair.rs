@@ -1,8 +1,8 @@
-//! Repairs an index that [`crate::indexes`] cannot bind as it was created. With replayed writes such
+//! Repairs an index that [`crate::writer::indexes`] cannot bind as it was created. With replayed writes such
 //! an index prevents every checkpoint (journal/named-types.md), or every start.
 //!
 //! The transaction that drops an index also creates a view that records it. `status` reports that
-//! view, and [`crate::index_records`] refuses the writes that a UNIQUE index would have checked.
+//! view, and [`crate::writer::index_records`] refuses the writes that a UNIQUE index would have checked.
 
 use std::collections::BTreeMap;
 use std::fs::File;
@@ -16,13 +16,13 @@ use serde_json::Value;
 use crate::catalog::entries::{QueryFormatter, list_entries};
 use crate::catalog::{get_items, get_path, get_plan};
 use crate::duckdb::{Connection, Instance};
-use crate::index_records::{list_records, start_record_creation};
-use crate::indexes::keys::{
+use crate::guard::statement_cache::CatalogChange;
+use crate::writer::index_records::{list_records, start_record_creation};
+use crate::writer::indexes::keys::{
     find_connection_function, find_unstable_conversion, find_version_dependent_type,
     list_column_names,
 };
-use crate::indexes::{bind_indexes, connect_to_table, retain_connection};
-use crate::statement_cache::CatalogChange;
+use crate::writer::indexes::{bind_indexes, connect_to_table, retain_connection};
 
 /// One row for each expression. DuckDB puts all but a column in parentheses.
 const EXPRESSIONS_SQL: &str =

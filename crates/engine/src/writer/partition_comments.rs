@@ -1,13 +1,13 @@
 //! Gives the partitions the column comments of their table's view.
 //!
 //! A roll or a staged load copies the comments to a new partition without a checkpoint. DuckDB cannot
-//! replay each such comment, so [`crate::wal_rewrite`] removes them from the WAL (I13).
+//! replay each such comment, so [`crate::writer::wal_rewrite`] removes them from the WAL (I13).
 
 use pagelayer_engine_protocol::types::*;
 
 use crate::duckdb::Instance;
-use crate::partition::{PartitionedTable, list_tables};
-use crate::tables::find_search_path_setting;
+use crate::writer::partition::{PartitionedTable, list_tables};
+use crate::writer::tables::find_search_path_setting;
 
 /// The partition, the column and the view's comment, where the partition has another.
 const MISSING_COMMENTS_SQL: &str = "WITH columns AS MATERIALIZED (

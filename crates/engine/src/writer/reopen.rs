@@ -11,7 +11,7 @@ use pagelayer_engine_protocol::types::{EngineError, EngineErrorKind, EngineResul
 use parking_lot::{RwLock, RwLockReadGuard};
 
 use crate::duckdb::Instance;
-use crate::indexes::rebind_indexes;
+use crate::writer::indexes::rebind_indexes;
 
 /// How long a reopen waits for the other connections' requests. The next checkpoint tries again.
 const LOCK_TIMEOUT: Duration = Duration::from_millis(20);

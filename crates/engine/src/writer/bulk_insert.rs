@@ -16,9 +16,9 @@ use crate::cast::Caster;
 use crate::catalog::{CATALOG_FILTER, read_definition};
 use crate::duckdb::map_extensions::{has_map, restore_map_extensions};
 use crate::duckdb::{Connection, Input, Parameters, Token};
-use crate::equal_intervals::IntervalUpdate;
 use crate::guard::{ApprovedStatement, Guard};
 use crate::sql::{TokenCursor, unquote};
+use crate::writer::equal_intervals::IntervalUpdate;
 
 /// For fewer rows, reading the table's definition takes longer than inserting them one by one.
 const MIN_ROW_COUNT: usize = 16;

@@ -8,7 +8,7 @@ use pagelayer_engine_protocol::types::*;
 use crate::catalog::query_number;
 use crate::duckdb::Connection;
 use crate::interrupt::CallState;
-use crate::memory_ceiling::{Activity, run_activity};
+use crate::memory::memory_ceiling::{Activity, run_activity};
 use crate::sql::{TokenCursor, unquote};
 
 /// Each connection's variables may take this much, whatever the others have.

@@ -16,8 +16,8 @@ use crate::catalog::{
     list_columns, list_updated_definitions, query_number,
 };
 use crate::duckdb::Connection;
-use crate::index_listing::has_index;
-use crate::partition;
+use crate::writer::index_listing::has_index;
+use crate::writer::partition;
 
 /// Whether every WAL entry of the DDL statement with this plan is of a listed kind.
 pub fn replays_exactly(connection: &Connection, plan: &Value) -> EngineResult<bool> {

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use serde_json::{Value, json};
 
 use crate::catalog::{get_items, get_type};
-use crate::planner_faults::has_node;
+use crate::guard::planner_faults::has_node;
 
 /// They bound the work on a plan. Beyond them, a constant's value counts as unknown.
 const MAX_PATH_COUNT: usize = 64;

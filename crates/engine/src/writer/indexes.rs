@@ -12,7 +12,7 @@ use pagelayer_engine_protocol::types::*;
 use parking_lot::Mutex;
 
 use crate::duckdb::{Connection, Instance};
-use crate::index_listing::list_index_types;
+use crate::writer::index_listing::list_index_types;
 
 /// Some bound expressions keep a pointer to the connection that bound them. The process has one database.
 static BINDING_CONNECTIONS: Mutex<Vec<Connection>> = Mutex::new(Vec::new());

@@ -10,7 +10,7 @@ use super::bound_plan::Planner;
 use crate::catalog::{get_items, get_type, visit_nodes};
 use crate::duckdb::Connection;
 use crate::guard::ApprovedStatement;
-use crate::partition::PartitionStatement;
+use crate::writer::partition::PartitionStatement;
 
 /// Returns the metadata for the parameter schema of `sql`, which is empty without a plan.
 pub fn count_text_casts(

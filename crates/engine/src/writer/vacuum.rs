@@ -19,7 +19,7 @@ use parking_lot::Mutex;
 
 use self::large_values::LargeValues;
 use crate::duckdb::{Connection, Input, Instance};
-use crate::tables::find_insert_target;
+use crate::writer::tables::find_insert_target;
 
 /// DuckDB reads this setting when a checkpoint reaches each table.
 pub const VACUUM_SETTING: &str = "max_vacuum_tasks";

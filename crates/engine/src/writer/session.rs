@@ -6,21 +6,24 @@ use pagelayer_engine_protocol::frame::Rows;
 use pagelayer_engine_protocol::messages::{Reply, Request};
 use pagelayer_engine_protocol::types::*;
 
+use crate::catalog;
 use crate::database::{Database, WriterState};
 use crate::duckdb::StatementType::*;
 use crate::executor::{MAX_SHORT_INSERT_BYTES, StatementExecutor};
+use crate::guard::statement_cache::get_catalog_version;
 use crate::guard::{check_spelling, check_table_is_writable, get_control_kind};
-use crate::index_records::check_unique_indexes;
-use crate::indexes::{is_table_restore, retain_connection};
 use crate::interrupt::CallState;
-use crate::memory_ceiling::run_planning;
-use crate::new_views::NewViews;
+use crate::memory::memory_ceiling::run_planning;
+use crate::memory::spill_limit::SpillSuspension;
 use crate::output::Output;
-use crate::reopen::DatabaseUse;
-use crate::spill_limit::SpillSuspension;
 use crate::sql::TokenCursor;
-use crate::statement_cache::get_catalog_version;
-use crate::{catalog, partition, staging, tables};
+use crate::writer::index_records::check_unique_indexes;
+use crate::writer::indexes::{is_table_restore, retain_connection};
+use crate::writer::new_views::NewViews;
+use crate::writer::partition;
+use crate::writer::reopen::DatabaseUse;
+use crate::writer::staging;
+use crate::writer::tables;
 
 const MAX_LOOKUP_RETRY_COUNT: usize = 8;
 
@@ -311,9 +314,9 @@ impl Session {
                         .rewrite_last_rows(connection, &table, row_count)
                 })?)
             }
-            Request::CountUncommittedRows(table) => {
-                Reply::RowCount(crate::replay::count_uncommitted_rows(connection, &table)?)
-            }
+            Request::CountUncommittedRows(table) => Reply::RowCount(
+                crate::writer::replay::count_uncommitted_rows(connection, &table)?,
+            ),
             Request::CreateTable(table, mode) => {
                 let schema = require_rows(rows)?.schema;
                 check_table_is_writable(&catalog::resolve_new_table(connection, &table)?)?;

@@ -1,4 +1,4 @@
-//! The views that record the indexes that [`crate::index_repair`] has dropped.
+//! The views that record the indexes that [`crate::writer::index_repair`] has dropped.
 //!
 //! The record of a UNIQUE index names its table. Until it is dropped, no write may add a key to that
 //! table. A record of release 0.3.0 names no table, and refuses nothing.
@@ -9,8 +9,8 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use pagelayer_engine_protocol::types::*;
 
 use crate::duckdb::Connection;
+use crate::guard::statement_cache::CatalogChange;
 use crate::sql::{TokenCursor, get_plain_string, unquote};
-use crate::statement_cache::CatalogChange;
 
 /// While it is false, a write needs no catalog query. The process has one database.
 static MAY_HAVE_RECORDS: AtomicBool = AtomicBool::new(true);

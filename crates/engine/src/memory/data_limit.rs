@@ -8,7 +8,7 @@ use std::alloc::{GlobalAlloc, Layout, System};
 
 use rustix::process::{Resource, getrlimit, setrlimit};
 
-use crate::memory_ceiling::{Activity, run_activity};
+use crate::memory::memory_ceiling::{Activity, run_activity};
 
 #[global_allocator]
 static ALLOCATOR: RetryingAllocator = RetryingAllocator;

@@ -18,9 +18,9 @@ use crate::catalog::{get_items, get_type, visit_nodes};
 use crate::duckdb::StatementType::DUCKDB_V2_STATEMENT_TYPE_MULTI;
 use crate::duckdb::{Connection, Statement};
 use crate::guard::ApprovedStatement;
-use crate::replay::updates_interval_in_place;
+use crate::guard::suspected_faults::Fault;
 use crate::sql::TokenCursor;
-use crate::suspected_faults::Fault;
+use crate::writer::replay::updates_interval_in_place;
 
 /// The guard denies them to clients.
 pub const WORKAROUND_SETTINGS: [&str; 3] = [

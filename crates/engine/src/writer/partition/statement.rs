@@ -5,9 +5,9 @@ use pagelayer_engine_protocol::types::*;
 use super::registry::{PartitionedTable, find_partitioned_table, find_table, has_registry};
 use crate::catalog::{create_table_name, resolve_new_table};
 use crate::duckdb::Connection;
-use crate::equal_intervals::IntervalUpdate;
 use crate::sql::clauses::{Modification, number_parameters, parse_option, split_at_qualifiers};
 use crate::sql::{Target, TokenCursor, is_string, unquote};
+use crate::writer::equal_intervals::IntervalUpdate;
 
 pub enum PartitionStatement {
     /// `ALTER TABLE ... SET (partition_max_rows = N)`, or `RESET`. The table may be plain.

@@ -8,7 +8,6 @@ use pagelayer_engine_protocol::search_path::{
 };
 use pagelayer_engine_protocol::types::*;
 
-use crate::append_types::get_max_row_bytes;
 use crate::cast::Caster;
 use crate::catalog::{
     CATALOG_FILTER, create_table_name, query_catalog, read_definition, resolve_new_table,
@@ -16,9 +15,10 @@ use crate::catalog::{
 };
 use crate::duckdb::map_extensions::{find_field, has_map, restore_map_extensions};
 use crate::duckdb::{Connection, Input};
-use crate::partition::{self, find_partitioned_table};
-use crate::replay::{inserts_need_checkpoint, may_call_functions};
-use crate::stored_types::check_stored_fields;
+use crate::writer::append_types::get_max_row_bytes;
+use crate::writer::partition::{self, find_partitioned_table};
+use crate::writer::replay::{inserts_need_checkpoint, may_call_functions};
+use crate::writer::stored_types::check_stored_fields;
 
 /// The table's name, and the path of the base table that has its definition.
 pub fn find_table(
@@ -100,9 +100,11 @@ pub fn describe_table(
         .iter()
         .all(|column| caster.has_constant_default(column));
     // Neither the append path nor a staged load checks for the record.
-    definition.has_indexes |=
-        crate::index_records::find_record(connection, std::slice::from_ref(&definition.name))?
-            .is_some();
+    definition.has_indexes |= crate::writer::index_records::find_record(
+        connection,
+        std::slice::from_ref(&definition.name),
+    )?
+    .is_some();
     definition.inserts_need_checkpoint = (definition.has_keys || definition.has_indexes)
         && inserts_need_checkpoint(connection, &[&path[0], &path[1], &path[2]])?;
     let base_table = TableName::new(&path[0], &path[1], &path[2]).to_reference();
@@ -228,7 +230,9 @@ pub fn create_table(
         columns.join(", "),
         input.to_sql()
     );
-    crate::index_records::run_definition(connection, &[name], || connection.run(&sql).map(drop))?;
+    crate::writer::index_records::run_definition(connection, &[name], || {
+        connection.run(&sql).map(drop)
+    })?;
     if find_table(connection, &reference)?.is_none() {
         return Err(EngineError::new(
             EngineErrorKind::AlreadyExists,

@@ -73,7 +73,7 @@ fn find_old_version(connection: &Connection) -> EngineResult<Option<String>> {
 fn check_storage_version(connection: &Connection) -> EngineResult<()> {
     match find_old_version(connection)? {
         // The snapshot of the restored table has the type.
-        Some(_) if crate::indexes::is_table_restore(connection)? => Ok(()),
+        Some(_) if crate::writer::indexes::is_table_restore(connection)? => Ok(()),
         Some(version) => Err(EngineError::invalid(format!(
             "a database of storage version {version} cannot store the type TIMESTAMPTZ_NS, because DuckDB 1.5 could then not open it: convert the nanosecond timestamps with a time zone to microseconds, or create the table with a TIMESTAMPTZ column first"
         ))),

@@ -1,0 +1,23 @@
+//! Serves a gateway: changes the database, and keeps it replayable and compact.
+
+pub mod append_types;
+pub mod bulk_insert;
+pub mod checkpoint_threads;
+pub mod equal_intervals;
+pub mod index_listing;
+pub mod index_records;
+pub mod index_repair;
+pub mod indexes;
+pub mod new_views;
+pub mod partition;
+pub mod partition_comments;
+pub mod reopen;
+pub mod replay;
+pub mod session;
+pub mod staging;
+pub mod stored_types;
+pub mod tables;
+pub mod vacuum;
+pub mod view_comments;
+pub mod wal_buffer;
+pub mod wal_rewrite;
