@@ -247,6 +247,22 @@ impl StartingEngine {
 
     /// Returns once the process answers, its database is open and the WAL is replayed.
     pub async fn open(self) -> EngineResult<Arc<EngineProcess>> {
+        self.send_open_request(Request::Open).await
+    }
+
+    /// Like [`Self::open`] of a service's engine, but with an empty database instead of its file.
+    pub async fn open_worker(self) -> EngineResult<Arc<EngineProcess>> {
+        let create_request = |options: OpenOptions| Request::OpenWorker {
+            settings: options.settings,
+            memory_ceiling_bytes: options.memory_ceiling_bytes.unwrap_or(u64::MAX),
+        };
+        self.send_open_request(create_request).await
+    }
+
+    async fn send_open_request(
+        self,
+        create_request: impl FnOnce(OpenOptions) -> Request,
+    ) -> EngineResult<Arc<EngineProcess>> {
         let Self {
             process,
             launcher,
@@ -262,7 +278,7 @@ impl StartingEngine {
         }
         let is_writer = options.writer.is_some();
         let mut connection = process.open_first_connection().await?;
-        if let Err(error) = connection.call(Request::Open(options), &[]).await {
+        if let Err(error) = connection.call(create_request(options), &[]).await {
             return Err(convert_open_error(&*process, error, is_writer).await);
         }
         Ok(process)

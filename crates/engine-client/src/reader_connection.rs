@@ -34,6 +34,16 @@ impl ReaderConnection {
         Ok(())
     }
 
+    /// The quarantine identifies later generated statements by the client's query from which they
+    /// derive. Fails if it refuses to rewrite that query.
+    pub fn start_rewritten_query(&mut self, client_sql: &str) -> EngineResult<()> {
+        if let Some(quarantine) = &self.0.quarantine {
+            self.0.rewritten_query =
+                Some(quarantine.admit_statement(CallKind::Rewrite, client_sql, None)?);
+        }
+        Ok(())
+    }
+
     /// Later calls belong to another query.
     pub fn end_query(&mut self) {
         self.0.rewritten_query = None;

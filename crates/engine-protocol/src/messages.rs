@@ -65,6 +65,11 @@ pub enum Request {
     /// Creates the DuckDB instances and the guard for a later `Open` with equal settings.
     Initialize(InstanceSettings),
     Open(OpenOptions),
+    /// Opens an empty database in memory, for the generated statements of a query service.
+    OpenWorker {
+        settings: InstanceSettings,
+        memory_ceiling_bytes: u64,
+    },
     Ping,
     Split(String),
     ListSequenceArguments(String),

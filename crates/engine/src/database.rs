@@ -6,6 +6,7 @@
 //!   settings, can change.
 
 pub mod memory_limit;
+mod worker;
 
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};

@@ -315,13 +315,16 @@ fn handle_request(
         }
         Request::Open(options) => {
             let instances = EMPTY_INSTANCES.lock().take();
-            DATABASE
-                .set(Database::open(&options, instances)?)
-                .map_err(|_| EngineError::fatal("a database is open already"))?;
-            if let Some(size_bytes) = options.memory_ceiling_bytes {
-                memory_ceiling::set_ceiling(size_bytes).map_err(EngineError::fatal)?;
-            }
+            let database = Database::open(&options, instances)?;
+            set_database(database, options.memory_ceiling_bytes)?;
         }
+        Request::OpenWorker {
+            settings,
+            memory_ceiling_bytes,
+        } => set_database(
+            Database::open_worker(&settings)?,
+            Some(memory_ceiling_bytes),
+        )?,
         request => {
             let database = DATABASE
                 .get()
@@ -342,6 +345,11 @@ fn handle_request(
         }
     }
     Ok((Reply::Done, Vec::new()))
+}
+
+fn set_database(database: Database, memory_ceiling_bytes: Option<u64>) -> EngineResult<()> {
+    (DATABASE.set(database)).map_err(|_| EngineError::fatal("a database is open already"))?;
+    (memory_ceiling_bytes.map_or(Ok(()), memory_ceiling::set_ceiling)).map_err(EngineError::fatal)
 }
 
 fn write_slices(writer: &mut impl Write, mut slices: &mut [IoSlice]) -> io::Result<()> {

@@ -236,16 +236,7 @@ impl PeerPort {
             .planner
             .get_partial_store()
             .find_template(Fingerprint(request.template_digest))?;
-        let snapshot_id = database.snapshots.follower.get_known_latest()?;
-        let snapshot = database.snapshots.open_snapshot(snapshot_id).await.ok()?;
-        if *database
-            .dispatcher
-            .runner
-            .get_compatibility(&snapshot)
-            .await
-            .ok()?
-            != request.compatibility
-        {
+        if *database.dispatcher.runner.get_compatibility().await.ok()? != request.compatibility {
             return None;
         }
         let export = move || {

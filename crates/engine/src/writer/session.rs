@@ -212,6 +212,7 @@ impl Session {
         let reply = match request {
             Request::Initialize(_)
             | Request::Open(_)
+            | Request::OpenWorker { .. }
             | Request::Ping
             | Request::RaiseMemoryLimit
             | Request::ReadFile(_)

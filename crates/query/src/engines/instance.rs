@@ -1,4 +1,4 @@
-//! The engine process of one snapshot, and its pooled connections.
+//! One engine process, and its pooled connections.
 
 use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
@@ -16,6 +16,7 @@ use tokio::time::Instant;
 
 use super::cpu_meter::{CostTimer, CpuMeter, read_cpu_time};
 use super::crashes::CrashRecorder;
+use super::identity::EngineId;
 use super::launch::LaunchedEngine;
 use super::overrun::Overrun;
 use super::priority::{BulkPolicy, EngineClass, set_priority};
@@ -29,9 +30,10 @@ const MAX_RESTRICTION_WAIT: Duration = Duration::from_secs(3);
 const MAX_IDLE_CONNECTION_COUNT: usize = 32;
 
 pub struct Instance {
-    pub snapshot: Arc<Snapshot>,
+    id: EngineId,
+    /// `None` for a worker.
+    pub snapshot: Option<Arc<Snapshot>>,
     engine: Arc<EngineProcess>,
-    class: EngineClass,
     spill_directory: PathBuf,
     open_result: SetOnce<Result<()>>,
     kill_reason: OnceLock<RequestError>,
@@ -67,8 +69,8 @@ impl Drop for BackgroundGuard<'_> {
 impl Instance {
     /// Opens the database in the background.
     pub(super) fn start(
-        snapshot: Arc<Snapshot>,
-        class: EngineClass,
+        id: EngineId,
+        snapshot: Option<Arc<Snapshot>>,
         launched: LaunchedEngine,
     ) -> Arc<Self> {
         let LaunchedEngine {
@@ -76,10 +78,12 @@ impl Instance {
             spill_directory,
             memory_limit_bytes,
         } = launched;
-        engine.set_database_file(snapshot.path.clone());
+        if let Some(snapshot) = &snapshot {
+            engine.set_database_file(snapshot.path.clone());
+        }
         let instance = Arc::new(Self {
+            id,
             snapshot,
-            class,
             engine: engine.process.clone(),
             spill_directory,
             open_result: SetOnce::new(),
@@ -91,11 +95,15 @@ impl Instance {
             is_background: Mutex::default(),
             overrun: Mutex::default(),
             is_growth_allowed: watch::Sender::new(true),
-            bulk_policy: (class == EngineClass::Bulk)
+            bulk_policy: (id.get_class() == EngineClass::Bulk)
                 .then(|| BulkPolicy::new(Instant::now()).into()),
             memory_limit_bytes: Arc::new(memory_limit_bytes.into()),
         });
-        metrics::counter!("pagelayer_query_engine_starts_total").increment(1);
+        let counter_name = match id {
+            EngineId::Snapshot(..) => "pagelayer_query_engine_starts_total",
+            EngineId::Worker(_) => "pagelayer_query_worker_starts_total",
+        };
+        metrics::counter!(counter_name).increment(1);
         tokio::spawn(instance.clone().open_database(engine));
         instance.apply_priority();
         instance.start_watchdog();
@@ -116,8 +124,8 @@ impl Instance {
             };
             if let Some(instance) = instance.upgrade() {
                 instance.kill(RequestError::Unavailable(format!(
-                    "the engine of snapshot {} did not respond for {duration:?}, so it was ended",
-                    instance.snapshot.id
+                    "{} did not respond for {duration:?}, so it was ended",
+                    instance.id
                 )));
             }
         });
@@ -125,7 +133,10 @@ impl Instance {
 
     async fn open_database(self: Arc<Self>, engine: StartingEngine) {
         let started_at = Instant::now();
-        let result = engine.open().await.map(drop);
+        let result = match self.id {
+            EngineId::Snapshot(..) => engine.open().await.map(drop),
+            EngineId::Worker(_) => engine.open_worker().await.map(drop),
+        };
         let result = self
             .convert_result(result.map_err(EngineError::fatal))
             .await;
@@ -186,7 +197,7 @@ impl Instance {
     /// Call it repeatedly, for a thread that started during a change.
     pub fn apply_priority(&self) {
         let is_background = self.is_background.lock();
-        set_priority(&self.engine, self.class, *is_background);
+        set_priority(&self.engine, self.id.get_class(), *is_background);
         if let Some(policy) = &self.bulk_policy {
             policy.lock().apply_policy(&self.engine);
         }
@@ -249,7 +260,7 @@ impl Instance {
     /// Its running queries fail with the returned error: `reason`, or that of an earlier call.
     pub fn kill(&self, reason: RequestError) -> RequestError {
         let reason = self.kill_reason.get_or_init(|| {
-            tracing::warn!(snapshot_id = %self.snapshot.id, %reason, "an engine has ended");
+            tracing::warn!(engine = %self.id, %reason, "an engine has ended");
             metrics::counter!("pagelayer_query_engine_failures_total").increment(1);
             reason
         });
@@ -286,11 +297,12 @@ impl Instance {
         Err(match error.kind {
             EngineErrorKind::Fatal => {
                 self.crash_recorder.record_failure(&error).await;
-                self.kill(self.snapshot.check_lease().await.err().unwrap_or_else(|| {
-                    let id = self.snapshot.id;
-                    RequestError::Unavailable(format!(
-                        "the engine of snapshot {id} failed: {error}"
-                    ))
+                let lease_error = match &self.snapshot {
+                    Some(snapshot) => snapshot.check_lease().await.err(),
+                    None => None,
+                };
+                self.kill(lease_error.unwrap_or_else(|| {
+                    RequestError::Unavailable(format!("{} failed: {error}", self.id))
                 }))
             }
             _ => error.into(),
@@ -322,6 +334,16 @@ impl Connection {
     /// See [`ReaderConnection::start_background_query`].
     pub fn start_background_query(&mut self, name: &str) -> Result<()> {
         Ok(self.inner.start_background_query(name)?)
+    }
+
+    /// See [`ReaderConnection::start_rewritten_query`].
+    pub fn start_rewritten_query(&mut self, client_sql: &str) -> Result<()> {
+        Ok(self.inner.start_rewritten_query(client_sql)?)
+    }
+
+    /// Its engine, which has the slices and the prepared statements.
+    pub fn get_instance(&self) -> &Arc<Instance> {
+        &self.instance
     }
 
     pub async fn call(

@@ -20,10 +20,15 @@ pub struct LaunchedEngine {
     pub memory_limit_bytes: u64,
 }
 
-pub fn launch_engine(options: &Options, memory_limit_bytes: u64) -> Result<LaunchedEngine> {
+/// Without `thread_count`, DuckDB has a thread for each core.
+pub fn launch_engine(
+    options: &Options,
+    memory_limit_bytes: u64,
+    thread_count: Option<usize>,
+) -> Result<LaunchedEngine> {
     let launcher = ProcessLauncher::new(EngineOptions {
         engine_memory_limit: Some(bytesize::ByteSize(memory_limit_bytes)),
-        engine_threads: options.engine_threads.map(usize::from),
+        engine_threads: thread_count,
         ..EngineOptions::default()
     });
     let spill_number = NEXT_SPILL_NUMBER.fetch_add(1, Ordering::Relaxed);

@@ -5,6 +5,7 @@
 
 mod cpu_meter;
 mod crashes;
+mod identity;
 mod instance;
 mod launch;
 mod overrun;
@@ -23,6 +24,8 @@ use parking_lot::Mutex;
 
 pub use self::cpu_meter::{Cost, CostTimer};
 pub use self::crashes::SHARED_QUARANTINE;
+use self::identity::EngineId;
+pub use self::identity::Worker;
 pub use self::instance::{Connection, Instance, Settings};
 use self::launch::{LaunchedEngine, launch_engine};
 use self::priority::set_priority;
@@ -33,6 +36,8 @@ use crate::snapshot::Snapshot;
 
 /// An engine that is not primary closes after this long without a request.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(5);
+/// A worker, whose start takes about 100 ms, closes after this long without a statement.
+const WORKER_IDLE_TIMEOUT: Duration = Duration::from_secs(600);
 /// The latest snapshot and the next.
 const RESERVED_ENGINE_COUNT: usize = 2;
 /// Of the budget. Above it, an engine is ended without a wait for its queries to fail.
@@ -47,25 +52,28 @@ pub struct EngineTable {
     spare: Mutex<Option<LaunchedEngine>>,
 }
 
-type EngineKey = (SnapshotId, EngineClass);
-type Instances = BTreeMap<EngineKey, Arc<Instance>>;
+type Instances = BTreeMap<EngineId, Arc<Instance>>;
 
 fn is_idle(instance: &Arc<Instance>) -> bool {
     Arc::strong_count(instance) == 1
 }
 
-/// Whether the engine serves, or will serve, the dashboards on the latest snapshot.
-fn is_primary((snapshot_id, class): EngineKey, latest_id: Option<SnapshotId>) -> bool {
-    class == EngineClass::Interactive && Some(snapshot_id) >= latest_id
+fn count_snapshot_engines(instances: &Instances) -> usize {
+    instances.keys().filter(|key| !key.is_worker()).count()
 }
 
 /// Closes the least recently used idle engine, but not the interactive one of `latest_id`.
-fn close_idle_instance(instances: &mut Instances, latest_id: Option<SnapshotId>) -> bool {
-    let latest_key = latest_id.map(|id| (id, EngineClass::Interactive));
-    let candidates =
-        (instances.iter()).filter(|(key, instance)| Some(**key) != latest_key && is_idle(instance));
+fn close_idle_instance(
+    instances: &mut Instances,
+    latest_id: Option<SnapshotId>,
+    includes_workers: bool,
+) -> bool {
+    let latest_key = latest_id.map(|id| EngineId::Snapshot(id, EngineClass::Interactive));
+    let candidates = (instances.iter())
+        .filter(|(key, _)| includes_workers || !key.is_worker())
+        .filter(|(key, instance)| Some(**key) != latest_key && is_idle(instance));
     let oldest = candidates
-        .max_by_key(|(key, instance)| (!is_primary(**key, latest_id), instance.get_idle_time()));
+        .max_by_key(|(key, instance)| (!key.is_primary(latest_id), instance.get_idle_time()));
     let key = oldest.map(|(key, _)| *key);
     key.is_some_and(|key| instances.remove(&key).is_some())
 }
@@ -81,10 +89,15 @@ impl EngineTable {
         }
     }
 
-    /// The CPU time that the engines of a snapshot have used.
+    /// The CPU time that the engines of a snapshot and the workers have used.
     pub fn read_cpu_time(&self, snapshot_id: SnapshotId) -> Duration {
-        let instances = [EngineClass::Interactive, EngineClass::Bulk]
-            .map(|class| self.instances.lock().get(&(snapshot_id, class)).cloned());
+        let keys = [
+            EngineId::Snapshot(snapshot_id, EngineClass::Interactive),
+            EngineId::Snapshot(snapshot_id, EngineClass::Bulk),
+            EngineId::Worker(Worker::Request),
+            EngineId::Worker(Worker::Scan),
+        ];
+        let instances = keys.map(|key| self.instances.lock().get(&key).cloned());
         (instances.iter().flatten())
             .filter_map(|instance| instance.read_cpu_time())
             .sum()
@@ -94,7 +107,7 @@ impl EngineTable {
     pub async fn count_idle_cores(&self, class: EngineClass) -> usize {
         let process_ids = Vec::from_iter(
             (self.instances.lock().iter().rev())
-                .filter(|((_, other_class), _)| *other_class <= class)
+                .filter(|(key, _)| key.get_class() <= class)
                 .filter_map(|(_, instance)| instance.get_process_id()),
         );
         let core_count = self.core_count;
@@ -107,7 +120,7 @@ impl EngineTable {
         (self.spare.lock()).take_if(|spare| !is_needed || spare.engine.process.has_exited());
         self.record_spare_count();
         if is_needed && self.spare.lock().is_none() {
-            let spare = launch_engine(&self.options, self.get_share_bytes(0))?;
+            let spare = self.launch_snapshot_engine()?;
             set_priority(&spare.engine.process, EngineClass::Interactive, true);
             spare.engine.initialize().await?;
             *self.spare.lock() = Some(spare);
@@ -124,7 +137,7 @@ impl EngineTable {
         if let Some(instance) = self
             .instances
             .lock()
-            .get(&(snapshot_id, EngineClass::Interactive))
+            .get(&EngineId::Snapshot(snapshot_id, EngineClass::Interactive))
         {
             instance.record_use();
         }
@@ -137,10 +150,12 @@ impl EngineTable {
         class: EngineClass,
         latest_id: Option<SnapshotId>,
     ) -> Result<Option<Arc<Instance>>> {
-        let key = (snapshot.id, class);
+        let key = EngineId::Snapshot(snapshot.id, class);
         let existing = self.instances.lock().get(&key).cloned();
-        if let Some(instance) = existing.filter(|other| !Arc::ptr_eq(&other.snapshot, snapshot))
-            && let Some(error) = instance.snapshot.get_lease_error()
+        if let Some(instance) = existing
+            && let Some(other) =
+                (instance.snapshot.as_ref()).filter(|other| !Arc::ptr_eq(other, snapshot))
+            && let Some(error) = other.get_lease_error()
         {
             instance.kill(error);
         }
@@ -152,21 +167,39 @@ impl EngineTable {
         }
         let max_count = usize::from(self.options.max_engines);
         let busy_count = (instances.iter())
-            .filter(|(key, instance)| !is_primary(**key, latest_id) && !is_idle(instance))
+            .filter(|(key, instance)| !key.is_primary(latest_id) && !is_idle(instance))
             .count();
         if Some(snapshot.id) < latest_id && busy_count + RESERVED_ENGINE_COUNT >= max_count {
             return Ok(None);
         }
-        while instances.len() >= max_count && close_idle_instance(&mut instances, latest_id) {}
+        while count_snapshot_engines(&instances) >= max_count
+            && close_idle_instance(&mut instances, latest_id, false)
+        {}
         // The replacement of a failed engine is a new process, since the spare may have the same fault.
         let spare = (self.spare.lock().take_if(|_| Some(snapshot.id) > latest_id))
             .filter(|spare| !spare.engine.process.has_exited());
         self.record_spare_count();
-        let launched =
-            spare.map_or_else(|| launch_engine(&self.options, self.get_share_bytes(0)), Ok)?;
-        let instance = Instance::start(snapshot.clone(), class, launched);
+        let launched = spare.map_or_else(|| self.launch_snapshot_engine(), Ok)?;
+        let instance = Instance::start(key, Some(snapshot.clone()), launched);
         instances.insert(key, instance.clone());
         Ok(Some(instance))
+    }
+
+    pub fn get_or_start_worker(&self, worker: Worker) -> Result<Arc<Instance>> {
+        let (key, mut instances) = (EngineId::Worker(worker), self.instances.lock());
+        if let Some(instance) = instances.get(&key).filter(|instance| instance.is_alive()) {
+            instance.record_use();
+            return Ok(instance.clone());
+        }
+        let launched = launch_engine(&self.options, self.get_share_bytes(0), Some(1))?;
+        let instance = Instance::start(key, None, launched);
+        instances.insert(key, instance.clone());
+        Ok(instance)
+    }
+
+    fn launch_snapshot_engine(&self) -> Result<LaunchedEngine> {
+        let thread_count = self.options.engine_threads.map(usize::from);
+        launch_engine(&self.options, self.get_share_bytes(0), thread_count)
     }
 
     /// DuckDB's limit for each engine. It does not count its catalog, row group lists and results.
@@ -183,12 +216,16 @@ impl EngineTable {
             |instances: &Instances| instances.keys().flat_map(|key| sizes.get(key)).sum::<u64>();
         let mut instances = self.instances.lock();
         instances.retain(|key, instance| {
-            let is_unused = is_idle(instance) && instance.get_idle_time() > IDLE_TIMEOUT;
-            instance.is_alive() && (is_primary(*key, latest_id) || !is_unused)
+            let timeout = match key {
+                EngineId::Worker(_) => WORKER_IDLE_TIMEOUT,
+                _ if key.is_primary(latest_id) => Duration::MAX,
+                _ => IDLE_TIMEOUT,
+            };
+            instance.is_alive() && !(is_idle(instance) && instance.get_idle_time() > timeout)
         });
         while sum_bytes(&instances) > self.budget_bytes {
-            if !close_idle_instance(&mut instances, latest_id) {
-                let restrict_growth = |(key, instance): (&EngineKey, &Arc<Instance>)| {
+            if !close_idle_instance(&mut instances, latest_id, true) {
+                let restrict_growth = |(key, instance): (&EngineId, &Arc<Instance>)| {
                     let size_bytes = sizes.get(key).copied().unwrap_or(0);
                     if size_bytes > self.budget_bytes / instances.len() as u64 {
                         return instance.restrict_growth(size_bytes);
@@ -206,7 +243,7 @@ impl EngineTable {
                     let size_bytes = sizes.get(key).copied().unwrap_or(0);
                     (
                         size_bytes > 0,
-                        !is_primary(*key, latest_id) || size_bytes > self.budget_bytes / 2,
+                        !key.is_primary(latest_id) || size_bytes > self.budget_bytes / 2,
                         size_bytes,
                     )
                 });
@@ -236,7 +273,7 @@ impl EngineTable {
             instance.request_memory_limit(self.get_share_bytes(large_count));
             instance.apply_priority();
         }
-        metrics::gauge!("pagelayer_query_engines").set(instances.len() as f64);
+        metrics::gauge!("pagelayer_query_engines").set(count_snapshot_engines(&instances) as f64);
         metrics::gauge!("pagelayer_query_engine_memory_bytes").set(sum_bytes(&instances) as f64);
     }
 }

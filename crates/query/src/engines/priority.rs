@@ -13,6 +13,8 @@ use super::threads::{has_runnable_thread, list_thread_ids};
 const LOWEST_PRIORITY: i32 = 19;
 /// A thread gets a tenth of the weight of a normal one, so other programs cannot starve it.
 const LOW_PRIORITY_INCREMENT: i32 = 10;
+/// A third of the normal weight. Publications and first views wait for these scans.
+const SCAN_PRIORITY_INCREMENT: i32 = 5;
 const POLICY_INTERVAL: Duration = Duration::from_secs(1);
 /// A bulk engine that gets less CPU time in a `POLICY_INTERVAL` may be starving.
 const MIN_BULK_CPU_TIME: Duration = Duration::from_millis(400);
@@ -22,6 +24,8 @@ const MIN_BLOCKED_SAMPLE_COUNT: u32 = 3;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum EngineClass {
     Interactive,
+    /// Computes partial results.
+    Scan,
     /// Runs heavy work at a lower priority. The queries of one engine share DuckDB's worker threads
     /// and memory, so only a second process can isolate them.
     Bulk,
@@ -48,6 +52,9 @@ pub fn set_priority(engine: &EngineProcess, class: EngineClass, is_background: b
         EngineClass::Bulk => getpriority_process(None)
             .ok()
             .map(|priority| priority + LOW_PRIORITY_INCREMENT),
+        EngineClass::Scan => getpriority_process(None)
+            .ok()
+            .map(|priority| priority + SCAN_PRIORITY_INCREMENT),
         EngineClass::Interactive if is_background => {
             NORMAL_PRIORITY.map(|priority| priority + LOW_PRIORITY_INCREMENT)
         }

@@ -11,13 +11,13 @@ use pagelayer_frontend::{Description, ExecutionKind, ExecutionReport, RequestErr
 
 use super::query::Query;
 use crate::admission::Slot;
-use crate::engines::{Connection, CostTimer};
+use crate::engines::{Connection, CostTimer, Instance};
 
 /// Any number of engine calls under one execution slot. Dropping it cancels its statement and
 /// discards its connection.
 pub struct Execution {
     connection: Connection,
-    /// `None` for a sibling.
+    /// `None` for a sibling, and in a worker.
     slot: Option<Slot>,
     has_open_result: bool,
     /// The connection has no state but its first settings.
@@ -67,6 +67,21 @@ impl Execution {
             has_open_result: false,
             is_reusable,
         }
+    }
+
+    pub(super) fn without_slot(connection: Connection) -> Self {
+        Self {
+            connection,
+            slot: None,
+            has_open_result: false,
+            is_reusable: true,
+        }
+    }
+
+    /// The engine that runs its calls.
+    #[allow(dead_code)]
+    pub fn get_instance(&self) -> &Arc<Instance> {
+        self.connection.get_instance()
     }
 
     pub async fn call(
@@ -182,14 +197,7 @@ impl Execution {
     /// A second connection with the same settings, which works under this slot.
     pub fn open_sibling(&self) -> impl Future<Output = Result<Self>> + use<> {
         let connection = self.connection.open_sibling();
-        async move {
-            Ok(Self {
-                connection: connection.await?,
-                slot: None,
-                has_open_result: false,
-                is_reusable: true,
-            })
-        }
+        async move { connection.await.map(Self::without_slot) }
     }
 
     /// Cancels this connection's statement, and continues on the connection of `sibling`.

@@ -12,7 +12,7 @@ pub use self::execution::{Classification, Execution, Output};
 pub use self::query::{Query, SharedWork};
 pub use crate::admission::Requester;
 use crate::admission::{Admission, Slot};
-use crate::engines::{Connection, EngineClass, EngineTable, Instance, Settings};
+use crate::engines::{Connection, EngineClass, EngineTable, Instance, Settings, Worker};
 use crate::options::Options;
 use crate::registry::ActivityState;
 use crate::snapshot::{Snapshot, SnapshotTable};
@@ -25,6 +25,16 @@ pub struct Executor {
     pub snapshots: Arc<SnapshotTable>,
     /// Orders the queries that wait for an engine.
     engine_queue: tokio::sync::Mutex<()>,
+}
+
+/// What the quarantine refuses for a time, once generated statements have crashed an engine (I22).
+#[derive(Clone, Copy)]
+#[allow(dead_code)]
+pub enum CrashSuspect<'a> {
+    /// Work with this name. Any crash while it runs suffices.
+    Background(&'a str),
+    /// The reuse of earlier work for this query of a client, which then runs as written.
+    Rewrite(&'a str),
 }
 
 fn get_engine_class(is_bulk: bool) -> EngineClass {
@@ -134,6 +144,23 @@ impl Executor {
         let mut connection = self.get_engine(snapshot).await?.connect(settings).await?;
         connection.start_background_query(name)?;
         Ok(Execution::new(connection, slot, true))
+    }
+
+    /// An execution for generated statements in `worker`. It takes no slot, so the caller bounds its
+    /// concurrency. `settings` must name no object of a snapshot.
+    pub async fn start_worker_execution(
+        &self,
+        worker: Worker,
+        settings: &Settings,
+        suspect: CrashSuspect<'_>,
+    ) -> Result<Execution> {
+        let instance = self.engines.get_or_start_worker(worker)?;
+        let mut connection = instance.connect(settings).await?;
+        match suspect {
+            CrashSuspect::Background(name) => connection.start_background_query(name)?,
+            CrashSuspect::Rewrite(client_sql) => connection.start_rewritten_query(client_sql)?,
+        }
+        Ok(Execution::without_slot(connection))
     }
 
     /// Continues on the result of [`Execution::into_connection`], which it takes once it has a slot.

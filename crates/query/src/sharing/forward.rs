@@ -61,7 +61,7 @@ impl Dispatcher {
             && !activity.token_name.is_empty()
             && query.key.get_size_bytes() <= MAX_FORWARDED_QUERY_BYTES
             && let Some(key) = RoutingKey::from_sql(&query.key.sql)
-            && let Ok(compatibility) = self.runner.get_compatibility(snapshot).await
+            && let Ok(compatibility) = self.runner.get_compatibility().await
         {
             let task = Task {
                 snapshot,
@@ -245,7 +245,7 @@ impl Dispatcher {
         request: &RunQuery,
         key: RoutingKey,
     ) -> Result<Answer, Refusal> {
-        let compatibility = self.runner.get_compatibility(snapshot).await?;
+        let compatibility = self.runner.get_compatibility().await?;
         if *compatibility != request.compatibility {
             return Err(Refusal::Unavailable(format!(
                 "it has {compatibility:?}, expected {:?}",

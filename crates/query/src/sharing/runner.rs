@@ -16,7 +16,8 @@ use super::peers::Peers;
 use super::protocol::{Compatibility, ExecutionSummary, ForwardId, LoadLimit, RELEASE, RunQuery};
 use super::replication::{Replication, Replicator};
 use super::routing::RoutingKey;
-use crate::execute::{Query, Requester};
+use crate::engines::Worker;
+use crate::execute::{CrashSuspect, Query, Requester};
 use crate::options::Options;
 use crate::plan::{Attempt, Planner};
 use crate::registry::Activity;
@@ -114,12 +115,11 @@ impl Runner {
         QUEUEING_LOAD_PER_CORE * self.core_count
     }
 
-    pub async fn get_compatibility(&self, snapshot: &Arc<Snapshot>) -> Result<&Compatibility> {
+    pub async fn get_compatibility(&self) -> Result<&Compatibility> {
         let describe_engine = async || {
-            let mut execution = self
-                .planner
-                .executor
-                .start_background_execution(snapshot, &Arc::default(), ENGINE_DESCRIPTION_SQL)
+            let suspect = CrashSuspect::Rewrite(ENGINE_DESCRIPTION_SQL);
+            let mut execution = (self.planner.executor)
+                .start_worker_execution(Worker::Request, &Arc::default(), suspect)
                 .await?;
             let output = GeneratedOutput::Final {
                 expected_types: None,

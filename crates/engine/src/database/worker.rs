@@ -1,0 +1,30 @@
+//! Opens the database of a query service's long-lived engine, which has no snapshot.
+
+use pagelayer_engine_protocol::messages::InstanceSettings;
+use pagelayer_engine_protocol::types::EngineResult;
+
+use super::{Database, create_instance, lock_instance};
+use crate::guard::{Guard, SESSION_SETTINGS};
+use crate::memory::spill_limit::{SPILL_LIMIT_SETTING, SpillLimit};
+use crate::reader::ReaderState;
+
+impl Database {
+    /// Its results have the types that an engine of a snapshot gives.
+    pub fn open_worker(settings: &InstanceSettings) -> EngineResult<Self> {
+        let mut instance = create_instance(settings, &[])?;
+        instance.attach("memory", ":memory:", &[])?;
+        let guard = Guard::new(&instance.connect()?)?;
+        instance.enable_result_conversion()?;
+        let limits = ["memory_limit", SPILL_LIMIT_SETTING];
+        lock_instance(&instance, &[&SESSION_SETTINGS[..], &limits].concat())?;
+        Ok(Self {
+            cast_instance: instance.clone(),
+            instance,
+            guard,
+            spill_limit: SpillLimit::new(settings.spill_directory.clone()),
+            memory_limit_bytes: settings.memory_limit_bytes,
+            writer: None,
+            reader: ReaderState::default(),
+        })
+    }
+}
