@@ -1,4 +1,4 @@
-"""Proves that DuckDB replays the kinds of WAL entries that crates/engine/src/writer/replay.rs lists (I13).
+"""Proves that DuckDB replays the WAL entries that crates/engine/src/writer/replay.rs lists (I13).
 
 Embedded DuckDB runs generated transactions of those kinds, and a new process replays its WAL.
 """
