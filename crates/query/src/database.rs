@@ -72,7 +72,7 @@ impl Database {
             warmer.maintain_spare_engine(),
             maintain,
             self.executor.use_idle_cores(),
-            self.planner.run_maintenance(),
+            self.planner.cells.run_maintenance(),
             self.dispatcher.runner.run_replications(),
             self.snapshots.watch_mount()
         );

@@ -3,12 +3,13 @@
 //! - P3, I12: each request resolves its snapshot before it looks at an engine or at the cache.
 //! - P4: no answer, cached or not, is given for a snapshot whose lease has expired.
 //!
-//! A request passes through the stages `session`, `sharing`, `plan`, `execute`, `cache`, `engines`
-//! and `snapshot`. Each imports only later ones.
+//! A request passes through the stages `session`, `sharing`, `plan`, `cells`, `execute`, `cache`,
+//! `engines` and `snapshot`. Each imports only later ones.
 
 mod admission;
 mod cache;
 mod cancel_relay;
+mod cells;
 mod database;
 mod engines;
 mod execute;
@@ -22,6 +23,7 @@ mod session;
 mod sharing;
 mod snapshot;
 mod statement_reports;
+mod statements;
 mod statistics;
 mod template;
 mod token_expiry;

@@ -234,7 +234,8 @@ impl PeerPort {
         let database = self.service.get_database().await.ok()?;
         let template = database
             .planner
-            .get_partial_store()
+            .cells
+            .store
             .find_template(Fingerprint(request.template_digest))?;
         if *database.dispatcher.runner.get_compatibility().await.ok()? != request.compatibility {
             return None;

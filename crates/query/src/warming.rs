@@ -94,12 +94,18 @@ impl Warmer {
         let snapshot = &(planner.executor.snapshots.open_snapshot(snapshot_id).await)
             .map_err(|error| RequestError::Unavailable(error.to_string()))?;
         let instance = planner.executor.get_engine(snapshot).await?;
-        planner.prepare_layouts(snapshot);
         // The first statement makes the guard load the views and macros. Every client needs that and
         // the open database, so they get the normal priority.
         let query = Query::new("SELECT 1".into(), Arc::default(), None, Default::default())?;
         let open = planner.try_answer(snapshot, &query, &Requester::WarmUp);
-        drop(tokio::join!(open, snapshot.get_catalog()).0?);
+        drop(
+            tokio::join!(
+                open,
+                snapshot.get_catalog(),
+                planner.cells.prepare_snapshot(snapshot)
+            )
+            .0?,
+        );
         self.is_opening.store(false, Ordering::Relaxed);
         if self.warm_up_time.is_zero() || planner.executor.admission.is_overloaded() {
             return Ok(());

@@ -163,6 +163,18 @@ impl Executor {
         Ok(Execution::without_slot(connection))
     }
 
+    /// Like [`Self::start_background_execution`], for a request that already holds a slot.
+    pub async fn start_nested_execution(
+        &self,
+        snapshot: &Arc<Snapshot>,
+        settings: &Settings,
+        name: &str,
+    ) -> Result<Execution> {
+        let mut connection = self.get_engine(snapshot).await?.connect(settings).await?;
+        connection.start_background_query(name)?;
+        Ok(Execution::without_slot(connection))
+    }
+
     /// Continues on the result of [`Execution::into_connection`], which it takes once it has a slot.
     pub async fn resume_execution(
         &self,

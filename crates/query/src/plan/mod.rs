@@ -6,14 +6,9 @@
 
 mod analyser;
 mod decision;
-mod filling;
 mod frequent;
 mod gate;
-mod maintenance;
-mod stability;
-mod statements;
 mod strategy;
-mod tables;
 mod unique_keys;
 
 use std::sync::Arc;
@@ -31,9 +26,11 @@ pub use self::frequent::FrequentQueries;
 use self::gate::{Gate, History};
 use self::strategy::{Reuse, Subject};
 use crate::cache::{CachedResult, ResultCache, is_small_enough};
+use crate::cells::Cells;
 use crate::execute::{Classification, Execution, Executor, Output, Query, Requester};
 use crate::options::Options;
 use crate::snapshot::Snapshot;
+use crate::statements;
 
 const COST_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
@@ -41,7 +38,8 @@ pub struct Planner {
     pub executor: Arc<Executor>,
     pub cache: ResultCache,
     pub frequent_queries: FrequentQueries,
-    reuse: Arc<Reuse>,
+    pub cells: Arc<Cells>,
+    reuse: Reuse,
     gate: Gate,
 }
 
@@ -59,30 +57,15 @@ struct Answer {
 
 impl Planner {
     pub fn new(executor: Arc<Executor>, options: &Options, environment: Environment) -> Self {
+        let cells = Arc::new(Cells::new(executor.clone(), options));
         Self {
             executor,
             cache: ResultCache::new(options.get_cache_bytes(), environment),
             frequent_queries: FrequentQueries::default(),
-            reuse: Arc::new(Reuse::new(options)),
+            reuse: Reuse::new(cells.clone(), options),
+            cells,
             gate: Gate::default(),
         }
-    }
-
-    pub fn get_partial_store(&self) -> &pagelayer_reuse::PartialStore {
-        &self.reuse.store
-    }
-
-    /// Never returns.
-    pub async fn run_maintenance(&self) {
-        maintenance::maintain_partial_results(&self.reuse, &self.executor).await;
-    }
-
-    /// Returns at once. No publication waits for it.
-    pub fn prepare_layouts(&self, snapshot: &Arc<Snapshot>) {
-        tokio::spawn(maintenance::prepare_layouts(
-            self.reuse.clone(),
-            snapshot.clone(),
-        ));
     }
 
     /// The caller has checked the lease.
@@ -214,7 +197,7 @@ impl Planner {
     async fn answer_with_reuse(
         &self,
         execution: &mut Execution,
-        snapshot: &Snapshot,
+        snapshot: &Arc<Snapshot>,
         query: &Query,
         requester: &Requester,
         is_deterministic: bool,
@@ -236,7 +219,6 @@ impl Planner {
             query,
             results: &self.cache,
             request_count,
-            is_host_busy: requester.is_client() && self.executor.admission.is_busy(),
         };
         let (mut decision, mut plain_rows) = (None, None);
         if is_analysed_first {

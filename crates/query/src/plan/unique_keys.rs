@@ -7,7 +7,7 @@ use pagelayer_reuse::read_stored_values;
 use quick_cache::sync::Cache;
 
 use super::statements::{convert_error, query_batch};
-use super::tables::get_layout;
+use crate::cells::get_layout;
 use crate::execute::Execution;
 use crate::snapshot::Snapshot;
 

@@ -2,24 +2,6 @@ use arrow::datatypes::Schema;
 
 use super::*;
 
-const MIN_ROW_COUNT: u64 = 1_000;
-const COST_REASON: &str =
-    "merging and scanning the window's edges would cost as much as scanning the window";
-const FILLING_REASON: &str = "its partial results are being computed";
-
-/// A large window whose partial results are complete.
-const CHEAP_MERGE: MergeEstimate = MergeEstimate {
-    window_row_count: 1_000_000_000,
-    scanned_row_count: 200_000,
-    missing_row_count: 0,
-    merged_row_count: 10_000,
-    scan_count: 2,
-};
-
-fn get_refusal(estimate: MergeEstimate, min_row_count: u64) -> Option<String> {
-    (check_merge_cost(estimate, min_row_count, None).err()).map(|Unsupported(reason)| reason)
-}
-
 fn create_rows() -> Rows {
     Rows::empty(Arc::new(Schema::empty()))
 }
@@ -32,78 +14,6 @@ fn create_query(sql: &str) -> GeneratedQuery {
             expected_types: None,
         },
     }
-}
-
-#[test]
-fn window_below_min_row_count_is_refused() {
-    assert_eq!(check_window_size(MIN_ROW_COUNT, MIN_ROW_COUNT), Ok(()));
-    assert_eq!(check_window_size(0, 0), Ok(()));
-    let error = check_window_size(MIN_ROW_COUNT - 1, MIN_ROW_COUNT).unwrap_err();
-    assert!(error.0.contains("--reuse-min-rows"), "{error}");
-}
-
-#[test]
-fn merge_must_cost_less_than_a_scan_of_the_window() {
-    let cost = 200_000 + 10_000 * PARTIAL_ROW_COST + 2 * SCAN_COST;
-    for (window_row_count, expected) in [(cost + 1, None), (cost, Some(COST_REASON))] {
-        let estimate = MergeEstimate {
-            window_row_count,
-            ..CHEAP_MERGE
-        };
-        assert_eq!(get_refusal(estimate, MIN_ROW_COUNT).as_deref(), expected);
-        assert_eq!(get_refusal(estimate, 0), None);
-    }
-}
-
-#[test]
-fn limits_apply_also_when_no_cost_is_considered() {
-    let estimate = MergeEstimate {
-        scan_count: MAX_SCAN_COUNT,
-        merged_row_count: MAX_MERGED_ROW_COUNT,
-        ..CHEAP_MERGE
-    };
-    let (mut excess_scans, mut excess_rows) = (estimate, estimate);
-    excess_scans.scan_count += 1;
-    excess_rows.merged_row_count += 1;
-    for min_row_count in [0, MIN_ROW_COUNT] {
-        assert_eq!(get_refusal(estimate, min_row_count), None);
-        assert!(get_refusal(excess_scans, min_row_count).is_some());
-        assert!(get_refusal(excess_rows, min_row_count).is_some());
-    }
-}
-
-#[test]
-fn window_without_a_partial_result_is_not_merged() {
-    for (window_row_count, expected) in [(501, None), (500, Some(FILLING_REASON))] {
-        let estimate = MergeEstimate {
-            window_row_count,
-            scanned_row_count: 500,
-            missing_row_count: 500,
-            ..CHEAP_MERGE
-        };
-        assert_eq!(get_refusal(estimate, 0).as_deref(), expected);
-    }
-}
-
-#[test]
-fn inactivity_explains_a_refusal_but_does_not_cause_one() {
-    let check = |estimate| check_merge_cost(estimate, MIN_ROW_COUNT, Some("suspended"));
-    assert_eq!(check(CHEAP_MERGE), Ok(()));
-    let estimate = MergeEstimate {
-        window_row_count: MIN_ROW_COUNT,
-        ..CHEAP_MERGE
-    };
-    assert_eq!(check(estimate), refuse_merge("suspended"));
-}
-
-#[test]
-#[should_panic(expected = "a merge scans each missing row")]
-fn estimate_with_unscanned_missing_rows_is_a_bug() {
-    let estimate = MergeEstimate {
-        missing_row_count: CHEAP_MERGE.scanned_row_count + 1,
-        ..CHEAP_MERGE
-    };
-    get_refusal(estimate, MIN_ROW_COUNT);
 }
 
 #[test]

@@ -6,8 +6,8 @@ use pagelayer_analysis::{Result, TimeRange, TimeSet};
 use pagelayer_reuse::{Cover, FillStep, TableVersion, Template};
 use tokio::sync::Notify;
 
-use super::statements::{get_current_instant, query_batch};
 use crate::execute::Execution;
+use crate::statements::{get_current_instant, query_batch};
 
 /// With more missing rows, a template is incomplete, and so the background fills it at once.
 const MAX_INLINE_ROW_COUNT: u64 = 2_000_000;

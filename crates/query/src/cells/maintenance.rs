@@ -14,12 +14,12 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::time::{Instant, timeout};
 
+use super::Cells;
 use super::filling::{plan_step, run_fill_step};
-use super::statements::{convert_error, get_current_instant};
-use super::strategy::Reuse;
 use super::tables::list_dimension_digests;
 use crate::execute::Executor;
 use crate::snapshot::Snapshot;
+use crate::statements::{convert_error, get_current_instant};
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// A statement costs as much as scanning a row group, so new rows are filled in batches.
@@ -57,25 +57,25 @@ struct Task<'a> {
 }
 
 /// Never returns.
-pub async fn maintain_partial_results(reuse: &Arc<Reuse>, executor: &Executor) {
+pub async fn maintain_partial_results(cells: &Arc<Cells>, executor: &Executor) {
     loop {
-        let evicted_reuse = reuse.clone();
-        let evict = move || evicted_reuse.store.enforce_capacity(get_current_instant());
+        let evicted_cells = cells.clone();
+        let evict = move || evicted_cells.store.enforce_capacity(get_current_instant());
         if let Ok(size_bytes) = tokio::task::spawn_blocking(evict).await {
             metrics::gauge!("pagelayer_query_partial_cache_bytes").set(size_bytes as f64);
         }
         let deadline = Instant::now() + ROUND_DURATION;
-        if let Err(error) = run_round(reuse, executor, deadline).await {
+        if let Err(error) = run_round(cells, executor, deadline).await {
             tracing::debug!(%error, "cannot maintain partial results");
         }
         if Instant::now() < deadline {
-            let _ = timeout(POLL_INTERVAL, reuse.fill_request.notified()).await;
+            let _ = timeout(POLL_INTERVAL, cells.fill_request.notified()).await;
         }
     }
 }
 
-fn list_active_templates(reuse: &Reuse) -> Vec<Arc<Template>> {
-    let (mut templates, now) = (reuse.store.list_templates(), get_current_instant());
+fn list_active_templates(cells: &Cells) -> Vec<Arc<Template>> {
+    let (mut templates, now) = (cells.store.list_templates(), get_current_instant());
     templates.retain(|template| template.demand.lock().check_active(now).is_ok());
     templates
 }
@@ -95,13 +95,13 @@ fn list_tasks(templates: Vec<Arc<Template>>, tables: &StoredTables) -> Vec<Task<
 
 /// Reads the fingerprints that the templates need in a new snapshot, those of the latest requests
 /// first. A request would otherwise read them, and the index of each snapshot that it has skipped.
-pub async fn prepare_layouts(reuse: Arc<Reuse>, snapshot: Arc<Snapshot>) {
-    let mut templates = list_active_templates(&reuse);
+pub async fn prepare_layouts(cells: Arc<Cells>, snapshot: Arc<Snapshot>) {
+    let mut templates = list_active_templates(&cells);
     templates.sort_by_cached_key(|template| Reverse(template.demand.lock().last_request_at));
     let read_layouts = async {
         let tables = list_stored_tables(&*snapshot.get_catalog().await.ok()?);
         for task in list_tasks(templates, &tables) {
-            drop(list_versions(&reuse, &snapshot, &task).await);
+            drop(list_versions(&cells, &snapshot, &task).await);
             tokio::task::yield_now().await;
         }
         Some(())
@@ -109,8 +109,8 @@ pub async fn prepare_layouts(reuse: Arc<Reuse>, snapshot: Arc<Snapshot>) {
     let _ = timeout(MAX_LAYOUT_DURATION, read_layouts).await;
 }
 
-async fn run_round(reuse: &Reuse, executor: &Executor, deadline: Instant) -> Result<()> {
-    let (templates, now) = (list_active_templates(reuse), get_current_instant());
+async fn run_round(cells: &Cells, executor: &Executor, deadline: Instant) -> Result<()> {
+    let (templates, now) = (list_active_templates(cells), get_current_instant());
     metrics::gauge!("pagelayer_query_maintained_templates").set(templates.len() as f64);
     let pending_gauge = metrics::gauge!("pagelayer_query_fill_pending_templates");
     let latest_id = executor.snapshots.follower.get_known_latest();
@@ -124,7 +124,7 @@ async fn run_round(reuse: &Reuse, executor: &Executor, deadline: Instant) -> Res
         .await
         .map_err(convert_error)?;
     let tables = list_stored_tables(&*snapshot.get_catalog().await.map_err(convert_error)?);
-    let batch_row_count = BATCH_ROW_COUNT.min(reuse.min_row_count);
+    let batch_row_count = BATCH_ROW_COUNT.min(cells.min_row_count);
     let mut tasks = list_tasks(templates, &tables);
     tasks.retain(|task| {
         (task.template.demand.lock()).is_due(task.table_row_count, batch_row_count, MAX_AGE, now)
@@ -167,7 +167,7 @@ async fn run_round(reuse: &Reuse, executor: &Executor, deadline: Instant) -> Res
         while Instant::now() < deadline
             && let Some((index, task)) = take_task()
         {
-            match advance_template(reuse, executor, snapshot, &task).await {
+            match advance_template(cells, executor, snapshot, &task).await {
                 Ok(Progress::Advanced) => queues.lock()[index].push_back(task),
                 Ok(Progress::Complete) => {}
                 Err(Unsupported(reason)) => {
@@ -186,7 +186,7 @@ async fn run_round(reuse: &Reuse, executor: &Executor, deadline: Instant) -> Res
 
 /// Also returns the times that the template's requests have selected.
 async fn list_versions(
-    reuse: &Reuse,
+    cells: &Cells,
     snapshot: &Snapshot,
     task: &Task<'_>,
 ) -> Result<(Vec<TableVersion>, TimeRange)> {
@@ -197,7 +197,7 @@ async fn list_versions(
             .map(|name| TableName::new(&key.table.catalog, &key.table.schema, name)),
     );
     let times = template.demand.lock().get_times();
-    let tables = reuse
+    let tables = cells
         .trees
         .list_versions(snapshot, &names, &key.query, times)
         .await?;
@@ -211,7 +211,7 @@ enum Progress {
 
 /// Runs at most one statement.
 async fn advance_template(
-    reuse: &Reuse,
+    cells: &Cells,
     executor: &Executor,
     snapshot: &Arc<Snapshot>,
     task: &Task<'_>,
@@ -222,14 +222,14 @@ async fn advance_template(
             "a dimension of its partial results has changed".to_owned(),
         ));
     }
-    let (tables, times) = list_versions(reuse, snapshot, task).await?;
+    let (tables, times) = list_versions(cells, snapshot, task).await?;
     let window_row_count = tables
         .iter()
         .map(|table| table.tree.count_rows(times))
         .sum();
     let (now, mut step) = (get_current_instant(), None);
     if (template.demand.lock()).has_fill_budget(window_row_count, task.table_row_count) {
-        let limit_rows = |row_count: u64| row_count.min(reuse.min_row_count);
+        let limit_rows = |row_count: u64| row_count.min(cells.min_row_count);
         step = plan_step(template, &tables, times, limit_rows(MIN_SCAN_ROW_COUNT))?
             .or_else(|| template.plan_edge_scan(&tables, limit_rows(BATCH_ROW_COUNT), now));
     }

@@ -12,8 +12,8 @@ use quick_cache::Weighter;
 use quick_cache::unsync::Cache;
 use rustc_hash::FxHashSet;
 
-use super::statements::convert_error;
 use crate::snapshot::Snapshot;
+use crate::statements::convert_error;
 
 /// I26. The read continues, so a later query finds the layout.
 const LAYOUT_TIMEOUT: Duration = Duration::from_secs(1);
