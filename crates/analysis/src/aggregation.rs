@@ -35,7 +35,7 @@ pub struct FactScan {
 #[derive(Debug)]
 pub struct Decomposition {
     pub scans: Vec<FactScan>,
-    plan: Plan,
+    pub(crate) plan: Plan,
 }
 
 impl Decomposition {
@@ -166,9 +166,11 @@ fn split_aggregation(
         }
         is_equal
     });
+    let key_count = Some(splitter.keys.len());
     let key_names = splitter.keys.into_iter().map(|(name, _)| name);
     let partials = Operator::Partials {
         scan_indexes: first_scan_index..first_scan_index + scans.len(),
+        key_count,
         columns: key_names
             .chain(splitter.states.into_iter().map(|state| state.column))
             .collect(),
@@ -198,7 +200,7 @@ fn create_row_count() -> Call {
 }
 
 /// Reads a column of the partial rows as `data_type`.
-fn decode_column(name: &ColumnName, data_type: &DataType) -> Expression {
+pub(crate) fn decode_column(name: &ColumnName, data_type: &DataType) -> Expression {
     match get_transport_type(data_type) {
         Ok(transport_type) => {
             Expression::create_column(name.clone(), transport_type).cast_to(data_type)

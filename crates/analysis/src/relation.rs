@@ -23,10 +23,12 @@ pub enum Operator {
         table: TableName,
         columns: Vec<(ColumnName, String)>,
     },
-    /// The rows of the [`FactScan`](crate::FactScan)s with these indexes.
+    /// The rows of the sources with these indexes, which start with the [`FactScan`](crate::FactScan)s.
     Partials {
         scan_indexes: std::ops::Range<usize>,
         columns: Vec<ColumnName>,
+        /// The keys precede the states. `None` for the rows of a stored table.
+        key_count: Option<usize>,
     },
     SingleRow,
     Filter(Vec<Expression>),

@@ -54,6 +54,7 @@ impl SqlWriter<'_> {
                 Operator::Partials {
                     scan_indexes,
                     columns,
+                    ..
                 },
                 [],
             ) => {

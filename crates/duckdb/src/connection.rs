@@ -71,6 +71,10 @@ impl Connection {
         unsafe { get!(duckdb_v2_connection_get_factory(self.as_raw())) }
     }
 
+    pub(super) fn converts_results(&self) -> bool {
+        self.converts_results
+    }
+
     /// The name of the attached database.
     pub fn get_catalog(&self) -> &str {
         &self.catalog

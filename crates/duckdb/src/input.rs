@@ -23,7 +23,7 @@ pub(super) const REQUEST_FUNCTION_NAME: &str = "pagelayer_request_input";
 /// DuckDB's default row group size. Each part becomes one full row group.
 const PART_ROW_COUNT: usize = 122_880;
 
-static INPUTS: Mutex<BTreeMap<i64, Arc<Parts>>> = Mutex::new(BTreeMap::new());
+static INPUTS: Mutex<BTreeMap<i64, Arc<InputRows>>> = Mutex::new(BTreeMap::new());
 static NEXT_INPUT_ID: AtomicI64 = AtomicI64::new(0);
 
 thread_local! {
@@ -37,17 +37,25 @@ pub fn set_thread_inputs(inputs: Vec<Input>) {
     THREAD_INPUTS.set(inputs);
 }
 
+/// Like [`set_thread_inputs`], only while `bind` runs.
+pub(super) fn with_thread_inputs<T>(inputs: &mut Vec<Input>, bind: impl FnOnce() -> T) -> T {
+    THREAD_INPUTS.with_borrow_mut(|current| std::mem::swap(current, inputs));
+    let result = bind();
+    THREAD_INPUTS.with_borrow_mut(|current| std::mem::swap(current, inputs));
+    result
+}
+
 /// Like [`set_thread_inputs`], for the rows that a client's statement may read, by their index.
 pub fn set_request_inputs(inputs: Vec<Input>) {
     REQUEST_INPUTS.set(inputs);
 }
 
-pub(super) fn find_request_input(index: i64) -> Option<Arc<Parts>> {
+pub(super) fn find_request_input(index: i64) -> Option<Arc<InputRows>> {
     let index = usize::try_from(index).ok()?;
     find_input(REQUEST_INPUTS.with_borrow(|inputs| Some(inputs.get(index)?.id))?)
 }
 
-pub(super) fn find_input(id: i64) -> Option<Arc<Parts>> {
+pub(super) fn find_input(id: i64) -> Option<Arc<InputRows>> {
     let id = match usize::try_from(-1 - id) {
         Ok(index) => THREAD_INPUTS.with_borrow(|inputs| Some(inputs.get(index)?.id))?,
         Err(_) => id,
@@ -58,15 +66,25 @@ pub(super) fn find_input(id: i64) -> Option<Arc<Parts>> {
 /// Rows that SQL can scan until this is dropped. The columns are named `c0`, `c1` and so on.
 pub struct Input {
     id: i64,
+    rows: Arc<InputRows>,
     function_name: &'static str,
     /// The columns of type `arrow.json`, whose text DuckDB's importer does not validate.
     json_indexes: Vec<usize>,
 }
 
-pub(super) struct Parts {
+/// Each part but the last has `PART_ROW_COUNT` rows. No batch is empty.
+pub(super) type Parts = Arc<[Vec<RecordBatch>]>;
+
+pub(super) struct InputRows {
     pub schema: SchemaRef,
-    /// Each but the last has `PART_ROW_COUNT` rows. No batch is empty.
-    pub parts: Vec<Vec<RecordBatch>>,
+    /// A scan reads those that it finds when it starts.
+    pub parts: Mutex<Parts>,
+    /// A later execution of the same plan can have other rows.
+    pub is_replaceable: bool,
+}
+
+fn prepare_rows(rows: Rows) -> EngineResult<Rows> {
+    normalize_rows(restore_map_extensions(rows, &[])?)
 }
 
 fn split_rows(rows: Rows) -> Parts {
@@ -86,23 +104,47 @@ fn split_rows(rows: Rows) -> Parts {
             free_row_count -= row_count;
         }
     }
-    Parts {
-        schema: rows.schema,
-        parts,
-    }
+    parts.into()
 }
 
 impl Input {
     pub fn register(rows: Rows) -> EngineResult<Self> {
+        Self::register_rows(rows, false)
+    }
+
+    pub(super) fn register_replaceable(rows: Rows) -> EngineResult<Self> {
+        Self::register_rows(rows, true)
+    }
+
+    /// `rows` must have the types of the first rows.
+    pub(super) fn replace_rows(&self, rows: Rows) -> EngineResult<()> {
+        let rows = prepare_rows(rows)?;
+        if rows.schema != self.rows.schema {
+            return Err(EngineError::invalid(format!(
+                "the input has the schema {}, expected {}",
+                rows.schema, self.rows.schema
+            )));
+        }
+        *self.rows.parts.lock() = split_rows(rows);
+        Ok(())
+    }
+
+    pub(super) fn clear_rows(&self) {
+        *self.rows.parts.lock() = Parts::default();
+    }
+
+    fn register_rows(rows: Rows, is_replaceable: bool) -> EngineResult<Self> {
         if rows.schema.fields().is_empty() {
             return Err(EngineError::invalid("the input has no columns"));
         }
         let id = NEXT_INPUT_ID.fetch_add(1, Ordering::Relaxed);
-        let input = Arc::new(split_rows(normalize_rows(restore_map_extensions(
-            rows,
-            &[],
-        )?)?));
-        let function_name = if input.parts.len() > 1 {
+        let rows = prepare_rows(rows)?;
+        let input = Arc::new(InputRows {
+            schema: rows.schema.clone(),
+            parts: split_rows(rows).into(),
+            is_replaceable,
+        });
+        let function_name = if input.parts.lock().len() > 1 {
             PARALLEL_FUNCTION_NAME
         } else {
             SERIAL_FUNCTION_NAME
@@ -111,9 +153,10 @@ impl Input {
         let json_indexes = (0..fields.len())
             .filter(|&index| fields[index].extension_type_name() == Some("arrow.json"))
             .collect();
-        INPUTS.lock().insert(id, input);
+        INPUTS.lock().insert(id, input.clone());
         Ok(Self {
             id,
+            rows: input,
             function_name,
             json_indexes,
         })

@@ -13,8 +13,8 @@ use pagelayer_engine_protocol::types::{EngineError, EngineResult};
 
 use super::error::report_result;
 use super::input::{
-    PARALLEL_FUNCTION_NAME, Parts, REQUEST_FUNCTION_NAME, SERIAL_FUNCTION_NAME, find_input,
-    find_request_input,
+    InputRows, PARALLEL_FUNCTION_NAME, Parts, REQUEST_FUNCTION_NAME, SERIAL_FUNCTION_NAME,
+    find_input, find_request_input,
 };
 use super::{Connection, Owned};
 
@@ -139,7 +139,8 @@ impl Importer {
 }
 
 struct Scan {
-    input: Arc<Parts>,
+    column_count: u64,
+    parts: Parts,
     next_part_index: AtomicUsize,
 }
 
@@ -169,16 +170,17 @@ unsafe extern "C" fn bind<const IS_REQUEST_INPUT: bool>(
         };
         let rows =
             rows.ok_or_else(|| EngineError::invalid(format!("input {id} is not registered")))?;
-        if IS_REQUEST_INPUT {
-            // It decides the join order of a catalog query.
-            let row_count = rows
-                .parts
+        if IS_REQUEST_INPUT || rows.is_replaceable {
+            // It decides the join order.
+            let row_count = (rows.parts.lock())
                 .iter()
                 .flatten()
                 .map(|batch| batch.num_rows() as u64)
                 .sum();
             call!(duckdb_v2_table_function_bind_set_cardinality(
-                output, row_count, true
+                output,
+                row_count,
+                !rows.is_replaceable
             ))?;
         }
         let importer = Importer::create(context, &rows.schema)?;
@@ -214,14 +216,16 @@ unsafe extern "C" fn initialize_scan(
 ) {
     // SAFETY: the bind data is what `bind` stored.
     let store_scan = || unsafe {
-        let rows =
-            &*get!(duckdb_v2_table_function_init_global_get_bind_data(info))?.cast::<Arc<Parts>>();
+        let rows = &*get!(duckdb_v2_table_function_init_global_get_bind_data(info))?
+            .cast::<Arc<InputRows>>();
+        let parts = rows.parts.lock().clone();
         call!(duckdb_v2_table_function_init_global_set_max_threads(
             info,
-            rows.parts.len().max(1) as u64
+            parts.len().max(1) as u64
         ))?;
         let scan = Scan {
-            input: rows.clone(),
+            column_count: rows.schema.fields().len() as u64,
+            parts,
             next_part_index: AtomicUsize::new(0),
         };
         call!(duckdb_v2_table_function_init_global_set_global_state(
@@ -240,8 +244,8 @@ unsafe extern "C" fn initialize_thread(
 ) {
     // SAFETY: the bind data is what `bind` stored, and the context outlives its query.
     let store_importer = || unsafe {
-        let rows =
-            &*get!(duckdb_v2_table_function_init_local_get_bind_data(info))?.cast::<Arc<Parts>>();
+        let rows = &*get!(duckdb_v2_table_function_init_local_get_bind_data(info))?
+            .cast::<Arc<InputRows>>();
         let importer = Importer::create(context, &rows.schema)?;
         call!(duckdb_v2_table_function_init_local_set_local_state(
             info,
@@ -276,13 +280,13 @@ unsafe extern "C" fn produce_chunk(
                 continue;
             }
             let part_index = scan.next_part_index.fetch_add(1, Ordering::Relaxed);
-            let Some(part) = scan.input.parts.get(part_index) else {
+            let Some(part) = scan.parts.get(part_index) else {
                 return Ok(());
             };
             (thread.part_index, thread.remaining_batches) = (part_index, part.clone().into_iter());
         };
         let output = get!(duckdb_v2_table_function_exec_get_output_chunk(info))?;
-        for index in 0..scan.input.schema.fields().len() as u64 {
+        for index in 0..scan.column_count {
             let source = get!(duckdb_v2_data_chunk_get_vector(chunk.handle, index))?;
             call!(duckdb_v2_vector_reference(
                 get!(duckdb_v2_data_chunk_get_vector(output, index))?,

@@ -42,6 +42,11 @@ pub enum ReaderRequest {
         input_count: usize,
         output: GeneratedOutput,
     },
+    /// Like `Run`, for a SELECT that reads only its inputs. A worker keeps its plan.
+    RunPrepared {
+        sql: String,
+        output: GeneratedOutput,
+    },
     /// Applies the guard to a query that is not volatile, and binds it. Optionally the parameters.
     SerializePlan {
         sql: String,

@@ -3,10 +3,9 @@
 use pagelayer_engine_protocol::messages::InstanceSettings;
 use pagelayer_engine_protocol::types::EngineResult;
 
-use super::{Database, create_instance, lock_instance};
+use super::{Database, ReaderState, create_instance, lock_instance};
 use crate::guard::{Guard, SESSION_SETTINGS};
 use crate::memory::spill_limit::{SPILL_LIMIT_SETTING, SpillLimit};
-use crate::reader::ReaderState;
 
 impl Database {
     /// Its results have the types that an engine of a snapshot gives.

@@ -6,7 +6,7 @@ mod plan;
 mod plan_size;
 mod settings;
 
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::{Schema, SchemaRef};
@@ -14,9 +14,9 @@ use pagelayer_engine_protocol::frame::Rows;
 use pagelayer_engine_protocol::reader::*;
 use pagelayer_engine_protocol::types::*;
 
-use crate::database::Database;
+use crate::database::{Database, PooledQuery};
 use crate::duckdb::StatementType::*;
-use crate::duckdb::{Input, Statement, set_request_inputs, set_thread_inputs};
+use crate::duckdb::{Input, Signature, Statement, set_request_inputs, set_thread_inputs};
 use crate::executor::StatementExecutor;
 use crate::guard::{ApprovedStatement, VolatileTables, get_control_kind};
 use crate::interrupt::CallState;
@@ -24,13 +24,6 @@ use crate::sql::TokenCursor;
 
 /// A reply ends with the batch that reaches this size.
 const REPLY_BYTES: usize = 1 << 20;
-
-/// What the sessions have learned about the catalog of a read-only database, which never changes.
-#[derive(Default)]
-pub struct ReaderState {
-    volatile_tables: OnceLock<VolatileTables>,
-    scan_sizes: plan_size::ScanSizes,
-}
 
 struct ClassifiedStatement {
     sql: String,
@@ -46,16 +39,24 @@ pub struct ReaderSession {
     classified: Option<ClassifiedStatement>,
     result_schema: Option<SchemaRef>,
     has_temporary_objects: bool,
+    /// The statements of `RestoreSettings`.
+    restored_settings: Arc<[String]>,
+    /// The query whose result is open.
+    prepared_query: Option<PooledQuery>,
+    calls: Arc<CallState>,
 }
 
 impl ReaderSession {
     pub fn new(database: &'static Database, calls: Arc<CallState>) -> EngineResult<Self> {
         Ok(Self {
-            executor: StatementExecutor::new(database, calls)?,
+            executor: StatementExecutor::new(database, calls.clone())?,
             database,
             classified: None,
             result_schema: None,
             has_temporary_objects: false,
+            restored_settings: Arc::default(),
+            prepared_query: None,
+            calls,
         })
     }
 
@@ -66,6 +67,7 @@ impl ReaderSession {
     ) -> EngineResult<(ReaderReply, Vec<Rows>)> {
         if !matches!(request, ReaderRequest::Fetch) {
             self.executor.discard_result();
+            self.end_prepared_query(false);
         }
         let mut streams = streams.into_iter();
         let precedes_execution = matches!(request, ReaderRequest::Classify { .. });
@@ -75,6 +77,7 @@ impl ReaderSession {
         }
         let result = self.dispatch(request, streams);
         if !self.executor.has_running_query() {
+            self.end_prepared_query(result.is_ok());
             set_thread_inputs(Vec::new());
             if !precedes_execution || result.is_err() {
                 set_request_inputs(Vec::new());
@@ -128,6 +131,10 @@ impl ReaderSession {
                 self.start_generated_query(&sql, output)?;
                 return self.fetch_rows();
             }
+            ReaderRequest::RunPrepared { sql, output } => {
+                self.start_prepared_query(sql, streams.collect(), output)?;
+                return self.fetch_rows();
+            }
             ReaderRequest::SerializePlan { sql, is_optimized } => {
                 let classified = self.get_classification(classified, sql)?;
                 let ClassifiedStatement {
@@ -167,6 +174,7 @@ impl ReaderSession {
             }
             ReaderRequest::RestoreSettings(statements) => {
                 settings::restore_settings(connection, &statements)?;
+                self.restored_settings = statements.into();
                 ReaderReply::Done
             }
             ReaderRequest::SetMemoryLimit { limit_bytes } => {
@@ -341,12 +349,7 @@ impl ReaderSession {
         let mut result = match &output {
             GeneratedOutput::Final { expected_types } => {
                 let (instance, signature) = (&self.database.instance, connection.bind(&statement)?);
-                let types = signature.as_ref().map(plan::list_column_types);
-                if expected_types.is_some() && types != *expected_types {
-                    return Err(EngineError::invalid(
-                        "its result types differ from those of the client's query",
-                    ));
-                }
+                check_column_types(signature.as_ref(), expected_types.as_deref())?;
                 connection.start_checked(instance, &statement, signature.as_ref(), parameters)?
             }
             GeneratedOutput::Intermediate => connection.start(&statement, parameters)?,
@@ -356,6 +359,51 @@ impl ReaderSession {
         }
         self.result_schema = Some(self.executor.open_result(result)?);
         Ok(())
+    }
+
+    fn start_prepared_query(
+        &mut self,
+        sql: String,
+        inputs: Vec<Rows>,
+        output: GeneratedOutput,
+    ) -> EngineResult<()> {
+        let (database, settings) = (self.database, &self.restored_settings);
+        let connect = || {
+            let connection = database.instance.connect()?;
+            settings::restore_settings(&connection, settings).map(|()| connection)
+        };
+        let queries = &database.reader.prepared_queries;
+        let mut pooled = queries.take_or_prepare(sql.clone(), settings, &inputs, connect)?;
+        if pooled.query.may_return_interval() {
+            queries.release_query(pooled, database.memory_limit_bytes);
+            set_thread_inputs(Result::from_iter(inputs.into_iter().map(Input::register))?);
+            return self.start_generated_query(&sql, output);
+        }
+        if let GeneratedOutput::Final { expected_types } = &output {
+            check_column_types(Some(&pooled.query.signature), expected_types.as_deref())?;
+        }
+        self.calls
+            .set_interrupt_handle(pooled.query.get_interrupt_handle());
+        let result = pooled.query.start(inputs);
+        self.prepared_query = Some(pooled);
+        let mut result = result?;
+        if output == GeneratedOutput::Intermediate {
+            result.disable_conversion();
+        }
+        self.result_schema = Some(self.executor.open_result(result)?);
+        Ok(())
+    }
+
+    /// Call it once the result is dropped.
+    fn end_prepared_query(&mut self, is_reusable: bool) {
+        if let Some(pooled) = self.prepared_query.take() {
+            // An interrupt of this connection must not reach the query's next user.
+            (self.calls).set_interrupt_handle(self.executor.connection.get_interrupt_handle());
+            if is_reusable {
+                (self.database.reader.prepared_queries)
+                    .release_query(pooled, self.database.memory_limit_bytes);
+            }
+        }
     }
 
     fn fetch_rows(&mut self) -> EngineResult<(ReaderReply, Vec<Rows>)> {
@@ -375,6 +423,19 @@ impl ReaderSession {
         }
         let is_complete = size_bytes < REPLY_BYTES;
         Ok((ReaderReply::Rows { is_complete }, vec![rows]))
+    }
+}
+
+fn check_column_types(
+    signature: Option<&Signature>,
+    expected_types: Option<&[String]>,
+) -> EngineResult<()> {
+    let types = signature.map(plan::list_column_types);
+    match expected_types.is_none() || types.as_deref() == expected_types {
+        true => Ok(()),
+        false => Err(EngineError::invalid(
+            "its result types differ from those of the client's query",
+        )),
     }
 }
 

@@ -4,38 +4,27 @@
 //! does not read that column, and a partitioned table has one scan for each partition.
 
 use std::collections::BTreeMap;
-use std::sync::OnceLock;
 
 use pagelayer_engine_protocol::types::*;
-use parking_lot::Mutex;
 
 use crate::catalog::query_number;
-use crate::database::Database;
+use crate::database::{Database, ReaderState};
 use crate::duckdb::Connection;
 use crate::guard::{Guard, normalize_name};
 
 /// The analysis refuses a larger plan anyway.
 const MAX_TYPE_BYTES: usize = 4 << 20;
 
-/// The tables of one read-only database, and the sizes of their scans.
-#[derive(Default)]
-pub struct ScanSizes {
-    /// By normalized name.
-    tables: OnceLock<BTreeMap<String, Vec<TableName>>>,
-    /// The serialized size of a table's scan, which has all of its column types, by its schema and its name without a partition number.
-    type_bytes: Mutex<BTreeMap<(String, String), usize>>,
-}
-
 pub fn has_oversized_plan(
     database: &Database,
     connection: &Connection,
     sql: &str,
 ) -> EngineResult<bool> {
-    let sizes = &database.reader.scan_sizes;
-    let (tables, mut size_bytes) = (list_tables(sizes, connection)?, 0);
+    let state = &database.reader;
+    let (tables, mut size_bytes) = (list_tables(state, connection)?, 0);
     for name in database.guard.list_reached_names(connection, sql)? {
         for table in tables.get(&name).into_iter().flatten() {
-            size_bytes += measure_types(sizes, connection, table)?;
+            size_bytes += measure_types(state, connection, table)?;
         }
     }
     Ok(size_bytes > MAX_TYPE_BYTES)
@@ -56,10 +45,10 @@ pub fn reaches_column_type(
 }
 
 fn list_tables<'a>(
-    sizes: &'a ScanSizes,
+    state: &'a ReaderState,
     connection: &Connection,
 ) -> EngineResult<&'a BTreeMap<String, Vec<TableName>>> {
-    if let Some(tables) = sizes.tables.get() {
+    if let Some(tables) = state.tables.get() {
         return Ok(tables);
     }
     let sql = "SELECT database_name, schema_name, table_name FROM system.main.duckdb_tables() WHERE NOT temporary";
@@ -68,17 +57,17 @@ fn list_tables<'a>(
         let table = TableName::new(&catalog, &schema, &name);
         tables.entry(normalize_name(&name)).or_default().push(table);
     }
-    Ok(sizes.tables.get_or_init(|| tables))
+    Ok(state.tables.get_or_init(|| tables))
 }
 
 fn measure_types(
-    sizes: &ScanSizes,
+    state: &ReaderState,
     connection: &Connection,
     table: &TableName,
 ) -> EngineResult<usize> {
     let stem = table.name.split(PARTITION_INFIX).next().unwrap_or_default();
     let key = (table.schema.clone(), stem.to_owned());
-    if let Some(size_bytes) = sizes.type_bytes.lock().get(&key) {
+    if let Some(size_bytes) = state.type_bytes.lock().get(&key) {
         return Ok(*size_bytes);
     }
     let scan_sql = quote_string(&format!("SELECT 1 FROM {}", table.to_sql()));
@@ -86,6 +75,6 @@ fn measure_types(
         "SELECT system.main.strlen(system.main.json_serialize_plan({scan_sql}, optimize := false))"
     );
     let size_bytes = query_number(connection, &sql)? as usize;
-    sizes.type_bytes.lock().insert(key, size_bytes);
+    state.type_bytes.lock().insert(key, size_bytes);
     Ok(size_bytes)
 }

@@ -71,3 +71,45 @@ async fn input_is_readable_only_by_the_query_that_it_was_sent_with() {
     let result = connection.call(ReaderRequest::Execute(sql), &inputs).await;
     assert_eq!(result.unwrap_err().kind, EngineErrorKind::Denied);
 }
+
+#[tokio::test]
+async fn prepared_query_reads_the_inputs_and_settings_of_each_call() {
+    let (_fixture, process, mut first) = start_reader().await;
+    let mut second = ReaderConnection::open(&process).await.unwrap();
+    let mut zoned = ReaderConnection::open(&process).await.unwrap();
+    let settings = vec!["SET TimeZone = 'Asia/Tokyo'".to_owned()];
+    (zoned
+        .call(ReaderRequest::RestoreSettings(settings), &[])
+        .await)
+        .unwrap();
+    let input = format_input_table(0);
+    let sum_sql = format!("SELECT concat(sum(c0), ' ', count(*)) FROM {input} WHERE c0 > 0");
+    // DuckDB binds this one again for each execution.
+    let hour_sql = format!("SELECT hour(to_timestamp(max(c0) * 3600)) FROM {input}");
+    for (connection_index, sql, input_sql, expected) in [
+        (0, &sum_sql, "FROM range(0)", Some(" 0")),
+        (0, &sum_sql, "FROM range(4)", Some("6 3")),
+        (1, &sum_sql, "FROM range(5000)", Some("12497500 4999")),
+        (1, &sum_sql, "SELECT 1.5", Some("1.5 1")),
+        (0, &sum_sql, "SELECT 'text'", None),
+        (0, &sum_sql, "FROM range(3)", Some("3 2")),
+        (0, &hour_sql, "FROM range(3)", Some("2")),
+        (1, &hour_sql, "FROM range(5)", Some("4")),
+        (2, &hour_sql, "FROM range(5)", Some("13")),
+        (1, &hour_sql, "SELECT 9000000000000000000", None),
+        (1, &hour_sql, "FROM range(6)", Some("5")),
+    ] {
+        let connection = [&mut first, &mut second, &mut zoned]
+            .into_iter()
+            .nth(connection_index)
+            .unwrap();
+        let inputs = [run_query(connection, input_sql, &[]).await.unwrap()];
+        let request = ReaderRequest::RunPrepared {
+            sql: sql.clone(),
+            output: pagelayer_engine_protocol::reader::GeneratedOutput::Intermediate,
+        };
+        let text = (connection.call(request, &inputs).await.ok())
+            .map(|(_, rows)| array_value_to_string(rows[0].batches[0].column(0), 0).unwrap());
+        assert_eq!(text.as_deref(), expected, "{sql} of {input_sql}");
+    }
+}

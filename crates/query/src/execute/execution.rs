@@ -174,6 +174,19 @@ impl Execution {
         self.buffer_rows(request, &inputs, can_buffer).await
     }
 
+    /// Like `run_generated_query`, in a worker, for a SELECT that reads only its inputs and recurs.
+    #[allow(dead_code)]
+    pub async fn run_prepared_query(
+        &mut self,
+        sql: String,
+        inputs: &[Rows],
+        output: GeneratedOutput,
+        can_buffer: impl Fn(&Rows) -> bool,
+    ) -> Result<Option<Rows>> {
+        let request = ReaderRequest::RunPrepared { sql, output };
+        self.buffer_rows(request, inputs, can_buffer).await
+    }
+
     pub async fn serialize_plan(
         &mut self,
         query: &Query,
