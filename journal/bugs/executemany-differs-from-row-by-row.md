@@ -13,7 +13,7 @@ INSERT OR REPLACE of 16 new keys stores them in a scrambled order. With `DO UPDA
 
 ## Cause
 
-crates/engine/src/writer/bulk_insert.rs turns the rows into one `INSERT ... SELECT`, which DuckDB runs as a MERGE with a hash join. `split_at_values` looks for reads only among the statement's own tokens.
+crates/engine/src/executor/bulk_insert.rs turns the rows into one `INSERT ... SELECT`, which DuckDB runs as a MERGE with a hash join. `split_at_values` looks for reads only among the statement's own tokens.
 
 ## Fix
 

@@ -20,7 +20,7 @@ DuckDB has one limit for all connections, and a commit that runs out of memory i
 
 Partly fixed.
 
-**Variables** have a budget (`crates/engine/src/memory/variables.rs`). After each `SET VARIABLE` the engine measures the connection's variables, and restores the previous value if all sessions together exceed it. The first 256 KiB of each session are free, so one
+**Variables** have a budget (`crates/engine/src/executor/variables.rs`). After each `SET VARIABLE` the engine measures the connection's variables, and restores the previous value if all sessions together exceed it. The first 256 KiB of each session are free, so one
 session cannot refuse the others' small variables. The first version could be interrupted between the statement and its measurement, which left the variable uncounted.
 
 **Pooled connections** were fixed with the outcome of commits (`executor/commit.rs`): `failed_rollback_poisons_pooled_connection` passed in its one run, before these changes.

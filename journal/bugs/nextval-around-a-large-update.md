@@ -24,7 +24,7 @@ Before a transaction's first operation that may fill the tiny buffer, the gatewa
 It calls `setval` with the current counter under the sequence's exclusive lock, which skips no value. If a long statement holds that lock, it calls `nextval`.
 If later statements are unknown, as with autocommit off, it does the same for other sequences that no statement is using at that moment, up to 48 entries in all.
 
-An operation that may call any other sequence runs with `max_temp_directory_size = 0` (`crates/engine/src/memory/spill_limit.rs`). DuckDB then fails an allocation before it evicts an undo block.
+An operation that may call any other sequence runs with `max_temp_directory_size = 0` (`crates/engine/src/database/spill_limit.rs`). DuckDB then fails an allocation before it evicts an undo block.
 The limit is exact only while nothing is spilled, because DuckDB reuses the holes of its files, so the operation is refused otherwise. Between operations the engine may spill: the spill directory's modification time shows that, and the next such operation is refused.
 If another client's call has to spill meanwhile, the operation is interrupted and refused, so that the call's retry succeeds. A refused script is retried with that sequence expected.
 

@@ -14,7 +14,7 @@ Both were regressions of the budget for variables.
 
 ## Cause
 
-`crates/engine/src/memory/variables.rs` called `duckdb_variables()` twice for each statement, and that casts every value to text. The RESET of the copy fails in an aborted transaction.
+`crates/engine/src/executor/variables.rs` called `duckdb_variables()` twice for each statement, and that casts every value to text. The RESET of the copy fails in an aborted transaction.
 
 ## Fix
 

@@ -18,7 +18,7 @@ No data was wrong. These are regressions of [nextval-around-a-large-update](next
 
 ## Cause
 
-`may_write_large_undo_data` (`crates/gateway/src/sequencer/transaction/sequence_undo.rs`) goes by keywords, even if the undo data is a few bytes. The spill limit (`crates/engine/src/memory/spill_limit.rs`) applies to the whole engine, and is exact only while nothing is spilled.
+`may_write_large_undo_data` (`crates/gateway/src/sequencer/transaction/sequence_undo.rs`) goes by keywords, even if the undo data is a few bytes. The spill limit (`crates/engine/src/database/spill_limit.rs`) applies to the whole engine, and is exact only while nothing is spilled.
 
 ## Fix
 

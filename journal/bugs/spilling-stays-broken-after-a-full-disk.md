@@ -17,7 +17,7 @@ DuckDB fixes `max_temp_directory_size` at 90% of the space that is free at its f
 
 ## Fix
 
-After an error of that limit, the engine raises `max_temp_directory_size` before each request to 90% of the free space, if that is more (crates/engine/src/memory/spill_limit.rs). The disk's size as a fixed limit would let a query fill the disk.
+After an error of that limit, the engine raises `max_temp_directory_size` before each request to 90% of the free space, if that is more (crates/engine/src/database/spill_limit.rs). The disk's size as a fixed limit would let a query fill the disk.
 
 ## Cost
 

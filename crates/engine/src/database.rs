@@ -8,6 +8,7 @@
 pub mod memory_limit;
 mod prepared_queries;
 mod reader_state;
+pub mod spill_limit;
 mod worker;
 
 use std::path::{Path, PathBuf};
@@ -24,10 +25,10 @@ use pagelayer_engine_protocol::types::{
 use self::memory_limit::{MemoryLimit, ReserveKind};
 pub use self::prepared_queries::{PooledQuery, PreparedQueries};
 pub use self::reader_state::ReaderState;
+use crate::database::spill_limit::{SPILL_LIMIT_SETTING, SpillLimit};
 use crate::duckdb::{Connection, Instance, STREAMING_SETTING, convert_path};
 use crate::guard::planner_faults::WORKAROUND_SETTINGS;
 use crate::guard::{Guard, SESSION_SETTINGS};
-use crate::memory::spill_limit::{SPILL_LIMIT_SETTING, SpillLimit};
 use crate::writer::checkpoint_threads::{CheckpointThreads, THREADS_SETTING};
 use crate::writer::index_repair::{repair_indexes, repair_unstable_indexes};
 use crate::writer::indexes::bind_indexes;

@@ -1,7 +1,9 @@
 //! Approves and runs the statements of one DuckDB connection, for writers and for readers.
 
+mod bulk_insert;
 mod commit;
 mod macro_dependencies;
+pub mod variables;
 
 use std::cell::{OnceCell, RefCell};
 use std::collections::VecDeque;
@@ -18,15 +20,15 @@ use self::commit::TransactionWrites;
 use crate::cast::Caster;
 use crate::database::Database;
 use crate::duckdb::{Connection, Parameters, QueryResult, StatementType, TypedName};
+use crate::executor::bulk_insert::{BulkInsert, restore_parameter_types};
+use crate::executor::variables::VariableCharge;
 use crate::guard::planner_faults::{Workarounds, count_text_casts};
-use crate::guard::statement_cache::StatementCache;
 use crate::guard::{ApprovedStatement, Guard, mark_transaction_as_writing};
 use crate::interrupt::CallState;
 use crate::memory::memory_ceiling::{AllocationCheck, run_planning};
-use crate::memory::variables::VariableCharge;
 use crate::output::Output;
 use crate::sql::TokenCursor;
-use crate::writer::bulk_insert::{BulkInsert, restore_parameter_types};
+use crate::statement_cache::StatementCache;
 use crate::writer::index_records::run_definition;
 use crate::writer::new_views::{NewViews, ViewChange};
 use crate::writer::partition;

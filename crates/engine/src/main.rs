@@ -14,7 +14,9 @@ mod parameters;
 mod reader;
 mod server;
 mod sql;
+mod statement_cache;
 mod writer;
+mod writer_session;
 
 use pagelayer_duckdb::{self as duckdb, cast};
 use pagelayer_engine_protocol::messages::{

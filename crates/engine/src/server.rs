@@ -25,7 +25,7 @@ use crate::memory::data_limit::raise_data_limit;
 use crate::memory::memory_ceiling::{self, Activity};
 use crate::memory::segments::SegmentPool;
 use crate::reader::ReaderSession;
-use crate::writer::session::Session;
+use crate::writer_session::Session;
 
 /// DuckDB's parser and binder recurse. Only the pages that are touched take memory.
 const STACK_BYTES: usize = 256 << 20;

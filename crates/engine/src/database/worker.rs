@@ -4,8 +4,8 @@ use pagelayer_engine_protocol::messages::InstanceSettings;
 use pagelayer_engine_protocol::types::EngineResult;
 
 use super::{Database, ReaderState, create_instance, lock_instance};
+use crate::database::spill_limit::{SPILL_LIMIT_SETTING, SpillLimit};
 use crate::guard::{Guard, SESSION_SETTINGS};
-use crate::memory::spill_limit::{SPILL_LIMIT_SETTING, SpillLimit};
 
 impl Database {
     /// Its results have the types that an engine of a snapshot gives.

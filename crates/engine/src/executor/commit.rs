@@ -14,9 +14,9 @@ use crate::database::memory_limit::{MemoryLimit, ReserveKind};
 use crate::duckdb::Connection;
 use crate::executor::StatementExecutor;
 use crate::guard::check_index_after_update;
-use crate::guard::statement_cache::count_finished_changes;
 use crate::memory::memory_ceiling::{Activity, run_activity, run_write};
 use crate::sql::TokenCursor;
+use crate::statement_cache::count_finished_changes;
 use crate::writer::view_comments::{CommentedColumns, list_commented_columns};
 
 /// Up to this many rows in all, a connection's indexed temporary tables have the limit of stored tables.

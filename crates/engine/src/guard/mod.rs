@@ -12,7 +12,6 @@
 //! The analysis lists every table that the statement reads or writes, or says that it does not.
 
 pub mod planner_faults;
-pub mod statement_cache;
 pub mod suspected_faults;
 
 mod binding_hash;

@@ -9,8 +9,8 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use pagelayer_engine_protocol::types::*;
 
 use crate::duckdb::Connection;
-use crate::guard::statement_cache::CatalogChange;
 use crate::sql::{TokenCursor, get_plain_string, unquote};
+use crate::statement_cache::CatalogChange;
 
 /// While it is false, a write needs no catalog query. The process has one database.
 static MAY_HAVE_RECORDS: AtomicBool = AtomicBool::new(true);

@@ -16,7 +16,7 @@ use serde_json::Value;
 use crate::catalog::entries::{QueryFormatter, list_entries};
 use crate::catalog::{get_items, get_path, get_plan};
 use crate::duckdb::{Connection, Instance};
-use crate::guard::statement_cache::CatalogChange;
+use crate::statement_cache::CatalogChange;
 use crate::writer::index_records::{list_records, start_record_creation};
 use crate::writer::indexes::keys::{
     find_connection_function, find_unstable_conversion, find_version_dependent_type,

@@ -1,7 +1,6 @@
-//! Serves a gateway: changes the database, and keeps it replayable and compact.
+//! Changes the tables of a gateway, and keeps its database replayable and compact.
 
 pub mod append_types;
-pub mod bulk_insert;
 pub mod checkpoint_threads;
 pub mod equal_intervals;
 pub mod index_listing;
@@ -13,7 +12,6 @@ pub mod partition;
 pub mod partition_comments;
 pub mod reopen;
 pub mod replay;
-pub mod session;
 pub mod staging;
 pub mod stored_types;
 pub mod tables;

@@ -7,16 +7,16 @@ use pagelayer_engine_protocol::messages::{Reply, Request};
 use pagelayer_engine_protocol::types::*;
 
 use crate::catalog;
+use crate::database::spill_limit::SpillSuspension;
 use crate::database::{Database, WriterState};
 use crate::duckdb::StatementType::*;
 use crate::executor::{MAX_SHORT_INSERT_BYTES, StatementExecutor};
-use crate::guard::statement_cache::get_catalog_version;
 use crate::guard::{check_spelling, check_table_is_writable, get_control_kind};
 use crate::interrupt::CallState;
 use crate::memory::memory_ceiling::run_planning;
-use crate::memory::spill_limit::SpillSuspension;
 use crate::output::Output;
 use crate::sql::TokenCursor;
+use crate::statement_cache::get_catalog_version;
 use crate::writer::index_records::check_unique_indexes;
 use crate::writer::indexes::{is_table_restore, retain_connection};
 use crate::writer::new_views::NewViews;
