@@ -255,7 +255,8 @@ def test_every_statement_on_another_table_is_refused(job, unchanged_state):
 def test_prepared_statement_is_refused(job, unchanged_state, sql):
     with pytest.raises(Error, match=f"{DENIAL}.*; Prepare"):
         execute(job, sql, ["secret"])
-    body = json.dumps({"sql": sql, "parameters": ["secret"]})
+    # HTTP refuses a string in a list before it binds. In a subquery, it has no type either.
+    body = json.dumps({"sql": sql.replace("[?]", "(SELECT ?)"), "parameters": ["secret"]})
     status, message = send(job, "/v1/sql", body, content_type="application/json")
     assert (status, DENIAL in message) == (403, True), message
 

@@ -26,10 +26,6 @@ Six services and their mounts had two cores each, in a private network namespace
 
 [The runs](../promise-check-0.3.1.md#the-seeds-that-failed-on-8-cores) show no fix: a seed does not fix the interleaving, and journal/starved-statements.md has passes and failures of the same code. No test: it takes over 120 s and cannot be forced.
 
-### Deeply nested HTTP parameters are refused slowly
-
-A model that tested the last fix sent 20,000 parentheses around a `coalesce` with 20,000 markers (100 KB). The refusal took 8 to 11 s, against 0.02 s in 0.3.0. Each marker walks all the parentheses in `include_parentheses` (crates/frontend/src/http/list_parameters.rs), before the limit on brackets applies. Not fixed, and no test: it would assert a speed.
-
 ## Untried leads
 
 Each comes from reading, or from one run. None has a test.
@@ -133,9 +129,6 @@ Each comes from reading, or from one run. None has a test.
 | --- | --- | --- |
 | 1 | new | [A DATE or TIMESTAMP bound on a TIMESTAMPTZ_NS column is read in UTC](date-bound-of-zoned-nanoseconds-ignores-the-zone.md) |
 | 1 | new | [A filter on the date of a TIMESTAMPTZ_NS loses rows on every day](zoned-cast-filter-skips-rows.md) |
-| 2 | new | [Over HTTP, an assigned comparison in parentheses compares JSON text](http-assigned-comparison-compares-text.md) |
-| 2 | new | [Over HTTP, a default literal changes the value that INSERT ... SELECT stores](http-insert-select-changes-the-value.md) |
-| 2 | new | [Over HTTP, an update with CASE rounds JSON numbers in the rows that it keeps](http-update-changes-kept-values.md) |
 | 2 | writes-38 | [A proxy that retries applies an HTTP write without a key twice](proxy-repeats-http-write.md) |
 | 2 | new | [A job that runs again after its key has expired stores its write twice](rerun-after-the-key-retention-writes-twice.md) |
 | 2 | new | [A stock client writes to another database that has taken over a gateway's address](stock-client-follows-a-reused-address.md) |
@@ -145,7 +138,6 @@ Each comes from reading, or from one run. None has a test.
 | 2 | answers-21 | [Another token's failed allocation arrives as a value](failed-allocation-arrives-as-a-value.md) |
 | 2 | new | [A filter on `date_trunc('hour', column)` matches two hours before the clocks go back](hour-filter-matches-the-repeated-hour.md) |
 | 2 | new | [A date_trunc filter with a folded bound matches the repeated hour](hour-filter-with-a-folded-bound.md) |
-| 2 | new | [Over HTTP, a row of parameters takes its types from the first row of an IN list](http-row-takes-the-types-of-one-list-item.md) |
 | 2 | answers-22 | [POSITIONAL JOIN of a partitioned table pairs the wrong rows](positional-join-of-partitions-pairs-wrong-rows.md) |
 | 2 | new | [A reader's join in WHERE becomes a cross product on a 25-hour day](reader-join-beside-a-subquery-is-a-cross-product.md) |
 | 2 | new | [After a query, a reader's script drops a last result whose only column is named Count](reader-script-changes-its-last-result.md) |
@@ -272,6 +264,10 @@ Each comes from reading, or from one run. None has a test.
 | 1 | new | [One large `UPDATE` or keyed `INSERT` still fills the storage disks for good](large-commit-fills-disks-for-good.md) |
 | 1 | availability-2 | [One failed statement fills the storage disks for good](large-write-fills-disks-for-good.md) |
 | 1 | availability-1 | [Restarted metadata nodes refuse the tokens that are newer than their Raft snapshot](metadata-restart-refuses-new-tokens.md) |
+| 2 | new | [Over HTTP, a row of parameters takes its types from the first row of an IN list](http-row-takes-the-types-of-one-list-item.md) |
+| 2 | new | [Over HTTP, an update with CASE rounds JSON numbers in the rows that it keeps](http-update-changes-kept-values.md) |
+| 2 | new | [Over HTTP, a default literal changes the value that INSERT ... SELECT stores](http-insert-select-changes-the-value.md) |
+| 2 | new | [Over HTTP, an assigned comparison in parentheses compares JSON text](http-assigned-comparison-compares-text.md) |
 | 2 | writes-26 | [A backup succeeds but cannot be restored, also after `--full`](backup-reuses-a-corrupt-pack.md) |
 | 2 | new | [A transaction that reuses a key and reads another schema's table is acknowledged, and not stored](commit-key-ignores-the-read-schema.md) |
 | 2 | new | [Concurrent transactions store a row whose foreign key references a deleted row](concurrent-transactions-break-a-foreign-key.md) |

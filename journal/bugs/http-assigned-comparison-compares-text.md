@@ -3,10 +3,9 @@
 - Id: new
 - Section: writes
 - Rank: 2
-- Status: open
+- Status: fixed
 - Found by: a model that tested the last fix before the release
-- Test: `tests/regressions/test_http_assigned_comparison_compares_text.py`
-- Known issue: Over HTTP, `SET flag = (coalesce(?, ids)) = ids` compares an array as JSON text if the assigned expression starts with that parenthesis. Cast the parameter.
+- Test: `tests/test_http_parameters.py`
 
 ## Symptom
 
@@ -16,10 +15,14 @@ The column stores false for equal lists. 0.3.0 does the same.
 
 `starts_stored_item` in `list_uncast_markers` (crates/frontend/src/http/list_parameters.rs) takes each bracket after the `=` of an assignment for a stored row, whatever follows it.
 
-## Fix
+## Left open in 0.3.1
 
 None; it was found after the last change of the release. By reading, [that change](http-default-literal-changes-the-value.md) brought back this behavior of 0.3.0. It stays, because `coalesce(?, [])` was refused without it. Leaving the parameter as JSON only beside literals should cure both.
 
+## Fix
+
+The request is refused with the cast to add, by [the rule for HTTP parameters](../http-parameters.md).
+
 ## Cost
 
-None.
+Such a statement needs a cast, also where its result was right.

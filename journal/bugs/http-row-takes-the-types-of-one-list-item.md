@@ -3,10 +3,9 @@
 - Id: new
 - Section: answers
 - Rank: 2
-- Status: open
+- Status: fixed
 - Found by: a model that tested the fixes of answers
-- Test: `tests/regressions/test_http_row_takes_the_types_of_one_list_item.py`
-- Known issue: Over HTTP, a string in `(?, ?) IN ((id, 1), (code, 1))` takes the type of the first row's field, so `"007"` misses the text `007` of the second. Cast the parameter, or write OR.
+- Test: `tests/test_http_parameters.py`
 
 ## Symptom
 
@@ -17,10 +16,14 @@ The tester also saw two smaller effects of the same changes, which have no test:
 
 `match_fields` (crates/frontend/src/http/row_parameters.rs) keeps the first field that a marker is compared with. The string becomes the integer 7, and then the text `7`.
 
-## Fix
+## Left open in 0.3.1
 
 Not attempted, for lack of time. The rewrite stays, because the bug that it fixes needs only one row with a time.
 
+## Fix
+
+The request is refused with the cast to add, by [the rule for HTTP parameters](../http-parameters.md).
+
 ## Cost
 
-None.
+Such a statement needs a cast, also where its result was right.

@@ -3,10 +3,9 @@
 - Id: new
 - Section: writes
 - Rank: 2
-- Status: open
+- Status: fixed
 - Found by: a model that tested the last fix before the release
-- Test: `tests/regressions/test_http_update_changes_kept_values.py`
-- Known issue: Over HTTP, `SET x = CASE ... THEN ? ELSE x END` or `coalesce(x, ?)` with an array or object passes the kept values through JSON, which rounds long numbers in JSON fields, turns their nulls into NULL, and a VARIANT's dates into text. Write `?::JSON::TYPE` with the column's type, or use WHERE.
+- Test: `tests/test_http_parameters.py`
 
 ## Symptom
 
@@ -16,10 +15,14 @@ In a `STRUCT(payload JSON)`, another row loses the digits of a number that a DOU
 
 `list_uncast_markers` (crates/frontend/src/http/list_parameters.rs) leaves the parameter as JSON, so DuckDB casts the column to JSON and back.
 
-## Fix
+## Left open in 0.3.1
 
 None; it was found after the last change of the release. By reading, [that change](http-default-literal-changes-the-value.md) brought back this behavior of 0.3.0. It stays, because `coalesce(?, [])` was refused without it. Leaving the parameter as JSON only beside literals should cure both.
 
+## Fix
+
+The request is refused with the cast to add, by [the rule for HTTP parameters](../http-parameters.md).
+
 ## Cost
 
-None.
+Such a statement needs a cast, also where its result was right.

@@ -1,4 +1,4 @@
-"""Over HTTP, an array or object is stored unchanged beside a literal that is its default."""
+"""Over HTTP, an array or object with a cast is stored unchanged beside a default literal."""
 
 import pytest
 
@@ -16,28 +16,18 @@ REFUSED_VALUES = [
 ]
 
 
-def check_default(cluster, type_name, default, value, marker="?"):
+def check_default(cluster, type_name, default, value, marker):
     sql = f"UPDATE {{table}} SET value = coalesce({marker}, {default})"
     sql = sql.replace(default, default.replace("{", "{{").replace("}", "}}"))
     check_stored_value(cluster, sql, type_name, value)
-
-
-@pytest.mark.parametrize(("type_name", "default", "value"), CHANGED_VALUES)
-def test_value_is_unchanged(shared_cluster, type_name, default, value):
-    check_default(shared_cluster, type_name, default, value)
-
-
-@pytest.mark.parametrize(("type_name", "default", "value"), REFUSED_VALUES)
-def test_value_is_accepted(shared_cluster, type_name, default, value):
-    check_default(shared_cluster, type_name, default, value)
 
 
 @pytest.mark.parametrize(("type_name", "default", "value"), CHANGED_VALUES + REFUSED_VALUES)
 @pytest.mark.parametrize(
     "template",
     [
-        "UPDATE {{table}} SET value = CASE WHEN true THEN ? ELSE {default} END",
-        "UPDATE {{table}} SET value = CASE WHEN false THEN NULL ELSE ifnull((?), {default}) END",
+        "UPDATE {{table}} SET value = CASE WHEN true THEN ?::JSON ELSE {default} END",
+        "UPDATE {{table}} SET value = CASE WHEN true THEN ifnull(?::JSON, {default}) END",
     ],
 )
 def test_value_in_a_case(shared_cluster, type_name, default, value, template):

@@ -99,14 +99,6 @@ def test_string_in_a_list_is_checked_beside_a_field_name(shared_cluster, conditi
 @pytest.mark.parametrize(
     ("condition", "value"),
     [
-        ("[code] <> [?]", "'; \\"),
-        ("[code] <> [?]", "long" * 100),
-        ("[code] = [?]", "007"),
-        ("[kind] = [?]", "a"),
-        ("{'id': id, 'code': code} = {'code': ?, 'id': 1}", "007"),
-        ("to_json([code]) = [?]", "007"),
-        ("[time, time] = [?, time]", TIME),
-        ("[id]::VARCHAR[] = [?]", "1"),
         ("code IN [?]", "007"),
         ("to_json(key)[?] = 1", "id"),
     ],
@@ -140,7 +132,8 @@ def test_write_stores_a_string_item_but_does_not_compare_it(
 
 
 @pytest.mark.parametrize(
-    ("condition", "value"), [("[time] = ?", [TIME]), ("key = ?", {"id": 1, "time": TIME})]
+    ("condition", "value"),
+    [("[time] = ?::TIMESTAMP[]", [TIME]), ("key = ?", {"id": 1, "time": TIME})],
 )
 def test_whole_list_or_struct_matches(shared_cluster, condition, value):
     sql = f"SELECT id FROM {TABLE} WHERE {condition}"

@@ -15,8 +15,8 @@ VALUES = [
     ("STRUCT(items JSON[], other JSON)[]", [{"items": ['"', {"a": None}], "other": None}]),
 ]
 STATEMENTS = {
-    "coalesce": "UPDATE {table} SET value = coalesce(?, value)",
-    "case": "UPDATE {table} SET value = CASE WHEN id = 1 THEN ? ELSE value END",
+    "coalesce": "UPDATE {table} SET value = coalesce(?::JSON, value)",
+    "case": "UPDATE {table} SET value = CASE WHEN id = 1 THEN ?::JSON ELSE value END",
     "merge": """MERGE INTO {table} USING (SELECT 1 AS id) USING (id)
         WHEN MATCHED THEN UPDATE SET value = ? WHEN NOT MATCHED THEN DO NOTHING""",
 }
@@ -48,7 +48,7 @@ def test_plain_assignment_stores_the_value(shared_cluster, type_name, value):
     [("JSON[]", [1, None]), ("UNION(id INT, code VARCHAR)[]", [{"id": 1}]), ("VARIANT[]", [1])],
 )
 def test_value_without_an_exact_literal_is_refused(shared_cluster, type_name, value):
-    sql = f"SELECT coalesce(?, NULL::{type_name}) IS NULL"
+    sql = f"SELECT value = ? FROM (SELECT NULL::{type_name} AS value)"
     assert post_sql(shared_cluster, shared_cluster.endpoints.http_uris[0], sql, [value]) is None
 
 

@@ -15,7 +15,7 @@ def test_equal_list_matches_with_named_markers(shared_cluster):
     check_one_of(select_value(shared_cluster, sql, 1, [1, 2]), 1)
 
 
-def test_array_past_the_probe_limit_is_refused(shared_cluster):
-    sql = f"SELECT 1 FROM (VALUES ([1, 2])) t(ids) WHERE ? + 1 = 2{' AND ids = ?' * 33}"
+def test_many_equal_lists_match(shared_cluster):
+    sql = f"SELECT 1 AS id FROM (VALUES ([1, 2])) t(ids) WHERE ? + 1 = 2{' AND ids = ?' * 33}"
     uri = shared_cluster.endpoints.http_uris[0]
-    assert post_sql(shared_cluster, uri, sql, [1, *[[1, 2]] * 33]) is None
+    assert post_sql(shared_cluster, uri, sql, [1, *[[1, 2]] * 33]) == [{"id": 1}]

@@ -35,7 +35,7 @@ def test_query_service_refuses_the_same_comparisons(shared_cluster, table_name):
     ],
 )
 def test_other_cast_to_json_is_accepted(shared_cluster, condition):
-    assert select_ids(shared_cluster, condition) == [{"id": 1}]
+    assert select_ids(shared_cluster, condition.replace("$1", "$1::JSON")) == [{"id": 1}]
 
 
 @pytest.mark.parametrize("condition", CONDITIONS)

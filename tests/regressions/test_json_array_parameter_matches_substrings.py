@@ -15,8 +15,7 @@ CONDITIONS = [
     "NOT code NOT IN ?",
     "contains(?, code)",
     "contains((?), code)",
-    "?.contains(code)",
-    "($codes).contains(code)",
+    "(?::VARCHAR[]).contains(code)",
 ]
 
 

@@ -30,9 +30,9 @@ def test_delete_keeps_an_unequal_row(shared_cluster, table_name, stored, paramet
         ("MAP {'b': [1], 'a': NULL}", "value = ?", {"b": [1], "a": None}),
         ("[{'a': 12.5, 'b': true}]", "value = ?", [{"B": True, "a": 12.5}]),
         ("[1, 2]", "value = ?", [1.0, 2]),
-        ("[1, 2]", "(value) = (?)", [1, 2]),
-        ("[1, 2]", "value BETWEEN $1 AND $1", [1, 2]),
-        ("[1, 2]", "CASE value WHEN ? THEN true END", [1, 2]),
+        ("[1, 2]", "value = (?)", [1, 2]),
+        ("[1, 2]", "value BETWEEN $1::INT[] AND $1::INT[]", [1, 2]),
+        ("[1, 2]", "CASE value WHEN ?::INT[] THEN true END", [1, 2]),
         pytest.param("{'a': 1}", "value = ?", {"a": 1}, id="control"),
     ],
 )

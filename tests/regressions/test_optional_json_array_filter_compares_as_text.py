@@ -12,8 +12,12 @@ TABLE = "(SELECT 1 AS id, [1, 2] AS ids, [[1, 2]] AS lists, '[1, 2]'::JSON AS do
 CONDITIONS = [
     "$1 IS NULL OR ids = $1",
     "$ids IS NULL OR ids = $ids",
-    "ids = coalesce($1, ids)",
     "$1 IS NOT DISTINCT FROM ids",
+    "document = $1 AND ids = $1",
+    "id::VARCHAR IN $1 AND ids = $1",
+]
+UNINFERRED_CONDITIONS = [
+    "ids = coalesce($1, ids)",
     "(id, ids) = (1, $1)",
     "(id, ids) IN ((0, NULL), (1, $1))",
     "CASE $1 WHEN ids THEN true END",
@@ -22,10 +26,6 @@ CONDITIONS = [
     "nullif(ids, $1) IS NULL",
     "list_contains(lists, $1)",
     "$1 IN lists",
-    "document = $1 AND ids = $1",
-    "id::VARCHAR IN $1 AND ids = $1",
-]
-UNINFERRED_CONDITIONS = [
     "ids = (SELECT $1)",
     "ids IN (SELECT $1)",
     "ids IN (VALUES ($1))",
@@ -36,12 +36,12 @@ UNINFERRED_CONDITIONS = [
     "EXISTS (FROM (SELECT $1 AS other) WHERE other IS NOT DISTINCT FROM ids)",
 ]
 JSON_CONDITIONS = [
-    "document = (SELECT $1)",
-    "document = coalesce($1, document)",
+    "document = (SELECT $1::JSON)",
+    "document = coalesce($1::JSON, document)",
     "json_array_length($1) = 2",
     "id IN (SELECT value::INTEGER FROM json_each($1))",
-    "EXISTS (FROM (SELECT $1 AS other) WHERE other[0] = id)",
-    "typeof($1) = 'JSON' AND $1::VARCHAR = '[1, 2]' AND ids = $1",
+    "EXISTS (FROM (SELECT $1::JSON AS other) WHERE other[0] = id)",
+    "$1::VARCHAR = '[1, 2]' AND ids = $1",
 ]
 
 

@@ -7,5 +7,4 @@ pub mod frame;
 pub mod messages;
 pub mod reader;
 pub mod search_path;
-pub mod text_casts;
 pub mod types;

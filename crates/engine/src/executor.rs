@@ -13,7 +13,6 @@ use std::sync::Arc;
 use arrow::array::RecordBatch;
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use pagelayer_engine_protocol::frame::Rows;
-use pagelayer_engine_protocol::text_casts::PROBE_COMMENT;
 use pagelayer_engine_protocol::types::*;
 
 use self::commit::TransactionWrites;
@@ -22,7 +21,7 @@ use crate::database::Database;
 use crate::duckdb::{Connection, Parameters, QueryResult, StatementType, TypedName};
 use crate::executor::bulk_insert::{BulkInsert, restore_parameter_types};
 use crate::executor::variables::VariableCharge;
-use crate::guard::planner_faults::{Workarounds, count_text_casts};
+use crate::guard::planner_faults::Workarounds;
 use crate::guard::{ApprovedStatement, Guard, mark_transaction_as_writing};
 use crate::interrupt::CallState;
 use crate::memory::memory_ceiling::{AllocationCheck, run_planning};
@@ -140,14 +139,7 @@ impl StatementExecutor {
             Some(schemas) => schemas.clone(),
             None => self.get_schemas(&statement.approved)?,
         };
-        let mut schemas = statement.schemas.get_or_init(|| schemas).clone();
-        if sql.contains(PROBE_COMMENT) {
-            let (connection, approved) = (&self.connection, &statement.approved);
-            let counts = run_planning(|| {
-                count_text_casts(connection, approved, sql, self.is_in_transaction)
-            })?;
-            schemas[0] = Arc::new(Schema::clone(&schemas[0]).with_metadata(counts));
-        }
+        let schemas = statement.schemas.get_or_init(|| schemas).clone();
         let mut analysis = statement.approved.analysis.clone();
         let view_change = statement.approved.view_change.as_ref();
         analysis.needs_checkpoint &= !self.new_views.is_replayable_comment(view_change);

@@ -2,7 +2,6 @@
 //! bearable cost. A statement whose bound plan has a trigger runs with a change to its connection.
 
 mod bound_plan;
-mod text_casts;
 mod zoned_casts;
 
 use std::collections::BTreeSet;
@@ -12,7 +11,6 @@ use pagelayer_engine_protocol::types::*;
 use serde_json::Value;
 
 use self::bound_plan::{BoundPlan, Planner};
-pub use self::text_casts::count_text_casts;
 use self::zoned_casts::{hide_comparisons, is_same_plan, list_faulty_comparisons};
 use crate::catalog::{get_items, get_type, visit_nodes};
 use crate::duckdb::StatementType::DUCKDB_V2_STATEMENT_TYPE_MULTI;

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, Decimal128Array, Float64Array, Int64Array, StringArray};
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType};
 
-use super::list_parameters::is_nested;
-use super::parameter_probe::is_number;
+use super::markers::is_nested;
+use super::numbers::is_number;
 
 const MAX_SHORT_DIGIT_COUNT: usize = 15;
 

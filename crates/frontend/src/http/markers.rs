@@ -1,13 +1,45 @@
 //! Finds the parameter markers of a statement, and the clauses in which `=` assigns.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use crate::postgres::tokens::{Token, TokenKind, is_any};
+
+/// The tokens after which an operand of a comparison starts.
+pub(super) const OPERAND_STARTS: &str =
+    "( [ , and by case distinct else having not on or qualify returning select then when where";
 
 pub(super) struct Marker {
     pub token_range: Range<usize>,
     /// The index of its value in `parameters`.
     pub value_index: usize,
+}
+
+pub(super) fn is_nested(json_text: &str) -> bool {
+    json_text.starts_with(['[', '{'])
+}
+
+/// Whether `token` may be the name of a column, or a part of it.
+pub(super) fn is_name(token: Option<&Token>) -> bool {
+    token.is_some_and(|token| {
+        matches!(token.kind, TokenKind::Word | TokenKind::QuotedIdentifier)
+            && !is_any(Some(token), OPERAND_STARTS)
+            && !is_any(Some(token), "null true false")
+            && !token.text.starts_with(|first: char| first.is_ascii_digit())
+    })
+}
+
+/// By the index of each opening bracket, that of the closing one.
+pub(super) fn match_brackets(tokens: &[Token]) -> BTreeMap<usize, usize> {
+    let (mut stack, mut closing_indexes) = (Vec::new(), BTreeMap::new());
+    for (index, token) in tokens.iter().enumerate() {
+        match token.text {
+            "(" | "[" | "{" => stack.push(index),
+            ")" | "]" | "}" => closing_indexes.extend(stack.pop().map(|start| (start, index))),
+            _ => {}
+        }
+    }
+    closing_indexes
 }
 
 /// Named markers take the values in the order of their first occurrences.

@@ -1,12 +1,13 @@
 //! SQL over HTTP. Each request needs a [`crate::Backend`] and a [`Client`] in its extensions.
 
+mod column_types;
 mod keyed_request;
-mod list_parameters;
 mod markers;
-mod nested_types;
-mod parameter_probe;
+mod nested_literal;
+mod numbers;
 mod row_parameters;
 mod sql;
+mod usage;
 
 use axum::Extension;
 use axum::extract::rejection::QueryRejection;

@@ -1,4 +1,4 @@
-//! Gives a parameter in a compared row the type of the other row's field.
+//! Gives a string in a compared row the type of the other row's field.
 //!
 //! For `(id, time) = (?, ?)` with a string, DuckDB would cast `time` to text. A parameter in
 //! `CASE WHEN true THEN ? ELSE time END` takes the type of `time`, and the optimizer removes the CASE.
@@ -7,12 +7,12 @@ use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use super::markers::{Marker, join_texts, list_assignment_flags, list_markers, replace_markers};
+use super::markers::{
+    Marker, OPERAND_STARTS, is_name, join_texts, list_assignment_flags, list_markers,
+    match_brackets, replace_markers,
+};
 use crate::postgres::tokens::{Token, TokenKind, is_any, strip_phrase, tokenize_sql};
 
-/// The tokens after which an operand of a comparison starts.
-const OPERAND_STARTS: &str =
-    "( [ , and by case distinct else having not on or qualify returning select then when where";
 /// DuckDB refuses to order a row with a string and a row with another type.
 const OPERATORS: [&str; 6] = [
     "= =",
@@ -40,10 +40,10 @@ struct RowMatcher<'a> {
     tokens: &'a [Token<'a>],
     /// By the index of each opening bracket, that of the closing one.
     closing_indexes: BTreeMap<usize, usize>,
-    /// The end of each marker of a string, array or object, by its start.
+    /// The end of each marker of a string, by its start.
     text_markers: BTreeMap<usize, usize>,
-    /// By the start of such a marker, the field that it is compared with.
-    other_fields: BTreeMap<usize, Operand>,
+    /// By the start of such a marker, the fields that it is compared with.
+    other_fields: BTreeMap<usize, Vec<Operand>>,
     remaining_step_count: Cell<usize>,
 }
 
@@ -52,7 +52,7 @@ pub(super) fn unify_row_fields(sql: String, values: &[&str]) -> Result<String, S
     let tokens = tokenize_sql(&sql);
     let markers = list_markers(&tokens);
     let is_text = |marker: &&Marker| {
-        (values.get(marker.value_index)).is_some_and(|text| text.starts_with(['"', '[', '{']))
+        (values.get(marker.value_index)).is_some_and(|text| text.starts_with('"'))
     };
     let mut matcher = RowMatcher {
         tokens: &tokens,
@@ -77,7 +77,13 @@ pub(super) fn unify_row_fields(sql: String, values: &[&str]) -> Result<String, S
         format!("${}", markers[index].value_index + 1)
     });
     let (mut texts, mut added_bytes) = (plain_texts.clone(), 0);
-    for (start, other) in matcher.other_fields {
+    for (start, others) in matcher.other_fields {
+        let Ok([other]) = <[_; 1]>::try_from(others) else {
+            return Err(format!(
+                "parameter {}: the string is compared with the fields of several rows, which may differ in type: cast it, as in ?::VARCHAR, or write OR",
+                plain_texts[start].trim().trim_start_matches('$')
+            ));
+        };
         let range = other.token_range;
         let mut field = join_texts(&tokens[range.clone()], &plain_texts[range]);
         for position in other.field_path {
@@ -90,18 +96,6 @@ pub(super) fn unify_row_fields(sql: String, values: &[&str]) -> Result<String, S
         texts[start] = format!(" CASE WHEN true THEN{}ELSE {field} END ", texts[start]);
     }
     Ok(join_texts(&tokens, &texts))
-}
-
-fn match_brackets(tokens: &[Token]) -> BTreeMap<usize, usize> {
-    let (mut stack, mut closing_indexes) = (Vec::new(), BTreeMap::new());
-    for (index, token) in tokens.iter().enumerate() {
-        match token.text {
-            "(" | "[" | "{" => stack.push(index),
-            ")" | "]" | "}" => closing_indexes.extend(stack.pop().map(|start| (start, index))),
-            _ => {}
-        }
-    }
-    closing_indexes
 }
 
 impl RowMatcher<'_> {
@@ -126,14 +120,7 @@ impl RowMatcher<'_> {
 
     /// The tokens of the column, or of the expression in parentheses, that starts at `start`.
     fn read_operand(&self, start: usize) -> Option<Range<usize>> {
-        let is_name = |index: usize| {
-            self.tokens.get(index).is_some_and(|token| {
-                matches!(token.kind, TokenKind::Word | TokenKind::QuotedIdentifier)
-                    && !is_any(Some(token), OPERAND_STARTS)
-                    && !is_any(Some(token), "null true false")
-                    && !token.text.starts_with(|first: char| first.is_ascii_digit())
-            })
-        };
+        let is_name = |index| is_name(self.tokens.get(index));
         let open_index = start + usize::from(is_any(self.tokens.get(start), "row"));
         let mut end = start + 1;
         if is_any(self.tokens.get(open_index), "(") {
@@ -231,7 +218,10 @@ impl RowMatcher<'_> {
             |range: &Range<usize>| self.text_markers.get(&range.start) == Some(&range.end);
         if is_marker(&range) {
             if depth > 0 && !is_marker(&self.remove_parentheses(other.token_range.clone())) {
-                self.other_fields.entry(range.start).or_insert(other);
+                self.other_fields
+                    .entry(range.start)
+                    .or_default()
+                    .push(other);
             }
             return;
         }

@@ -1,11 +1,10 @@
 //! `POST /v1/sql`.
 
+use std::borrow::Cow;
 use std::sync::Arc;
+use std::time::Duration;
 
-use arrow::array::{
-    ArrayRef, BooleanArray, Decimal128Array, Float64Array, Int64Array, NullArray, RecordBatch,
-    StringArray,
-};
+use arrow::array::{ArrayRef, BooleanArray, NullArray, RecordBatch, StringArray};
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, Field, Schema};
 use arrow::error::ArrowError;
 use arrow::ipc::writer::StreamWriter;
@@ -25,10 +24,13 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 
 use super::HttpError;
+use super::column_types::apply_column_types;
 use super::keyed_request::{convert_key_value, needs_expected_type};
-use super::list_parameters::{cast_searched_arrays, is_nested};
-use super::nested_types::{bind_nested_values, check_string_items};
-use super::parameter_probe::{MAX_PROBE_COUNT, format_probe, is_number, remove_quoted_numbers};
+use super::markers::is_nested;
+use super::numbers::{
+    MAX_EXACT_DIGIT_COUNT, convert_long_number, convert_number, is_long_number, is_number,
+    remove_quoted_numbers,
+};
 use super::row_parameters::unify_row_fields;
 use crate::protocol::EXECUTION_HEADER;
 use crate::{
@@ -43,8 +45,6 @@ const MAX_INLINE_JSON_ROWS: usize = 1000;
 const JSON_THREAD_COUNT: usize = 3;
 /// A client that does not read holds several chunks, which no budget counts.
 const JSON_CHUNK_BYTES: usize = 1 << 20;
-/// A number with at most this many digits converts between DECIMAL and DOUBLE without loss.
-const MAX_EXACT_DIGIT_COUNT: usize = f64::DIGITS as usize;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -77,6 +77,10 @@ pub(super) async fn execute_sql(
             .and_then(|value| value.to_str().ok())
             .is_some_and(|value| value.contains(media_type))
     };
+    // `parse_json_request` relies on a committed key, which must not expire before the execution.
+    let _key_pin = (context.idempotency_key.as_ref())
+        .map(|key| backend.pin_key(key, Duration::ZERO))
+        .transpose()?;
     let (sql, parameters) = if names_type(header::CONTENT_TYPE, JSON_TYPE) {
         parse_json_request(&*backend, &mut context, &body).await?
     } else {
@@ -137,60 +141,34 @@ async fn parse_json_request(
     }
     let values = Vec::from_iter(request.parameters.iter().map(|raw_value| raw_value.get()));
     let keyed_sql = (context.idempotency_key.is_some()).then(|| request.sql.clone());
-    request.sql = cast_searched_arrays(request.sql, &values);
-    request.sql = unify_row_fields(request.sql, &values).map_err(HttpError::invalid)?;
-    let is_long_number =
-        |text: &str| is_number(text) && convert_number(text, MAX_EXACT_DIGIT_COUNT).is_none();
-    let (mut expected_types, mut probe_sql) = (Vec::new(), None);
+    let mut bound_values = Vec::from_iter(values.iter().map(|text| Cow::Borrowed(*text)));
+    // A duplicate does not run, and an earlier release may have accepted its parameters.
+    if !(context.idempotency_key.as_ref()).is_some_and(|key| backend.has_key(key)) {
+        request.sql = apply_column_types(backend, context, request.sql, &mut bound_values).await?;
+        request.sql = unify_row_fields(request.sql, &values).map_err(HttpError::invalid)?;
+    }
+    let (mut expected_types, mut unquoted_sql) = (Vec::new(), None);
     if values.iter().any(|text| is_long_number(text)) {
-        probe_sql = remove_quoted_numbers(&request.sql);
-        let sql = probe_sql.as_ref().unwrap_or(&request.sql);
+        unquoted_sql = remove_quoted_numbers(&request.sql);
+        let sql = unquoted_sql.as_ref().unwrap_or(&request.sql);
         let description = match backend.describe(context, sql).await {
-            Err(RequestError::Invalid(_)) if probe_sql.take().is_some() => {
+            Err(RequestError::Invalid(_)) if unquoted_sql.take().is_some() => {
                 backend.describe(context, &request.sql).await?
             }
             result => result?,
         };
         expected_types = list_parameter_types(&description);
     }
-    // DuckDB describes no type after a parameter in arithmetic. As a DECIMAL, an identifier would
-    // make it cast a text column.
-    let untyped_values =
-        (expected_types.iter_mut().zip(&values).enumerate()).filter(|(_, (data_type, text))| {
-            data_type.is_null() && is_long_number(text) && is_integer(text)
-        });
-    let untyped_values = Vec::from_iter(untyped_values.take(MAX_PROBE_COUNT));
-    for (index, (expected_type, _)) in untyped_values {
-        let sql = format_probe(probe_sql.as_ref().unwrap_or(&request.sql), &values, index);
-        match backend.describe(context, &sql).await {
-            Ok(description) => {
-                if let [field] = &description.parameter_schema.fields()[..]
-                    && field.data_type().is_string()
-                {
-                    *expected_type = field.data_type().clone();
-                }
-            }
-            Err(RequestError::Invalid(_)) => break,
-            Err(error) => return Err(error.into()),
-        }
-    }
-    check_string_items(backend, context, &request.sql, &values).await?;
-    let literals;
-    (request.sql, literals) = bind_nested_values(backend, context, request.sql, &values).await?;
-    let (fields, columns): (Vec<_>, Vec<_>) = (literals.into_iter().enumerate())
-        .map(|(index, literal)| {
-            let Some(text) = literal else {
-                let expected_type = expected_types.get(index);
-                return convert_parameter(index, values[index], expected_type, probe_sql.is_some());
-            };
-            let column: ArrayRef = Arc::new(StringArray::from(vec![text]));
-            Ok((Field::new(index.to_string(), DataType::Utf8, true), column))
+    let has_quoted_numbers = unquoted_sql.is_some();
+    let (fields, columns): (Vec<_>, Vec<_>) = (bound_values.iter().enumerate())
+        .map(|(index, text)| {
+            convert_parameter(index, text, expected_types.get(index), has_quoted_numbers)
         })
         .collect::<Result<_, _>>()?;
     let batch = RecordBatch::try_new(Arc::new(Schema::new(fields)), columns);
     let batch = batch.map_err(HttpError::invalid)?;
     if let Some(sql) = keyed_sql {
-        let is_described = !expected_types.is_empty() && probe_sql.is_none() && sql == request.sql;
+        let is_described = !expected_types.is_empty() && !has_quoted_numbers && sql == request.sql;
         if !is_described && values.iter().any(|text| needs_expected_type(text)) {
             expected_types = match backend.describe(context, &sql).await {
                 Err(RequestError::Invalid(_)) => Vec::new(),
@@ -214,10 +192,6 @@ async fn parse_json_request(
 fn list_parameter_types(description: &Description) -> Vec<DataType> {
     let fields = description.parameter_schema.fields();
     Vec::from_iter(fields.iter().map(|field| field.data_type().clone()))
-}
-
-fn is_integer(number_text: &str) -> bool {
-    !number_text.contains(['.', 'e', 'E'])
 }
 
 fn convert_parameter(
@@ -251,54 +225,6 @@ fn convert_parameter(
         metadata.insert("ARROW:extension:name".to_owned(), "arrow.json".to_owned());
     }
     Ok((field, column))
-}
-
-/// Gives a number the type of the same SQL literal. `None` if it has over `max_digit_count` digits.
-fn convert_number(text: &str, max_digit_count: usize) -> Option<ArrayRef> {
-    if let Ok(integer) = text.parse::<i64>() {
-        return Some(Arc::new(Int64Array::from(vec![integer])));
-    }
-    let mantissa = text.split(['e', 'E']).next().unwrap_or(text);
-    let digit_count = mantissa.bytes().filter(u8::is_ascii_digit).count();
-    let has_leading_zero = mantissa.trim_start_matches('-').starts_with("0.");
-    if digit_count - usize::from(has_leading_zero) > max_digit_count {
-        return None;
-    }
-    if mantissa.len() < text.len() {
-        let double = text.parse::<f64>().ok().filter(|value| value.is_finite())?;
-        return Some(Arc::new(Float64Array::from(vec![double])));
-    }
-    let (integer, fraction) = text.split_once('.').unwrap_or((text, ""));
-    let digits = format!("{integer}{fraction}").parse::<i128>().ok()?;
-    // DuckDB multiplies with 18 digits unless an operand has more.
-    let precision = match digit_count > MAX_EXACT_DIGIT_COUNT {
-        true => digit_count.clamp(19, DECIMAL128_MAX_PRECISION.into()),
-        false => digit_count,
-    };
-    let decimal = Decimal128Array::from(vec![digits]);
-    Some(Arc::new(
-        (decimal.with_precision_and_scale(precision as u8, fraction.len() as i8)).ok()?,
-    ))
-}
-
-/// DuckDB casts text to the type of its context without an intermediate rounding, but it rounds a
-/// fraction to an integer or a DECIMAL. It describes no type in arithmetic, nor after such a parameter.
-fn convert_long_number(
-    text: &str,
-    expected_type: Option<&DataType>,
-    has_quoted_numbers: bool,
-) -> Option<ArrayRef> {
-    let known_type = expected_type.filter(|data_type| !data_type.is_null());
-    let is_integer = is_integer(text);
-    let is_text_exact = known_type
-        .is_some_and(|data_type| is_integer || !data_type.is_numeric() || data_type.is_floating());
-    let convert_to_text = || Arc::new(StringArray::from(vec![text])) as ArrayRef;
-    if is_text_exact {
-        return Some(convert_to_text());
-    }
-    // Text would compare with a quoted number as text.
-    let may_be_text = is_integer && !has_quoted_numbers;
-    convert_number(text, DECIMAL128_MAX_PRECISION.into()).or(may_be_text.then(convert_to_text))
 }
 
 /// A reader takes a stream that ends between two messages for complete. So each chunk ends with the
