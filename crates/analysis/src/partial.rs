@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use pagelayer_aggregate::{MergeFunction, TextOrder};
 use pagelayer_engine_protocol::types::TableName;
 
 use crate::data_type::DataType;
@@ -31,6 +32,8 @@ pub struct PartialQuery {
     regrouping: Option<SelectList>,
     /// The select list that merges partial rows.
     merge: SelectList,
+    /// One for each state.
+    merge_functions: Vec<MergeFunction>,
 }
 
 /// Some stored columns of a table.
@@ -64,6 +67,20 @@ pub fn get_transport_type(data_type: &DataType) -> Result<DataType> {
             "a group or an aggregate of type {data_type}"
         ))),
         _ => Ok(data_type.clone()),
+    }
+}
+
+fn get_native_merge(state: &Call) -> MergeFunction {
+    // The texts of times and of UUIDs are in the order of their values.
+    let order = match &state.data_type {
+        DataType::HugeInt => TextOrder::Integer,
+        DataType::Enum(values) => TextOrder::Enum(values.clone()),
+        _ => TextOrder::Bytes,
+    };
+    match &*state.function {
+        "min" | "bool_and" => MergeFunction::Min(order),
+        "max" | "bool_or" => MergeFunction::Max(order),
+        _ => MergeFunction::Sum,
     }
 }
 
@@ -208,6 +225,7 @@ impl PartialQuery {
                 keys: list_input_names(0..keys.len()),
                 states: merge_states(keys.len())?,
             },
+            merge_functions: states.iter().map(get_native_merge).collect(),
         };
         Ok((query, window))
     }
@@ -219,6 +237,15 @@ impl PartialQuery {
 
     pub fn get_dimensions(&self) -> &[TableRead] {
         &self.dimensions
+    }
+
+    pub fn get_key_count(&self) -> usize {
+        self.merge.keys.len()
+    }
+
+    /// How each state merges.
+    pub fn get_merge_functions(&self) -> &[MergeFunction] {
+        &self.merge_functions
     }
 
     pub fn has_time_column(&self) -> bool {
@@ -266,6 +293,17 @@ impl PartialQuery {
         leaves: &[Range<u64>],
         bucket_shift: u32,
     ) -> String {
+        self.get_bucket_sql(table, leaves, bucket_shift, TimeRange::ALL)
+    }
+
+    /// Like `get_fill_sql`, for the stored rows in `times`.
+    pub fn get_bucket_sql(
+        &self,
+        table: &TableName,
+        leaves: &[Range<u64>],
+        bucket_shift: u32,
+        times: TimeRange,
+    ) -> String {
         assert!(!leaves.is_empty(), "a fill needs a leaf");
         assert!(leaves.is_sorted_by(|left, right| left.end <= right.start));
         let row_ids = leaves[0].start..leaves[leaves.len() - 1].end;
@@ -273,7 +311,7 @@ impl PartialQuery {
         let mut groups = vec![format!("CAST({} AS BIGINT)", format_leaf_index(leaves, 0))];
         let mut extremes = Vec::new();
         if let Some((column, data_type)) = &self.time_column {
-            conditions.push(format!("{column} IS NOT NULL"));
+            conditions.push(TimeSet::from(times).format_condition(column, data_type));
             groups.push(format_bucket(column, data_type, bucket_shift));
             extremes = vec![("min", &**column), ("max", &**column)];
         }

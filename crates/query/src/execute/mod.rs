@@ -146,6 +146,18 @@ impl Executor {
         Ok(Execution::new(connection, slot, true))
     }
 
+    /// Like `start_background_execution`, but it takes no slot, so the caller bounds its concurrency.
+    pub async fn start_scan_execution(
+        &self,
+        snapshot: &Arc<Snapshot>,
+        settings: &Settings,
+        name: &str,
+    ) -> Result<Execution> {
+        let mut connection = self.get_engine(snapshot).await?.connect(settings).await?;
+        connection.start_background_query(name)?;
+        Ok(Execution::without_slot(connection))
+    }
+
     /// An execution for generated statements in `worker`. It takes no slot, so the caller bounds its
     /// concurrency. `settings` must name no object of a snapshot.
     pub async fn start_worker_execution(
