@@ -54,11 +54,10 @@ def test_explanation_quotes_no_query_of_another_token(cluster):
         QueryClient(cluster),
         create_client(cluster, "a", "--allow=main.allowed"),
     )
-    # The hashes take seconds of CPU time, so that the query is analysed.
     sql = """SELECT sum(replace(text, '{}', '')::INT) + {} FROM query_table('{}')
         WHERE ts > now() - INTERVAL 1 DAY AND md5(md5(md5(md5(id::VARCHAR)))) <> text"""
     client.send(sql.format("secret", 0, "secrets"))
     for index in range(5):
         assert "secret7" in get_error(client, sql.format("x", index, "secrets"))
     execution = limited_client.send(sql.format("x", 0, "allowed"))["execution"]
-    assert execution == "full: similar queries have gained nothing from reuse"
+    assert execution.startswith("full: ") and "secret" not in execution

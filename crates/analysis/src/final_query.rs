@@ -38,11 +38,6 @@ impl TableInput {
 }
 
 impl Decomposition {
-    /// The stored tables that the merge reads besides the partial rows.
-    pub fn list_joined_tables(&self) -> Vec<TableName> {
-        Vec::from_iter(self.plan.list_reads().into_keys())
-    }
-
     pub fn to_final_query(&self) -> Result<FinalQuery> {
         let mut plan = self.plan.clone();
         let (types, mut tables) = (list_column_types(&mut plan), Vec::new());
@@ -67,11 +62,6 @@ impl Decomposition {
             sql: plan.format_sql(&sources)?,
             tables,
         })
-    }
-
-    /// Like [`Self::to_final_query`], for an engine that has the joined tables.
-    pub fn to_merge_sql(&self) -> Result<String> {
-        self.to_sql(&list_input_sources(self.scans.len()))
     }
 }
 

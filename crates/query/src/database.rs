@@ -60,6 +60,7 @@ impl Database {
                 tokio::time::sleep(MAINTENANCE_INTERVAL).await;
                 self.executor.admission.advance_time();
                 (self.executor.engines).enforce_limits(follower.get_known_latest());
+                (self.executor.recent_snapshots).close_unused(follower.get_known_latest());
                 for snapshot_id in self.snapshots.remove_closed() {
                     self.planner.cache.remove_snapshot(snapshot_id);
                 }

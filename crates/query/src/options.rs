@@ -130,6 +130,11 @@ impl Options {
         self.get_query_bytes() / 16
     }
 
+    /// The memory for the rows of the small tables that final statements join.
+    pub(crate) fn get_joined_table_bytes(&self) -> u64 {
+        self.get_query_bytes() / 128
+    }
+
     pub(crate) fn get_thread_count(&self) -> usize {
         (self
             .engine_threads
@@ -144,7 +149,10 @@ impl Options {
 
     /// The memory of all engines together.
     pub(crate) fn get_engine_bytes(&self) -> u64 {
-        self.get_query_bytes() - self.get_layout_bytes() - self.get_result_bytes()
+        self.get_query_bytes()
+            - self.get_layout_bytes()
+            - self.get_joined_table_bytes()
+            - self.get_result_bytes()
     }
 
     /// The memory that is not for the caches.

@@ -1,4 +1,5 @@
-//! Runs the host's frequent queries on a new snapshot (journal/publication-readiness.md).
+//! Maintains the cells, and runs the host's other frequent queries, on a new snapshot
+//! (journal/publication-readiness.md).
 //!
 //! The publication waits for at most `--warm-up-time`. The remaining queries then run on fewer
 //! cores, and are cancelled after a fixed time.
@@ -7,7 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::future::{OptionFuture, join_all};
 use pagelayer_core::SnapshotId;
 use pagelayer_frontend::{RequestError, Result};
 use parking_lot::Mutex;
@@ -18,6 +19,7 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::engines::can_change_priority;
 use crate::execute::{Query, Requester};
 use crate::plan::Planner;
+use crate::snapshot::Snapshot;
 
 /// They mostly wait for pages.
 const BACKGROUND_QUERIES_PER_CORE: usize = 2;
@@ -93,23 +95,41 @@ impl Warmer {
         let planner = &self.planner;
         let snapshot = &(planner.executor.snapshots.open_snapshot(snapshot_id).await)
             .map_err(|error| RequestError::Unavailable(error.to_string()))?;
-        let instance = planner.executor.get_engine(snapshot).await?;
-        // The first statement makes the guard load the views and macros. Every client needs that and
-        // the open database, so they get the normal priority.
-        let query = Query::new("SELECT 1".into(), Arc::default(), None, Default::default())?;
-        let open = planner.try_answer(snapshot, &query, &Requester::WarmUp);
-        drop(
-            tokio::join!(
-                open,
-                snapshot.get_catalog(),
-                planner.cells.prepare_snapshot(snapshot)
-            )
-            .0?,
-        );
-        self.is_opening.store(false, Ordering::Relaxed);
-        if self.warm_up_time.is_zero() || planner.executor.admission.is_overloaded() {
-            return Ok(());
-        }
+        planner.executor.recent_snapshots.record_use(snapshot);
+        let open = async {
+            let open_engine = async {
+                if !planner.executor.is_engine_in_demand() {
+                    return Ok(None);
+                }
+                // The first statement makes the guard load the views and macros. Every client needs
+                // that and the open database, so they get the normal priority.
+                let query =
+                    Query::new("SELECT 1".into(), Arc::default(), None, Default::default())?;
+                let execution =
+                    (planner.executor).start_execution(snapshot, &query, &Requester::WarmUp);
+                execution.await?.1.release();
+                planner.executor.get_engine(snapshot).await.map(Some)
+            };
+            let instance = tokio::join!(open_engine, snapshot.get_catalog()).0?;
+            self.is_opening.store(false, Ordering::Relaxed);
+            if !self.warm_up_time.is_zero() && !planner.executor.admission.is_overloaded() {
+                let queries = self.run_queries(snapshot, readiness);
+                let lower_priority = instance
+                    .as_ref()
+                    .map(|instance| instance.run_in_background(readiness.cancelled()));
+                tokio::select! {
+                    biased;
+                    () = async { OptionFuture::from(lower_priority).await; std::future::pending().await } => {}
+                    () = queries => {}
+                }
+            }
+            Ok(())
+        };
+        tokio::join!(open, planner.cells.prepare_snapshot(snapshot)).0
+    }
+
+    async fn run_queries(&self, snapshot: &Arc<Snapshot>, readiness: &CancellationToken) {
+        let planner = &self.planner;
         let core_count = std::thread::available_parallelism().map_or(1, usize::from);
         let foreground_count = core_count.div_ceil(CORES_PER_FOREGROUND_QUERY);
         let worker_count = match can_change_priority() {
@@ -131,14 +151,9 @@ impl Warmer {
                 metrics::counter!("pagelayer_query_warm_up_queries_total").increment(1);
             }
         };
-        let run_queries = async {
-            let workers = join_all((0..worker_count).map(&run_worker));
-            let result = timeout(self.warm_up_time.saturating_mul(TIMEOUT_FACTOR), workers).await;
-            metrics::counter!("pagelayer_query_warm_up_timeouts_total")
-                .increment(result.is_err().into());
-            readiness.cancel();
-        };
-        tokio::join!(biased; instance.run_in_background(readiness.cancelled()), run_queries);
-        Ok(())
+        let workers = join_all((0..worker_count).map(&run_worker));
+        let result = timeout(self.warm_up_time.saturating_mul(TIMEOUT_FACTOR), workers).await;
+        metrics::counter!("pagelayer_query_warm_up_timeouts_total")
+            .increment(result.is_err().into());
     }
 }

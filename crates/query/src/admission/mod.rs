@@ -185,6 +185,10 @@ impl Admission {
 }
 
 impl Slot {
+    pub fn get_requester(&self) -> &Requester {
+        &self.requester
+    }
+
     /// Lets another query run until [`Self::resume`].
     pub fn suspend(&mut self) {
         self.permit = None;

@@ -80,15 +80,6 @@ impl Cells {
         self.dimensions.is_stable(table)
     }
 
-    /// Whether the cells of one of `scans` are being computed or maintained.
-    pub fn is_filling(&self, scans: &[FactScan]) -> bool {
-        let now = get_current_instant();
-        self.store.list_templates().iter().any(|template| {
-            scans.iter().any(|scan| scan.query == template.key.query)
-                && template.demand.lock().check_active(now).is_ok()
-        })
-    }
-
     /// Returns the partial rows of `scan.window`, in the columns and types of `get_scan_sql`: one row
     /// for each distinct key, and none if no stored row qualifies. `settings` are those on which the
     /// query's result depends.

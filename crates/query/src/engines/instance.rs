@@ -14,12 +14,12 @@ use parking_lot::Mutex;
 use tokio::sync::{SetOnce, watch};
 use tokio::time::Instant;
 
-use super::cpu_meter::{CostTimer, CpuMeter, read_cpu_time};
 use super::crashes::CrashRecorder;
 use super::identity::EngineId;
 use super::launch::LaunchedEngine;
 use super::overrun::Overrun;
 use super::priority::{BulkPolicy, EngineClass, set_priority};
+use super::threads::read_cpu_time;
 use super::watchdog::wait_for_hang;
 use crate::snapshot::Snapshot;
 
@@ -38,7 +38,6 @@ pub struct Instance {
     open_result: SetOnce<Result<()>>,
     kill_reason: OnceLock<RequestError>,
     crash_recorder: CrashRecorder,
-    cpu_meter: Arc<CpuMeter>,
     /// The most recently used is last.
     idle_connections: Mutex<Vec<(Settings, ReaderConnection)>>,
     last_use: Mutex<Instant>,
@@ -89,7 +88,6 @@ impl Instance {
             open_result: SetOnce::new(),
             kill_reason: OnceLock::new(),
             crash_recorder: CrashRecorder::new(engine.process.clone()),
-            cpu_meter: CpuMeter::new(engine.process.clone()),
             idle_connections: Mutex::default(),
             last_use: Mutex::new(Instant::now()),
             is_background: Mutex::default(),
@@ -322,15 +320,6 @@ impl Drop for Instance {
 }
 
 impl Connection {
-    pub fn start_cost_timer(&self) -> CostTimer {
-        self.instance.cpu_meter.start_timer()
-    }
-
-    pub fn open_sibling(&self) -> impl Future<Output = Result<Self>> + use<> {
-        let (instance, settings) = (self.instance.clone(), self.settings.clone());
-        async move { instance.connect(&settings).await }
-    }
-
     /// See [`ReaderConnection::start_background_query`].
     pub fn start_background_query(&mut self, name: &str) -> Result<()> {
         Ok(self.inner.start_background_query(name)?)
@@ -351,7 +340,6 @@ impl Connection {
         request: ReaderRequest,
         streams: &[Rows],
     ) -> Result<(ReaderReply, Vec<Rows>)> {
-        let _call = self.instance.cpu_meter.start_call();
         let result = self.inner.call(request, streams).await;
         self.instance.convert_result(result).await
     }

@@ -3,7 +3,6 @@
 //! - An engine is idle when only this table refers to it. Closing an idle one costs only time.
 //! - A busy engine is ended only for lack of memory, or because it does not respond.
 
-mod cpu_meter;
 mod crashes;
 mod identity;
 mod instance;
@@ -22,7 +21,6 @@ use pagelayer_core::SnapshotId;
 use pagelayer_frontend::{RequestError, Result};
 use parking_lot::Mutex;
 
-pub use self::cpu_meter::{Cost, CostTimer};
 pub use self::crashes::SHARED_QUARANTINE;
 use self::identity::EngineId;
 pub use self::identity::Worker;
@@ -50,6 +48,8 @@ pub struct EngineTable {
     instances: Mutex<Instances>,
     /// An initialized process for the next snapshot.
     spare: Mutex<Option<LaunchedEngine>>,
+    /// The newest snapshot that has had an engine.
+    newest_started_id: Mutex<Option<SnapshotId>>,
 }
 
 type Instances = BTreeMap<EngineId, Arc<Instance>>;
@@ -86,6 +86,7 @@ impl EngineTable {
             options,
             instances: Mutex::default(),
             spare: Mutex::default(),
+            newest_started_id: Mutex::default(),
         }
     }
 
@@ -133,16 +134,6 @@ impl EngineTable {
         metrics::gauge!("pagelayer_query_spare_engines").set(u8::from(self.spare.lock().is_some()));
     }
 
-    pub fn record_use(&self, snapshot_id: SnapshotId) {
-        if let Some(instance) = self
-            .instances
-            .lock()
-            .get(&EngineId::Snapshot(snapshot_id, EngineClass::Interactive))
-        {
-            instance.record_use();
-        }
-    }
-
     /// `None` if `snapshot` is older than `latest_id`, and too many engines are busy.
     pub fn get_or_start(
         &self,
@@ -176,7 +167,10 @@ impl EngineTable {
             && close_idle_instance(&mut instances, latest_id, false)
         {}
         // The replacement of a failed engine is a new process, since the spare may have the same fault.
-        let spare = (self.spare.lock().take_if(|_| Some(snapshot.id) > latest_id))
+        let mut newest_id = self.newest_started_id.lock();
+        let is_first = Some(snapshot.id) > *newest_id && Some(snapshot.id) >= latest_id;
+        *newest_id = Some(snapshot.id).max(*newest_id);
+        let spare = (self.spare.lock().take_if(|_| is_first))
             .filter(|spare| !spare.engine.process.has_exited());
         self.record_spare_count();
         let launched = spare.map_or_else(|| self.launch_snapshot_engine(), Ok)?;

@@ -7,8 +7,7 @@ use pagelayer_engine_client::EngineProcess;
 use rustix::process::{RawPid, getpriority_process, setpriority_pgrp, setpriority_process};
 use tokio::time::Instant;
 
-use super::cpu_meter::read_cpu_time;
-use super::threads::{has_runnable_thread, list_thread_ids};
+use super::threads::{has_runnable_thread, list_thread_ids, read_cpu_time};
 
 const LOWEST_PRIORITY: i32 = 19;
 /// A thread gets a tenth of the weight of a normal one, so other programs cannot starve it.

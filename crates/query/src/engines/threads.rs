@@ -1,5 +1,7 @@
 //! The threads of a process, as `/proc` shows them. A process that has exited has none.
 
+use std::time::Duration;
+
 use pagelayer_engine_client::EngineProcess;
 use rustix::process::{Pid, RawPid};
 
@@ -25,4 +27,19 @@ pub fn count_runnable_threads(process_ids: &[Pid], max_count: usize) -> usize {
     (paths.flat_map(std::fs::read_to_string).filter(is_runnable))
         .take(max_count)
         .count()
+}
+
+/// The user and system time of all threads. `None` once the process has exited.
+pub fn read_cpu_time(engine: &EngineProcess) -> Option<Duration> {
+    let (process_id, mut clock_id) = (engine.get_id()?.as_raw_pid(), 0);
+    let mut time = libc::timespec {
+        tv_sec: 0,
+        tv_nsec: 0,
+    };
+    // SAFETY: each call writes only to its last argument, which is valid.
+    let is_read = unsafe {
+        libc::clock_getcpuclockid(process_id, &mut clock_id) == 0
+            && libc::clock_gettime(clock_id, &mut time) == 0
+    };
+    is_read.then(|| Duration::new(time.tv_sec as u64, time.tv_nsec as u32))
 }

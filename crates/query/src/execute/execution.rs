@@ -11,13 +11,13 @@ use pagelayer_frontend::{Description, ExecutionKind, ExecutionReport, RequestErr
 
 use super::query::Query;
 use crate::admission::Slot;
-use crate::engines::{Connection, CostTimer, Instance};
+use crate::engines::{Connection, Instance};
 
 /// Any number of engine calls under one execution slot. Dropping it cancels its statement and
 /// discards its connection.
 pub struct Execution {
     connection: Connection,
-    /// `None` for a sibling, and in a worker.
+    /// `None` if its creator bounds the concurrency.
     slot: Option<Slot>,
     has_open_result: bool,
     /// The connection has no state but its first settings.
@@ -175,7 +175,6 @@ impl Execution {
     }
 
     /// Like `run_generated_query`, in a worker, for a SELECT that reads only its inputs and recurs.
-    #[allow(dead_code)]
     pub async fn run_prepared_query(
         &mut self,
         sql: String,
@@ -203,22 +202,21 @@ impl Execution {
         }
     }
 
-    pub fn start_cost_timer(&self) -> CostTimer {
-        self.connection.start_cost_timer()
+    /// Later generated statements derive from `client_sql`. See [`super::CrashSuspect::Rewrite`].
+    pub fn start_rewritten_query(&mut self, client_sql: &str) -> Result<()> {
+        self.connection.start_rewritten_query(client_sql)
     }
 
-    /// A second connection with the same settings, which works under this slot.
-    pub fn open_sibling(&self) -> impl Future<Output = Result<Self>> + use<> {
-        let connection = self.connection.open_sibling();
-        async move { connection.await.map(Self::without_slot) }
+    /// Its later calls run in `slot`.
+    pub fn set_slot(&mut self, slot: Option<Slot>) {
+        self.slot = slot;
     }
 
-    /// Cancels this connection's statement, and continues on the connection of `sibling`.
-    pub fn switch_to_sibling(&mut self, sibling: Self) {
-        *self = Self {
-            slot: self.slot.take(),
-            ..sibling
-        };
+    /// Like [`Self::release`], but the caller keeps the slot.
+    pub fn into_slot(mut self) -> Option<Slot> {
+        let slot = self.slot.take();
+        self.release();
+        slot
     }
 
     async fn buffer_rows(

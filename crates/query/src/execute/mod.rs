@@ -2,14 +2,18 @@
 
 mod execution;
 mod query;
+mod recent_snapshots;
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use pagelayer_frontend::{RequestError, Result};
+use parking_lot::Mutex;
+use tokio::time::Instant;
 
 pub use self::execution::{Classification, Execution, Output};
 pub use self::query::{Query, SharedWork};
+use self::recent_snapshots::RecentSnapshots;
 pub use crate::admission::Requester;
 use crate::admission::{Admission, Slot};
 use crate::engines::{Connection, EngineClass, EngineTable, Instance, Settings, Worker};
@@ -18,11 +22,17 @@ use crate::registry::ActivityState;
 use crate::snapshot::{Snapshot, SnapshotTable};
 
 const ENGINE_POLL_INTERVAL: Duration = Duration::from_millis(5);
+/// Starting an engine for each snapshot costs about 200 ms of CPU time. Without one, the first query
+/// that needs it waits for half of that.
+const ENGINE_DEMAND_TIMEOUT: Duration = Duration::from_secs(60);
 
 pub struct Executor {
     pub admission: Arc<Admission>,
     pub engines: EngineTable,
     pub snapshots: Arc<SnapshotTable>,
+    pub recent_snapshots: RecentSnapshots,
+    /// When a client last took a connection to the engine of a snapshot.
+    last_engine_use: Mutex<Option<Instant>>,
     /// Orders the queries that wait for an engine.
     engine_queue: tokio::sync::Mutex<()>,
 }
@@ -49,6 +59,8 @@ impl Executor {
         Self {
             admission: Admission::new(&options),
             engines: EngineTable::new(options),
+            recent_snapshots: RecentSnapshots::default(),
+            last_engine_use: Mutex::default(),
             engine_queue: Default::default(),
             snapshots,
         }
@@ -83,27 +95,50 @@ impl Executor {
         self.engines.get_or_start(snapshot, class, latest_id)
     }
 
-    /// A query holds no slot while it waits for an engine.
-    async fn acquire_engine(
+    /// Returns `slot` once it is not suspended, or a new slot.
+    pub async fn resume_slot(
         &self,
-        snapshot: &Arc<Snapshot>,
+        slot: Option<Slot>,
         query: &Query,
         requester: &Requester,
-    ) -> Result<(Arc<Instance>, Slot)> {
-        let mut slot = self
-            .admission
-            .acquire_slot(requester, query.template_hash)
-            .await?;
-        let class = get_engine_class(slot.is_bulk);
-        if let Some(instance) = self.try_get_engine(snapshot, class)? {
-            return Ok((instance, slot));
+    ) -> Result<Slot> {
+        match slot {
+            Some(mut slot) => slot.resume().await.map(|()| slot),
+            None => (self.admission.acquire_slot(requester, query.template_hash)).await,
         }
-        slot.suspend();
-        if let Requester::Client(activity) = requester {
-            activity.set_state(ActivityState::Queued);
+    }
+
+    /// Takes a pooled connection to the engine of `snapshot`. It holds no slot while it waits for one.
+    pub async fn connect_in_slot(
+        &self,
+        snapshot: &Arc<Snapshot>,
+        settings: &Settings,
+        mut slot: Slot,
+    ) -> Result<Execution> {
+        if slot.get_requester().is_client() {
+            *self.last_engine_use.lock() = Some(Instant::now());
         }
-        let instance = self.get_engine(snapshot).await?;
-        slot.resume().await.map(|()| (instance, slot))
+        let instance = match self.try_get_engine(snapshot, get_engine_class(slot.is_bulk))? {
+            Some(instance) => instance,
+            None => {
+                slot.suspend();
+                if let Requester::Client(activity) = slot.get_requester() {
+                    activity.set_state(ActivityState::Queued);
+                }
+                let instance = self.get_engine(snapshot).await?;
+                slot.resume().await.map(|()| instance)?
+            }
+        };
+        Ok(Execution::new(
+            instance.connect(settings).await?,
+            slot,
+            true,
+        ))
+    }
+
+    /// Whether clients have recently needed the engine of a snapshot.
+    pub fn is_engine_in_demand(&self) -> bool {
+        (self.last_engine_use.lock()).is_some_and(|time| time.elapsed() < ENGINE_DEMAND_TIMEOUT)
     }
 
     /// Takes a slot and a pooled connection with the settings of `query`, and authorizes `query` on
@@ -114,19 +149,45 @@ impl Executor {
         query: &Query,
         requester: &Requester,
     ) -> Result<(Classification, Execution)> {
-        let attempt = async || {
-            let (instance, slot) = self.acquire_engine(snapshot, query, requester).await?;
-            let connection = instance.connect(&query.key.settings).await?;
-            let mut execution = Execution::new(connection, slot, true);
+        (self.continue_execution(snapshot, query, requester, None)).await
+    }
+
+    /// Like [`Self::start_execution`], in `slot` if the query has one.
+    pub async fn continue_execution(
+        &self,
+        snapshot: &Arc<Snapshot>,
+        query: &Query,
+        requester: &Requester,
+        slot: Option<Slot>,
+    ) -> Result<(Classification, Execution)> {
+        let attempt = async |slot| {
+            let slot = self.resume_slot(slot, query, requester).await?;
+            let mut execution = (self.connect_in_slot(snapshot, &query.key.settings, slot)).await?;
             Ok((execution.classify(query).await?, execution))
         };
-        match attempt().await {
+        match attempt(slot).await {
             // The engine had exited before this query ran.
             Err(RequestError::Unavailable(_)) if snapshot.check_lease().await.is_ok() => {
-                attempt().await
+                attempt(None).await
             }
             result => result,
         }
+    }
+
+    /// An execution for a generated statement that reads `snapshot` under the default settings.
+    /// It runs in the slot of its caller.
+    pub async fn start_internal_execution(
+        &self,
+        snapshot: &Arc<Snapshot>,
+        sql: &str,
+    ) -> Result<Execution> {
+        let connection = self
+            .get_engine(snapshot)
+            .await?
+            .connect(&Arc::default())
+            .await?;
+        let mut execution = Execution::without_slot(connection);
+        execution.start_rewritten_query(sql).map(|()| execution)
     }
 
     /// An execution for generated statements that no request waits for. After they have crashed an

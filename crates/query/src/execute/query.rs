@@ -48,6 +48,11 @@ pub trait SharedWork: Send + Sync {
 }
 
 impl Query {
+    /// Whether any cache may have work for it.
+    pub fn can_reuse(&self) -> bool {
+        self.may_reuse && self.input_tables.is_empty()
+    }
+
     pub fn get_forwarding_time(&self) -> Option<Timestamp> {
         self.shared_work.as_ref()?.get_forwarding_time()
     }

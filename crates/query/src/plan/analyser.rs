@@ -1,23 +1,57 @@
 //! Gets a query's typed plan from its engine, with its times evaluated and its bounds resolved.
 
+use std::sync::Arc;
+
 use pagelayer_analysis::{OffsetRequest, Offsets, Plan, Result, Unsupported, is_aligned_zone};
+use pagelayer_engine_protocol::reader::Determinism;
 use pagelayer_reuse::read_stored_values;
 use quick_cache::sync::Cache;
 
 use super::statements::{convert_error, query_batch};
+use super::unique_keys::UniqueKeys;
 use crate::engines::Settings;
 use crate::execute::{Execution, Query};
+use crate::snapshot::Snapshot;
 
 const MAX_OFFSET_TABLE_COUNT: usize = 4096;
 /// Each takes about a millisecond. Further bounds stay as the client wrote them.
 const MAX_OFFSET_REQUEST_COUNT: usize = 16;
 
-pub struct Analyser {
+#[derive(Default)]
+pub struct PlanCache {
+    analyser: Analyser,
+    unique_keys: UniqueKeys,
+}
+
+impl PlanCache {
+    pub async fn find_plan(&self, _: &Arc<Snapshot>, _: &Query) -> Option<Result<Analysis>> {
+        None
+    }
+
+    /// `execution` reads `snapshot`, and has classified `query` as having `determinism`.
+    pub async fn analyse_query(
+        &self,
+        execution: &mut Execution,
+        snapshot: &Arc<Snapshot>,
+        query: &Query,
+        determinism: Determinism,
+    ) -> Result<Analysis> {
+        let mut analysis = (self.analyser.analyse_query(execution, query, determinism)).await?;
+        (self.unique_keys)
+            .remove_unused_joins(execution, snapshot, &mut analysis.plan)
+            .await;
+        Ok(analysis)
+    }
+}
+
+struct Analyser {
     offsets: Cache<(Settings, OffsetRequest), Option<Offsets>>,
 }
 
 pub struct Analysis {
     pub plan: Plan,
+    /// It is not volatile.
+    pub determinism: Determinism,
     /// Those of the client's query, as SQL.
     pub column_types: Vec<String>,
     /// The settings on which the plan's result depends.
@@ -34,17 +68,20 @@ fn is_utc_name(zone_name: &str) -> bool {
     )
 }
 
-impl Analyser {
-    pub fn new() -> Self {
+impl Default for Analyser {
+    fn default() -> Self {
         Self {
             offsets: Cache::new(MAX_OFFSET_TABLE_COUNT),
         }
     }
+}
 
-    pub async fn analyse_query(
+impl Analyser {
+    async fn analyse_query(
         &self,
         execution: &mut Execution,
         query: &Query,
+        determinism: Determinism,
     ) -> Result<Analysis> {
         let serialized = execution
             .serialize_plan(query, false)
@@ -109,6 +146,7 @@ impl Analyser {
         let has_converted_bounds = self.resolve_bounds(execution, &mut plan, &settings).await?;
         Ok(Analysis {
             plan,
+            determinism,
             column_types: serialized.column_types,
             settings,
             has_converted_bounds,

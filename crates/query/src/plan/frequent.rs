@@ -140,6 +140,14 @@ impl FrequentQueries {
         });
     }
 
+    pub fn has_template(&self, template_hash: u64) -> bool {
+        self.0.lock().contains_key(&template_hash)
+    }
+
+    pub fn remove_template(&self, template_hash: u64) {
+        self.0.lock().remove(&template_hash);
+    }
+
     pub fn record_duration(&self, template_hash: u64, duration: Duration) {
         if let Some(template) = self.0.lock().get_mut(&template_hash) {
             template.last_duration = duration;

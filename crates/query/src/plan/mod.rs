@@ -5,42 +5,41 @@
 //! - I24: any error of a generated statement leads to the client's SQL, and so to its error.
 
 mod analyser;
-mod decision;
 mod frequent;
 mod gate;
+mod joined_tables;
 mod strategy;
 mod unique_keys;
 
 use std::sync::Arc;
-use std::time::Duration;
 
+use pagelayer_analysis::Unsupported;
 use pagelayer_core::Environment;
 use pagelayer_engine_protocol::frame::Rows;
 use pagelayer_engine_protocol::reader::{Determinism, ReaderStatementKind};
-use pagelayer_frontend::{Description, ExecutionKind, RequestError, Result};
-use parking_lot::Mutex;
+use pagelayer_frontend::{Description, ExecutionKind, Result};
 use tokio::time::Instant;
 
-use self::decision::{Decision, Strategy};
+use self::analyser::{Analysis, PlanCache};
 pub use self::frequent::FrequentQueries;
-use self::gate::{Gate, History};
-use self::strategy::{Reuse, Subject};
-use crate::cache::{CachedResult, ResultCache, is_small_enough};
+use self::gate::Gate;
+use self::strategy::{Failure, Reuse, Subject};
+use crate::cache::{CachedResult, Reservation, ResultCache, is_small_enough};
 use crate::cells::Cells;
 use crate::execute::{Classification, Execution, Executor, Output, Query, Requester};
 use crate::options::Options;
 use crate::snapshot::Snapshot;
 use crate::statements;
 
-const COST_POLL_INTERVAL: Duration = Duration::from_millis(20);
-
 pub struct Planner {
     pub executor: Arc<Executor>,
     pub cache: ResultCache,
     pub frequent_queries: FrequentQueries,
     pub cells: Arc<Cells>,
+    plans: PlanCache,
     reuse: Reuse,
     gate: Gate,
+    is_analysis_forced: bool,
 }
 
 pub enum Attempt {
@@ -49,20 +48,16 @@ pub enum Attempt {
     Classified(Classification, Execution),
 }
 
-struct Answer {
-    rows: Option<Rows>,
-    kind: ExecutionKind,
-    reason: Option<String>,
-}
-
 impl Planner {
     pub fn new(executor: Arc<Executor>, options: &Options, environment: Environment) -> Self {
         let cells = Arc::new(Cells::new(executor.clone(), options));
         Self {
-            executor,
             cache: ResultCache::new(options.get_cache_bytes(), environment),
             frequent_queries: FrequentQueries::default(),
-            reuse: Reuse::new(cells.clone(), options),
+            plans: PlanCache::default(),
+            reuse: Reuse::new(executor.clone(), cells.clone(), options),
+            executor,
+            is_analysis_forced: options.reuse_min_rows == 0,
             cells,
             gate: Gate::default(),
         }
@@ -99,254 +94,223 @@ impl Planner {
         query: &Query,
         requester: &Requester,
     ) -> Result<Attempt> {
-        let may_reuse = query.may_reuse && query.input_tables.is_empty();
-        let finish = |output: Output, kind: ExecutionKind, reason: Option<String>, is_cached| {
-            if requester.is_client() && may_reuse {
-                let counter_name = match kind {
-                    ExecutionKind::Cached => "pagelayer_query_cache_hits_total",
-                    _ => "pagelayer_query_cache_misses_total",
-                };
-                metrics::counter!(counter_name).increment(1);
-                (self.frequent_queries).record_use(snapshot.id, query, is_cached);
-            }
-            if requester.is_client() {
-                metrics::counter!("pagelayer_query_executions_total", "execution" => kind.as_str())
-                    .increment(1);
-            }
-            Ok(Attempt::Answered(
-                output.with_report(kind, reason.map(Into::into)),
-            ))
-        };
-        let mut reservation = None;
-        if self.cache.is_enabled() && may_reuse {
+        self.executor.recent_snapshots.record_use(snapshot);
+        let (started_at, mut reservation) = (Instant::now(), None);
+        if self.cache.is_enabled() && query.can_reuse() {
             match self.cache.get_or_reserve(snapshot.id, &query.key).await {
                 Ok(CachedResult { rows: None }) => {}
                 Ok(CachedResult { rows: Some(rows) }) => {
-                    self.executor.engines.record_use(snapshot.id);
-                    return finish(
-                        Output::from_rows(Some(Rows::clone(&rows))),
-                        ExecutionKind::Cached,
-                        None,
-                        true,
-                    );
+                    let output = Output::from_rows(Some(Rows::clone(&rows)))
+                        .with_report(ExecutionKind::Cached, None);
+                    self.record_answer(snapshot, query, requester, &output, true, started_at);
+                    return Ok(Attempt::Answered(output));
                 }
                 Err(guard) => reservation = Some(guard),
             }
         }
-        let (classification, mut execution) = self
-            .executor
-            .start_execution(snapshot, query, requester)
-            .await?;
-        let Classification::Statement(ReaderStatementKind::Query(determinism)) = classification
-        else {
-            return Ok(Attempt::Classified(classification, execution));
-        };
-        // It may read the state of its host.
-        if determinism == Determinism::Volatile && query.get_forwarding_time().is_some() {
-            return Ok(Attempt::Classified(classification, execution));
-        }
-        let is_deterministic = determinism == Determinism::Deterministic;
-        // An insertion fails if the snapshot's entries were removed meanwhile.
-        if let Some(reservation) = reservation.take_if(|_| !is_deterministic) {
-            let _ = reservation.insert(CachedResult { rows: None });
-        }
-        if !is_deterministic && let Some(shared_work) = &query.shared_work {
-            shared_work.prepare_clock_read().await;
-        }
-        let obstacle = match determinism {
-            _ if !query.may_reuse => Some("pagelayer.reuse is off"),
-            _ if !may_reuse => Some("the query reads the catalog"),
-            Determinism::Volatile => Some("the query is not deterministic"),
-            _ => None,
-        };
-        let started_at = Instant::now();
-        let Answer { rows, kind, reason } = match obstacle {
-            Some(reason) => Answer {
-                rows: execution.run_statement(query, |_| false).await?,
-                kind: ExecutionKind::Full,
-                reason: Some(reason.to_owned()),
-            },
-            None => {
-                Box::pin(self.answer_with_reuse(
-                    &mut execution,
-                    snapshot,
-                    query,
-                    requester,
-                    is_deterministic,
-                ))
-                .await?
-            }
-        };
-        let cached_rows = (rows.as_ref()).filter(|rows| {
-            reservation.is_some() && !execution.has_open_result() && is_small_enough(rows)
-        });
-        let is_cached = cached_rows.is_some();
-        if let Some(reservation) = reservation {
-            let _ = reservation.insert(CachedResult {
-                rows: cached_rows.cloned().map(Arc::new),
-            });
-        }
-        let attempt = finish(execution.into_output(rows), kind, reason, is_cached);
-        if requester.is_client() {
-            (self.frequent_queries).record_duration(query.template_hash, started_at.elapsed());
-        }
-        attempt
-    }
-
-    /// Analyses the query if the gate expects a gain, or once it turns out to be costly.
-    async fn answer_with_reuse(
-        &self,
-        execution: &mut Execution,
-        snapshot: &Arc<Snapshot>,
-        query: &Query,
-        requester: &Requester,
-        is_deterministic: bool,
-    ) -> Result<Answer> {
-        let history = self.gate.get_history(query.template_hash);
-        let mut timer = execution.start_cost_timer();
-        let is_analysed_first =
-            self.reuse.min_row_count == 0 || history.lock().should_analyse_first();
-        let request_count = match requester.is_client() {
-            true => 1 + u32::from(history.lock().has_unanalysed_use),
-            false => 0,
-        };
-        let token_name = match requester {
-            Requester::Client(activity) => Some(activity.token_name.clone()),
-            _ => None,
-        };
         let subject = Subject {
             snapshot,
             query,
-            results: &self.cache,
-            request_count,
+            requester,
+            slot: None,
+            result_key: None,
         };
-        let (mut decision, mut plain_rows) = (None, None);
-        if is_analysed_first {
-            decision = Some(
-                self.reuse
-                    .choose_strategy(execution, subject)
-                    .await
-                    .unwrap_or_else(Decision::from),
+        let attempt = Box::pin(self.compute_answer(subject, &mut reservation)).await?;
+        if let Attempt::Answered(output) = &attempt {
+            let rows = get_cacheable_rows(output).filter(|_| reservation.is_some());
+            self.record_answer(
+                snapshot,
+                query,
+                requester,
+                output,
+                rows.is_some(),
+                started_at,
             );
-        } else {
-            plain_rows = self
-                .run_beside_analysis(execution, subject, &history, &mut decision)
-                .await?;
+            if let Some(reservation) = reservation {
+                // An insertion fails if the snapshot's entries were removed meanwhile.
+                let rows = rows.cloned().map(Arc::new);
+                let _ = reservation.insert(CachedResult { rows });
+            }
         }
-        let Some(decision) = decision else {
-            let mut history = history.lock();
-            if requester.is_client() {
-                history.record_unanalysed_use(timer.read_cost());
-            }
-            let reason = history.get_reason(token_name.as_deref());
-            return Ok(Answer {
-                rows: plain_rows,
-                kind: ExecutionKind::Full,
-                reason: Some(reason.to_owned()),
-            });
-        };
-        let Decision {
-            strategy,
-            mut reason,
-            mut result_key,
-            mut is_useful,
-        } = decision;
-        let mut answer = match run_strategy(execution, strategy).await {
-            // An error after the first rows could no longer lead to the client's SQL (I24).
-            Ok(Some((_, ExecutionKind::Full))) if execution.has_open_result() => {
-                (reason, is_useful) = (Some("the result is too large for reuse".to_owned()), false);
-                None
-            }
-            Ok(answer) => answer,
-            Err(error @ RequestError::Unavailable(_)) => return Err(error),
-            Err(error) => {
-                metrics::counter!("pagelayer_query_reuse_failures_total").increment(1);
-                (reason, is_useful) = (Some(format!("the rewritten query failed: {error}")), false);
-                None
-            }
-        };
-        if requester.is_client() {
-            let mut history = history.lock();
-            is_useful &= answer.is_none() || history.is_gain(timer.read_cost());
-            history.record_analysis(is_useful, token_name.zip(reason.clone()));
-        }
-        if answer.is_none() {
-            if plain_rows.is_none() {
-                timer = execution.start_cost_timer();
-                plain_rows = execution.run_statement(query, is_small_enough).await?;
-            }
-            if requester.is_client() {
-                history
-                    .lock()
-                    .record_plain_cost(timer.read_cost(), is_useful);
-            }
-            // The client's SQL has read the clock again.
-            result_key.take_if(|_| !is_deterministic);
-        }
-        let (rows, kind) = answer.take().unwrap_or((plain_rows, ExecutionKind::Full));
-        if let Some((key, rows)) = result_key.zip(rows.as_ref())
-            && !execution.has_open_result()
-            && is_small_enough(rows)
-        {
-            self.cache.insert_by_content(key, Arc::new(rows.clone()));
-        }
-        Ok(Answer { rows, kind, reason })
+        Ok(attempt)
     }
 
-    /// Returns the rows of the client's SQL, unless a late analysis finds a better strategy first.
-    async fn run_beside_analysis(
+    /// Takes `reservation` unless the query is deterministic.
+    async fn compute_answer(
         &self,
-        execution: &mut Execution,
-        subject: Subject<'_>,
-        history: &Mutex<History>,
-        decision: &mut Option<Decision>,
-    ) -> Result<Option<Rows>> {
-        let (sibling, timer) = (execution.open_sibling(), execution.start_cost_timer());
-        let analyse = async {
-            while !history.lock().should_analyse_late(timer.read_cost()) {
-                tokio::time::sleep(COST_POLL_INTERVAL).await;
+        mut subject: Subject<'_>,
+        reservation: &mut Option<Reservation<'_>>,
+    ) -> Result<Attempt> {
+        let Subject {
+            snapshot,
+            query,
+            requester,
+            ..
+        } = subject;
+        let cached_plan = match query.can_reuse() {
+            true => self.plans.find_plan(snapshot, query).await,
+            false => None,
+        };
+        let is_plan_cached = cached_plan.is_some();
+        let (determinism, analysis, execution) = match cached_plan {
+            Some(Ok(analysis)) => (analysis.determinism, Ok(analysis), None),
+            refusal => {
+                let (classification, mut execution) =
+                    (self.executor.start_execution(snapshot, query, requester)).await?;
+                let determinism = match classification {
+                    // A volatile query may read the state of its host.
+                    Classification::Statement(ReaderStatementKind::Query(determinism))
+                        if determinism != Determinism::Volatile
+                            || query.get_forwarding_time().is_none() =>
+                    {
+                        determinism
+                    }
+                    _ => return Ok(Attempt::Classified(classification, execution)),
+                };
+                if determinism != Determinism::Deterministic {
+                    forgo_caching(reservation);
+                    if let Some(shared_work) = &query.shared_work {
+                        shared_work.prepare_clock_read().await;
+                    }
+                }
+                let analysis =
+                    match refusal.or_else(|| self.find_obstacle(query, determinism).map(Err)) {
+                        Some(refusal) => refusal,
+                        None => {
+                            (self
+                                .plans
+                                .analyse_query(&mut execution, snapshot, query, determinism))
+                            .await
+                        }
+                    };
+                (determinism, analysis, Some(execution))
             }
-            if subject.request_count > 0 {
-                // The request counts even if it times out or is cancelled before its analysis ends.
-                history.lock().record_unanalysed_use(timer.read_cost());
+        };
+        if determinism != Determinism::Deterministic {
+            forgo_caching(reservation);
+        }
+        let started_at = Instant::now();
+        let output = self.run_query(&mut subject, analysis, execution).await?;
+        if let Some((key, rows)) = subject.result_key.zip(get_cacheable_rows(&output)) {
+            self.cache.insert_by_content(key, Arc::new(rows.clone()));
+        }
+        match is_plan_cached || get_kind(&output) != ExecutionKind::Full {
+            true => self.gate.record_gain(query.template_hash),
+            false if query.can_reuse() => {
+                (self.gate).record_miss(query.template_hash, started_at.elapsed())
             }
-            let mut sibling = sibling.await.ok()?;
-            let result = self.reuse.choose_strategy(&mut sibling, subject).await;
-            if let Strategy::Full(None) = decision
-                .insert(result.unwrap_or_else(Decision::from))
-                .strategy
-            {
-                sibling.release();
+            false => {}
+        }
+        Ok(Attempt::Answered(output))
+    }
+
+    /// Why a query is not analysed.
+    fn find_obstacle(&self, query: &Query, determinism: Determinism) -> Option<Unsupported> {
+        let reason = match determinism {
+            _ if !query.may_reuse => "pagelayer.reuse is off",
+            _ if !query.can_reuse() => "the query reads the catalog",
+            Determinism::Volatile => "the query is not deterministic",
+            _ if self.is_analysis_forced || self.gate.should_analyse(query.template_hash) => {
                 return None;
             }
-            Some(sibling)
+            _ => "similar queries have gained nothing from reuse",
         };
-        let sibling = tokio::select! {
-            biased;
-            rows = execution.run_statement(subject.query, is_small_enough) => return rows,
-            Some(sibling) = analyse => sibling,
+        Some(Unsupported(reason.to_owned()))
+    }
+
+    /// `execution` has classified the query, unless its plan was cached.
+    async fn run_query(
+        &self,
+        subject: &mut Subject<'_>,
+        analysis: Result<Analysis, Unsupported>,
+        mut execution: Option<Execution>,
+    ) -> Result<Output> {
+        let Unsupported(reason) = match analysis {
+            Ok(analysis) => {
+                subject.slot = execution.take().and_then(Execution::into_slot);
+                let reason = match (self.reuse.answer_query(subject, &analysis, &self.cache)).await
+                {
+                    Ok(output) => return Ok(output),
+                    Err(Failure::Request(error)) => return Err(error),
+                    Err(Failure::Refusal(reason)) => reason,
+                };
+                // The client's SQL reads the clock again.
+                (subject.result_key)
+                    .take_if(|_| analysis.determinism != Determinism::Deterministic);
+                reason
+            }
+            Err(reason) => reason,
         };
-        history.lock().record_replaced_execution();
-        execution.switch_to_sibling(sibling);
-        Ok(None)
+        let Subject {
+            snapshot,
+            query,
+            requester,
+            ..
+        } = *subject;
+        let mut execution = match execution {
+            Some(execution) => execution,
+            None => {
+                let slot = subject.slot.take();
+                (self
+                    .executor
+                    .continue_execution(snapshot, query, requester, slot))
+                .await?
+                .1
+            }
+        };
+        let can_buffer = |rows: &Rows| query.can_reuse() && is_small_enough(rows);
+        let rows = execution.run_statement(query, can_buffer).await?;
+        Ok((execution.into_output(rows)).with_report(ExecutionKind::Full, Some(reason.into())))
+    }
+
+    fn record_answer(
+        &self,
+        snapshot: &Snapshot,
+        query: &Query,
+        requester: &Requester,
+        output: &Output,
+        is_cached: bool,
+        started_at: Instant,
+    ) {
+        if !requester.is_client() {
+            return;
+        }
+        let kind = get_kind(output);
+        metrics::counter!("pagelayer_query_executions_total", "execution" => kind.as_str())
+            .increment(1);
+        if !query.can_reuse() {
+            return;
+        }
+        let (queries, template_hash) = (&self.frequent_queries, query.template_hash);
+        match kind {
+            ExecutionKind::Cached => metrics::counter!("pagelayer_query_cache_hits_total"),
+            _ => metrics::counter!("pagelayer_query_cache_misses_total"),
+        }
+        .increment(1);
+        match kind {
+            // The maintenance of its cells prepares it for each snapshot.
+            ExecutionKind::Incremental => queries.remove_template(template_hash),
+            ExecutionKind::Cached if !queries.has_template(template_hash) => {}
+            ExecutionKind::Cached => queries.record_use(snapshot.id, query, is_cached),
+            ExecutionKind::Full => {
+                queries.record_use(snapshot.id, query, is_cached);
+                queries.record_duration(template_hash, started_at.elapsed());
+            }
+        }
     }
 }
 
-/// `None` if the strategy is the client's SQL.
-async fn run_strategy(
-    execution: &mut Execution,
-    strategy: Strategy,
-) -> Result<Option<(Option<Rows>, ExecutionKind)>> {
-    let (query, kind) = match strategy {
-        Strategy::Cached(rows) => {
-            return Ok(Some((Some(Rows::clone(&rows)), ExecutionKind::Cached)));
-        }
-        Strategy::Partial(query) => (query, ExecutionKind::Incremental),
-        Strategy::Full(Some(query)) => (query, ExecutionKind::Full),
-        Strategy::Full(None) => return Ok(None),
-    };
-    tracing::trace!(sql = query.sql, "running a generated query");
-    let rows =
-        execution.run_generated_query(query.sql, query.inputs, query.output, is_small_enough);
-    Ok(Some((rows.await?, kind)))
+fn get_kind(output: &Output) -> ExecutionKind {
+    (output.report.as_ref()).map_or(ExecutionKind::Full, |report| report.kind)
+}
+
+fn get_cacheable_rows(output: &Output) -> Option<&Rows> {
+    (output.rows.as_ref()).filter(|rows| output.remainder.is_none() && is_small_enough(rows))
+}
+
+/// Lets equal queries run without waiting for this one.
+fn forgo_caching(reservation: &mut Option<Reservation<'_>>) {
+    if let Some(reservation) = reservation.take() {
+        let _ = reservation.insert(CachedResult { rows: None });
+    }
 }

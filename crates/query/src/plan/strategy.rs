@@ -1,136 +1,159 @@
-//! Looks up cached work, and generates the queries between which `decision` chooses.
+//! Answers an analysed query from a cached result, from cells, or by a cheaper scan.
+//!
+//! - I25: the caller has authorized the query on the snapshot, and has checked its lease.
+//! - I24: any error of a generated statement is a refusal, after which the client's SQL runs.
 
+use std::pin::pin;
 use std::sync::Arc;
+use std::time::Duration;
 
-use super::analyser::{Analyser, Analysis};
-use super::decision::{Decision, GeneratedQuery};
-use super::statements::convert_error;
-use super::unique_keys::UniqueKeys;
-use crate::cache::ResultCache;
-use crate::cells::{CellRequest, Cells, get_layout};
-use crate::execute::{Execution, Query};
-use crate::options::Options;
-use crate::snapshot::Snapshot;
-use pagelayer_analysis::{Decomposition, FactScan, Plan, Result, TableStatistics};
+use futures::future::join_all;
+use pagelayer_analysis::{Decomposition, FactScan, TableStatistics, Unsupported};
 use pagelayer_duckdb_format::Fingerprint;
 use pagelayer_engine_protocol::frame::Rows;
 use pagelayer_engine_protocol::reader::{GeneratedOutput, format_input_table};
 use pagelayer_engine_protocol::types::TableName;
+use pagelayer_frontend::{ExecutionKind, RequestError};
+
+use super::analyser::Analysis;
+use super::joined_tables::JoinedTables;
+use crate::admission::Slot;
+use crate::cache::{ResultCache, is_small_enough};
+use crate::cells::{CellRequest, Cells, get_layout};
+use crate::engines::Worker;
+use crate::execute::{CrashSuspect, Execution, Executor, Output, Query, Requester};
+use crate::options::Options;
+use crate::snapshot::Snapshot;
+use crate::statements::convert_error;
 
 /// The key of a whole result needs the fingerprints of all rows, also of those that a query skips.
 const MAX_KEYED_ROW_COUNT: u64 = 500_000_000;
+/// A request that waits longer for its cells waits for scans, which have slots of their own.
+const MAX_MERGE_DURATION: Duration = Duration::from_millis(10);
 
 /// One query on one snapshot.
-#[derive(Clone, Copy)]
 pub struct Subject<'a> {
     pub snapshot: &'a Arc<Snapshot>,
     pub query: &'a Query,
-    pub results: &'a ResultCache,
-    /// The clients' requests that it stands for: none for a warm-up.
-    pub request_count: u32,
+    pub requester: &'a Requester,
+    /// Its execution slot, once it has one and while no [`Execution`] holds that.
+    pub slot: Option<Slot>,
+    /// Identifies the result across snapshots, for the time at which the query was analysed.
+    pub result_key: Option<Fingerprint>,
+}
+
+pub enum Failure {
+    /// The client's SQL must run.
+    Refusal(Unsupported),
+    /// The client gets this error.
+    Request(RequestError),
+}
+
+impl From<Unsupported> for Failure {
+    fn from(reason: Unsupported) -> Self {
+        Self::Refusal(reason)
+    }
+}
+
+type Result<T> = std::result::Result<T, Failure>;
+
+fn refuse_after_error(error: RequestError) -> Failure {
+    metrics::counter!("pagelayer_query_reuse_failures_total").increment(1);
+    Unsupported(format!("the rewritten query failed: {error}")).into()
 }
 
 pub struct Reuse {
-    /// A smaller window is scanned. With 0, no cost is considered.
-    pub min_row_count: u64,
-    analyser: Analyser,
+    executor: Arc<Executor>,
     cells: Arc<Cells>,
-    unique_keys: UniqueKeys,
+    joined_tables: JoinedTables,
 }
 
 impl Reuse {
-    pub fn new(cells: Arc<Cells>, options: &Options) -> Self {
+    pub fn new(executor: Arc<Executor>, cells: Arc<Cells>, options: &Options) -> Self {
         Self {
-            min_row_count: options.reuse_min_rows,
-            analyser: Analyser::new(),
+            executor,
             cells,
-            unique_keys: UniqueKeys::default(),
+            joined_tables: JoinedTables::new(options.get_joined_table_bytes()),
         }
     }
 
-    /// I25: the caller has authorized the query on the snapshot, and has checked its lease.
-    pub async fn choose_strategy(
+    /// The output has its report.
+    pub async fn answer_query(
         &self,
-        execution: &mut Execution,
-        subject: Subject<'_>,
-    ) -> Result<Decision> {
-        let mut analysis = self
-            .analyser
-            .analyse_query(execution, subject.query)
-            .await?;
-        (self.unique_keys)
-            .remove_unused_joins(execution, subject.snapshot, &mut analysis.plan)
-            .await;
+        subject: &mut Subject<'_>,
+        analysis: &Analysis,
+        results: &ResultCache,
+    ) -> Result<Output> {
         let sql = analysis.plan.to_sql()?;
-        let result_key = compute_result_key(subject.snapshot, &analysis, &sql).await;
-        if let Some(rows) = result_key.and_then(|key| subject.results.get_by_content(&key)) {
-            return Ok(Decision::from_cached_result(rows));
+        subject.result_key = compute_result_key(subject.snapshot, analysis, &sql).await;
+        if let Some(rows) = (subject.result_key).and_then(|key| results.get_by_content(&key)) {
+            subject.result_key = None;
+            let output = Output::from_rows(Some(Rows::clone(&rows)));
+            return Ok(output.with_report(ExecutionKind::Cached, None));
         }
-        let create_query = |sql, inputs| GeneratedQuery {
-            sql,
-            inputs,
-            output: GeneratedOutput::Final {
-                expected_types: Some(analysis.column_types.clone()),
-            },
-        };
-        let catalog = subject
-            .snapshot
-            .get_catalog()
-            .await
-            .map_err(convert_error)?;
+        let catalog = (subject.snapshot.get_catalog().await).map_err(convert_error)?;
         let get_statistics = |name: &TableName| TableStatistics {
-            row_count: catalog
-                .find_table(&name.schema, &name.name)
+            row_count: (catalog.find_table(&name.schema, &name.name))
                 .map_or(0, |table| table.row_count),
             is_stable: self.cells.is_dimension_stable(name),
         };
-        let (mut full_sql, mut is_filling) = (analysis.has_converted_bounds.then_some(sql), false);
-        let decomposition = analysis.plan.decompose(&get_statistics);
-        let merge = match &decomposition {
-            Ok(decomposition) => {
-                self.plan_merge(subject, &analysis, decomposition, &mut is_filling)
-                    .await
-            }
-            Err(reason) => Err(reason.clone()),
+        let mut scan_sql = analysis.has_converted_bounds.then_some(sql);
+        let reason = match analysis.plan.decompose(&get_statistics) {
+            Ok(decomposition) => match self.merge_cells(subject, analysis, &decomposition).await {
+                Err(Failure::Refusal(reason)) => {
+                    if (decomposition.scans.iter()).any(|scan| scan.query.groups_by_minute()) {
+                        let scans = Vec::from_iter(decomposition.scans.iter().map(list_full_scans));
+                        scan_sql = Some(decomposition.to_sql(&scans)?);
+                    }
+                    reason
+                }
+                result => return result,
+            },
+            Err(reason) => reason,
         };
-        if merge.is_err()
-            && let Ok(decomposition) = decomposition
-            && (decomposition.scans.iter()).any(|scan| scan.query.groups_by_minute())
-        {
-            let scans = Vec::from_iter(decomposition.scans.iter().map(list_full_scans));
-            full_sql = Some(decomposition.to_sql(&scans)?);
+        let Some(sql) = scan_sql else {
+            return Err(reason.into());
+        };
+        let (execution, rows) = self
+            .run_on_snapshot(subject, analysis, sql, Vec::new())
+            .await?;
+        // An error after the first rows could no longer lead to the client's SQL (I24).
+        if execution.has_open_result() {
+            subject.slot = execution.into_slot();
+            return Err(Unsupported("the result is too large for reuse".to_owned()).into());
         }
-        Ok(Decision::from_candidates(
-            merge.map(|(sql, inputs)| create_query(sql, inputs)),
-            full_sql.map(|sql| create_query(sql, Vec::new())),
-            result_key,
-            is_filling,
-        ))
+        Ok((execution.into_output(rows)).with_report(ExecutionKind::Full, Some(reason.0.into())))
     }
 
-    /// Returns the query that merges the partial rows of each fact scan, and its inputs.
-    async fn plan_merge(
+    async fn merge_cells(
         &self,
-        subject: Subject<'_>,
+        subject: &mut Subject<'_>,
         analysis: &Analysis,
         decomposition: &Decomposition,
-        is_filling: &mut bool,
-    ) -> Result<(String, Vec<Rows>)> {
+    ) -> Result<Output> {
+        let (snapshot, query) = (subject.snapshot, subject.query);
         let request = CellRequest {
-            request_count: subject.request_count,
-            shared_work: subject.query.shared_work.as_deref(),
+            request_count: subject.requester.is_client().into(),
+            shared_work: query.shared_work.as_deref(),
         };
-        let get_rows = |scan| {
-            (self.cells).get_partial_rows(subject.snapshot, scan, &analysis.settings, request)
+        let slot = self.take_slot(subject).await?;
+        let slot = subject.slot.insert(slot);
+        let get_rows =
+            |scan| (self.cells).get_partial_rows(snapshot, scan, &analysis.settings, request);
+        let mut merges = pin!(join_all(decomposition.scans.iter().map(get_rows)));
+        let results = match tokio::time::timeout(MAX_MERGE_DURATION, &mut merges).await {
+            Ok(results) => results,
+            Err(_) => {
+                slot.suspend();
+                merges.await
+            }
         };
-        let results = futures::future::join_all(decomposition.scans.iter().map(get_rows)).await;
-        *is_filling = self.cells.is_filling(&decomposition.scans);
         let (mut inputs, mut sources, mut reason) = (Vec::new(), Vec::new(), None);
         for (scan, result) in decomposition.scans.iter().zip(results) {
             match result {
                 Ok(rows) => {
                     sources.push(vec![format!("FROM {}", format_input_table(inputs.len()))]);
-                    inputs.push(rows.into());
+                    inputs.push(Rows::from(rows));
                 }
                 Err(error) => {
                     sources.push(list_full_scans(scan));
@@ -138,19 +161,99 @@ impl Reuse {
                 }
             }
         }
-        match reason.filter(|_| inputs.is_empty()) {
-            Some(reason) => Err(reason),
-            None => Ok((decomposition.to_sql(&sources)?, inputs)),
+        let final_query = match reason {
+            Some(reason) if inputs.is_empty() => return Err(reason.into()),
+            Some(_) => None,
+            None => self.prepare_final_query(snapshot, decomposition).await.ok(),
+        };
+        let (execution, rows) = match final_query {
+            Some((sql, tables)) => {
+                inputs.extend(tables);
+                self.run_in_worker(subject, analysis, sql, &inputs).await?
+            }
+            None => {
+                let sql = decomposition.to_sql(&sources)?;
+                self.run_on_snapshot(subject, analysis, sql, inputs).await?
+            }
+        };
+        Ok((execution.into_output(rows)).with_report(ExecutionKind::Incremental, None))
+    }
+
+    /// Returns the SQL, and the inputs that follow the partial rows.
+    async fn prepare_final_query(
+        &self,
+        snapshot: &Arc<Snapshot>,
+        decomposition: &Decomposition,
+    ) -> Result<(String, Vec<Rows>)> {
+        let (final_query, mut tables) = (decomposition.to_final_query()?, Vec::new());
+        for input in final_query.tables {
+            tables.push((self.joined_tables.get_rows(&self.executor, snapshot, input)).await?);
+        }
+        Ok((final_query.sql, tables))
+    }
+
+    async fn take_slot(&self, subject: &mut Subject<'_>) -> Result<Slot> {
+        let slot =
+            (self.executor).resume_slot(subject.slot.take(), subject.query, subject.requester);
+        slot.await.map_err(Failure::Request)
+    }
+
+    async fn run_in_worker(
+        &self,
+        subject: &mut Subject<'_>,
+        analysis: &Analysis,
+        sql: String,
+        inputs: &[Rows],
+    ) -> Result<(Execution, Option<Rows>)> {
+        tracing::trace!(sql, "running a final statement");
+        let slot = self.take_slot(subject).await?;
+        subject.slot = Some(slot);
+        let suspect = CrashSuspect::Rewrite(&subject.query.key.sql);
+        let execution =
+            (self.executor).start_worker_execution(Worker::Request, &analysis.settings, suspect);
+        let mut execution = execution.await.map_err(refuse_after_error)?;
+        let rows = execution.run_prepared_query(sql, inputs, get_output(analysis), is_small_enough);
+        let rows = rows.await.map_err(refuse_after_error)?;
+        execution.set_slot(subject.slot.take());
+        Ok((execution, rows))
+    }
+
+    async fn run_on_snapshot(
+        &self,
+        subject: &mut Subject<'_>,
+        analysis: &Analysis,
+        sql: String,
+        inputs: Vec<Rows>,
+    ) -> Result<(Execution, Option<Rows>)> {
+        tracing::trace!(sql, "running a generated query");
+        let slot = self.take_slot(subject).await?;
+        let execution = (self.executor).connect_in_slot(subject.snapshot, &analysis.settings, slot);
+        let mut execution = execution.await.map_err(Failure::Request)?;
+        let run = async {
+            execution.start_rewritten_query(&subject.query.key.sql)?;
+            (execution.run_generated_query(sql, inputs, get_output(analysis), is_small_enough))
+                .await
+        };
+        match Box::pin(run).await {
+            Ok(rows) => Ok((execution, rows)),
+            Err(error @ RequestError::Unavailable(_)) => Err(Failure::Request(error)),
+            Err(error) => {
+                subject.slot = execution.into_slot();
+                Err(refuse_after_error(error))
+            }
         }
     }
 }
 
+fn get_output(analysis: &Analysis) -> GeneratedOutput {
+    GeneratedOutput::Final {
+        expected_types: Some(analysis.column_types.clone()),
+    }
+}
+
 fn list_full_scans(scan: &FactScan) -> Vec<String> {
-    Vec::from_iter(
-        scan.tables
-            .iter()
-            .map(|table| scan.query.get_scan_sql(table, None, &scan.window)),
-    )
+    let format_scan = |table| scan.query.get_scan_sql(table, None, &scan.window);
+    Vec::from_iter(scan.tables.iter().map(format_scan))
 }
 
 /// I24: `sql` has the resolved definitions, the parameters and the evaluated clock.
@@ -162,17 +265,14 @@ async fn compute_result_key(
     let texts = analysis.settings.iter().map(String::as_str).chain([sql]);
     let mut parts = Vec::from_iter(texts.map(|text| Fingerprint::compute(text.as_bytes())));
     let (catalog, mut row_budget) = (snapshot.get_catalog().await.ok()?, MAX_KEYED_ROW_COUNT);
-    for table in Plan::list_reads(&analysis.plan).keys() {
+    let reads = analysis.plan.list_reads();
+    for table in reads.keys() {
         row_budget =
             row_budget.checked_sub(catalog.find_table(&table.schema, &table.name)?.row_count)?;
     }
-    for (table, columns) in analysis.plan.list_reads() {
-        parts.push(
-            get_layout(snapshot, &table, &Vec::from_iter(columns))
-                .await
-                .ok()?
-                .get_digest(),
-        );
+    for (table, columns) in reads {
+        let layout = get_layout(snapshot, &table, &Vec::from_iter(columns)).await;
+        parts.push(layout.ok()?.get_digest());
     }
     Some(Fingerprint::combine(parts))
 }
