@@ -10,6 +10,7 @@ mod layers;
 mod lease;
 mod log;
 mod pages;
+pub mod slice_file;
 mod verification;
 
 pub use cache::PageCache;

@@ -7,8 +7,13 @@ use rustc_hash::FxHashMap;
 
 use crate::error::{FormatError, Result, ensure, unsupported};
 
-const PART_COUNT: usize = 64;
-const WORD_BYTES: usize = 8;
+pub(crate) const PART_COUNT: usize = 64;
+pub(crate) const WORD_BYTES: usize = 8;
+
+/// The size of each part of a metadata block, with its link.
+pub(crate) fn get_part_bytes(block_bytes: usize) -> usize {
+    block_bytes.saturating_sub(WORD_BYTES) / PART_COUNT / WORD_BYTES * WORD_BYTES
+}
 
 pub trait BlockSource {
     /// Returns the whole block, with DuckDB's checksum.
@@ -17,8 +22,7 @@ pub trait BlockSource {
     /// Returns one part of a metadata block, with its link.
     fn read_part(&self, block_id: u32, part_index: u8) -> Result<Bytes> {
         let mut block = self.read_block(block_id.into())?;
-        let part_bytes =
-            block.len().saturating_sub(WORD_BYTES) / PART_COUNT / WORD_BYTES * WORD_BYTES;
+        let part_bytes = get_part_bytes(block.len());
         let start = WORD_BYTES + usize::from(part_index) * part_bytes;
         block.truncate(start + part_bytes);
         block.advance(start.min(block.len()));
@@ -56,6 +60,19 @@ impl Pointer {
             )),
         }
     }
+
+    /// The inverse of [`Self::decode`], without the offset.
+    pub(crate) fn encode_part(pointer: Option<Self>) -> u64 {
+        pointer.map_or(u64::MAX, |pointer| {
+            u64::from(pointer.block_id) | u64::from(pointer.part_index) << 56
+        })
+    }
+
+    /// `byte_count` must not lead beyond the part's end.
+    pub(crate) fn advance(self, byte_count: usize) -> Self {
+        let offset = self.offset + byte_count as u16;
+        Self { offset, ..self }
+    }
 }
 
 /// Follows the links between parts.
@@ -76,8 +93,8 @@ impl Chain {
         }
     }
 
-    /// Returns the next part's content. After an error, the same part is tried again.
-    pub fn read_part(&mut self, source: &dyn BlockSource) -> Result<Bytes> {
+    /// Returns the next part's content and its start. After an error, the same part is tried again.
+    pub fn read_part(&mut self, source: &dyn BlockSource) -> Result<(Bytes, Pointer)> {
         let pointer =
             (self.next).ok_or_else(|| unsupported!("a metadata chain ends inside a value"))?;
         ensure!(
@@ -97,7 +114,8 @@ impl Chain {
             self.marked_part = Some(pointer);
         }
         part.advance(offset - WORD_BYTES);
-        Ok(part)
+        let offset = offset as u16;
+        Ok((part, Pointer { offset, ..pointer }))
     }
 }
 

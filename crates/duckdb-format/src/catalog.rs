@@ -14,7 +14,7 @@ use crate::schema::Encoding::{Blob, Boolean, Varint};
 use crate::schema::{self, Fields};
 use crate::types::ColumnType;
 
-const TABLE_ENTRY: u64 = 1;
+pub(crate) const TABLE_ENTRY: u64 = 1;
 const SEQUENCE_ENTRY: u64 = 6;
 
 #[derive(Debug)]
@@ -39,6 +39,9 @@ pub struct Table {
     /// The start of the statistics and row groups. Equal pointers recur with other data.
     pub pointer: Pointer,
     pub(crate) next_row_id: u64,
+    /// Where the constraints and the indexes are serialized, in the snapshot of this catalog only.
+    pub(crate) constraints: Pointer,
+    pub(crate) indexes: Pointer,
 }
 
 #[derive(Debug)]
@@ -48,6 +51,8 @@ pub struct ColumnDefinition {
     pub is_generated: bool,
     /// Covers the name, the whole type, and the expression of a generated column.
     pub digest: Fingerprint,
+    /// Where the type is serialized, in the snapshot of this catalog only.
+    pub(crate) type_pointer: Pointer,
 }
 
 impl Catalog {
@@ -172,11 +177,13 @@ fn read_table(reader: &mut Reader, schema: String, path: &[String]) -> Result<Ta
     };
     let columns = (reader.expect_field(201)?.expect_field(100)?).read_list(read_column)?;
     reader.end_object()?;
+    let constraints = reader.get_pointer();
     reader.skip_fields(schema::TABLE_OPTIONS)?;
     reader.end_object()?;
     let digest = Fingerprint::compute(reader.record_bytes());
     let pointer = reader.expect_field(101)?.read_pointer()?;
     let row_count = reader.expect_field(102)?.read_unsigned()?;
+    let indexes = reader.get_pointer();
     reader.skip_fields(schema::TABLE_INDEXES)?;
     let next_row_id = reader.read_optional(105, |reader| reader.read_unsigned().map(Some))?;
     Ok(Table {
@@ -187,13 +194,16 @@ fn read_table(reader: &mut Reader, schema: String, path: &[String]) -> Result<Ta
         digest,
         pointer,
         next_row_id: next_row_id.unwrap_or(row_count),
+        constraints,
+        indexes,
     })
 }
 
 fn read_column(reader: &mut Reader) -> Result<ColumnDefinition> {
     let start = reader.record_bytes().len();
     let name = reader.read_optional(100, Reader::read_string)?;
-    let column_type = read_type(reader.expect_field(101)?, DepthLimit::MAX)?;
+    let type_pointer = reader.expect_field(101)?.get_pointer();
+    let column_type = read_type(reader, DepthLimit::MAX)?;
     let type_end = reader.record_bytes().len();
     reader.skip_fields(&[(102, schema::EXPRESSION)])?;
     let is_generated = reader.expect_field(103)?.read_boolean()?;
@@ -208,5 +218,6 @@ fn read_column(reader: &mut Reader) -> Result<ColumnDefinition> {
         column_type,
         is_generated,
         digest,
+        type_pointer,
     })
 }

@@ -21,6 +21,12 @@ pub fn compute_checksum(payload: &[u8]) -> u64 {
     checksum ^ mix(mix(hash))
 }
 
+/// Makes [`has_valid_checksum`] hold.
+pub(crate) fn write_checksum(block: &mut [u8]) {
+    let (checksum, payload) = block.split_at_mut(size_of::<u64>());
+    checksum.copy_from_slice(&compute_checksum(payload).to_le_bytes());
+}
+
 /// A header or block starts with the checksum of its other bytes.
 pub fn has_valid_checksum(block: &[u8]) -> bool {
     (block.split_first_chunk()).is_some_and(|(checksum, payload)| {

@@ -1,7 +1,7 @@
 //! The three headers of a database file, and its free list.
 
 use crate::blocks::{BlockSource, Pointer};
-use crate::checksum::has_valid_checksum;
+use crate::checksum::{has_valid_checksum, write_checksum};
 use crate::error::{Result, ensure, unsupported};
 use crate::reader::Reader;
 
@@ -14,6 +14,7 @@ const NEWEST_STORAGE_VERSION: u64 = 69;
 const ENCRYPTED_FLAG: u64 = 1;
 const DEFAULT_BLOCK_BYTES: u32 = 262_144;
 pub(crate) const VECTOR_SIZE: u64 = 2048;
+pub(crate) const HEADER_PAGE_BYTES: usize = 4096;
 
 /// The active database header.
 #[derive(Clone, Copy, Debug)]
@@ -99,6 +100,27 @@ impl Header {
             free_list: Pointer::decode(read_word(active, 24), 0)?,
             block_count: read_word(active, 32),
         })
+    }
+
+    /// Does what a checkpoint does to `headers`, from which this header was parsed: the older database
+    /// header becomes the active one, with this `catalog`, `free_list` and `block_count`.
+    pub fn write(&self, headers: &mut [u8]) {
+        let [_, first, second] = headers.as_chunks_mut::<HEADER_PAGE_BYTES>().0 else {
+            panic!("headers has {} bytes, expected 12 KiB", headers.len());
+        };
+        let (old, new) = match read_word(first, 8) > read_word(second, 8) {
+            true => (first, second),
+            false => (second, first),
+        };
+        *new = *old;
+        let words = [
+            read_word(old, 8) + 1,
+            Pointer::encode_part(self.catalog),
+            Pointer::encode_part(self.free_list),
+            self.block_count,
+        ];
+        new[8..40].copy_from_slice(words.map(u64::to_le_bytes).as_flattened());
+        write_checksum(new);
     }
 }
 

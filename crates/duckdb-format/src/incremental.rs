@@ -219,6 +219,10 @@ impl<P: Copy + Eq + std::hash::Hash> Inputs<P> {
         ))
     }
 
+    pub fn get_pointer(&self, index: usize) -> P {
+        self.keys[index].0
+    }
+
     pub fn get_memory_bytes(&self) -> usize {
         self.keys.capacity() * size_of::<(P, u64)>() + self.dependencies.get_memory_bytes()
     }

@@ -12,7 +12,7 @@ use crate::error::{Result, ensure};
 use crate::fingerprint::Fingerprint;
 use crate::incremental::{ChangedBlocks, Dependencies, Inputs, TrackedSource};
 use crate::reader::Reader;
-use crate::row_groups::{RowGroupReader, skip_deletions};
+use crate::row_groups::{RowGroup, RowGroupReader, skip_deletions};
 use crate::segments::read_column_data;
 use crate::statistics::Bounds;
 
@@ -26,10 +26,15 @@ pub struct TableLayout {
     pub rows_digest: Fingerprint,
     /// In the requested order.
     pub columns: Vec<Arc<ColumnLayout>>,
+    pub list: Arc<RowGroupList>,
 }
 
 impl TableLayout {
-    pub fn new(table: Arc<Table>, list: &RowGroupList, columns: Vec<Arc<ColumnLayout>>) -> Self {
+    pub fn new(
+        table: Arc<Table>,
+        list: &Arc<RowGroupList>,
+        columns: Vec<Arc<ColumnLayout>>,
+    ) -> Self {
         assert!(
             columns.iter().all(|column| column.belongs_to(list)),
             "columns must be read from list"
@@ -38,6 +43,7 @@ impl TableLayout {
             table,
             row_groups: list.row_groups.clone(),
             rows_digest: list.digest,
+            list: list.clone(),
             columns,
         }
     }
@@ -154,6 +160,17 @@ impl RowGroupList {
             dependencies: tracked_source.into_dependencies(),
             deletions,
         }))
+    }
+
+    /// Returns `None` if `index` is out of range.
+    pub fn get_row_group(&self, index: usize) -> Option<RowGroup> {
+        let layout = self.row_groups.get(index)?;
+        Some(RowGroup {
+            first_row_id: layout.first_row_id,
+            row_count: layout.row_count,
+            columns: Vec::from_iter(self.column_pointers.iter().map(|pointers| pointers[index])),
+            deletions: self.deletions.get_pointer(index),
+        })
     }
 
     pub fn get_memory_bytes(&self) -> usize {

@@ -1,4 +1,5 @@
-//! Parses DuckDB's file formats, for storage versions 1.0 to 2.0. The caller does the I/O.
+//! Parses DuckDB's file formats, for storage versions 1.0 to 2.0, and writes their metadata. The
+//! caller does the I/O.
 //!
 //! The results decide whether an answer is reused, so the parser is exact: it reads every field in
 //! DuckDB's order, and never searches. An unknown field, class or version is
@@ -19,10 +20,12 @@ mod reader;
 mod row_groups;
 mod schema;
 mod segments;
+mod slice;
 mod statistics;
 mod types;
 mod varint;
 pub mod wal;
+mod writer;
 
 pub use blocks::{BlockSource, ChecksumSource, MetadataBlocks, Pointer};
 pub use catalog::{Catalog, ColumnDefinition, Table};
@@ -34,5 +37,6 @@ pub use incremental::ChangedBlocks;
 pub use layout::{ColumnChunk, ColumnLayout, RowGroupLayout, RowGroupList, TableLayout};
 pub use row_groups::{RowGroup, RowGroupReader, TableSummary};
 pub use segments::{Segment, read_segments};
+pub use slice::{Slice, TableSelection};
 pub use statistics::Bounds;
 pub use types::{ColumnType, type_id};

@@ -9,7 +9,7 @@ use crate::blocks::{BlockSource, Chain, Pointer};
 use crate::error::{FormatError, Result, ensure, unsupported};
 use crate::varint;
 
-const END_OF_OBJECT: u16 = 0xffff;
+pub const END_OF_OBJECT: u16 = 0xffff;
 
 #[derive(Clone)]
 pub struct Reader<'a> {
@@ -19,6 +19,10 @@ pub struct Reader<'a> {
     position: usize,
     /// The number of bytes that precede `buffer`.
     buffer_offset: u64,
+    /// Where `buffer` starts. It can start with the last bytes of an earlier part.
+    buffer_start: Pointer,
+    /// Where the last part in `buffer` starts, in the file and in `buffer`.
+    last_part: (Pointer, usize),
     /// The bytes that were read, up to `recorded_position` in `buffer`.
     recording: Option<Vec<u8>>,
     recorded_position: usize,
@@ -32,6 +36,8 @@ impl<'a> Reader<'a> {
             buffer: Bytes::new(),
             position: 0,
             buffer_offset: 0,
+            buffer_start: start,
+            last_part: (start, 0),
             recording: None,
             recorded_position: 0,
         }
@@ -61,6 +67,27 @@ impl<'a> Reader<'a> {
         self.buffer_offset + self.position as u64
     }
 
+    /// Where another reader would continue.
+    pub fn get_pointer(&self) -> Pointer {
+        match self.position.checked_sub(self.last_part.1) {
+            Some(byte_count) => self.last_part.0.advance(byte_count),
+            None => self.buffer_start.advance(self.position),
+        }
+    }
+
+    /// Appends exactly the bytes that `read` consumes to `output`, unlike [`Self::record_bytes`].
+    pub fn copy_bytes<T>(
+        &mut self,
+        output: &mut Vec<u8>,
+        read: impl FnOnce(&mut Self) -> Result<T>,
+    ) -> Result<T> {
+        let mut start = self.clone();
+        let value = read(self)?;
+        let byte_count = self.get_offset() - start.get_offset();
+        start.visit_bytes(byte_count, |bytes| output.extend_from_slice(bytes))?;
+        Ok(value)
+    }
+
     #[inline]
     fn get_unread(&self) -> &[u8] {
         &self.buffer[self.position..]
@@ -70,10 +97,15 @@ impl<'a> Reader<'a> {
     /// the link after the last needed part can be stale.
     #[cold]
     fn load_part(&mut self) -> Result<()> {
-        let part = self.chain.read_part(self.source)?;
+        let (part, part_start) = self.chain.read_part(self.source)?;
         if self.recording.is_some() {
             self.record_bytes();
         }
+        self.buffer_start = match self.get_unread() {
+            [] => part_start,
+            _ => self.get_pointer(),
+        };
+        self.last_part = (part_start, self.get_unread().len());
         self.buffer = match self.get_unread() {
             [] => part,
             unread => [unread, &part].concat().into(),

@@ -360,14 +360,15 @@ pub const TABLE_OPTIONS: Fields = fields! {
 /// The `IndexStorageInfo` of a table's catalog entry.
 pub const TABLE_INDEXES: Fields = fields! {
     103: INTEGER_PAIRS,
-    104: List(&Object(fields! {
-        100: Blob, 101: Varint,
-        102: List(&Object(fields! {
-            100: Varint, 101: INTEGERS, 102: INTEGER_PAIRS, 103: INTEGERS, 104: INTEGERS,
-            105: INTEGERS,
-        })),
-        103: NAMED_VALUES,
+    104: List(&Object(INDEX_STORAGE)),
+};
+/// `IndexStorageInfo`.
+pub const INDEX_STORAGE: Fields = fields! {
+    100: Blob, 101: Varint,
+    102: List(&Object(fields! {
+        100: Varint, 101: INTEGERS, 102: INTEGER_PAIRS, 103: INTEGERS, 104: INTEGERS, 105: INTEGERS,
     })),
+    103: NAMED_VALUES,
 };
 /// `RowGroupPointer`, after the deletions: the parts that its columns' metadata continues in.
 pub const ROW_GROUP_PARTS: Fields = fields! {

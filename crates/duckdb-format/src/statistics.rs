@@ -127,6 +127,21 @@ fn read_bound(reader: &mut Reader, id: u8, scalar_type: ScalarType) -> Result<Op
     Ok(bound)
 }
 
+/// Reads a `ColumnStatistics`: one column's element of a `TableStatistics`.
+pub fn read_column_statistics(
+    reader: &mut Reader,
+    column_type: &ColumnType,
+) -> Result<Option<Bounds>> {
+    ensure!(reader.read_boolean()?, "a column has no statistics");
+    let bounds = read_statistics(
+        reader.expect_field(100)?,
+        Some(column_type),
+        DepthLimit::MAX,
+    )?;
+    reader.skip_fields(schema::DISTINCT_STATISTICS)?;
+    reader.end_object().map(|()| bounds)
+}
+
 /// Reads a `TableStatistics`. Returns the bounds of each stored column, and skips the sample of the rows.
 pub fn read_table_statistics(
     reader: &mut Reader,
@@ -136,14 +151,7 @@ pub fn read_table_statistics(
     reader
         .expect_field(100)?
         .read_parallel_list(column_types, |reader, column_type| {
-            ensure!(reader.read_boolean()?, "a column has no statistics");
-            bounds.push(read_statistics(
-                reader.expect_field(100)?,
-                Some(column_type),
-                limit,
-            )?);
-            reader.skip_fields(schema::DISTINCT_STATISTICS)?;
-            reader.end_object()
+            read_column_statistics(reader, column_type).map(|column| bounds.push(column))
         })?;
     if reader.accept_nullable(101)? {
         reader.skip_fields(schema::RESERVOIR_SAMPLE)?;

@@ -116,6 +116,7 @@ impl ProcessConnection {
                 self.last_statement = self.rewritten_query.clone();
                 self.last_statement.clone()
             }
+            Request::Reader(ReaderRequest::AttachSlice { .. }) => self.rewritten_query.clone(),
             Request::Execute(sql) => {
                 self.last_statement = admit(CallKind::Write, sql)?;
                 self.last_statement.clone()

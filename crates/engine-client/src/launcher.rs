@@ -250,11 +250,13 @@ impl StartingEngine {
         self.send_open_request(Request::Open).await
     }
 
-    /// Like [`Self::open`] of a service's engine, but with an empty database instead of its file.
+    /// Like [`Self::open`] of a service's engine, but with an empty database. Its database file is
+    /// the directory of the slices that it may attach.
     pub async fn open_worker(self) -> EngineResult<Arc<EngineProcess>> {
         let create_request = |options: OpenOptions| Request::OpenWorker {
             settings: options.settings,
             memory_ceiling_bytes: options.memory_ceiling_bytes.unwrap_or(u64::MAX),
+            slice_directory: options.database_file,
         };
         self.send_open_request(create_request).await
     }

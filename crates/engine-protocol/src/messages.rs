@@ -69,6 +69,8 @@ pub enum Request {
     OpenWorker {
         settings: InstanceSettings,
         memory_ceiling_bytes: u64,
+        /// It can open no other files.
+        slice_directory: PathBuf,
     },
     Ping,
     Split(String),

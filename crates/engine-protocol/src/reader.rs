@@ -1,5 +1,7 @@
 //! The requests of a query service to an engine whose database is read-only.
 
+use std::path::PathBuf;
+
 use serde::{Deserialize, Serialize};
 
 use crate::types::StatementAnalysis;
@@ -58,6 +60,14 @@ pub enum ReaderRequest {
     RestoreSettings(Vec<String>),
     SetMemoryLimit {
         limit_bytes: u64,
+    },
+    /// Only for a worker. `path` is in its slice directory.
+    AttachSlice {
+        catalog_name: String,
+        path: PathBuf,
+    },
+    DetachSlice {
+        catalog_name: String,
     },
 }
 

@@ -321,8 +321,9 @@ fn handle_request(
         Request::OpenWorker {
             settings,
             memory_ceiling_bytes,
+            slice_directory,
         } => set_database(
-            Database::open_worker(&settings)?,
+            Database::open_worker(&settings, &slice_directory)?,
             Some(memory_ceiling_bytes),
         )?,
         request => {

@@ -10,10 +10,11 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, UNIX_EPOCH};
 
 use fuser::{
-    Errno, FileAttr, FileHandle, FileType, FopenFlags, Generation, INodeNo, InitFlags,
+    Errno, FileAttr, FileHandle, FileType, FopenFlags, Generation, INodeNo, InitFlags, IoctlFlags,
     KernelConfig, LockOwner, LockType, OpenAccMode, OpenFlags, ReplyAttr, ReplyData,
-    ReplyDirectory, ReplyEmpty, ReplyEntry, ReplyLock, ReplyOpen, ReplyXattr, Request,
+    ReplyDirectory, ReplyEmpty, ReplyEntry, ReplyIoctl, ReplyLock, ReplyOpen, ReplyXattr, Request,
 };
+use pagelayer_client::slice_file::{COMMAND_NUMBER, COMMAND_TYPE};
 use pagelayer_core::task::poll_or_spawn;
 use pagelayer_core::{SnapshotSelector, Timestamp};
 use parking_lot::Mutex;
@@ -23,11 +24,15 @@ use rustix::process::{getegid, geteuid};
 use crate::inode::FileInode;
 use crate::namespace::{Entry, Namespace};
 use crate::nodes::{DatabaseNode, Node, NodeTable};
+use crate::open_file::ReadMode;
 use crate::options::KernelCacheMode;
+use crate::slices::Slice;
 
 const IMMUTABLE_TIMEOUT: Duration = Duration::from_secs(365 * 86_400);
 /// How long a dropped database, a deleted snapshot or a removed tag may still be found by name.
 const DELETABLE_TIMEOUT: Duration = Duration::from_secs(1);
+/// Covers the many lookups of one ATTACH. The kernel frees an expired entry when its file is closed.
+const SLICE_TIMEOUT: Duration = Duration::from_millis(10);
 /// Covers the kernel's timer resolution and the time that the reply takes.
 const LEASE_MARGIN: Duration = Duration::from_millis(40);
 const MAX_REPLY_DELAY: Duration = Duration::from_millis(20);
@@ -138,6 +143,16 @@ impl RequestHandler {
         self.create_attributes(number, node.get_file_type(), 0, modified_at)
     }
 
+    /// They need not expire with the lease, because every read of a slice reaches this process.
+    fn get_slice_attributes(&self, slice: &Slice) -> FileAttr {
+        self.create_attributes(
+            slice.number,
+            FileType::RegularFile,
+            slice.overlay.size_bytes,
+            self.started_at,
+        )
+    }
+
     /// Passes a file's attributes, and a timeout that ends before its lease does, to `reply` (I11).
     fn reply_with_file_attributes(
         &self,
@@ -214,6 +229,11 @@ impl RequestHandler {
                     Err(errno) => reply.error(errno),
                 })
             }
+            Ok(Entry::Slice(slice)) => reply.entry(
+                &SLICE_TIMEOUT,
+                &self.get_slice_attributes(&slice),
+                Generation(0),
+            ),
             // Inode number 0 lets the kernel cache the absence.
             Ok(Entry::Absent) => {
                 let attributes = self.get_node_attributes(INodeNo(0), &Node::Root);
@@ -295,6 +315,9 @@ impl fuser::Filesystem for Filesystem {
             Ok((timeout, attributes)) => reply.attr(&timeout, &attributes),
             Err(errno) => reply.error(errno),
         };
+        if let Some(slice) = self.0.namespace.slices.find_by_number(number) {
+            return send_reply(Ok((IMMUTABLE_TIMEOUT, self.0.get_slice_attributes(&slice))));
+        }
         let inode = self.0.namespace.inodes.read().get(&number).cloned();
         match inode {
             Some(inode) => self.0.reply_with_file_attributes(&inode, send_reply),
@@ -334,6 +357,10 @@ impl fuser::Filesystem for Filesystem {
             return reply.error(Errno::EROFS);
         }
         let (handle, thread_id) = (derive_handle(request), request.pid());
+        if self.0.namespace.slices.find_by_number(number).is_some() {
+            let flags = FopenFlags::FOPEN_DIRECT_IO | FopenFlags::FOPEN_NOFLUSH;
+            return reply.opened(FileHandle(handle), flags);
+        }
         let cache_flag = match self.0.namespace.services.options.kernel_cache {
             KernelCacheMode::Off => FopenFlags::FOPEN_DIRECT_IO,
             KernelCacheMode::PerSnapshot => FopenFlags::FOPEN_KEEP_CACHE,
@@ -349,7 +376,7 @@ impl fuser::Filesystem for Filesystem {
     fn read(
         &self,
         _request: &Request,
-        _number: INodeNo,
+        number: INodeNo,
         handle: FileHandle,
         offset: u64,
         length: u32,
@@ -357,13 +384,23 @@ impl fuser::Filesystem for Filesystem {
         _lock_owner: Option<LockOwner>,
         reply: ReplyData,
     ) {
-        let Some(file) = self.0.namespace.open_files.read().get(&handle.0).cloned() else {
-            return reply.error(Errno::ESTALE);
+        let namespace = &self.0.namespace;
+        let file = namespace.open_files.read().get(&handle.0).cloned();
+        let (file, slice) = match file {
+            Some(file) => (file, None),
+            None => match namespace.slices.find_by_number(number) {
+                Some(slice) => (slice.source.clone(), Some(slice)),
+                None => return reply.error(Errno::ESTALE),
+            },
         };
-        let is_direct = flags.0 & libc::O_DIRECT != 0;
         self.dispatch(|handler| async move {
+            let mode = match &slice {
+                Some(slice) => ReadMode::Slice(&slice.overlay),
+                None if flags.0 & libc::O_DIRECT != 0 => ReadMode::Direct,
+                None => ReadMode::Buffered,
+            };
             match file
-                .read(&handler.namespace.services, offset, length, is_direct)
+                .read(&handler.namespace.services, offset, length, mode)
                 .await
             {
                 Ok(parts) => {
@@ -389,6 +426,28 @@ impl fuser::Filesystem for Filesystem {
     ) {
         self.0.namespace.close_file(handle.0);
         reply.ok();
+    }
+
+    fn ioctl(
+        &self,
+        _request: &Request,
+        _number: INodeNo,
+        handle: FileHandle,
+        _flags: IoctlFlags,
+        command: u32,
+        argument: &[u8],
+        _output_bytes: u32,
+        reply: ReplyIoctl,
+    ) {
+        let namespace = &self.0.namespace;
+        let file = namespace.open_files.read().get(&handle.0).cloned();
+        let is_slice_chunk = command as u16 == u16::from_be_bytes([COMMAND_TYPE, COMMAND_NUMBER]);
+        let result = (file.filter(|_| is_slice_chunk).ok_or(Errno::ENOTTY))
+            .and_then(|file| namespace.slices.add_chunk(handle.0, file, argument));
+        match result {
+            Ok(()) => reply.ioctl(0, &[]),
+            Err(errno) => reply.error(errno),
+        }
     }
 
     /// A write lock needs a writable descriptor, so no lock conflicts with another.

@@ -9,6 +9,7 @@ mod namespace;
 mod nodes;
 mod open_file;
 mod options;
+mod overlay;
 mod pages;
 mod peers;
 mod pool;
@@ -20,6 +21,7 @@ mod resume_table;
 mod server;
 mod services;
 mod session;
+mod slices;
 mod spill;
 mod supervisor;
 

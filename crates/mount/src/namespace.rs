@@ -5,6 +5,7 @@
 //! <database>/snapshots/<id>/<database>.duckdb       also its WAL files and the spill link
 //! <database>/tags/<name> -> ../snapshots/<id>
 //! <database>/at/<RFC 3339 time> -> ../snapshots/<id>
+//! <database>/slices/<random name>                   for query services; never listed
 //! ```
 //!
 //! Each operation completes without waiting if its answer is known locally.
@@ -15,6 +16,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use fuser::{Errno, FileType, INodeNo};
+use pagelayer_client::slice_file::SLICE_DIRECTORY;
 use pagelayer_core::{DatabaseId, FileId, SnapshotId, SnapshotSelector};
 use pagelayer_rpc::protocol::metadata::ListSnapshots;
 use parking_lot::{Mutex, RwLock};
@@ -29,6 +31,7 @@ use crate::pool::{InodeDirectory, InodePool};
 use crate::process::{ProcessId, is_thread_running};
 use crate::resume_table::{HandleRecord, Record};
 use crate::services::{Services, report_path_error};
+use crate::slices::{Slice, SliceDirectory};
 use crate::spill::SpillDirectories;
 
 const SPILL_SUFFIX: &str = ".duckdb.tmp";
@@ -38,6 +41,7 @@ const MISKEYED_INSTANCE_TIMEOUT: Duration = Duration::from_secs(60);
 pub enum Entry {
     Node(Node),
     File(Arc<FileInode>),
+    Slice(Arc<Slice>),
     /// The name will never exist.
     Absent,
 }
@@ -46,6 +50,7 @@ pub struct Namespace {
     pub services: Arc<Services>,
     pub inodes: InodeDirectory,
     pub open_files: RwLock<FxHashMap<u64, Arc<OpenFile>>>,
+    pub slices: SliceDirectory,
     pub spill: SpillDirectories,
     databases: RwLock<BTreeMap<DatabaseId, Arc<Database>>>,
     /// The processes whose DuckDB has cached a snapshot under an alias of the next one, with the
@@ -56,6 +61,7 @@ pub struct Namespace {
 impl Namespace {
     pub fn new(services: Arc<Services>, spill: SpillDirectories) -> Self {
         Self {
+            slices: SliceDirectory::new(services.options.memory_cache_size.as_u64()),
             services,
             inodes: InodeDirectory::default(),
             open_files: RwLock::default(),
@@ -102,6 +108,11 @@ impl Namespace {
             (DatabaseNode::Top, "snapshots") => DatabaseNode::Snapshots,
             (DatabaseNode::Top, "tags") => DatabaseNode::Tags,
             (DatabaseNode::Top, "at") => DatabaseNode::Times,
+            (DatabaseNode::Top, SLICE_DIRECTORY) => DatabaseNode::Slices,
+            (DatabaseNode::Slices, _) => {
+                let slice = self.slices.find_by_name(*database_id, name);
+                return slice.map(Entry::Slice).ok_or(Errno::ENOENT);
+            }
             (DatabaseNode::Top, "latest") => {
                 if database.follower.get_known_latest().is_none() {
                     self.resolve_link(&database, &SnapshotSelector::Latest, thread_id)
@@ -408,6 +419,7 @@ impl Namespace {
     }
 
     pub fn close_file(&self, handle: u64) {
+        self.slices.remove_source(handle);
         let file = self.open_files.write().remove(&handle);
         if file.is_some() {
             metrics::gauge!("pagelayer_mount_open_files").decrement(1);

@@ -21,6 +21,7 @@ pub enum DatabaseNode {
     Snapshots,
     Tags,
     Times,
+    Slices,
     /// `latest`, `tags/<name>` or `at/<time>`.
     Link(SnapshotSelector),
     Snapshot {

@@ -16,6 +16,7 @@ use tokio::time::Instant;
 use crate::database::Database;
 use crate::inode::InodeUse;
 use crate::options::KernelCacheMode;
+use crate::overlay::Overlay;
 use crate::process::ProcessId;
 use crate::read_ahead::FileReadAhead;
 use crate::resume_table::RecordSlot;
@@ -29,6 +30,16 @@ const MISS_PERMIT_TIMEOUT: Duration = Duration::from_secs(2);
 const UNAVAILABLE_TIMEOUT: Duration = Duration::from_secs(300);
 /// How long a page that every replica lacks, or holds damaged, is retried while it may be repaired.
 const DAMAGED_PAGE_TIMEOUT: Duration = Duration::from_secs(10);
+
+#[derive(Clone, Copy)]
+pub enum ReadMode<'a> {
+    /// Fills the kernel's cache.
+    Buffered,
+    /// Bypasses the kernel's cache, so it neither fills it nor gains from a preload.
+    Direct,
+    /// A direct read of a slice that was sent on this file.
+    Slice(&'a Overlay),
+}
 
 pub struct OpenFile {
     /// First, so that the record is cleared before the pin and the inode are released.
@@ -52,26 +63,30 @@ impl OpenFile {
 
     /// Whether a DuckDB release before 2.0 may be able to open this database file.
     pub async fn allows_old_readers(&self, services: &Services) -> Result<bool, Errno> {
-        let headers = self.read(services, 0, DATABASE_HEADER_BYTES, true).await?;
+        let headers = self
+            .read(services, 0, DATABASE_HEADER_BYTES, ReadMode::Direct)
+            .await?;
         Ok(!Header::parse(&headers.concat()).is_ok_and(|header| header.storage_version >= "2.0"))
     }
 
     /// Returns the bytes in order. Completes without waiting if they are all in memory.
-    /// A direct read bypasses the kernel's cache, so it neither fills it nor gains from a preload.
     pub async fn read(
         &self,
         services: &Services,
         offset: u64,
         length: u32,
-        is_direct: bool,
+        mode: ReadMode<'_>,
     ) -> Result<Vec<Bytes>, Errno> {
         let (record, file) = (self.target.reader.record(), self.target.inode.file);
-        let remaining_bytes = record.file_sizes[file].unwrap_or(0).saturating_sub(offset);
-        let length = remaining_bytes.min(length.into()) as usize;
+        let size_bytes = match mode {
+            ReadMode::Slice(overlay) => overlay.size_bytes,
+            _ => record.file_sizes[file].unwrap_or(0),
+        };
+        let length = size_bytes.saturating_sub(offset).min(length.into()) as usize;
         let spans = record.geometry.split_range(file, offset, length);
         let result = tokio::select! {
             biased;
-            result = try_join_all(spans.map(|span| self.read_span_with_retries(services, span, is_direct))) => result,
+            result = try_join_all(spans.map(|span| self.read_span_with_retries(services, span, mode))) => result,
             () = self.pin.lease().wait_until_ended() => return Err(Errno::ESTALE),
         };
         self.pin.check().map_err(|_| Errno::ESTALE)?;
@@ -89,11 +104,11 @@ impl OpenFile {
         &self,
         services: &Services,
         span: PageSpan,
-        is_direct: bool,
+        mode: ReadMode<'_>,
     ) -> Result<Bytes> {
         let started_at = Instant::now();
         loop {
-            let error = match self.read_span(services, span, is_direct).await {
+            let error = match self.read_span(services, span, mode).await {
                 Ok(bytes) => return Ok(bytes),
                 Err(error) => error,
             };
@@ -125,8 +140,14 @@ impl OpenFile {
         &self,
         services: &Services,
         span: PageSpan,
-        is_direct: bool,
+        mode: ReadMode<'_>,
     ) -> Result<Bytes> {
+        if let ReadMode::Slice(overlay) = mode
+            && let Some(plain) = overlay.pages.get(&span.key.page_number)
+        {
+            return Ok(span.slice_page(plain));
+        }
+        let is_direct = !matches!(mode, ReadMode::Buffered);
         let page = match self.target.reader.try_lookup(span.key) {
             Some(page) => page,
             None => self.target.reader.lookup(span.key).await?,
@@ -147,11 +168,19 @@ impl OpenFile {
         if let Some(page) = page {
             let cache = &services.pages.cache;
             let cached = cache.peek(&page);
-            if cached.is_none() {
-                self.read_ahead.record_miss(&self.target.reader, span.key);
-            }
-            if counts_as_read {
-                self.read_ahead.record_read(&self.target, span.key);
+            if let ReadMode::Slice(overlay) = mode {
+                (self.read_ahead).record_slice_read(
+                    &self.target.reader,
+                    &overlay.read_ahead,
+                    span.key,
+                );
+            } else {
+                if cached.is_none() {
+                    self.read_ahead.record_miss(&self.target.reader, span.key);
+                }
+                if counts_as_read {
+                    self.read_ahead.record_read(&self.target, span.key);
+                }
             }
             plain = match cached {
                 Some(plain) => {

@@ -23,6 +23,8 @@ mod scans;
 mod service;
 mod session;
 mod sharing;
+#[allow(dead_code)]
+mod slices;
 mod snapshot;
 mod statement_reports;
 mod statements;

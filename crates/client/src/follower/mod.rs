@@ -89,12 +89,15 @@ impl DatabaseFollower {
     /// Returns a name in a mount's `snapshots/` that opens the snapshot before and after its
     /// publication. Deriving it takes a token, with which the unpublished pages are readable anyway.
     pub fn get_private_directory(&self, snapshot_id: SnapshotId) -> String {
-        let token_hash = self.cluster.context().config.token.hash();
-        let nonce = self.compute_private_nonce(&token_hash, snapshot_id);
-        format!("{snapshot_id}~{nonce:x}")
+        format!("{snapshot_id}~{:x}", self.get_private_nonce(snapshot_id))
     }
 
-    /// Whether `nonce` is from [`Self::get_private_directory`] with a valid token for all tables.
+    pub fn get_private_nonce(&self, snapshot_id: SnapshotId) -> u64 {
+        let token_hash = self.cluster.context().config.token.hash();
+        self.compute_private_nonce(&token_hash, snapshot_id)
+    }
+
+    /// Whether `nonce` is from [`Self::get_private_nonce`] with a valid token for all tables.
     pub fn is_private_nonce(&self, snapshot_id: SnapshotId, nonce: u64) -> bool {
         self.cluster.view().tokens.iter().any(|token| {
             !token.is_revoked

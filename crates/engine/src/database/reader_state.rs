@@ -18,4 +18,6 @@ pub struct ReaderState {
     /// its name without a partition number.
     pub type_bytes: Mutex<BTreeMap<(String, String), usize>>,
     pub prepared_queries: PreparedQueries,
+    /// It has no snapshot, and runs only generated statements (I29).
+    pub is_worker: bool,
 }

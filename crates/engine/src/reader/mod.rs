@@ -5,6 +5,7 @@ mod decimal_widening;
 mod plan;
 mod plan_size;
 mod settings;
+mod slices;
 
 use std::sync::Arc;
 
@@ -177,6 +178,14 @@ impl ReaderSession {
                 self.restored_settings = statements.into();
                 ReaderReply::Done
             }
+            ReaderRequest::AttachSlice { catalog_name, path } => {
+                slices::attach_slice(connection, &catalog_name, &path)?;
+                ReaderReply::Done
+            }
+            ReaderRequest::DetachSlice { catalog_name } => {
+                slices::detach_slice(connection, &catalog_name)?;
+                ReaderReply::Done
+            }
             ReaderRequest::SetMemoryLimit { limit_bytes } => {
                 connection.run(&format!("SET GLOBAL memory_limit = '{limit_bytes} bytes'"))?;
                 ReaderReply::Done
@@ -221,6 +230,11 @@ impl ReaderSession {
         statement: Statement,
         sql: String,
     ) -> EngineResult<ClassifiedStatement> {
+        if self.database.reader.is_worker {
+            return Err(EngineError::denied(
+                "a worker runs only generated statements",
+            ));
+        }
         let (statement_type, guard) = (statement.get_type()?, &self.database.guard);
         let is_select = statement_type == DUCKDB_V2_STATEMENT_TYPE_SELECT;
         let connection = &self.executor.connection;

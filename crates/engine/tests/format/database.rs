@@ -75,10 +75,19 @@ impl Database {
         self.run(&format!("ATTACH '{}' (READ_ONLY)", path.display()));
         Snapshot::new(bytes.into())
     }
+
+    /// Attaches `bytes` as the database `slice`.
+    pub fn attach_slice(&self, bytes: &[u8]) {
+        self.run("DETACH DATABASE IF EXISTS slice");
+        let path = self.directory.path().join("slice.duckdb");
+        fs::write(&path, bytes).unwrap();
+        self.run(&format!("ATTACH '{}' (READ_ONLY)", path.display()));
+    }
 }
 
 pub struct Snapshot {
     pub header: Header,
+    pub header_pages: Bytes,
     pub blocks: Vec<Bytes>,
     checksums: Vec<Checksum>,
     /// Counts the reads of blocks and of their checksums.
@@ -91,6 +100,7 @@ impl Snapshot {
         let blocks = file[HEADER_BYTES..].chunks(header.block_bytes as usize);
         Self {
             header,
+            header_pages: file.slice(..HEADER_BYTES),
             checksums: blocks.clone().map(Checksum::compute).collect(),
             blocks: blocks.map(|block| file.slice_ref(block)).collect(),
             read_count: Cell::default(),

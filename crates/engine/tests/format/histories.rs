@@ -9,6 +9,7 @@ use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 
 use crate::database::{Database, STORAGE_VERSIONS, Snapshot};
+use crate::slices::{check_random_slice, check_whole_slice};
 
 const DEFAULT_HISTORY_COUNT: u64 = 12;
 const CHECKPOINT_COUNT: usize = 20;
@@ -300,11 +301,10 @@ impl History {
     }
 }
 
-#[test]
-fn equal_fingerprints_imply_equal_rows() {
+/// Calls `check_snapshot` after each checkpoint of each history.
+fn run_histories(mut check_snapshot: impl FnMut(&Database, Snapshot)) {
     let history_count = std::env::var("PAGELAYER_HISTORY_COUNT")
         .map_or(DEFAULT_HISTORY_COUNT, |count| count.parse().unwrap());
-    let mut checker = Checker::default();
     for seed in 0..history_count {
         // Half of the histories use the newest version.
         let version = STORAGE_VERSIONS[(seed % 2 * (1 + seed / 2 % 5)) as usize];
@@ -319,7 +319,7 @@ fn equal_fingerprints_imply_equal_rows() {
         let mut sql = format!("CREATE TABLE t AS {}", history.create_rows());
         for _ in 0..CHECKPOINT_COUNT {
             println!("seed {seed}, {version}: {sql}");
-            checker.check_snapshot(&database, database.seal(&sql));
+            check_snapshot(&database, database.seal(&sql));
             if history.random.random_ratio(1, 6) {
                 database.reopen();
             }
@@ -329,6 +329,20 @@ fn equal_fingerprints_imply_equal_rows() {
         }
         database.run("USE scratch; DETACH writer; DETACH snapshot");
     }
+}
+
+#[test]
+fn slices_equal_their_source() {
+    let mut random = SmallRng::seed_from_u64(0);
+    run_histories(|database, snapshot| {
+        check_random_slice(database, &snapshot, "t", &mut random);
+    });
+}
+
+#[test]
+fn equal_fingerprints_imply_equal_rows() {
+    let mut checker = Checker::default();
+    run_histories(|database, snapshot| drop(checker.check_snapshot(database, snapshot)));
     let (repeated_count, distinct_count) =
         (checker.repeated_count, checker.rows_by_fingerprint.len());
     println!("{distinct_count} fingerprints recurred {repeated_count} times");
@@ -358,7 +372,9 @@ fn every_type_and_compression_is_parsed() {
                 "SET force_compression = '{compression}'; INSERT INTO t {rows}; CHECKPOINT"
             ));
         }
-        let layout = checker.check_snapshot(&database, database.seal(""));
+        let snapshot = database.seal("");
+        check_whole_slice(&database, &snapshot, "t");
+        let layout = checker.check_snapshot(&database, snapshot);
         database.reopen();
         let rewritten = database.seal(&format!(
             "SET experimental_metadata_reuse = false; INSERT INTO t {rows}"

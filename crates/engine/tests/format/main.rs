@@ -4,3 +4,4 @@ mod catalog;
 mod database;
 mod histories;
 mod identity;
+mod slices;

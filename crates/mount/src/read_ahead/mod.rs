@@ -22,6 +22,7 @@ use parking_lot::Mutex;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::inode::InodeUse;
+use crate::overlay::ScanOrder;
 use crate::services::{MAX_CONCURRENT_FETCH_COUNT, Services};
 use column_map::ColumnMap;
 use predictor::Predictor;
@@ -187,7 +188,8 @@ impl FileReadAhead {
 
     /// Fetches the pages that are likely to be read after `key`.
     pub fn record_read(&self, target: &InodeUse, key: PageKey) {
-        let (services, reader) = (&self.database.services, &target.reader);
+        let reader = &target.reader;
+        let services = &self.database.services;
         let (Some(block_id), window_block_count @ 1..) =
             (get_block_id(key), self.get_window_block_count(reader))
         else {
@@ -212,19 +214,30 @@ impl FileReadAhead {
             .into_iter()
             .map(|id| Geometry::block_key(id.into()))
         {
-            let is_in_memory = |page| services.pages.cache.peek(&page).is_some();
-            let is_available = reader
-                .try_lookup(key)
-                .is_some_and(|page| page.is_none_or(is_in_memory))
-                || (is_kernel_cache_intact && target.is_resident(key));
-            if !is_available {
-                let closed = self.closed.token().clone();
-                tokio::spawn(
-                    self.database
-                        .clone()
-                        .fetch_block(reader.clone(), key, closed),
-                );
+            if !(is_kernel_cache_intact && target.is_resident(key)) {
+                self.start_fetch(reader, key);
             }
+        }
+    }
+
+    /// Fetches the pages that a scan of a slice reads after `key`. It needs no map.
+    pub fn record_slice_read(&self, reader: &SnapshotReader, order: &ScanOrder, key: PageKey) {
+        let Some(block_id) = get_block_id(key) else {
+            return;
+        };
+        for id in order.record_read(block_id, self.get_window_block_count(reader) as usize) {
+            if *id != block_id {
+                self.start_fetch(reader, Geometry::block_key((*id).into()));
+            }
+        }
+    }
+
+    /// Does nothing if the page is in memory.
+    fn start_fetch(&self, reader: &SnapshotReader, key: PageKey) {
+        let is_in_memory = |page| self.database.services.pages.cache.peek(&page).is_some();
+        if !(reader.try_lookup(key)).is_some_and(|page| page.is_none_or(is_in_memory)) {
+            let (database, closed) = (self.database.clone(), self.closed.token().clone());
+            tokio::spawn(database.fetch_block(reader.clone(), key, closed));
         }
     }
 }

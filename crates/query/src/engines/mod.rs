@@ -13,6 +13,7 @@ mod threads;
 mod watchdog;
 
 use std::collections::BTreeMap;
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -179,13 +180,20 @@ impl EngineTable {
         Ok(Some(instance))
     }
 
-    pub fn get_or_start_worker(&self, worker: Worker) -> Result<Arc<Instance>> {
+    pub fn get_or_start_worker(
+        &self,
+        worker: Worker,
+        slice_directory: &Path,
+    ) -> Result<Arc<Instance>> {
         let (key, mut instances) = (EngineId::Worker(worker), self.instances.lock());
         if let Some(instance) = instances.get(&key).filter(|instance| instance.is_alive()) {
             instance.record_use();
             return Ok(instance.clone());
         }
-        let launched = launch_engine(&self.options, self.get_share_bytes(0), Some(1))?;
+        let mut launched = launch_engine(&self.options, self.get_share_bytes(0), Some(1))?;
+        launched
+            .engine
+            .set_database_file(slice_directory.to_owned());
         let instance = Instance::start(key, None, launched);
         instances.insert(key, instance.clone());
         Ok(instance)

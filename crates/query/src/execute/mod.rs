@@ -19,6 +19,7 @@ use crate::admission::{Admission, Slot};
 use crate::engines::{Connection, EngineClass, EngineTable, Instance, Settings, Worker};
 use crate::options::Options;
 use crate::registry::ActivityState;
+use crate::slices::Slices;
 use crate::snapshot::{Snapshot, SnapshotTable};
 
 const ENGINE_POLL_INTERVAL: Duration = Duration::from_millis(5);
@@ -33,6 +34,8 @@ pub struct Executor {
     pub recent_snapshots: RecentSnapshots,
     /// When a client last took a connection to the engine of a snapshot.
     last_engine_use: Mutex<Option<Instant>>,
+    #[allow(dead_code)]
+    pub slices: Slices,
     /// Orders the queries that wait for an engine.
     engine_queue: tokio::sync::Mutex<()>,
 }
@@ -63,6 +66,7 @@ impl Executor {
             last_engine_use: Mutex::default(),
             engine_queue: Default::default(),
             snapshots,
+            slices: Slices::default(),
         }
     }
 
@@ -227,7 +231,9 @@ impl Executor {
         settings: &Settings,
         suspect: CrashSuspect<'_>,
     ) -> Result<Execution> {
-        let instance = self.engines.get_or_start_worker(worker)?;
+        let instance = self
+            .engines
+            .get_or_start_worker(worker, &self.snapshots.slice_directory)?;
         let mut connection = instance.connect(settings).await?;
         match suspect {
             CrashSuspect::Background(name) => connection.start_background_query(name)?,

@@ -1,11 +1,12 @@
 //! An open snapshot and its lease.
 
 mod layout;
+mod slice;
 mod table;
 
 use std::fs::File;
 use std::io;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
 
 use pagelayer_core::SnapshotId;
@@ -13,6 +14,7 @@ use pagelayer_duckdb_format::{
     Catalog, Fingerprint, FormatError, Table, TableLayout, TableSummary,
 };
 use pagelayer_frontend::{RequestError, Result};
+pub use slice::{MountedSlice, SliceTable, format_slice_table};
 pub use table::{SnapshotTable, convert_client_error};
 use tokio::time::Instant;
 
@@ -26,6 +28,10 @@ pub struct Snapshot {
     checked_at: Arc<tokio::sync::Mutex<Instant>>,
     lease_error: OnceLock<RequestError>,
     layout: Arc<layout::SnapshotLayout>,
+    private_nonce: u64,
+    slice_directory: Arc<Path>,
+    /// Set if the mount is of a release without slices.
+    slice_refusal: OnceLock<FormatError>,
 }
 
 /// After any error from these methods, run the query without reuse.

@@ -3,10 +3,11 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::os::unix::fs::MetadataExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
+use pagelayer_client::slice_file::SLICE_DIRECTORY;
 use pagelayer_client::{ClientError, Cluster, DatabaseFollower, ReaderKind};
 use pagelayer_core::{DatabaseId, SnapshotId, SnapshotSelector};
 use pagelayer_frontend::{RequestError, Result};
@@ -23,6 +24,7 @@ const MOUNT_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
 pub struct SnapshotTable {
     pub follower: DatabaseFollower,
+    pub slice_directory: Arc<Path>,
     cluster: Cluster,
     database_id: DatabaseId,
     database_name: String,
@@ -49,6 +51,10 @@ impl SnapshotTable {
         Self {
             layouts: Arc::new(LayoutCache::new(cluster.clone(), database_id, layout_bytes)),
             follower: DatabaseFollower::new(cluster.clone(), database_id, ReaderKind::QueryService),
+            slice_directory: mount_point
+                .join(&database_name)
+                .join(SLICE_DIRECTORY)
+                .into(),
             cluster,
             database_id,
             database_name,
@@ -163,6 +169,9 @@ impl SnapshotTable {
                 device_id,
                 checked_at: Arc::new(Instant::now().into()),
                 lease_error: OnceLock::new(),
+                private_nonce: self.follower.get_private_nonce(id),
+                slice_directory: self.slice_directory.clone(),
+                slice_refusal: OnceLock::new(),
             });
             snapshots.insert(id, Arc::downgrade(&snapshot));
             snapshot

@@ -15,16 +15,18 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use pagelayer_client::Cluster;
+use pagelayer_client::slice_file::SliceName;
 use pagelayer_core::{DatabaseId, SnapshotId};
 use pagelayer_duckdb_format::{
-    Catalog, ChangedBlocks, ColumnLayout, Fingerprint, FormatError, Result, RowGroupList, Table,
-    TableLayout, TableSummary,
+    Catalog, ChangedBlocks, ColumnLayout, Fingerprint, FormatError, Header, Result, RowGroupList,
+    Table, TableLayout, TableSummary,
 };
 use parking_lot::Mutex;
-use tokio::sync::Semaphore;
+use tokio::sync::{OwnedMutexGuard, Semaphore};
 use tokio::time::Instant;
 
-use self::source::{BlockCache, BlockWeighter, SnapshotSource, create_unavailable_error};
+pub use self::source::SnapshotSource;
+use self::source::{BlockCache, BlockWeighter, create_unavailable_error};
 use self::versions::VersionCache;
 
 /// Also bounds the threads that a paused mount can block.
@@ -152,6 +154,20 @@ impl SnapshotLayout {
         .await
     }
 
+    /// Calls `read` on a thread that may block.
+    pub(super) async fn read_source<T: Send + 'static>(
+        self: &Arc<Self>,
+        read: impl FnOnce(&SnapshotSource) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        self.run_on_thread(None, |layout| read(&layout.open_source()?.0))
+            .await
+    }
+
+    pub fn generate_slice_name(&self) -> SliceName {
+        let generate_half = || u128::from(self.cache.cluster.context().environment.random_u64());
+        SliceName(generate_half() << 64 | generate_half())
+    }
+
     /// Returns at once, and does nothing while all threads are busy.
     pub fn prefetch_blocks(self: &Arc<Self>, block_ids: Vec<u32>) {
         let Ok(permit) = self.cache.threads.clone().try_acquire_owned() else {
@@ -202,10 +218,16 @@ impl SnapshotLayout {
         read: impl FnOnce(&Self) -> Result<T> + Send + 'static,
     ) -> Result<T> {
         let lock = self.locks.lock().entry(lock_key).or_default().clone();
-        let guards = (
-            lock.lock_owned().await,
-            self.cache.threads.clone().acquire_owned().await,
-        );
+        self.run_on_thread(Some(lock.lock_owned().await), read)
+            .await
+    }
+
+    async fn run_on_thread<T: Send + 'static>(
+        self: &Arc<Self>,
+        guard: Option<OwnedMutexGuard<()>>,
+        read: impl FnOnce(&Self) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let guards = (guard, self.cache.threads.clone().acquire_owned().await);
         if let Some((failed_at, error)) = &*self.last_failure.lock()
             && failed_at.elapsed() < RETRY_DELAY
         {
@@ -247,7 +269,7 @@ impl SnapshotLayout {
             blocks.clone(),
         );
         let result = source.and_then(|source| {
-            let catalog = Catalog::read(&source, &source.read_header()?)?;
+            let catalog = Catalog::read(&source, &Header::parse(&source.header_pages)?)?;
             Ok((source, Arc::new(catalog)))
         });
         match result {

@@ -14,9 +14,7 @@ use pagelayer_client::{Cluster, SnapshotReader};
 use pagelayer_core::{
     Checksum, DatabaseId, FileId, Geometry, PageRef, SnapshotId, SnapshotSelector,
 };
-use pagelayer_duckdb_format::{
-    BlockSource, ChangedBlocks, ChecksumSource, FormatError, Header, Result,
-};
+use pagelayer_duckdb_format::{BlockSource, ChangedBlocks, ChecksumSource, FormatError, Result};
 use pagelayer_rpc::protocol::metadata::GetSnapshot;
 use parking_lot::Mutex;
 use quick_cache::Weighter;
@@ -39,6 +37,7 @@ impl Weighter<u64, (Checksum, Bytes)> for BlockWeighter {
 pub type BlockCache = Mutex<Cache<u64, (Checksum, Bytes), BlockWeighter>>;
 
 pub struct SnapshotSource {
+    pub header_pages: Bytes,
     file: File,
     reader: SnapshotReader,
     blocks: Arc<BlockCache>,
@@ -90,15 +89,18 @@ impl SnapshotSource {
             .read(true)
             .custom_flags(OFlags::DIRECT.bits() as i32)
             .open(path);
-        Ok(Self {
+        let mut source = Self {
+            header_pages: Bytes::new(),
             file: file.map_err(create_unavailable_error)?,
             reader,
             blocks,
-        })
+        };
+        source.header_pages = source.read_range(0, Geometry::HEADER_BYTES as usize)?;
+        Ok(source)
     }
 
-    pub fn read_header(&self) -> Result<Header> {
-        Header::parse(&self.read_range(0, Geometry::HEADER_BYTES as usize)?)
+    pub fn get_geometry(&self) -> Geometry {
+        self.reader.record().geometry
     }
 
     /// Returns `None` if that would read more than `max_entry_count` index entries.
