@@ -5,13 +5,15 @@ import os
 import re
 import time
 from collections import Counter, defaultdict
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 
 import psutil
 
 from bench.measure import Report
 from bench.workers import call_periodically
 from harness.cluster import fetch_metrics
+
+STAGE_PATTERN = re.compile(r"(stage_microseconds|timed_requests)_total{")
 
 
 def read_busy_cpu_seconds() -> float:
@@ -25,6 +27,27 @@ def subtract_counters(current: dict[str, float], previous: dict[str, float]) -> 
     """Omits the counters that did not grow, such as those of a restarted process."""
     increases = {name: value - previous.get(name, 0) for name, value in current.items()}
     return {name: value for name, value in increases.items() if value > 0}
+
+
+def summarize_stages(increases: Mapping[str, float]) -> dict[str, dict[str, float]]:
+    """For each class of requests, returns their count and the mean milliseconds of each stage."""
+    totals: dict[str, dict[str, float]] = defaultdict(lambda: defaultdict(float))
+    for series, value in increases.items():
+        if STAGE_PATTERN.search(series):
+            labels = dict(re.findall(r'(\w+)="([^"]*)"', series))
+            totals[labels["below"]][labels.get("stage", "count")] += value
+    return {
+        f"below {bound} s": {
+            "count": count,
+            **{
+                stage: milliseconds
+                for stage, total in sorted(stages.items())
+                if (milliseconds := round(total / count / 1000, 2))
+            },
+        }
+        for bound, stages in sorted(totals.items())
+        if (count := stages.pop("count", 0))
+    }
 
 
 class UsageSampler(contextlib.ExitStack):
@@ -114,7 +137,12 @@ class UsageSampler(contextlib.ExitStack):
             "cpu_seconds": {label: round(value, 2) for label, value in used_seconds.items()},
             "peak_mb": {label: value // 10**6 for label, value in self.peak_bytes.items()},
             "executions": {key: round(n / execution_count, 3) for key, n in executions.items()},
-            "counters": {series: round(value, 2) for series, value in increases.items()},
+            "stage_ms": summarize_stages(increases),
+            "counters": {
+                series: round(value, 2)
+                for series, value in increases.items()
+                if not STAGE_PATTERN.search(series)
+            },
         }
         self.reported_at, self.cpu_seconds, self.counters = now, cpu_seconds, counters
         self.peak_bytes = Counter()

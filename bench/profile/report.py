@@ -11,6 +11,7 @@ from pathlib import Path
 
 from bench.measure import Report, print_report
 from bench.profile.record import GAUGES
+from bench.usage import summarize_stages
 
 Sample = dict[str, float]
 # Processes below this share of the core time are omitted.
@@ -55,6 +56,7 @@ def summarize_samples(samples: Sequence[Sample]) -> Report:
             ("sent_bytes.", "received_bytes.", "disk.read", "disk.written"), host_seconds * 10**6
         ),
         "mean_count": divide_totals(("runnable", "wait.", *GAUGES), len(samples)),
+        "stage_ms": summarize_stages(totals),
     }
 
 

@@ -26,6 +26,7 @@ mod sharing;
 #[allow(dead_code)]
 mod slices;
 mod snapshot;
+mod stages;
 mod statement_reports;
 mod statements;
 mod statistics;

@@ -23,6 +23,7 @@ use crate::registry::ActivityKind;
 use crate::service::QueryService;
 use crate::sharing::protocol::*;
 use crate::sharing::{ABANDONMENT_TIMEOUT, RoutingKey};
+use crate::stages::time_request;
 
 const MAX_EXPORTED_BYTES: u64 = 12 << 20;
 
@@ -138,7 +139,7 @@ impl PeerPort {
         let reply = tokio::select! {
             biased;
             () = wait_for_abandonment => Err(Refusal::Failed),
-            reply = self.answer_request(&database, &request, key) => reply,
+            reply = time_request(self.answer_request(&database, &request, key)) => reply,
         };
         self.queries.lock().remove(&request.id);
         reply

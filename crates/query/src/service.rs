@@ -29,6 +29,7 @@ use crate::registry::{ActivityKind, ActivityOutcome, Registry};
 use crate::session::{ClientMemory, QuerySession, Request, ResultBuffers, Statement};
 use crate::sharing::Peers;
 use crate::snapshot::convert_client_error;
+use crate::stages::time_request;
 use crate::statistics::Statistics;
 use crate::token_expiry::TokenExpiry;
 
@@ -227,7 +228,7 @@ impl Backend for QueryService {
                 request.snapshot.as_ref().map(|snapshot| snapshot.id),
             ))
         };
-        let (output, snapshot_id) = (statement.run_cancellable(execute).await)
+        let (output, snapshot_id) = (statement.run_cancellable(time_request(execute)).await)
             .inspect_err(|error| activity.record_error(error))?;
         let execution = output.report.clone();
         activity.set_outcome(ActivityOutcome::Answered(execution.clone()));

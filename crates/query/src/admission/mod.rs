@@ -17,6 +17,7 @@ use tokio::time::Instant;
 use self::scheduler::{Decision, DecisionListener, Scheduler, Ticket, TicketId};
 use crate::options::Options;
 use crate::registry::{Activity, ActivityKind, ActivityState};
+use crate::stages::{Stage, enter_stage};
 
 /// One token gets between a third and two thirds of the slots.
 const SLOTS_PER_CORE: usize = 4;
@@ -219,6 +220,7 @@ impl Slot {
         activity: Arc<Activity>,
         is_continuation: bool,
     ) -> Result<()> {
+        let _stage = enter_stage(Stage::Queue);
         let (sender, receiver) = oneshot::channel();
         let ticket = Ticket {
             token_name: activity.token_name.clone(),

@@ -29,6 +29,7 @@ use crate::cells::Cells;
 use crate::execute::{Classification, Execution, Executor, Output, Query, Requester};
 use crate::options::Options;
 use crate::snapshot::Snapshot;
+use crate::stages::{Stage, enter_stage};
 use crate::statements;
 
 pub struct Planner {
@@ -97,6 +98,7 @@ impl Planner {
         self.executor.recent_snapshots.record_use(snapshot);
         let (started_at, mut reservation) = (Instant::now(), None);
         if self.cache.is_enabled() && query.can_reuse() {
+            let _stage = enter_stage(Stage::Cache);
             match self.cache.get_or_reserve(snapshot.id, &query.key).await {
                 Ok(CachedResult { rows: None }) => {}
                 Ok(CachedResult { rows: Some(rows) }) => {
@@ -147,6 +149,7 @@ impl Planner {
             requester,
             ..
         } = subject;
+        let _stage = enter_stage(Stage::Plan);
         let cached_plan = match query.can_reuse() {
             true => self.plans.find_plan(snapshot, query).await,
             false => None,
@@ -155,6 +158,7 @@ impl Planner {
         let (determinism, analysis, execution) = match cached_plan {
             Some(Ok(analysis)) => (analysis.determinism, Ok(analysis), None),
             refusal => {
+                let _stage = enter_stage(Stage::Analysis);
                 let (classification, mut execution) =
                     (self.executor.start_execution(snapshot, query, requester)).await?;
                 let determinism = match classification {
@@ -247,6 +251,7 @@ impl Planner {
             requester,
             ..
         } = *subject;
+        let _stage = enter_stage(Stage::Scan);
         let mut execution = match execution {
             Some(execution) => execution,
             None => {

@@ -24,6 +24,7 @@ use crate::engines::Worker;
 use crate::execute::{CrashSuspect, Execution, Executor, Output, Query, Requester};
 use crate::options::Options;
 use crate::snapshot::Snapshot;
+use crate::stages::{Stage, enter_stage};
 use crate::statements::convert_error;
 
 /// The key of a whole result needs the fingerprints of all rows, also of those that a query skips.
@@ -132,6 +133,7 @@ impl Reuse {
         decomposition: &Decomposition,
     ) -> Result<Output> {
         let (snapshot, query) = (subject.snapshot, subject.query);
+        let _stage = enter_stage(Stage::Cells);
         let request = CellRequest {
             request_count: subject.requester.is_client().into(),
             shared_work: query.shared_work.as_deref(),
@@ -206,6 +208,7 @@ impl Reuse {
         inputs: &[Rows],
     ) -> Result<(Execution, Option<Rows>)> {
         tracing::trace!(sql, "running a final statement");
+        let _stage = enter_stage(Stage::Final);
         let slot = self.take_slot(subject).await?;
         subject.slot = Some(slot);
         let suspect = CrashSuspect::Rewrite(&subject.query.key.sql);
@@ -226,6 +229,7 @@ impl Reuse {
         inputs: Vec<Rows>,
     ) -> Result<(Execution, Option<Rows>)> {
         tracing::trace!(sql, "running a generated query");
+        let _stage = enter_stage(Stage::Scan);
         let slot = self.take_slot(subject).await?;
         let execution = (self.executor).connect_in_slot(subject.snapshot, &analysis.settings, slot);
         let mut execution = execution.await.map_err(Failure::Request)?;

@@ -26,6 +26,7 @@ use crate::execute::{Classification, Execution, Output, Query, Requester};
 use crate::plan::Attempt;
 use crate::registry::{Activity, ActivityKind, Registry};
 use crate::snapshot::Snapshot;
+use crate::stages::{Stage, enter_stage};
 
 const MAX_SETTINGS_BYTES: usize = 1 << 20;
 /// The next statement needs the transaction's connection, so its results cannot stream.
@@ -134,6 +135,7 @@ impl<'a> Request<'a> {
     }
 
     async fn get_snapshot(&mut self) -> Result<Arc<Snapshot>> {
+        let _stage = enter_stage(Stage::Snapshot);
         let held = (self.transaction.as_ref()).and_then(|transaction| transaction.snapshot.clone());
         let snapshot = match (held.or(self.snapshot.clone()), &self.selector) {
             (Some(snapshot), Some(selector))

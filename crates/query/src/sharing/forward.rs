@@ -22,6 +22,7 @@ use crate::options::Options;
 use crate::plan::{Attempt, Planner};
 use crate::registry::Activity;
 use crate::snapshot::Snapshot;
+use crate::stages::{Stage, enter_stage};
 
 const MAX_FORWARDED_QUERY_BYTES: usize = 256 << 10;
 /// An owner whose other queries use the CPU can hide that this one is stuck. So a query that has
@@ -183,6 +184,7 @@ impl Dispatcher {
             self.check_load(task.key, 0, load_limit)?;
             return Ok(self.run_locally(task).await);
         }
+        let _stage = enter_stage(Stage::Forward);
         let stall = Notify::new();
         let mut call = pin!(async {
             let answer = call_owner(
