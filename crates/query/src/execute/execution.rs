@@ -79,7 +79,6 @@ impl Execution {
     }
 
     /// The engine that runs its calls.
-    #[allow(dead_code)]
     pub fn get_instance(&self) -> &Arc<Instance> {
         self.connection.get_instance()
     }

@@ -34,7 +34,6 @@ pub struct Executor {
     pub recent_snapshots: RecentSnapshots,
     /// When a client last took a connection to the engine of a snapshot.
     last_engine_use: Mutex<Option<Instant>>,
-    #[allow(dead_code)]
     pub slices: Slices,
     /// Orders the queries that wait for an engine.
     engine_queue: tokio::sync::Mutex<()>,

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use arrow::array::RecordBatch;
 use pagelayer_analysis::{Result, TableInput, Unsupported};
 use pagelayer_duckdb_format::Fingerprint;
 use pagelayer_engine_protocol::frame::Rows;
@@ -10,7 +11,9 @@ use quick_cache::sync::Cache;
 
 use crate::cache::measure_rows;
 use crate::cells::get_layout;
-use crate::execute::Executor;
+use crate::engines::Worker;
+use crate::execute::{CrashSuspect, Executor};
+use crate::slices::SliceTable;
 use crate::snapshot::Snapshot;
 use crate::statements::{convert_error, query_batch};
 
@@ -55,12 +58,12 @@ impl JoinedTables {
         let layout = get_layout(snapshot, name, &input.read.columns).await?;
         let key = (input, layout.get_digest());
         let read_rows = async {
-            let sql = key.0.to_sql(&key.0.read.table);
-            let execution = executor.start_internal_execution(snapshot, &sql);
-            let mut execution = execution.await.map_err(convert_error)?;
-            let rows = Rows::from(query_batch(&mut execution, sql, None, usize::MAX).await?);
-            execution.release();
-            Result::Ok(Some(rows).filter(|rows| measure_rows(rows) <= MAX_TABLE_BYTES))
+            let row_group_count = layout.row_groups.len();
+            let rows = match read_from_slice(executor, snapshot, &key.0, row_group_count).await {
+                Ok(rows) => rows,
+                Err(_) => read_from_snapshot(executor, snapshot, &key.0).await?,
+            };
+            Result::Ok(Some(Rows::from(rows)).filter(|rows| measure_rows(rows) <= MAX_TABLE_BYTES))
         };
         (self
             .0
@@ -68,4 +71,43 @@ impl JoinedTables {
             .await?)
             .ok_or_else(create_error)
     }
+}
+
+async fn read_from_slice(
+    executor: &Executor,
+    snapshot: &Arc<Snapshot>,
+    input: &TableInput,
+    row_group_count: usize,
+) -> Result<RecordBatch> {
+    let (name, settings) = (&input.read.table, &Arc::default());
+    let suspect = CrashSuspect::Rewrite(&input.to_sql(name));
+    let execution = executor.start_worker_execution(Worker::Request, settings, suspect);
+    let mut execution = execution.await.map_err(convert_error)?;
+    let table = SliceTable {
+        table: name.clone(),
+        columns: input.read.columns.clone(),
+        row_groups: Vec::from_iter(0..row_group_count),
+        keeps_index: false,
+    };
+    let slice = (executor
+        .slices
+        .open_slice(snapshot, vec![table], execution.get_instance()))
+    .await?;
+    let sql = input.to_sql(&slice.get_table_name(name));
+    let rows = query_batch(&mut execution, sql, None, usize::MAX).await?;
+    execution.release();
+    Ok(rows)
+}
+
+async fn read_from_snapshot(
+    executor: &Executor,
+    snapshot: &Arc<Snapshot>,
+    input: &TableInput,
+) -> Result<RecordBatch> {
+    let sql = input.to_sql(&input.read.table);
+    let execution = executor.start_internal_execution(snapshot, &sql).await;
+    let mut execution = execution.map_err(convert_error)?;
+    let rows = query_batch(&mut execution, sql, None, usize::MAX).await?;
+    execution.release();
+    Ok(rows)
 }
