@@ -17,6 +17,8 @@ from tests.query.test_incremental import COLUMNS, INCREMENTAL_QUERIES, INSERT_EV
 
 NAMES = [f"query-{index}" for index in range(4)]
 ENDLESS_QUERY = "SELECT sum(hash(id + range)) FROM events, range(1000000000)"
+# Owners follow the name of the table, so some of these views have each service as their owner.
+VIEW_COUNT = 64
 alias_numbers = itertools.count()
 
 
@@ -33,6 +35,7 @@ def cluster():
             f"CREATE TABLE events {COLUMNS}",
             INSERT_EVENTS.format(table="events", start=0, end=700_000),
             "CREATE TABLE other AS SELECT 1 AS id",
+            *(f"CREATE VIEW events_{index} AS FROM events" for index in range(VIEW_COUNT)),
         )
         cluster.seal()
         wait_for_peer_count(cluster, NAMES, len(NAMES) - 1)
@@ -52,7 +55,9 @@ def wait_for_peer_count(cluster, names, peer_count):
 
 def create_query(expression="count(*)"):
     """Each has its own routing key."""
-    return f"SELECT {expression} AS value_{next(alias_numbers)} FROM events WHERE id % 7 = 1"
+    number = next(alias_numbers)
+    source = f"events_{number % VIEW_COUNT}" if "rowid" not in expression else "events"
+    return f"SELECT {expression} AS value_{number} FROM {source} WHERE id % 7 = 1"
 
 
 def count_executions(cluster, name):
@@ -132,7 +137,7 @@ def test_query_recurs_although_each_service_has_seen_it_once(cluster):
 
 
 def test_owner_applies_the_limits_of_the_clients_token(cluster):
-    allowed = create_client(cluster, "allowed", "--allow=main.events", "--statement-timeout=2s")
+    allowed = create_client(cluster, "allowed", "--allow=main.events*", "--statement-timeout=2s")
     denied = create_client(cluster, "denied", "--allow=main.other")
     sql = create_query()
     for index in range(len(NAMES)):

@@ -11,12 +11,9 @@ use super::protocol::ExecutionSummary;
 use crate::options::SharingMode;
 
 const MAX_TEMPLATE_COUNT: usize = 32_768;
-/// A faster query that reuses nothing loses more by the round trip than it gains from an owner.
-const MAX_LOOKUP_DURATION: Duration = Duration::from_millis(25);
 /// A slower query that reuses nothing is spread best by the load balancer.
 const MIN_SCAN_DURATION: Duration = Duration::from_millis(250);
 const MIN_LOCAL_SCORE: u8 = 3;
-const MAX_SCORE: u8 = 6;
 /// Other literals or a redefined view can make a template shareable again.
 const REFUSAL_LIFETIME: Duration = Duration::from_secs(600);
 
@@ -71,14 +68,11 @@ impl Locality {
         let is_filling = summary.kind == ExecutionKind::Full && summary.has_template;
         let new_score = match summary.kind {
             _ if is_filling => 0,
-            _ if self.mode == SharingMode::Fetch => MAX_SCORE,
+            _ if self.mode == SharingMode::Fetch => MIN_LOCAL_SCORE,
             ExecutionKind::Incremental => 0,
-            ExecutionKind::Full if summary.duration < MAX_LOOKUP_DURATION => MAX_SCORE,
             ExecutionKind::Full if summary.duration > MIN_SCAN_DURATION => {
                 (score + 1).min(MIN_LOCAL_SCORE)
             }
-            // A lookup stays local when it is repeated.
-            ExecutionKind::Cached if score > MIN_LOCAL_SCORE => score,
             ExecutionKind::Cached => 0,
             ExecutionKind::Full => score.saturating_sub(1),
         };
@@ -95,12 +89,12 @@ mod tests {
     use super::*;
 
     #[test]
-    fn only_lookups_and_scans_without_reuse_become_local() {
+    fn only_long_scans_without_reuse_become_local() {
         let (lookup, scan, first_view) = ((Full, 1, false), (Full, 900, false), (Full, 900, true));
         let (hit, refresh) = ((Cached, 0, false), (Incremental, 1, true));
         for (executions, expected) in [
             (&[][..], false),
-            (&[lookup, hit, (Full, 30, false)], true),
+            (&[lookup, hit, (Full, 30, false)], false),
             (&[scan; 3], true),
             (&[scan, scan, scan, hit], false),
             (&[first_view; 9], false),

@@ -1,7 +1,7 @@
 //! Chooses the owners of a query by rendezvous hashing, without I/O.
 //!
-//! A table has a few services, so that each service reads few tables. A query's owners are among
-//! those. Both counts grow with the share of the group's cost. A wrong key costs only time.
+//! A table has two services, which own all of its queries, so one scan serves them all and each
+//! service reads few tables. A busy table has more, and a query's owners are among those. Both counts grow with the share of the group's cost. A wrong key costs only time.
 
 use std::cmp::Reverse;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash};
@@ -13,10 +13,8 @@ use rustc_hash::FxHashMap;
 use crate::template::format_template;
 
 pub const MIN_OWNER_COUNT: usize = 2;
-const MIN_TABLE_SERVICE_COUNT: usize = 4;
-/// One table gives a service at most an eighth of the mean load, and one template a quarter.
-const TABLE_SPREAD_FACTOR: f32 = 8.0;
-const TEMPLATE_SPREAD_FACTOR: f32 = 4.0;
+/// One table or template gives a service at most half of the mean load.
+const SPREAD_FACTOR: f32 = 2.0;
 
 /// Equal for all refreshes of a panel, because it omits literals, parameters and comments.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -114,17 +112,16 @@ impl RoutingTable {
     }
 
     pub fn find_route(&self, key: RoutingKey) -> Route {
-        let count_services = |hash, factor: f32| {
+        let count_services = |hash| {
             let share = self.shares.get(&hash).unwrap_or(&0.0);
-            (share * factor * self.members.len() as f32).ceil() as usize
+            ((share * SPREAD_FACTOR * self.members.len() as f32).ceil() as usize)
+                .max(MIN_OWNER_COUNT)
         };
         let mut members = Vec::from_iter(&self.members);
         members.sort_by_cached_key(|(name_hash, _)| {
             Reverse(compute_hash((name_hash, key.table_hash)))
         });
-        members.truncate(
-            count_services(key.table_hash, TABLE_SPREAD_FACTOR).max(MIN_TABLE_SERVICE_COUNT),
-        );
+        members.truncate(count_services(key.table_hash));
         members.sort_by_cached_key(|(name_hash, _)| {
             Reverse(compute_hash((name_hash, key.template_hash)))
         });
@@ -133,8 +130,7 @@ impl RoutingTable {
                 .into_iter()
                 .map(|(_, address)| address.clone())
                 .collect(),
-            owner_count: count_services(key.template_hash, TEMPLATE_SPREAD_FACTOR)
-                .max(MIN_OWNER_COUNT),
+            owner_count: count_services(key.template_hash),
         }
     }
 }
@@ -202,9 +198,9 @@ mod tests {
         };
         assert_eq!(
             (count_services(1), count_services(2)),
-            (60, MIN_TABLE_SERVICE_COUNT)
+            (60, MIN_OWNER_COUNT)
         );
-        assert_eq!(list_owners(&table, 1, 1000).len(), 30);
+        assert_eq!(list_owners(&table, 1, 1000).len(), 15);
         assert_eq!(list_owners(&table, 1, 1001).len(), MIN_OWNER_COUNT);
     }
 
