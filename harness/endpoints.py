@@ -58,6 +58,7 @@ class Endpoints:
         autocommit: bool = True,
         options: Mapping[str, str] | None = None,
     ) -> flight_sql.Connection:
+        options = {f"{CALL_HEADER_PREFIX}pagelayer-database": self.database, **(options or {})}
         return connect_flight(self.flight_uris[gateway_index], self.token, autocommit, options)
 
     def get_database_path(self, snapshot: int | str = "latest", mount_index: int = 0) -> Path:

@@ -80,6 +80,7 @@ The [manual](../README.md#documentation) describes the product as it is now. The
 | [session-keys-and-fences](session-keys-and-fences.md) | Keep a session's record until it is closed, and fence running attempts before checking a key |
 | [flight-transactions](flight-transactions.md) | Infer the transaction of an ADBC ingest, which sends no id |
 | [write-outcomes](write-outcomes.md) | Send a reason code and the write's outcome with each error |
+| [repeated-writes](repeated-writes.md) | Refuse an expired key, a request that does not name a clone, and a proxied write without a key |
 | [http-parameters](http-parameters.md) | Type an array or object by a cast or by one column, and refuse every other use |
 | [result-values](result-values.md) | Export values without loss, and convert them to standard types in the engine |
 | [python-connection](python-connection.md) | Route each statement between a local DuckDB and the gateway by its syntax tree |

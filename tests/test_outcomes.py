@@ -266,14 +266,17 @@ def test_retry_after_a_fence_uses_a_new_fence_id(shared_cluster, table_name):
 
 def test_write_is_not_retried_after_its_key_has_expired(start_cluster, lose_next_reply):
     def post_marker():
-        return post_sql(cluster, "DELETE FROM totals WHERE false", idempotency_key="marker")
+        return post_sql(cluster, "DELETE FROM totals WHERE false", idempotency_key="random-marker")
 
     def wait_for_expiry():
         # The marker's key is newer than the writer's.
         post_marker()
         wait_until(lambda: cluster.seal() and not post_marker()["is_duplicate"], "the keys expire")
 
-    cluster = start_cluster("--gateway-arg=--idempotency-key-retention=1s")
+    cluster = start_cluster(
+        "--gateway-arg=--idempotency-key-retention=1s",
+        "--gateway-arg=--max-expired-idempotency-keys=0",
+    )
     cluster.execute("CREATE TABLE totals AS SELECT 0 AS total")
     lose_next_reply(wait_for_expiry)
     with create_writer(cluster) as writer:

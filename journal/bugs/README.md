@@ -130,8 +130,6 @@ Each comes from reading, or from one run. None has a test.
 | 1 | new | [A DATE or TIMESTAMP bound on a TIMESTAMPTZ_NS column is read in UTC](date-bound-of-zoned-nanoseconds-ignores-the-zone.md) |
 | 1 | new | [A filter on the date of a TIMESTAMPTZ_NS loses rows on every day](zoned-cast-filter-skips-rows.md) |
 | 2 | writes-38 | [A proxy that retries applies an HTTP write without a key twice](proxy-repeats-http-write.md) |
-| 2 | new | [A job that runs again after its key has expired stores its write twice](rerun-after-the-key-retention-writes-twice.md) |
-| 2 | new | [A stock client writes to another database that has taken over a gateway's address](stock-client-follows-a-reused-address.md) |
 | 2 | new | [`timestamptz::DATE = day` drops the rows of a day's 25th hour](date-filter-drops-the-25th-hour.md) |
 | 2 | new | [A filter on the date of a TIMESTAMPTZ column makes a join in WHERE a cross product](date-filter-makes-a-join-a-cross-product.md) |
 | 2 | new | [`extract(year FROM x) = 2020` matches no row of a TIMESTAMP_NS column](extract-from-nanoseconds-matches-no-row.md) |
@@ -157,7 +155,6 @@ Each comes from reading, or from one run. None has a test.
 | 3 | new | [With a storage version before 1.4, a new cluster's backup supersedes the lost cluster's after one early write](early-job-supersedes-backups-of-an-old-format.md) |
 | 3 | new | [An index that DuckDB 1.5 adds to an exported file admits duplicates after an import](exported-file-keeps-old-index-keys.md) |
 | 3 | new | [A DELETE that runs out of memory leaves rows that cannot be deleted](failed-delete-leaves-undeletable-rows.md) |
-| 3 | new | [A failed script that ends with `ROLLBACK` keeps its `USE` and variables](failed-rollback-script-keeps-its-settings.md) |
 | 3 | new | [An import drops a valid UNIQUE index that the gateway lacks the memory to build again](imported-index-is-dropped-for-memory.md) |
 | 3 | new | [An update of an INTERVAL can fail on the CHECK of another column](interval-update-checks-other-columns.md) |
 | 3 | new | [Some valid updates of an INTERVAL are refused as inexact](interval-update-of-a-referenced-table-is-refused.md) |
@@ -264,6 +261,8 @@ Each comes from reading, or from one run. None has a test.
 | 1 | new | [One large `UPDATE` or keyed `INSERT` still fills the storage disks for good](large-commit-fills-disks-for-good.md) |
 | 1 | availability-2 | [One failed statement fills the storage disks for good](large-write-fills-disks-for-good.md) |
 | 1 | availability-1 | [Restarted metadata nodes refuse the tokens that are newer than their Raft snapshot](metadata-restart-refuses-new-tokens.md) |
+| 2 | new | [A job that runs again after its key has expired stores its write twice](rerun-after-the-key-retention-writes-twice.md) |
+| 2 | new | [A stock client writes to another database that has taken over a gateway's address](stock-client-follows-a-reused-address.md) |
 | 2 | new | [Over HTTP, a row of parameters takes its types from the first row of an IN list](http-row-takes-the-types-of-one-list-item.md) |
 | 2 | new | [Over HTTP, an update with CASE rounds JSON numbers in the rows that it keeps](http-update-changes-kept-values.md) |
 | 2 | new | [Over HTTP, a default literal changes the value that INSERT ... SELECT stores](http-insert-select-changes-the-value.md) |
@@ -478,6 +477,7 @@ Each comes from reading, or from one run. None has a test.
 | 2 | new | [The vacuum causes a failover if large text values are adjacent among many short ones](vacuum-of-adjacent-documents-fails-over.md) |
 | 2 | availability-9 | [Valid values panic in the engine's conversions to and from Arrow](valid-values-panic-in-conversions.md) |
 | 2 | availability-10 | [A view that has lost a commented column causes a failover](view-comment-causes-failover.md) |
+| 3 | new | [A failed script that ends with `ROLLBACK` keeps its `USE` and variables](failed-rollback-script-keeps-its-settings.md) |
 | 3 | new | [A table with a default of over 38 digits refuses every INSERT statement](bignum-default-refuses-inserts.md) |
 | 3 | new | [An INSERT with RETURNING is refused because it qualifies a column with its table](column-qualifier-counts-as-late-scan.md) |
 | 3 | new | [The key of a commit does not cover `SELECT setval`](commit-key-ignores-setval.md) |

@@ -3,10 +3,9 @@
 - Id: new
 - Section: writes
 - Rank: 3
-- Status: open
+- Status: fixed
 - Found by: a model that tested the fixes of the gateway's commits
 - Test: `tests/regressions/test_failed_rollback_script_keeps_its_settings.py`
-- Known issue: If a script is one transaction that ends with `ROLLBACK`, and fails, its session keeps its `USE`, settings and variables although the outcome is `not_applied`. Set them again before the next write.
 
 ## Symptom
 
@@ -16,10 +15,14 @@
 
 Such a block runs as an explicit transaction, which restores no settings. [The earlier fix](failed-script-keeps-its-first-transaction.md) reports `unknown` for it only if the script has several blocks (`may_keep_state` in `crates/gateway/src/sequencer/request/requests.rs`).
 
-## Fix
+## Left open in 0.3.1
 
 None. Reporting `unknown` here too was rejected: each error of a dry run in a session with state would become an unknown outcome, and the manual's promise, that the settings are undone, would still not hold. That needs such a block to save and restore them, which was not tried.
 
+## Fix
+
+If a script changes its session's state, a block that rolls back saves the settings and variables first, and restores them if it fails (`run_and_roll_back` in `crates/gateway/src/sequencer/request/requests.rs`).
+
 ## Cost
 
-None.
+A few more engine calls for such a block. Not measured.

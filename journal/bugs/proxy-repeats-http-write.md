@@ -6,7 +6,7 @@
 - Status: open
 - Found by: a model that tested the documented limitations
 - Test: `tests/regressions/test_proxy_repeats_http_write.py`
-- Known issue: A proxy that repeats requests, such as HAProxy with `retry-on empty-response`, can apply an HTTP write twice if a gateway dies before its reply. Send an `idempotency-key` header, or turn those retries off.
+- Known issue: A proxy that is configured to repeat POST requests and adds no header such as `X-Forwarded-For`, as HAProxy with `retry-on empty-response` and without `option forwardfor`, can apply an HTTP write without an `idempotency-key` twice if a gateway dies before its reply. Add that header in the proxy, or turn those retries off.
 
 ## Symptom
 
@@ -18,7 +18,7 @@ The proxy has seen no byte of a reply, so it repeats the request, as it would fo
 
 ## Fix
 
-No fix was found that keeps the HTTP interface. A repeated request has the same bytes as a new one, so only the proxy can be stopped, by a part of the reply that precedes the write.
+A write without a key [is refused](../repeated-writes.md) if a proxy has identified itself by a header. For any other proxy, no fix was found that keeps the HTTP interface. A repeated request has the same bytes as a new one, so only the proxy can be stopped, by a part of the reply that precedes the write.
 Each prefix was tried with a mock server behind HAProxy 2.6.12, which closed its connection after the prefix. `retry-on empty-response` and `all-retryable-errors` gave the same results:
 
 | Sent before the write | Result |

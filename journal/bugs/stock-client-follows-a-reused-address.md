@@ -3,10 +3,9 @@
 - Id: new
 - Section: writes
 - Rank: 2
-- Status: open
+- Status: fixed
 - Found by: a model that checked the changed tests and the fixed entries
 - Test: `tests/regressions/test_stock_client_follows_a_reused_address.py`
-- Known issue: If a gateway's address passes to a gateway of another database, such as a clone, a client other than the Python package and the commands writes to that database. Send the header `pagelayer-database`.
 
 ## Symptom
 
@@ -16,7 +15,7 @@ An HTTP client had written a row. The gateway at its address was restarted for a
 
 The request names no database, and the token is valid for both. This remains after [an earlier fix](writer-follows-a-reused-address.md).
 
-## Fix
+## Left open in 0.3.1
 
 None is possible for a request without a session. Take two histories in which the address passes to the clone, and then one request arrives: in one from the old job, in the other from a new job that means the clone.
 The requests have the same bytes, and the cluster has the same state, so any rule either stores the first or refuses the second. These options were examined in the code, and none was built:
@@ -30,6 +29,10 @@ The requests have the same bytes, and the cluster has the same state, so any rul
 | A tag of the database in session ids | The random ids of 0.3.0 would look foreign, so the upgrade would end every connection |
 | Tokens for one database | That is a new feature, and the tokens in use are valid for all |
 
+## Fix
+
+A request that names no database means the one in the gateway's configuration, so a gateway that serves another by `--database` refuses it. [The decision](../repeated-writes.md) has the options.
+
 ## Cost
 
-None.
+A clone's stock clients must name it.

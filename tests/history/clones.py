@@ -124,6 +124,7 @@ class CloneCycle:
         headers = {
             "authorization": f"Bearer {self.endpoints.token}",
             "content-type": "application/json",
+            "pagelayer-database": NAME,
         }
         with (
             contextlib.closing(connection),

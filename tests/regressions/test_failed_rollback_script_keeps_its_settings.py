@@ -2,15 +2,11 @@
 
 import pytest
 
-from tests.regressions.outcome_support import WrongOutcomeError, check_one_of, create_schema
+from tests.regressions.outcome_support import check_one_of, create_schema
 from tests.regressions.recover_support import call_gateway
 
-OPEN_BUG = pytest.mark.xfail(
-    strict=True, raises=WrongOutcomeError, reason="a single block that rolls back keeps its USE"
-)
 
-
-@pytest.mark.parametrize("ending", [pytest.param("ROLLBACK", marks=OPEN_BUG), "COMMIT"])
+@pytest.mark.parametrize("ending", ["ROLLBACK", "COMMIT"])
 def test_search_path_is_restored(shared_cluster, ending):
     with create_schema(shared_cluster) as schema:
         new_session = {"pagelayer-session": "new"}
@@ -19,5 +15,4 @@ def test_search_path_is_restored(shared_cluster, ending):
         script = f"BEGIN; USE {schema}; SELECT error('invalid'); {ending}"
         outcome = call_gateway(shared_cluster, "/v1/sql", script, headers)[2]["outcome"]
         reply = call_gateway(shared_cluster, "/v1/sql", "SELECT current_schema() AS name", headers)
-        if outcome == "not_applied":
-            check_one_of(reply[2]["rows"], [{"name": "main"}])
+        check_one_of((outcome, reply[2]["rows"]), ("not_applied", [{"name": "main"}]))

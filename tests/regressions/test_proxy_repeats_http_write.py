@@ -18,7 +18,6 @@ from tests.regressions.outcome_support import (
     WrongOutcomeError,
     check_one_of,
 )
-from tests.regressions.python_package_support import wait_for_statement
 
 CONFIGURATION = """
 global
@@ -33,6 +32,7 @@ listen http
     option redispatch 1
     retry-on conn-failure empty-response
     balance roundrobin
+    {option}
     bind {0}
     server standby {1}
     server active {2}
@@ -47,17 +47,26 @@ def send_update(address, token):
         connection.getresponse().read()
 
 
-@pytest.mark.xfail(
-    strict=True, raises=WrongOutcomeError, reason="the write commits before any byte of its reply"
+def is_update_running(cluster):
+    return "balance + 100" in cluster.run_cli("--json", "statement", "list").stdout
+
+
+OPEN_BUG = pytest.mark.xfail(
+    strict=True, raises=WrongOutcomeError, reason="nothing shows that a proxy has sent the request"
 )
-def test_write_without_a_key_is_applied_at_most_once(start_cluster):
+
+
+@pytest.mark.parametrize("option", ["option forwardfor", pytest.param("", marks=OPEN_BUG)])
+def test_write_without_a_key_is_applied_at_most_once(start_cluster, option):
     cluster = start_cluster(**SERVERS_ONLY)
     cluster.execute("CREATE TABLE accounts AS SELECT 0 AS balance")
     standby_index, address = 1 - cluster.get_active_gateway_index(), reserve_address()
     addresses = [urlsplit(uri).netloc for uri in cluster.endpoints.http_uris]
     path = cluster.directory / "haproxy.cfg"
     path.write_text(
-        CONFIGURATION.format(address, addresses[standby_index], addresses[1 - standby_index])
+        CONFIGURATION.format(
+            address, addresses[standby_index], addresses[1 - standby_index], option=option
+        )
     )
     cluster.spawn_process("haproxy", ["haproxy", "-db", "-f", path])
     wait_until(lambda: is_listening("127.0.0.1", int(address.split(":")[1])), "haproxy listens")
@@ -66,11 +75,15 @@ def test_write_without_a_key_is_applied_at_most_once(start_cluster):
         with cluster.connect_writer(autocommit=False) as connection:
             execute(connection, "DELETE FROM accounts")
             write = pool.submit(send_update, address, cluster.endpoints.token)
-            wait_for_statement(cluster, "balance + 100")
+            wait_until(lambda: write.done() or is_update_running(cluster), "the write arrives")
             cluster.pause_process(f"gateway-{standby_index}")
             connection.rollback()
         with contextlib.suppress(TimeoutError):
-            wait_until(lambda: cluster.execute("FROM accounts") != [(0,)], "the write commits", 30)
+            wait_until(
+                lambda: write.done() or cluster.execute("FROM accounts") != [(0,)],
+                "the write commits",
+                30,
+            )
         cluster.kill_process(f"gateway-{standby_index}")
         write.result()
     check_one_of(cluster.execute("FROM accounts"), [(0,)], [(100,)])

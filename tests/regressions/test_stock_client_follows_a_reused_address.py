@@ -1,14 +1,11 @@
 """A stock client's write does not reach a clone that has taken over its gateway's address."""
 
-import pytest
-
 from harness import wait_until
 from tests.regressions.availability_support import SqlClient
 from tests.regressions.nodes_support import SERVERS_ONLY
-from tests.regressions.outcome_support import WrongOutcomeError, check_outcome
+from tests.regressions.outcome_support import check_outcome
 
 
-@pytest.mark.xfail(strict=True, raises=WrongOutcomeError, reason="the request names no database")
 def test_write_skips_a_clone_at_the_same_address(start_cluster):
     cluster = start_cluster(**SERVERS_ONLY)
     cluster.execute("CREATE TABLE events (id BIGINT)")

@@ -11,7 +11,7 @@ RETENTION_OPTION = "--idempotency-key-retention="
 def test_snapshot_with_an_expired_key_is_restored(start_cluster):
     cluster = start_cluster(f"--gateway-arg={RETENTION_OPTION}1s")
     cluster.execute("CREATE TABLE events (id INTEGER)")
-    call_gateway(cluster, "/v1/sql", "INSERT INTO events SELECT 1", {"idempotency-key": "job-1"})
+    call_gateway(cluster, "/v1/sql", "INSERT INTO events SELECT 1", {"idempotency-key": "random-1"})
     snapshot_id = cluster.seal()
     # A new term deletes expired keys in its first seals, and then once a minute.
     fail_over(cluster)

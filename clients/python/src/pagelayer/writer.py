@@ -135,6 +135,7 @@ class Writer:
         gateway_uris: str | Sequence[str],
         token: str,
         *,
+        database: str | None = None,
         ca_file: str | os.PathLike[str] | None = None,
         retry_timeout_seconds: float = 120,
         call_timeout_seconds: float = 3600,
@@ -142,7 +143,7 @@ class Writer:
         """Connects on the first call.
 
         `retry_timeout_seconds` counts from the first failure. `call_timeout_seconds` limits one
-        attempt.
+        attempt. `database` is needed for any but the cluster's default database, such as a clone.
         """
         self._uris = [gateway_uris] if isinstance(gateway_uris, str) else list(gateway_uris)
         if not self._uris:
@@ -172,6 +173,8 @@ class Writer:
         }
         for name in ["query", "fetch", "update"]:
             self._options[TIMEOUT_OPTION_PREFIX + name] = str(call_timeout_seconds)
+        if database is not None:
+            self._options[DATABASE_OPTION] = database
         if ca_file is not None:
             self._options[ROOT_CERTIFICATES_OPTION] = Path(ca_file).read_text()
         self._connection: flight_sql.Connection | None = None

@@ -12,8 +12,8 @@ mod usage;
 use axum::Extension;
 use axum::extract::rejection::QueryRejection;
 use axum::extract::{DefaultBodyLimit, FromRequestParts};
-use axum::http::StatusCode;
 use axum::http::request::Parts;
+use axum::http::{HeaderMap, StatusCode};
 use axum::routing::{delete, post};
 use pagelayer_engine_protocol::types::EngineError;
 use pagelayer_rpc::http::IDEMPOTENCY_KEY_HEADER;
@@ -23,6 +23,25 @@ use crate::session::{Client, SESSION_HEADER};
 use crate::{RequestContext, RequestError};
 
 const MAX_SQL_BYTES: usize = 64 << 20;
+
+/// The headers by which an HTTP proxy identifies itself.
+const PROXY_HEADERS: [&str; 4] = ["via", "forwarded", "x-forwarded-for", "x-real-ip"];
+
+/// Fails if a proxy could repeat a write with these `headers` unnoticed. The reply's status depends
+/// on the write, so the proxy has no part of it when a gateway dies.
+pub fn check_write_is_repeatable(headers: &HeaderMap) -> Result<(), HttpError> {
+    match PROXY_HEADERS
+        .iter()
+        .find(|name| headers.contains_key(**name))
+    {
+        Some(name) if !headers.contains_key(IDEMPOTENCY_KEY_HEADER) => {
+            Err(HttpError::invalid(format!(
+                "the request has the header {name}, so it came through a proxy, which may repeat it: send each write or script with a unique {IDEMPOTENCY_KEY_HEADER} header"
+            )))
+        }
+        _ => Ok(()),
+    }
+}
 
 pub fn create_router<S: Clone + Send + Sync + 'static>() -> axum::Router<S> {
     axum::Router::new()

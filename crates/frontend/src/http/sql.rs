@@ -23,7 +23,6 @@ use pagelayer_values::json::{check_schema, format_rows, split_batch};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
-use super::HttpError;
 use super::column_types::apply_column_types;
 use super::keyed_request::{convert_key_value, needs_expected_type};
 use super::markers::is_nested;
@@ -32,6 +31,7 @@ use super::numbers::{
     remove_quoted_numbers,
 };
 use super::row_parameters::unify_row_fields;
+use super::{HttpError, check_write_is_repeatable};
 use crate::protocol::EXECUTION_HEADER;
 use crate::{
     Backend, Description, ExecutionReport, Outcome, Reply, RequestContext, RequestError, Rows,
@@ -86,6 +86,12 @@ pub(super) async fn execute_sql(
     } else {
         (body, Vec::new())
     };
+    if let Err(error) = check_write_is_repeatable(&headers)
+        && !backend.is_read_only()
+        && backend.describe(&context, &sql).await?.may_write
+    {
+        return Err(error);
+    }
     let Reply {
         mut outcome,
         snapshot_id,

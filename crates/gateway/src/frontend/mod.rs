@@ -62,6 +62,7 @@ struct Connection {
     local: pagelayer_frontend::Connection,
     context: ProcessContext,
     database_name: HeaderValue,
+    default_database_name: HeaderValue,
     gateway_state: watch::Receiver<GatewayState>,
     sessions: Arc<TermSessions>,
     upstream: Upstream,
@@ -80,9 +81,12 @@ pub async fn serve(
     gateway_state: watch::Receiver<GatewayState>,
 ) {
     let sessions = Arc::new(TermSessions::default());
+    let default_database_name =
+        HeaderValue::try_from(&context.config.database).unwrap_or(HeaderValue::from_static(""));
     let serve_port = |listener: Listener, protocol, service: axum::Router, local: axum::Router| {
         let (context, gateway_state) = (context.clone(), gateway_state.clone());
         let (sessions, database_name) = (sessions.clone(), database_name.clone());
+        let default_database_name = default_database_name.clone();
         listener.serve(move |stream| {
             let delivery = DeliveryTracker::default();
             let connection = Connection {
@@ -93,6 +97,7 @@ pub async fn serve(
                 ),
                 context: context.clone(),
                 database_name: database_name.clone(),
+                default_database_name: default_database_name.clone(),
                 gateway_state: gateway_state.clone(),
                 sessions: sessions.clone(),
                 upstream: Upstream::default(),
@@ -170,12 +175,14 @@ async fn route_request(connection: Arc<Connection>, request: Request) -> Respons
         Err(response) => return *response,
     };
     let mut request = request.map(hide_cancellation);
-    // A standby's forwarded request then names its database too.
+    // An address may pass to another database's gateway, so a request without the header means the
+    // configuration's database. A standby's forwarded request then names its database too.
     let own_name = &connection.database_name;
-    let requested_name = (request.headers_mut().entry(DATABASE_HEADER)).or_insert(own_name.clone());
+    let default_name = connection.default_database_name.clone();
+    let requested_name = (request.headers_mut().entry(DATABASE_HEADER)).or_insert(default_name);
     if requested_name != own_name {
         let message = format!(
-            "this gateway serves database {own_name:?}, not {requested_name:?}; the request had no effect"
+            "this gateway serves database {own_name:?}, not {requested_name:?}; the request had no effect. To use {own_name:?}, name it in the header {DATABASE_HEADER}"
         );
         return protocol.convert_error(RequestError::Unavailable(message));
     }

@@ -95,6 +95,7 @@ pub(super) async fn load_file(
     (context, headers): (RequestContext, HeaderMap),
     body: Body,
 ) -> Result<Json<LoadReply>, HttpError> {
+    pagelayer_frontend::http::check_write_is_repeatable(&headers)?;
     let mut context = convert_context(&context)?;
     if let Some((name, _)) = pairs?
         .iter()

@@ -47,12 +47,15 @@ pub struct Options {
     /// How long an unused session keeps its temporary tables and uncommitted ingests.
     #[arg(long, value_name = "DURATION", default_value = "1h", value_parser = pagelayer_core::parse_duration)]
     pub session_idle_timeout: Duration,
-    /// How long an idempotency key is remembered, at least.
+    /// How long a repeated write with an idempotency key is answered as a duplicate, at least.
     #[arg(long, value_name = "DURATION", default_value = "1h", value_parser = pagelayer_core::parse_duration)]
     pub idempotency_key_retention: Duration,
     /// The most idempotency keys remembered at once. New keys are refused beyond that.
     #[arg(long, value_name = "COUNT", default_value_t = 10_000_000)]
     pub max_idempotency_keys: usize,
+    /// The most keys that are still refused after their retention. Keys that start with `random-` do not count.
+    #[arg(long, value_name = "COUNT", default_value_t = 1_000_000)]
+    pub max_expired_idempotency_keys: usize,
     /// Shared by all terms of the process.
     #[arg(skip)]
     pub vacuum_backoff: vacuum_backoff::VacuumBackoff,

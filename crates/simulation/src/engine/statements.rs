@@ -113,6 +113,9 @@ pub fn matches_condition(condition: &str, row: &Row) -> bool {
         else {
             panic!("the model engine cannot parse {condition:?}");
         };
+        if column == "system.main.mod(clock_seconds,2)" {
+            return get_integer(row, 4).is_multiple_of(2);
+        }
         let column_index = match column {
             "id" | "lineage" | "hash_high" => 0,
             "log_position" => 3,

@@ -16,6 +16,7 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
+use super::expired_keys::{ExpiredKeys, encode_clock};
 use super::fact_loss::FactLoss;
 use super::restore_records::{RestoredTable, compute_detail_hash, compute_name_filter, hash_name};
 use super::session_keys::{SessionKeys, compute_session_hash};
@@ -27,6 +28,8 @@ use crate::sequencer::options::Options;
 use crate::sequencer::rows::combine_hashes;
 pub use crate::volume::sequencer_record::KeyRecord;
 
+/// A key with this prefix is never chosen for a second write, so any session can fetch its outcome.
+pub const RANDOM_KEY_PREFIX: &str = "random-";
 const MAX_KEY_BYTES: usize = 1024;
 /// The bits of a fingerprint that identify the files of a load.
 const FILE_BITS: u64 = u64::MAX << 32;
@@ -205,6 +208,7 @@ struct KeyState {
     /// Keys whose row in the database lacks the commit sequence.
     unsequenced: Vec<CommittedKey>,
     session_keys: SessionKeys,
+    expired: ExpiredKeys,
 }
 
 pub struct Keys {
@@ -218,6 +222,7 @@ pub struct Keys {
     start_clock_seconds: u64,
     retention: Duration,
     max_key_count: usize,
+    max_expired_key_count: usize,
 }
 
 /// The answer to a request whose idempotency key may be known.
@@ -234,7 +239,8 @@ impl Keys {
         last_untagged_sequence: CommitSequence,
     ) -> Arc<Self> {
         let clock_values = committed.values().map(|key| key.record.clock_seconds);
-        let start_clock_seconds = clock_values.max().unwrap_or(0);
+        // A stored value may be rounded up.
+        let start_clock_seconds = clock_values.max().unwrap_or(0).saturating_sub(1);
         let mut session_keys = SessionKeys::default();
         committed.retain(|_, key| !session_keys.try_insert(&key.record));
         let mut expiry_queue: Vec<_> = committed
@@ -242,7 +248,7 @@ impl Keys {
             .map(|(hash, key)| (key.record.clock_seconds, *hash))
             .collect();
         expiry_queue.sort_unstable_by_key(|(clock_seconds, _)| *clock_seconds);
-        Arc::new(Self {
+        let keys = Arc::new(Self {
             start_clock_seconds,
             state: Mutex::new(KeyState {
                 committed,
@@ -251,6 +257,7 @@ impl Keys {
                 pinned: BTreeMap::new(),
                 unsequenced,
                 session_keys,
+                expired: ExpiredKeys::default(),
             }),
             last_rename_position: Mutex::default(),
             last_untagged_sequence,
@@ -258,7 +265,10 @@ impl Keys {
             started_at: Instant::now(),
             retention: options.idempotency_key_retention,
             max_key_count: options.max_idempotency_keys,
-        })
+            max_expired_key_count: options.max_expired_idempotency_keys,
+        });
+        keys.remove_expired();
+        keys
     }
 
     pub fn is_committed(&self, key: &str) -> bool {
@@ -274,8 +284,8 @@ impl Keys {
     /// Whether the database has a snapshot's `key`, for the same write.
     pub fn contains_key(&self, key: &CommittedKey) -> bool {
         let state = self.state.lock();
-        let current = state.committed.get(&key.record.hash);
-        current.is_some_and(|current| current.commit_sequence == key.commit_sequence)
+        let sequence = (state.committed.get(&key.record.hash)).map(|key| key.commit_sequence);
+        sequence.or(state.expired.get_commit_sequence(key.record.hash)) == Some(key.commit_sequence)
     }
 
     /// Whether the write `sequence` has a key. It reads every key.
@@ -285,7 +295,10 @@ impl Keys {
 
     /// Returns new records for those of `keys` that the database lacks.
     pub fn renew_missing(&self, keys: Vec<CommittedKey>) -> Vec<KeyRecord> {
-        let (state, clock_seconds) = (self.state.lock(), self.get_clock_seconds());
+        let (state, clock_seconds) = (
+            self.state.lock(),
+            encode_clock(self.get_clock_seconds(), false),
+        );
         let records = BTreeMap::from_iter(keys.iter().map(|key| (key.record.hash, key.record)));
         let missing = records.into_values().filter(|record| {
             !state.committed.contains_key(&record.hash) && !state.session_keys.contains(record.hash)
@@ -487,6 +500,12 @@ impl Keys {
                     metrics::counter!("pagelayer_gateway_duplicate_writes_total").increment(1);
                     return Ok(KeyCheck::Duplicate(committed.to_outcome()));
                 }
+                if let Some(sequence) = state.expired.get_commit_sequence(hash) {
+                    return Err(SequencerError::KeyExpired(format!(
+                        "a write with idempotency key {key:?} committed at sequence {sequence}, more than --idempotency-key-retention ({:?}) ago, so this request has not run: if it is a new write, use a new key",
+                        self.retention
+                    )));
+                }
                 if state.committed.len() >= self.max_key_count {
                     return Err(SequencerError::ResourceExhausted(format!(
                         "the gateway holds {} idempotency keys, the limit set by --max-idempotency-keys",
@@ -502,6 +521,7 @@ impl Keys {
                         extension: fingerprint.to_base()
                             ^ fingerprint.to_stored()
                             ^ values_hash.map_or(0, ValuesHash::get_tag),
+                        is_named: request != FACT_REQUEST && !key.starts_with(RANDOM_KEY_PREFIX),
                         restore: None,
                     })));
                 }
@@ -521,19 +541,30 @@ impl Keys {
             .saturating_sub(self.retention.as_secs() + 1)
     }
 
+    /// Named keys with a lower clock value are forgotten.
+    pub fn get_min_named_clock_seconds(&self) -> u64 {
+        self.state.lock().expired.min_clock_seconds
+    }
+
     pub fn remove_expired(&self) {
         let expiry_clock_seconds = self.get_expiry_clock_seconds();
         let mut state = self.state.lock();
         state.pinned.retain(|_, pin| Arc::strong_count(pin) > 1);
-        let mut pinned_entries = Vec::new();
+        let (mut pinned_entries, fact_fingerprint) =
+            (Vec::new(), compute_fingerprint(FACT_REQUEST));
         while let Some(&(clock_seconds, hash)) = state.expiry_queue.front()
             && clock_seconds < expiry_clock_seconds
         {
             state.expiry_queue.pop_front();
             if state.pinned.contains_key(&hash) {
                 pinned_entries.push((clock_seconds, hash));
-            } else {
-                state.committed.remove(&hash);
+            } else if let Some(key) = state.committed.remove(&hash)
+                // A fact of an earlier release may have an odd clock value.
+                && key.record.fingerprint != fact_fingerprint
+            {
+                state
+                    .expired
+                    .insert(key.record, key.commit_sequence, self.max_expired_key_count);
             }
         }
         for entry in pinned_entries.into_iter().rev() {
@@ -578,6 +609,7 @@ pub struct KeyClaim {
     hash: Checksum,
     fingerprint: u64,
     extension: u64,
+    is_named: bool,
     /// The table that the write restores, and the snapshot's commit sequence.
     restore: Option<(TableName, CommitSequence)>,
 }
@@ -634,7 +666,7 @@ impl KeyClaim {
             hash: self.hash,
             fingerprint: self.fingerprint,
             row_count,
-            clock_seconds: self.keys.get_clock_seconds(),
+            clock_seconds: encode_clock(self.keys.get_clock_seconds(), self.is_named),
             extension: self.extension,
         }
     }

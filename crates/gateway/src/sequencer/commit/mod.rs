@@ -1,5 +1,6 @@
 //! The commit sequence: its locks, its log records and the idempotency keys.
 
+mod expired_keys;
 mod fact_loss;
 mod keys;
 mod log;
@@ -14,7 +15,7 @@ mod table_locks;
 pub use self::fact_loss::FactLoss;
 pub use self::keys::{
     AcceptedAttempts, CommittedKey, FACT_REQUEST, KeyCheck, KeyClaim, KeyRecord, Keys,
-    UNKNOWN_SEQUENCE, ValuesHash,
+    RANDOM_KEY_PREFIX, UNKNOWN_SEQUENCE, ValuesHash,
 };
 pub use self::log::CommitLog;
 pub use self::order::CommitGuard;

@@ -285,9 +285,10 @@ impl ProtectedTables {
         let key_table = self.get_name(KEY_TABLE).to_sql();
         let sql = format!(
             "DELETE FROM {} WHERE lineage <> {} OR log_position < {append_position};
-             DELETE FROM {key_table} WHERE clock_seconds < {} AND hash_high <> {SESSION_HASH_PREFIX}",
+             DELETE FROM {key_table} WHERE clock_seconds < {} AND hash_high <> {SESSION_HASH_PREFIX} OR clock_seconds < {} AND system.main.mod(clock_seconds,2) = 0 AND hash_high <> {SESSION_HASH_PREFIX}",
             self.get_name(PROGRESS_TABLE).to_sql(),
             self.lineage,
+            keys.get_min_named_clock_seconds(),
             keys.get_expiry_clock_seconds()
         );
         connection.execute_trusted(&sql, None).await?;

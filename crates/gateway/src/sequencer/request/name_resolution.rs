@@ -4,13 +4,11 @@
 //! search paths, or the same bound plans. Only the first holds after an attempt has changed the catalog.
 
 use crate::engine::{StatementAnalysis, StatementKind, TableReference};
-use crate::sequencer::commit::{AcceptedAttempts, ValuesHash};
+use crate::sequencer::commit::{AcceptedAttempts, RANDOM_KEY_PREFIX, ValuesHash};
 use crate::sequencer::error::Result;
 use crate::sequencer::rows::combine_hashes;
 use crate::sequencer::session::ConnectionLease;
 
-/// A key with this prefix is never chosen for a second write, so any session can fetch its outcome.
-pub const RANDOM_KEY_PREFIX: &str = "random-";
 const SEARCH_PATH_SQL: &str = "SELECT unnest(system.main.current_schemas(false))";
 
 /// The `values_hash` of each method covers the transaction up to the added operation.

@@ -12,6 +12,7 @@ use super::explicit::ExplicitTransactions;
 use super::script::{Block, create_blocks};
 use super::search_path::add_search_path;
 use super::session_scope::{create_missing_session_error, find_unkept_state};
+use super::settings::SavedSettings;
 use super::writer::Writer;
 use crate::engine::{AnalyzedStatement, RowValues, ScriptStatement, StatementKind, TableReference};
 use crate::sequencer::activity;
@@ -360,6 +361,7 @@ impl Requests {
             .filter(|statement| statement.control_kind.is_none())
             .take_while(|statement| !statement.sets_search_path)
             .count();
+        let sets_state = (statements.iter()).any(|statement| statement.creates_session_state);
         let mut blocks = create_blocks(&self.get_grant(context), sql, statements, parameters)?;
         if let [block] = &mut blocks[..]
             && !block.is_explicit
@@ -396,11 +398,9 @@ impl Requests {
                 ..
             } = block;
             // An earlier transaction of the script stays committed. One that changes only the session
-            // has no commit sequence, and a rollback keeps its settings.
+            // has no commit sequence.
             let has_committed = total.commit_sequence.is_some();
-            let may_keep_state = has_several_blocks
-                && (index > 0 || ends_with_rollback)
-                && session.get_scope() == SessionScope::Persistent;
+            let may_keep_state = index > 0 && session.get_scope() == SessionScope::Persistent;
             let convert_error = |error: SequencerError| {
                 if has_committed || (may_keep_state && session.has_state()) {
                     error.with_unknown_outcome()
@@ -409,13 +409,8 @@ impl Requests {
                 }
             };
             if ends_with_rollback {
-                let id = self.explicit.begin_transaction().map_err(convert_error)?;
-                let result = self
-                    .explicit
-                    .run_in_transaction(id, session, operations, cancellation)
-                    .await;
-                self.explicit.rollback_transaction(id).await;
-                total.rows = result.map_err(convert_error)?.rows;
+                let dry_run = self.run_and_roll_back(session, operations, sets_state, cancellation);
+                total.rows = dry_run.await.map_err(convert_error)?.rows;
                 continue;
             }
             let values_hash = match key.zip(values_hash) {
@@ -454,6 +449,45 @@ impl Requests {
             result.map_err(SequencerError::with_unknown_outcome)?;
         }
         Ok(total)
+    }
+
+    /// If `operations` fail, also undoes their settings and variables, which a rollback keeps.
+    async fn run_and_roll_back(
+        &self,
+        session: &Session,
+        operations: Vec<Operation>,
+        sets_state: bool,
+        cancellation: &Cancellation,
+    ) -> Result<Outcome> {
+        let (explicit, mut saved_settings) = (&self.explicit, None);
+        if sets_state && session.get_scope() == SessionScope::Persistent {
+            let save = async |lease: &mut ConnectionLease| SavedSettings::save(&mut **lease).await;
+            saved_settings = Some(explicit.use_connection(None, session, save).await?);
+        }
+        let run = async {
+            let id = explicit.begin_transaction()?;
+            let result = (explicit.run_in_transaction(id, session, operations, cancellation)).await;
+            explicit.rollback_transaction(id).await;
+            result
+        };
+        let result = run.await;
+        if let Some(settings) = saved_settings.filter(|_| session.has_state()) {
+            let has_failed = result.is_err();
+            let finish = async move |lease: &mut ConnectionLease| {
+                if has_failed {
+                    settings.restore(&mut **lease).await?;
+                }
+                settings.discard(&mut **lease).await
+            };
+            if explicit
+                .use_connection(None, session, finish)
+                .await
+                .is_err()
+            {
+                session.close();
+            }
+        }
+        result
     }
 }
 

@@ -4,10 +4,10 @@
 //! with and without the session's state, and records whether that makes a difference.
 
 use super::explicit::ExplicitTransactions;
-use super::name_resolution::{RANDOM_KEY_PREFIX, hash_schemas, query_search_path};
+use super::name_resolution::{hash_schemas, query_search_path};
 use crate::engine::{ObjectType, TableName};
 use crate::sequencer::catalog::TableSet;
-use crate::sequencer::commit::{AcceptedAttempts, ValuesHash};
+use crate::sequencer::commit::{AcceptedAttempts, RANDOM_KEY_PREFIX, ValuesHash};
 use crate::sequencer::error::{Result, SequencerError};
 use crate::sequencer::session::{ConnectionLease, Session};
 use crate::sequencer::transaction::{Operation, Plan};
