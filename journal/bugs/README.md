@@ -141,10 +141,6 @@ Each comes from reading, or from one run. None has a test.
 | 2 | new | [After a query, a reader's script drops a last result whose only column is named Count](reader-script-changes-its-last-result.md) |
 | 2 | new | [A semi join on inequalities turns NULLs into other values](semi-join-on-inequalities-loses-nulls.md) |
 | 2 | answers-25 | [Snapshots of two databases share size and mtime](two-databases-share-an-mtime.md) |
-| 2 | new | [A new or fractional column takes `12.500` as a fraction, even if the point groups digits](fractional-column-takes-grouped-digits.md) |
-| 2 | clients-27 | [A load guesses numbers and separators](load-guesses-numbers-and-separators.md) |
-| 2 | clients-28 | [A load takes a row for the header, or a total for a row](load-mistakes-headers-and-totals.md) |
-| 2 | new | [A load stores `2026-07-06 13:00-17:00` as a time on the next day](load-reads-a-time-range-as-an-offset.md) |
 | 2 | clients-22 | [The Python package of 0.2.0 reports a stored write as failed](old-package-denies-a-stored-write.md) |
 | 2 | new | [A commit that loads more index pages than its memory reserve causes a failover](commit-that-loads-a-large-index-fails-over.md) |
 | 2 | availability-7 | [A vacuum that runs out of memory causes a failover](failing-vacuum-causes-failovers.md) |
@@ -261,6 +257,10 @@ Each comes from reading, or from one run. None has a test.
 | 1 | new | [One large `UPDATE` or keyed `INSERT` still fills the storage disks for good](large-commit-fills-disks-for-good.md) |
 | 1 | availability-2 | [One failed statement fills the storage disks for good](large-write-fills-disks-for-good.md) |
 | 1 | availability-1 | [Restarted metadata nodes refuse the tokens that are newer than their Raft snapshot](metadata-restart-refuses-new-tokens.md) |
+| 2 | clients-28 | [A load takes a row for the header, or a total for a row](load-mistakes-headers-and-totals.md) |
+| 2 | new | [A new or fractional column takes `12.500` as a fraction, even if the point groups digits](fractional-column-takes-grouped-digits.md) |
+| 2 | new | [A load stores `2026-07-06 13:00-17:00` as a time on the next day](load-reads-a-time-range-as-an-offset.md) |
+| 2 | clients-27 | [A load guesses numbers and separators](load-guesses-numbers-and-separators.md) |
 | 2 | new | [A job that runs again after its key has expired stores its write twice](rerun-after-the-key-retention-writes-twice.md) |
 | 2 | new | [A stock client writes to another database that has taken over a gateway's address](stock-client-follows-a-reused-address.md) |
 | 2 | new | [Over HTTP, a row of parameters takes its types from the first row of an IN list](http-row-takes-the-types-of-one-list-item.md) |

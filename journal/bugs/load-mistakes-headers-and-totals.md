@@ -3,10 +3,9 @@
 - Id: clients-28
 - Section: clients
 - Rank: 2
-- Status: open
+- Status: fixed
 - Found by: a model that tested file loads
 - Test: `tests/regressions/test_load_mistakes_headers_and_totals.py`
-- Known issue: For a new table of only text, `load` takes the first row of a file without a header for the column names, with a warning. Set `--header-line 0` for such a file.
 
 ## Symptom
 
@@ -16,11 +15,15 @@ A file of only text without a header lost its first row to the column names, bel
 
 The first row was the header unless it had a typed value. Nothing looked for totals.
 
-## Fix
+## Left open in 0.3.1
 
 Fixed: a last row that sums those above it, with a label or with only numbers, is refused. The warning ignores the columns of directories.
 
 Open: a first row of only text is still the header, with the warning. A rule that it must stand out from the other rows [refused ordinary headers](load-refuses-ordinary-text-headers.md), and was removed. No rule can exist: `Hamburg,Germany` above `Antwerp,Belgium` is a row of data in one file, and the names of two columns in another with the same bytes. Only demanding `header_line` for every file of text would end the loss. That was not chosen, because the manual promises that such files load, and the present choice is not silent: the reply has the warning, and the row's values are the column names.
+
+## Fix
+
+None in the code for the header. That the first row has the names is a rule of the format, and [the manual](../../docs/guide/loading.md#csv-and-json) states it.
 
 ## Cost
 

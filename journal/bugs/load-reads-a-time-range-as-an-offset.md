@@ -3,10 +3,9 @@
 - Id: new
 - Section: clients
 - Rank: 2
-- Status: open
+- Status: fixed
 - Found by: a model that tested the clients and connectors
 - Test: `tests/regressions/test_load_reads_a_time_range_as_an_offset.py`
-- Known issue: For a new table, `load` reads a column of time ranges that all end by 12:00, such as `2026-07-06 08:00-11:00`, as times with a UTC offset. Create the table first with a VARCHAR column.
 
 ## Symptom
 
@@ -16,12 +15,16 @@ A column of delivery slots became TIMESTAMPTZ without a warning. `2026-07-06 13:
 
 The pattern `TIME` (`crates/loader/src/dates.rs`) accepts any two digits as an offset's hours, although no zone is west of -12:00.
 
-## Fix
+## Left open in 0.3.1
 
 Fixed: a value with an offset west of -12:00 is no timestamp. It makes a new column text, and an existing time or timestamp column refuses it. An offset with seconds, which only a local mean time has, still loads.
 
 Open: a column in which every range ends by 12:00. `2026-07-05 08:00-10:00` is also a time in Hawaii in ISO 8601, with the same bytes, and such files load correctly today.
 
+## Fix
+
+A new column stays text if each value may be a range: it has no seconds, and ends with `-HH:MM` (`may_be_range` in crates/loader/src/dates.rs). After the `T` of ISO 8601 the end must also be later than the start, because Java prints `2026-07-06T08:00-05:00` for a real offset.
+
 ## Cost
 
-None.
+Real timestamps of that form stay text too, unless the table exists.

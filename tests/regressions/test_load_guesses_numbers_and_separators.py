@@ -56,13 +56,31 @@ def test_a_fractional_column_decides_the_point(loader, column_type):
     loader.check(f"id INT, lat {column_type}", contents, expected)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the column decides the point")
-def test_grouped_digits_are_refused_for_a_column_of_cents(loader):
+def test_point_between_commas_is_a_decimal_point(loader):
     contents = "id,amount\n1,12.500\n2,1.250\n"
-    loader.check("id INT, amount DECIMAL(12, 2)", contents, Refusal("`decimal`"))
+    loader.check("id INT, amount DECIMAL(12, 2)", contents, [("1", "12.50"), ("2", "1.25")])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a fixed scale makes a DOUBLE")
-def test_versions_of_one_length_keep_their_text(loader):
-    loader.load(loader.write_file("devices.csv", "id,firmware\n1,1.10\n2,1.11\n3,2.10\n"))
-    assert loader.get_rows("firmware") in ([], [("1.10",), ("1.11",), ("2.10",)])
+@pytest.mark.parametrize(
+    "values",
+    [["1.10", "1.11", "2.10"], ["1.05", "1.10"], ["1.100", "2.110"], ["-0.123450", "9.000001"]],
+)
+@pytest.mark.parametrize("has_several_files", [False, True])
+def test_fractions_of_one_length_keep_their_text(loader, values, has_several_files):
+    lines = [f"{index},{value}\n" for index, value in enumerate(values)]
+    files = [f"id,v\n{text}" for text in (lines if has_several_files else ["".join(lines)])]
+    loader.check(None, files, [(value,) for value in values], "--mode", "replace", columns="v")
+
+
+@pytest.mark.parametrize(
+    ("contents", "expected"),
+    [
+        ("id;v\n1;1,10\n2;1.002,11\n", "DECIMAL(18,2)"),
+        ("id,v\n1,1.10\n2,0\n3,\n", "DECIMAL(18,2)"),
+        ("id,v\n1,1.10\n2,inf\n", "DOUBLE"),
+        ("id,v\n1,1.0\n2,2.5\n", "DOUBLE"),
+        (["id,v\n1,1.10\n", "id,v\n2,0.0625\n"], "DOUBLE"),
+    ],
+)
+def test_only_a_fixed_scale_makes_a_decimal(loader, contents, expected):
+    loader.check(None, contents, [(expected,)], "--mode", "replace", columns="DISTINCT typeof(v)")

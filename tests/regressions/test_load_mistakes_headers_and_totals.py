@@ -26,13 +26,12 @@ def test_a_similar_row_is_data(loader, last_row):
     loader.check(None, f"{ROWS}{last_row}\n", [("4",)], columns="count(*)")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a first row of text is the header")
 @pytest.mark.parametrize("name", ["ports.csv", "day=2027-01-08/ports.csv"])
-def test_a_first_row_like_the_others_is_refused(loader, name):
-    result = loader.load(
-        loader.write_file(name, "Hamburg,Germany\nAntwerp,Belgium\nGdansk,Poland\n")
-    )
-    assert ("`header_line`" in result.stderr, loader.get_rows()) == (True, [])
+@pytest.mark.parametrize("first_row", ["Hamburg,Germany", "Kansas City,Missouri"])
+def test_a_first_row_like_the_others_is_the_header(loader, name, first_row):
+    result = loader.load(loader.write_file(name, f"{first_row}\nAntwerp,Belgium\n"))
+    assert "taken as the header" in result.stdout
+    assert loader.get_rows(f'"{first_row.split(",")[0]}"') == [("Antwerp",)]
 
 
 @pytest.mark.parametrize("header", ["hafen,staat", "Port Name,Flag", "HAFEN,STAAT"])
@@ -40,8 +39,3 @@ def test_a_first_row_unlike_the_others_is_the_header(loader, header):
     path = loader.write_file("day=2027-01-08/ports.csv", f"{header}\nAntwerp,Belgium\n")
     assert "taken as the header" in loader.load(path).stdout
     assert loader.get_rows() == [("Antwerp", "Belgium", "2027-01-08")]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a first row of text is the header")
-def test_a_first_row_with_a_usual_column_name_is_refused(loader):
-    loader.check(None, "Kansas City,Missouri\nDenver,Colorado\n", Refusal("`header_line`"))

@@ -5,7 +5,7 @@ import pytest
 from tests.regressions.load_support import Loader, Refusal
 
 FRACTIONS = "id,v\n1,12.500\n2,1.125\n"
-ROWS = [("1", "12.5"), ("2", "1.125")]
+ROWS = [("1", "12.500"), ("2", "1.125")]
 
 
 @pytest.fixture

@@ -6,6 +6,7 @@ use pagelayer_engine_protocol::types::{EngineError, quote_identifier};
 
 use super::example::Example;
 use super::precision::Category;
+use super::scales::Scales;
 use super::tuples::Tuples;
 
 /// The type that DuckDB infers from only null values.
@@ -45,6 +46,8 @@ pub struct InferredColumn {
     pub ambiguous_fraction: Option<Example>,
     /// Whether an ambiguous number ends in 0.
     pub has_trailing_zero: bool,
+    /// `None` unless the file is CSV.
+    pub scales: Option<Scales>,
     /// The error for JSON values of several types, unless another file decides the type.
     pub type_error: Option<EngineError>,
     /// `None` if the format tells a number from text.

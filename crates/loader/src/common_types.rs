@@ -12,6 +12,7 @@ use super::contents::Contents;
 use super::csv_layout::find_column;
 use super::precision::{Category, InvalidValue};
 use super::profile::SEPARATOR_PROBLEM;
+use super::scales::Scales;
 use super::tuples::{TUPLE_PROBLEM, Tuples};
 use super::{explain_error, read_file};
 
@@ -115,6 +116,10 @@ pub fn infer_types(
             check_has_no_versions(column, types, files)?;
             check_has_no_digit_groups(column, types, files)?;
         }
+    }
+    for (column, types) in table.columns.iter_mut().zip(&file_types) {
+        let scales = (types.iter()).map(|file| file.inferred.scales.unwrap_or(Scales::IRREGULAR));
+        (scales.fold(Scales::default(), Scales::merge)).refine_type(&mut column.duckdb_type);
     }
     Ok(())
 }

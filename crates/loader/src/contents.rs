@@ -151,6 +151,7 @@ impl Contents {
                     has_decimal_comma: false,
                     ambiguous_fraction: None,
                     has_trailing_zero: false,
+                    scales: None,
                     type_error: None,
                     tuples: None,
                 }))

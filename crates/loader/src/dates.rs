@@ -83,6 +83,17 @@ pub fn parse_time(text: &str) -> Option<TimeText<'_>> {
 }
 
 impl TimeText<'_> {
+    /// Whether the timestamp `text`, which ends with this time, may end with a range such as
+    /// `08:00-11:00`. ISO 8601 has that form too, so after its `T` the range must not pass midnight.
+    pub fn may_be_range(&self, text: &str) -> bool {
+        let end = self.zone.and_then(|zone| zone.strip_prefix('-'));
+        let Some(end) = end.filter(|end| end.contains(':') && text.matches(':').count() == 2)
+        else {
+            return false;
+        };
+        text.contains(' ') || *end > *format!("{:02}{}", self.hour, self.minutes)
+    }
+
     pub fn write_to(&self, output: &mut String) {
         let zone = self.zone.map_or("", |zone| {
             if zone.starts_with(['-', '+']) {

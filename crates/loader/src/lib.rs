@@ -20,6 +20,7 @@ mod numbers;
 mod precision;
 mod profile;
 mod row_counts;
+mod scales;
 mod stray_quotes;
 mod text;
 mod text_sources;

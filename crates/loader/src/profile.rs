@@ -8,6 +8,7 @@ use super::dates::{DATE_ORDERS, is_canonical_date, is_iso_date, parse_date, pars
 use super::example::Example;
 use super::numbers::{is_non_finite, is_plain_integer, parse_number, resembles_identifier};
 use super::precision::fits_float;
+use super::scales::Scales;
 use super::tuples::Tuples;
 
 pub const SEPARATOR_PROBLEM: &str = "is ambiguous: set the option `decimal` to point or comma";
@@ -74,6 +75,8 @@ pub struct Profile {
     pub code_example: Option<Example>,
     /// By decimal separator.
     has_fraction: [bool; 2],
+    /// By decimal separator.
+    scales: [Scales; 2],
     max_digit_count: usize,
     fits_double: bool,
     pub has_plain_integer: bool,
@@ -90,6 +93,8 @@ pub struct Profile {
     pub ambiguous_date: Option<Example>,
     has_time: bool,
     has_zone: bool,
+    /// Whether every offset may be the end of a range of times.
+    has_only_ranges: bool,
     has_local_value: bool,
     has_nanoseconds: bool,
     /// Whether a date is outside the range of TIMESTAMP_NS.
@@ -113,6 +118,7 @@ impl Profile {
             ambiguous_number: None,
             code_example: None,
             has_fraction: [false; 2],
+            scales: Default::default(),
             max_digit_count: 0,
             fits_double: true,
             has_plain_integer: false,
@@ -124,6 +130,7 @@ impl Profile {
             ambiguous_date: None,
             has_time: false,
             has_zone: false,
+            has_only_ranges: true,
             has_local_value: false,
             has_nanoseconds: false,
             has_distant_year: false,
@@ -175,10 +182,20 @@ impl Profile {
             self.has_plain_integer = true;
             self.number_count += 1;
             self.max_digit_count = self.max_digit_count.max(text.len());
+            self.scales = self
+                .scales
+                .map(|scales| scales.merge(Scales::from_integer(text)));
             return true;
         }
         let with_point = parse_number(text, DecimalSeparator::Point);
         let with_comma = parse_number(text, DecimalSeparator::Comma);
+        for (scales, number) in self.scales.iter_mut().zip([&with_point, &with_comma]) {
+            *scales = scales.merge(
+                number
+                    .as_ref()
+                    .map_or(Scales::IRREGULAR, Scales::from_number),
+            );
+        }
         let (example, number) = match (&with_point, &with_comma) {
             (None, None) => {
                 self.has_fraction = [true; 2];
@@ -259,6 +276,7 @@ impl Profile {
         if let Some(time) = &date.time {
             self.has_time = true;
             self.has_zone |= time.zone.is_some();
+            self.has_only_ranges = self.has_only_ranges && time.may_be_range(text);
             self.has_nanoseconds |= time.seconds.trim_end_matches('0').len() > ":00.000000".len();
         }
         if let Some(order) = date.get_implied_order() {
@@ -343,8 +361,15 @@ impl Profile {
         self.fits_timestamp && !self.has_fixed_type && !(self.has_time && self.has_local_value)
     }
 
-    /// The type for one of several files. `None` if it has no value.
-    pub fn infer_partial_type(&self, separator: Option<DecimalSeparator>) -> Option<&'static str> {
+    pub fn get_scales(&self, separator: DecimalSeparator) -> Scales {
+        self.scales[usize::from(separator == DecimalSeparator::Comma)]
+    }
+
+    /// The type for one of several files, with its scales. `None` if it has no value.
+    pub fn infer_partial_type(
+        &self,
+        separator: Option<DecimalSeparator>,
+    ) -> Option<(&'static str, Scales)> {
         let own_separator = match (
             &self.point_example,
             &self.comma_example,
@@ -356,8 +381,8 @@ impl Profile {
             (.., Some(example)) if example.text.contains(',') => DecimalSeparator::Comma,
             _ => DecimalSeparator::Point,
         };
-        self.has_values
-            .then(|| self.infer_type(separator.unwrap_or(own_separator)))
+        let separator = separator.unwrap_or(own_separator);
+        (self.has_values).then(|| (self.infer_type(separator), self.get_scales(separator)))
     }
 
     /// The narrowest type that loses nothing.
@@ -388,6 +413,11 @@ impl Profile {
             | Self {
                 has_zone: true,
                 has_local_value: true,
+                ..
+            }
+            | Self {
+                has_zone: true,
+                has_only_ranges: true,
                 ..
             }
             | Self {

@@ -314,8 +314,9 @@ pub fn infer_columns(
     let has_decimal_comma = (columns.iter())
         .any(|column| column.profile.holds_numbers() && column.profile.comma_example.is_some());
     let describe_column = |column: Column| {
+        let (partial_type, scales) = column.profile.infer_partial_type(options.decimal).unzip();
         let duckdb_type = match &source.columns[column.source_index].inferred_type {
-            None => (column.profile.infer_partial_type(options.decimal)).map(str::to_owned),
+            None => partial_type.map(str::to_owned),
             Some(_) if column.target.duckdb_type == "VARCHAR" => Some(column.target.duckdb_type),
             // DuckDB infers JSON from no values, as in an empty list.
             Some(name) if column.json_leaves.is_empty() => Some(
@@ -336,6 +337,7 @@ pub fn infer_columns(
             ambiguous_fraction: (column.profile.ambiguous_number.clone())
                 .filter(|example| !has_point && example.text.contains('.')),
             has_trailing_zero: column.profile.has_trailing_zero,
+            scales: scales.filter(|_| source.delimiter.is_some()),
             type_error: column.type_error,
             tuples: source.delimiter.map(|_| column.profile.tuples),
         }
@@ -647,6 +649,7 @@ fn settle_columns(
         };
         if column.target.duckdb_type.is_empty() {
             column.target.duckdb_type = profile.infer_type(column.separator).to_owned();
+            (profile.get_scales(column.separator)).refine_type(&mut column.target.duckdb_type);
         }
     }
     Ok(())
