@@ -75,6 +75,7 @@ def test_parameter_has_a_type(shared_cluster, condition, parameters):
         "ids || [] = ?",
         "list_contains(lists, ?)",
         "len(?) = 2",
+        "id + 0 IN ?",
         "EXISTS (SELECT ids INTERSECT SELECT ?)",
     ],
 )

@@ -35,7 +35,18 @@ pub(super) async fn apply_column_types(
     if usages.is_empty() {
         return Ok(sql);
     }
-    let columns = describe_columns(backend, context, &tokens, &markers, &usages, values).await?;
+    let columns = describe_columns(backend, context, &tokens, &markers, &usages, values).await;
+    let first_array = (usages.keys().map(|index| markers[*index].value_index))
+        .find(|value_index| is_nested(&values[*value_index]));
+    let columns = match (columns, first_array) {
+        (Err(RequestError::Invalid(message)), Some(value_index)) => {
+            let message =
+                format!("its type is unknown: correct the statement, or {CAST_ADVICE}. {message}");
+            return Err(create_error(value_index, &message));
+        }
+        (Err(RequestError::Invalid(_)), None) => BTreeMap::new(),
+        (result, _) => result?,
+    };
     // By the index of a marker, its literal and the SQL around it.
     let mut literals = BTreeMap::new();
     for (index, usage) in usages {
@@ -130,12 +141,9 @@ async fn describe_columns(
     markers: &[Marker],
     usages: &BTreeMap<usize, Usage>,
     values: &[Cow<'_, str>],
-) -> Result<BTreeMap<usize, FieldRef>, HttpError> {
+) -> Result<BTreeMap<usize, FieldRef>, RequestError> {
     let indexes = (usages.iter()).filter(|(_, usage)| **usage != Usage::Searched(None));
     let indexes = Vec::from_iter(indexes.map(|(index, _)| *index));
-    if indexes.is_empty() {
-        return Ok(BTreeMap::new());
-    }
     let texts = replace_markers(tokens, markers, |index| {
         let format_item = |column: &Range<usize>| {
             let number = indexes.partition_point(|other| *other <= index);
@@ -148,6 +156,7 @@ async fn describe_columns(
         match (usages.get(&index), &values[marker.value_index]) {
             (Some(Usage::Compared(column)), _) => format_item(column),
             (Some(Usage::Searched(Some(column))), _) => format!("[{}]", format_item(column)),
+            (Some(Usage::Searched(None)), _) => "[NULL::VARCHAR]".to_owned(),
             (_, value) if is_number(value) => format!("({value})"),
             // There, a parenthesis would start a list.
             _ if is_any(tokens[..marker.token_range.start].last(), "in") => {
@@ -157,16 +166,13 @@ async fn describe_columns(
             _ => "(NULL)".to_owned(),
         }
     });
-    let fields = match backend.describe(context, &join_texts(tokens, &texts)).await {
-        Ok(description) => description.parameter_schema.fields().to_vec(),
-        Err(RequestError::Invalid(_)) => {
-            // If the client's own statement is invalid, its error says more.
-            backend.describe(context, &join_tokens(tokens)).await?;
-            Vec::new()
-        }
-        Err(error) => return Err(error.into()),
-    };
-    Ok(indexes.into_iter().zip(fields).collect())
+    let description = backend
+        .describe(context, &join_texts(tokens, &texts))
+        .await?;
+    Ok(indexes
+        .into_iter()
+        .zip(description.parameter_schema.fields().to_vec())
+        .collect())
 }
 
 struct Literal {
