@@ -11,6 +11,8 @@ pub enum AggregateError {
     UnsupportedType(DataType),
     #[error("a text state is no value of its type")]
     InvalidText,
+    #[error("a scan needs more than {0} bytes")]
+    MemoryLimit(usize),
     #[error(transparent)]
     Arrow(#[from] ArrowError),
 }

@@ -5,18 +5,27 @@
 //! - Keys are equal as in DuckDB's GROUP BY, and states are ordered as in its `min` and `max`.
 
 mod arrays;
+mod attributes;
+mod cubes;
 mod dictionary;
 mod error;
 mod groups;
+mod packing;
 mod states;
+mod times;
 
 use arrow::array::{RecordBatch, RecordBatchOptions};
 
-pub use arrays::take_rows;
+pub use arrays::{measure_values, take_rows};
+pub use attributes::{Attribute, Codes};
+pub use cubes::{Aggregation, Measure, Outcome, ScannedRows, State, check_scan_size};
 pub use dictionary::{Dictionary, Equality};
 pub use error::{AggregateError, Result};
 pub use groups::{Groups, KeyBuilder, group_rows};
 pub use states::{MergeFunction, TextOrder, convert_states, merge_states};
+pub use times::{
+    GRANULAR_TIMES, MINUTE_SECONDS, Span, SpanDictionary, get_granule, unite_granules,
+};
 
 /// Returns one row for each distinct key, in the order of first occurrence. The last columns of
 /// `rows` are the states of `functions`, and all others are keys.

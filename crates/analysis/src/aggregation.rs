@@ -12,10 +12,11 @@ use crate::dimensions::move_large_joins;
 use crate::error::{Result, Unsupported, require_support};
 use crate::expression::{ColumnName, Expression, Kind};
 use crate::fact::{Branch, GetStatistics, find_fact};
-use crate::partial::{PartialQuery, get_merge_function, get_transport_type};
+use crate::partial::{PartialQuery, get_merge_function};
 use crate::plan::Plan;
 use crate::relation::{Call, ColumnNames, JoinKind, Operator, Relation};
 use crate::time_set::TimeSet;
+use crate::transport::get_transport_type;
 
 /// With one argument, their results do not depend on how often a value occurs.
 const IDEMPOTENT_FUNCTIONS: [&str; 5] =

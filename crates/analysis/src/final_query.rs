@@ -11,9 +11,10 @@ use crate::aggregation::{Decomposition, decode_column};
 use crate::data_type::DataType;
 use crate::error::{Result, Unsupported};
 use crate::expression::{ColumnName, Expression, Kind};
-use crate::partial::{TableRead, get_merge_function, get_transport_type};
+use crate::partial::{TableRead, get_merge_function};
 use crate::plan::Plan;
 use crate::relation::{Call, ColumnNames, Operator, Relation};
+use crate::transport::get_transport_type;
 
 /// Its first inputs are the partial rows of the decomposition's scans, each with one row for each
 /// distinct key. The rows of `tables` follow.

@@ -22,9 +22,11 @@ mod minutes;
 mod partial;
 mod plan;
 mod relation;
+mod scan_template;
 mod signed_zeros;
 mod sql;
 mod time_set;
+mod transport;
 mod unused_joins;
 
 pub use aggregation::{Decomposition, FactScan, get_partitioned_name};

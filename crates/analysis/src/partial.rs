@@ -1,8 +1,10 @@
 //! The statements that compute and merge partial rows. A partial row has keys, then states.
 
 use std::ops::Range;
+use std::sync::Arc;
 
-use pagelayer_aggregate::{MergeFunction, TextOrder};
+use pagelayer_aggregate::MergeFunction;
+use pagelayer_engine_protocol::shared_scan::{ScanTemplate, SharedOutput, SharedScan};
 use pagelayer_engine_protocol::types::TableName;
 
 use crate::data_type::DataType;
@@ -11,8 +13,10 @@ use crate::expression::{Expression, Kind, MAX_SIZE_BYTES, measure_expressions};
 use crate::fact::{Branch, FACT_ALIAS};
 use crate::minutes::{find_minute_column, truncate_to_minute};
 use crate::relation::{COLUMN_PREFIX, Call, list_columns};
+use crate::scan_template::{LazyTemplate, get_native_merge};
 use crate::sql::{format_call, format_grouping, format_join};
 use crate::time_set::{TimeRange, TimeSet};
+use crate::transport::{encode_value, get_transport_type};
 
 /// An aggregation of one table's rows, without the table's name and without time bounds. Equal
 /// values give equal partial rows for equal stored rows, dimensions, time zones and calendars.
@@ -20,8 +24,9 @@ use crate::time_set::{TimeRange, TimeSet};
 pub struct PartialQuery {
     /// The stored columns that it reads, starting with the time column.
     columns: Vec<String>,
-    /// The SQL of the joins, and what they read. The partial rows depend on all of that.
-    joins: String,
+    /// The SQL of each join before and after the name of its table, and what it reads. The partial rows
+    /// depend on all of that.
+    joins: Vec<[String; 2]>,
     dimensions: Vec<TableRead>,
     /// The SQL and the type of the column that the window selects.
     time_column: Option<(String, DataType)>,
@@ -34,6 +39,7 @@ pub struct PartialQuery {
     merge: SelectList,
     /// One for each state.
     merge_functions: Vec<MergeFunction>,
+    scan_template: LazyTemplate,
 }
 
 /// Some stored columns of a table.
@@ -58,32 +64,6 @@ pub fn get_merge_function(function: &str) -> Option<&str> {
     }
 }
 
-/// The type in which a value passes through Arrow and back without a change.
-pub fn get_transport_type(data_type: &DataType) -> Result<DataType> {
-    use DataType::*;
-    match data_type {
-        HugeInt | Json | Uuid | Enum(_) | Time => Ok(Varchar),
-        Interval | List(_) | Null => Err(Unsupported::from_construct(format!(
-            "a group or an aggregate of type {data_type}"
-        ))),
-        _ => Ok(data_type.clone()),
-    }
-}
-
-fn get_native_merge(state: &Call) -> MergeFunction {
-    // The texts of times and of UUIDs are in the order of their values.
-    let order = match &state.data_type {
-        DataType::HugeInt => TextOrder::Integer,
-        DataType::Enum(values) => TextOrder::Enum(values.clone()),
-        _ => TextOrder::Bytes,
-    };
-    match &*state.function {
-        "min" | "bool_and" => MergeFunction::Min(order),
-        "max" | "bool_or" => MergeFunction::Max(order),
-        _ => MergeFunction::Sum,
-    }
-}
-
 fn get_input_name(index: usize) -> String {
     format!("{COLUMN_PREFIX}_{index}")
 }
@@ -95,15 +75,6 @@ fn list_input_names(indexes: Range<usize>) -> Vec<String> {
 fn encode_state(state: &Call) -> Result<String> {
     let call = Expression::create_column(format_call(state)?, state.data_type.clone());
     encode_value(&call)
-}
-
-fn encode_value(value: &Expression) -> Result<String> {
-    // An unsupported expression names its own cause.
-    value.to_sql()?;
-    value
-        .clone()
-        .cast_to(&get_transport_type(&value.data_type)?)
-        .to_sql()
 }
 
 /// Removes the bounds of one stored column from `conditions`, and returns them with the column.
@@ -164,10 +135,12 @@ impl PartialQuery {
                 .iter()
                 .flat_map(|(_, dimension)| &dimension.conditions),
         ));
-        let (mut joins, mut dimensions) = (String::new(), Vec::new());
+        let (mut joins, mut dimensions) = (Vec::new(), Vec::new());
         for (kind, dimension) in &branch.joins {
-            let source = format!("{} AS {}", dimension.table.to_sql(), dimension.alias);
-            joins += &format_join(*kind, &source, &dimension.conditions)?;
+            let alias = format!(" AS {}", dimension.alias);
+            let mut prefix = format_join(*kind, &alias, &dimension.conditions)?;
+            let suffix = prefix.split_off(prefix.find(&alias).expect("the join has its source"));
+            joins.push([prefix, suffix]);
             let columns = dimension
                 .stored_names
                 .iter()
@@ -212,7 +185,8 @@ impl PartialQuery {
             let (keys, states) = (encode_keys(&outer_keys)?, merge_states(inner_keys.len())?);
             regrouping = Some(SelectList { keys, states });
         }
-        let query = Self {
+        let has_joins = !dimensions.is_empty();
+        let mut query = Self {
             joins,
             dimensions,
             columns,
@@ -226,7 +200,12 @@ impl PartialQuery {
                 states: merge_states(keys.len())?,
             },
             merge_functions: states.iter().map(get_native_merge).collect(),
+            scan_template: LazyTemplate::default(),
         };
+        if !has_joins {
+            let time_column_sql = time_name.map(|name| name.to_string());
+            query.scan_template = LazyTemplate::new(time_column_sql, conditions, keys, states);
+        }
         Ok((query, window))
     }
 
@@ -237,6 +216,13 @@ impl PartialQuery {
 
     pub fn get_dimensions(&self) -> &[TableRead] {
         &self.dimensions
+    }
+
+    /// The same query, for a database in which its dimensions have other names.
+    pub fn rename_dimensions(&self, rename: impl Fn(&TableName) -> TableName) -> Self {
+        let mut query = self.clone();
+        (query.dimensions.iter_mut()).for_each(|read| read.table = rename(&read.table));
+        query
     }
 
     pub fn get_key_count(&self) -> usize {
@@ -266,9 +252,41 @@ impl PartialQuery {
         texts
             .chain(&self.conditions)
             .chain(&self.columns)
-            .chain([&self.joins])
+            .chain(self.joins.as_flattened())
             .map(|text| text.len() + 32)
-            .sum()
+            .sum::<usize>()
+            + self.scan_template.get_size_bytes()
+    }
+
+    /// `None` if only its own SQL can compute it.
+    pub fn get_scan_template(&self) -> Option<&Arc<ScanTemplate>> {
+        self.scan_template.get_template()
+    }
+
+    /// A scan of `leaves`, the rowids of adjacent row groups. If `outputs` select only some times,
+    /// they must have the time column of this query.
+    pub fn create_shared_scan(
+        &self,
+        table: &TableName,
+        leaves: &[Range<u64>],
+        outputs: Vec<SharedOutput>,
+    ) -> SharedScan {
+        let row_ids = leaves[0].start..leaves[leaves.len() - 1].end;
+        let mut condition = format_row_ids(&[row_ids]);
+        let times = outputs.iter().map(|output| output.times);
+        let times = TimeSet::from_iter(times.map(|(min, max)| TimeRange::new(min, max)));
+        if let Some((column, data_type)) = &self.time_column
+            && times != TimeRange::ALL.into()
+        {
+            condition += &format!(" AND {}", times.format_condition(column, data_type));
+        }
+        SharedScan {
+            source_sql: format!("{} AS {FACT_ALIAS} WHERE {condition}", table.to_sql()),
+            row_id_sql: format!("{FACT_ALIAS}.rowid"),
+            row_group_ends: leaves.iter().map(|leaf| leaf.end).collect(),
+            outputs,
+            applies_common_conditions: true,
+        }
     }
 
     /// Returns the partial rows of the stored rows that are in `window`, and in `row_ids` if given.
@@ -341,11 +359,13 @@ impl PartialQuery {
             |(function, argument): &(&str, &str)| format!("system.main.{function}({argument})");
         let SelectList { keys, states } = &self.scan;
         let extreme_calls = Vec::from_iter(extremes.iter().map(format_extreme));
+        let joins = (self.joins.iter().zip(&self.dimensions))
+            .map(|([prefix, suffix], read)| format!("{prefix}{}{suffix}", read.table.to_sql()));
         let scan = format!(
             "SELECT {} FROM {} AS {FACT_ALIAS}{} WHERE {}{}",
             [groups, keys, states, &extreme_calls].concat().join(", "),
             table.to_sql(),
-            self.joins,
+            String::from_iter(joins),
             [&["true".to_owned()], &*conditions, &self.conditions]
                 .concat()
                 .join(" AND "),

@@ -8,14 +8,14 @@ use crate::plan::Plan;
 
 const MAX_CONSTANT_COUNT: usize = 1000;
 
-fn has_float(data_type: &DataType) -> bool {
+pub fn has_float(data_type: &DataType) -> bool {
     match data_type {
         DataType::List(child) => has_float(child),
         other => matches!(other, DataType::Float | DataType::Double),
     }
 }
 
-fn may_be_negative_zero(constant: &Expression) -> bool {
+pub fn may_be_negative_zero(constant: &Expression) -> bool {
     match (&constant.kind, &*constant.arguments) {
         (Kind::Constant(text), _) => text.as_ref().is_some_and(|text| text.starts_with('-')),
         (Kind::Cast, [operand]) => !matches!(

@@ -110,9 +110,11 @@ impl ProcessConnection {
                 self.rewritten_query = admit(CallKind::Rewrite, sql)?;
                 self.rewritten_query.clone()
             }
-            Request::Reader(ReaderRequest::Run { .. } | ReaderRequest::RunPrepared { .. })
-                if self.rewritten_query.is_some() =>
-            {
+            Request::Reader(
+                ReaderRequest::Run { .. }
+                | ReaderRequest::RunPrepared { .. }
+                | ReaderRequest::RunSharedScan(_),
+            ) if self.rewritten_query.is_some() => {
                 self.last_statement = self.rewritten_query.clone();
                 self.last_statement.clone()
             }

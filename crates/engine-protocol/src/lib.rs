@@ -7,4 +7,5 @@ pub mod frame;
 pub mod messages;
 pub mod reader;
 pub mod search_path;
+pub mod shared_scan;
 pub mod types;

@@ -4,6 +4,7 @@ use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
 
+use crate::shared_scan::{OutputStatus, SharedScan};
 use crate::types::StatementAnalysis;
 
 /// The setting that selects a session's snapshot. DuckDB never sees it.
@@ -55,6 +56,7 @@ pub enum ReaderRequest {
         is_optimized: bool,
     },
     Fetch,
+    RunSharedScan(SharedScan),
     GetSettings,
     /// Takes the reply to `GetSettings` of another connection.
     RestoreSettings(Vec<String>),
@@ -85,6 +87,8 @@ pub enum ReaderReply {
     /// Statements without any volatile expression. Equal lists give equal settings and variables.
     Settings(Vec<String>),
     Plan(SerializedPlan),
+    /// The rows of each complete output.
+    SharedScan(Vec<OutputStatus>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

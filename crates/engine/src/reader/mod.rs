@@ -5,6 +5,7 @@ mod decimal_widening;
 mod plan;
 mod plan_size;
 mod settings;
+mod shared_scan;
 mod slices;
 
 use std::sync::Arc;
@@ -169,6 +170,7 @@ impl ReaderSession {
                     is_optimized,
                 )?)
             }
+            ReaderRequest::RunSharedScan(scan) => return self.run_shared_scan(&scan),
             ReaderRequest::Fetch => return self.fetch_rows(),
             ReaderRequest::GetSettings => {
                 ReaderReply::Settings(settings::capture_settings(connection)?)

@@ -8,7 +8,9 @@ mod lifecycle;
 mod named_types;
 mod partitions;
 mod reader;
+mod shared_scan;
 mod tables;
+mod templates;
 
 use std::path::PathBuf;
 use std::sync::Arc;

@@ -1,20 +1,13 @@
-//! Divides a task into the parts that one statement scans, and unites their results.
+//! Divides a task into the parts that one statement scans.
 //!
 //! I30: each of a task's row groups is in exactly one part.
 
 use std::ops::Range;
-use std::sync::Arc;
 
-use arrow::array::{ArrayRef, AsArray, RecordBatch};
-use arrow::compute::concat_batches;
-use arrow::datatypes::{Field, Int64Type, Schema};
-use arrow::error::ArrowError;
 use pagelayer_duckdb_format::RowGroupLayout;
 
-use super::task::ScanError;
-
-/// Four full row groups. It bounds a statement's memory, and the wait of a more urgent one.
-const MAX_PART_ROW_COUNT: u64 = 500_000;
+/// Two full row groups. It bounds a statement's memory, and the wait of a more urgent one.
+const MAX_PART_ROW_COUNT: u64 = 250_000;
 const MAX_PART_ROW_GROUP_COUNT: usize = 64;
 
 /// Adjacent row groups of a task.
@@ -53,43 +46,6 @@ pub fn list_parts(layouts: &[RowGroupLayout], row_groups: &[usize]) -> Vec<Part>
         }
     }
     parts
-}
-
-pub fn convert_arrow_error(error: ArrowError) -> ScanError {
-    tracing::debug!(%error, "a scan has returned unexpected columns");
-    ScanError::Failed
-}
-
-/// DuckDB names a column by its whole expression, so its schema is larger than most results.
-pub fn create_batch<'a>(
-    columns: impl IntoIterator<Item = (&'a Field, ArrayRef)>,
-) -> Result<RecordBatch, ArrowError> {
-    let (fields, columns): (Vec<_>, _) = (columns.into_iter())
-        .map(|(field, column)| {
-            let unnamed = Field::new("", column.data_type().clone(), true);
-            (unnamed.with_metadata(field.metadata().clone()), column)
-        })
-        .unzip();
-    RecordBatch::try_new(Arc::new(Schema::new(fields)), columns)
-}
-
-/// The first column of each batch has indexes into the row groups of its part.
-pub fn concatenate_results(
-    parts: &[Part],
-    batches: Vec<RecordBatch>,
-) -> Result<RecordBatch, ArrowError> {
-    if let [batch] = &*batches {
-        return Ok(batch.clone());
-    }
-    let shift_indexes = |(part, batch): (&Part, RecordBatch)| {
-        let (schema, mut columns, _) = batch.into_parts();
-        let indexes = columns[0].as_primitive::<Int64Type>();
-        let offset = part.indexes.start as i64;
-        columns[0] = Arc::new(indexes.unary::<_, Int64Type>(|index| index + offset));
-        RecordBatch::try_new(schema, columns)
-    };
-    let batches: Vec<_> = Result::from_iter(parts.iter().zip(batches).map(shift_indexes))?;
-    concat_batches(batches[0].schema_ref(), &batches)
 }
 
 #[cfg(test)]

@@ -4,7 +4,6 @@ use std::sync::Arc;
 
 use pagelayer_analysis::{PartialQuery, TimeRange};
 use pagelayer_engine_protocol::types::TableName;
-use pagelayer_frontend::RequestError;
 
 use crate::engines::Settings;
 use crate::snapshot::Snapshot;
@@ -45,18 +44,18 @@ pub enum Grain {
     Rows { times: TimeRange },
 }
 
-impl Grain {
-    pub(super) fn get_bucket_shift(self) -> u32 {
-        match self {
-            Self::Buckets { shift } => shift,
-            Self::Rows { .. } => 0,
+impl ScanOutput {
+    pub(super) fn get_bucket_shift(&self) -> u32 {
+        match self.grain {
+            Grain::Buckets { shift } => shift,
+            Grain::Rows { .. } => 0,
         }
     }
 
-    pub(super) fn get_times(self) -> TimeRange {
-        match self {
-            Self::Buckets { .. } => TimeRange::ALL,
-            Self::Rows { times } => times,
+    pub(super) fn get_times(&self) -> TimeRange {
+        match self.grain {
+            Grain::Rows { times } if self.query.has_time_column() => times,
+            _ => TimeRange::ALL,
         }
     }
 }
@@ -85,16 +84,4 @@ pub enum ScanError {
     /// No fault of the template.
     #[error("{0}")]
     Unavailable(String),
-}
-
-impl From<RequestError> for ScanError {
-    fn from(error: RequestError) -> Self {
-        tracing::debug!(%error, "a scan has failed");
-        match error {
-            RequestError::Unavailable(_) => {
-                Self::Unavailable("the engine or the snapshot of a scan is unavailable".to_owned())
-            }
-            _ => Self::Failed,
-        }
-    }
 }
