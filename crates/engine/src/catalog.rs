@@ -1,6 +1,7 @@
 //! Reads DuckDB's catalog and plans. It knows nothing of partitioned tables.
 
 pub mod entries;
+pub mod plain_tables;
 
 use pagelayer_engine_protocol::constraints::CONSTRAINTS_SQL;
 use pagelayer_engine_protocol::types::*;

@@ -61,6 +61,7 @@ pub struct WriterState {
     pub memory_limit: MemoryLimit,
     pub file_check: FileCheck,
     pub view_comments: ViewComments,
+    pub plain_tables: crate::catalog::plain_tables::PlainTables,
 }
 
 /// Opens the database file in a second instance, as a reader or the next gateway would. DuckDB can
@@ -163,6 +164,7 @@ impl Database {
                         settings.memory_limit_bytes,
                     ),
                     view_comments: ViewComments::default(),
+                    plain_tables: Default::default(),
                 })
             };
             Ok(Self {

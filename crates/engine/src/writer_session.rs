@@ -499,9 +499,23 @@ impl Session {
         table: &TableReference,
         streams: &mut Vec<Rows>,
     ) -> EngineResult<Reply> {
+        let executor = &self.executor;
+        let read_plain_table = |path: &[String]| match &self.database.writer {
+            Some(writer) if !executor.is_in_transaction => {
+                let version = get_catalog_version();
+                executor.begin()?;
+                let version = version.filter(|_| version == get_catalog_version());
+                let definition =
+                    writer
+                        .plain_tables
+                        .read_definition(&executor.connection, path, version);
+                executor.rollback().and(definition)
+            }
+            _ => Ok(None),
+        };
+        let (connection, caster) = (&executor.connection, &executor.caster);
         let (definition, schema) =
-            tables::describe_table(&self.executor.connection, &self.executor.caster, table)?
-                .unzip();
+            tables::describe_table_with(connection, caster, table, read_plain_table)?.unzip();
         if let Some(definition) = &definition {
             check_table_is_writable(&definition.name)?;
         }

@@ -124,7 +124,10 @@ fn drop_unstable_indexes(
         WHERE system.main.contains(expressions, '(') OR system.main.len(system.main.string_split(
             system.main.lower(system.main.replace(tables.sql, '\"', '')),
             system.main.lower(system.main.replace(tables.table_name, '\"', '')))) > 2";
-    if !connection.has_rows(sql, &[])? {
+    // The join formats every table's definition, which a failover would wait for.
+    let has_indexes =
+        connection.has_rows("FROM system.main.duckdb_indexes() SELECT 1 LIMIT 1", &[])?;
+    if !has_indexes || !connection.has_rows(sql, &[])? {
         return Ok(Vec::new());
     }
     let entries = list_entries(&connection, &["TABLE_ENTRY", "INDEX_ENTRY"])?;

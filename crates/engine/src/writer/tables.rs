@@ -85,13 +85,24 @@ pub fn describe_table(
     caster: &Caster,
     table: &TableReference,
 ) -> EngineResult<Option<(TableDefinition, SchemaRef)>> {
+    describe_table_with(connection, caster, table, |_| Ok(None))
+}
+
+/// The catalog is scanned only if `read_plain_table` has no result for the base table's path.
+pub fn describe_table_with(
+    connection: &Connection,
+    caster: &Caster,
+    table: &TableReference,
+    read_plain_table: impl FnOnce(&[String]) -> EngineResult<Option<TableDefinition>>,
+) -> EngineResult<Option<(TableDefinition, SchemaRef)>> {
     let Some((name, path)) = find_table(connection, table)? else {
         return Ok(None);
     };
-    let mut definition = TableDefinition {
-        name,
-        ..read_definition(connection, &path)?
+    let definition = match read_plain_table(&path)? {
+        Some(definition) => definition,
+        None => read_definition(connection, &path)?,
     };
+    let mut definition = TableDefinition { name, ..definition };
     if definition.columns.is_empty() {
         return Ok(None);
     }

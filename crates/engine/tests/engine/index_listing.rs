@@ -4,6 +4,7 @@ use super::*;
 
 /// One table for each way to get a key. Each also has the nullable string column `note`.
 const KEYS_SQL: &str = "
+    CREATE TABLE only_columns (id INT NOT NULL, note TEXT);
     CREATE TABLE no_key (id INT CHECK (id > 0), note TEXT);
     CREATE TABLE parent (id INT PRIMARY KEY, note TEXT);
     CREATE TABLE child (id INT REFERENCES parent, other INT REFERENCES parent, note TEXT);
@@ -12,7 +13,8 @@ const KEYS_SQL: &str = "
         UNIQUE (id), UNIQUE (id, other), UNIQUE (id, other));
     CREATE TABLE altered (id INT, unused INT, note TEXT); ALTER TABLE altered DROP COLUMN unused;
     ALTER TABLE altered ADD PRIMARY KEY (id); ALTER TABLE altered ADD COLUMN other INT; CHECKPOINT";
-const TABLES: [&str; 6] = [
+const TABLES: [&str; 7] = [
+    "only_columns",
     "no_key",
     "parent",
     "child",

@@ -7,6 +7,7 @@ mod index_listing;
 mod lifecycle;
 mod named_types;
 mod partitions;
+mod plain_tables;
 mod reader;
 mod shared_scan;
 mod tables;

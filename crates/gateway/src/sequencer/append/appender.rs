@@ -162,6 +162,7 @@ impl Appender {
     ) -> Result<Option<(Arc<TableDescription>, TableLock)>> {
         let mut lock: Option<(TableSet, TableLock)> = None;
         loop {
+            let version = self.catalog.get_version();
             let Some((description, is_cached)) = self.describe_table(table).await? else {
                 return Ok(None);
             };
@@ -169,26 +170,37 @@ impl Appender {
             if is_cached && !is_appendable {
                 return Ok(None);
             }
-            // Only a description that was read under the table's lock is current.
             let tables = TableSet::from_name(&description.definition.name);
-            if let Some((_, lock)) = lock.take().filter(|(locked, _)| *locked == tables) {
-                if !is_cached {
-                    self.catalog
-                        .insert_description(&lock, table.clone(), description.clone());
+            let current_lock = match lock.take().filter(|(locked, _)| *locked == tables) {
+                Some((_, lock)) => lock,
+                None => {
+                    let new_lock = self.lock_table(&tables).await?;
+                    // A description from before the lock is current only if no catalog change has
+                    // committed since. It can have an index whose CREATE was rolled back.
+                    if !is_appendable || version.is_none() || version != self.catalog.get_version()
+                    {
+                        lock = Some((tables, new_lock));
+                        continue;
+                    }
+                    new_lock
                 }
-                return Ok(is_appendable.then_some((description, lock)));
+            };
+            if !is_cached {
+                (self.catalog).insert_description(
+                    &current_lock,
+                    table.clone(),
+                    description.clone(),
+                );
             }
-            let owner = self.log.table_locks.create_owner();
-            activity::record_tables(&tables);
-            let acquisition = self
-                .log
-                .table_locks
-                .acquire(owner, LockMode::Insert, tables.clone());
-            lock = Some((
-                tables,
-                activity::track_wait(activity::get_cancellation().run(acquisition)).await?,
-            ));
+            return Ok(is_appendable.then_some((description, current_lock)));
         }
+    }
+
+    async fn lock_table(&self, tables: &TableSet) -> Result<TableLock> {
+        let locks = &self.log.table_locks;
+        activity::record_tables(tables);
+        let acquisition = locks.acquire(locks.create_owner(), LockMode::Insert, tables.clone());
+        activity::track_wait(activity::get_cancellation().run(acquisition)).await
     }
 
     /// Converts the rows of `loads` to the table's schema. `None` if no log record can hold them.
