@@ -41,6 +41,7 @@ The [manual](../README.md#documentation) describes the product as it is now. The
 | Entry | Decision |
 | --- | --- |
 | [append-path](append-path.md) | Acknowledge simple appends from the log, before DuckDB applies them |
+| [transaction-applies](transaction-applies.md) | Begin a transaction without the appends of busy tables, and read them from private copies |
 | [append-types](append-types.md) | Admit to the append path only rows that DuckDB cannot refuse later |
 | [upserts](upserts.md) | Buffer the engine's WAL writes, and send 1 MiB at a time |
 | [wal-replay](wal-replay.md) | Checkpoint a change that DuckDB cannot replay exactly, before acknowledging it |

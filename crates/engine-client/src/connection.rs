@@ -423,6 +423,20 @@ impl EngineConnection for ProcessConnection {
             .await
     }
 
+    async fn find_next_uncommitted_row_id(&mut self, table: &TableName) -> EngineResult<u64> {
+        self.call_for_count(Request::FindNextUncommittedRowId(table.clone()), &[])
+            .await
+    }
+
+    async fn delete_uncommitted_rows(
+        &mut self,
+        table: &TableName,
+        row_ids: std::ops::Range<u64>,
+    ) -> EngineResult<u64> {
+        self.call_for_count(Request::DeleteUncommittedRows(table.clone(), row_ids), &[])
+            .await
+    }
+
     async fn rewrite_last_rows(&mut self, table: &TableName, row_count: u64) -> EngineResult<u64> {
         self.call_for_count(Request::RewriteLastRows(table.clone(), row_count), &[])
             .await

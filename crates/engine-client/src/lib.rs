@@ -262,6 +262,17 @@ pub trait EngineConnection: Send + 'static {
     /// partitioned table, those of the partition that has gained the most.
     async fn count_uncommitted_rows(&mut self, table: &TableName) -> EngineResult<u64>;
 
+    /// The row id of the next row that the open transaction appends to `table`, if it has deleted none
+    /// there. Fails with `Conflict` if a column hides the row ids.
+    async fn find_next_uncommitted_row_id(&mut self, table: &TableName) -> EngineResult<u64>;
+
+    /// Deletes the rows with `row_ids` that the open transaction has appended, and returns their count.
+    async fn delete_uncommitted_rows(
+        &mut self,
+        table: &TableName,
+        row_ids: std::ops::Range<u64>,
+    ) -> EngineResult<u64>;
+
     /// Deletes up to `row_count` rows from the end of `table` and inserts them again, so that they
     /// share a row group with the rows that the transaction appends next. Returns their count.
     async fn rewrite_last_rows(&mut self, table: &TableName, row_count: u64) -> EngineResult<u64>;

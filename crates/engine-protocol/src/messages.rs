@@ -93,6 +93,8 @@ pub enum Request {
     Append(TableName),
     RewriteLastRows(TableName, u64),
     CountUncommittedRows(TableName),
+    FindNextUncommittedRowId(TableName),
+    DeleteUncommittedRows(TableName, std::ops::Range<u64>),
     /// The schema.
     CreateTable(TableReference, CreateMode),
     /// One batch.

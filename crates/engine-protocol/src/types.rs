@@ -339,6 +339,8 @@ pub struct StatementAnalysis {
     pub fallback_tables: Vec<TableName>,
     /// It may read tables or the catalog beyond `read_tables`.
     pub reads_unknown_tables: bool,
+    /// The part of `reads_unknown_tables` that reads tables, and not only the catalog.
+    pub reads_unknown_rows: bool,
     /// It may write to the database file or the WAL. False if it changes only temporary objects.
     pub writes_database: bool,
     /// Its WAL entries are not known to replay exactly, so only a checkpoint makes it durable (I13).
@@ -530,6 +532,7 @@ impl StatementAnalysis {
             read_tables: Vec::new(),
             fallback_tables: Vec::new(),
             reads_unknown_tables: false,
+            reads_unknown_rows: false,
             writes_database: false,
             needs_checkpoint: false,
             is_skipped: false,

@@ -24,6 +24,7 @@ use crate::writer::partition;
 use crate::writer::reopen::DatabaseUse;
 use crate::writer::staging;
 use crate::writer::tables;
+use crate::writer::uncommitted_rows;
 
 const MAX_LOOKUP_RETRY_COUNT: usize = 8;
 
@@ -84,7 +85,9 @@ impl Session {
         }
         let only_counts = matches!(
             request,
-            Request::Staging(StagingCommand::CountRows { .. }) | Request::CountUncommittedRows(_)
+            Request::Staging(StagingCommand::CountRows { .. })
+                | Request::CountUncommittedRows(_)
+                | Request::FindNextUncommittedRowId(_)
         );
         let is_begin = matches!(request, Request::Begin);
         let may_load_index = matches!(
@@ -109,6 +112,8 @@ impl Session {
             | Request::Append(_)
             | Request::RewriteLastRows(..)
             | Request::CountUncommittedRows(_)
+            | Request::FindNextUncommittedRowId(_)
+            | Request::DeleteUncommittedRows(..)
             | Request::CastBatch(..)
             | Request::ListTables
             | Request::CheckFile
@@ -318,6 +323,12 @@ impl Session {
             Request::CountUncommittedRows(table) => Reply::RowCount(
                 crate::writer::replay::count_uncommitted_rows(connection, &table)?,
             ),
+            Request::FindNextUncommittedRowId(table) => {
+                Reply::RowCount(uncommitted_rows::find_next_row_id(connection, &table)?)
+            }
+            Request::DeleteUncommittedRows(table, row_ids) => {
+                Reply::RowCount(uncommitted_rows::delete_rows(connection, &table, row_ids)?)
+            }
             Request::CreateTable(table, mode) => {
                 let schema = require_rows(rows)?.schema;
                 check_table_is_writable(&catalog::resolve_new_table(connection, &table)?)?;

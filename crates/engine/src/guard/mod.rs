@@ -403,6 +403,7 @@ impl Guard {
                 read_tables: analysis.read_tables,
                 reads_unknown_tables: analysis.reads_unknown_tables
                     || analysis.writes_unknown_tables,
+                reads_unknown_rows: analysis.reads_unknown_rows || analysis.writes_unknown_tables,
                 uses_temporary_objects: analysis.uses_temporary_objects,
                 uses_sequences: explained.names_sequence_function,
                 used_sequences: analysis.used_sequences,
@@ -474,7 +475,8 @@ impl Guard {
                 sequences::resolve_sequences(connection, &reached.list_sequence_arguments())?;
         }
         analysis.sets_sequences = reached.calls_any(&["setval"]);
-        analysis.reads_unknown_tables |= reached.has(&Reference::ComputedTable);
+        analysis.reads_unknown_rows |= reached.has(&Reference::ComputedTable);
+        analysis.reads_unknown_tables |= analysis.reads_unknown_rows;
         // The seed stays on the connection. On a pooled one, other clients' uuid() values would repeat.
         if reached.calls_any(&[SEED_FUNCTION]) {
             if !matches!(analysis.kind, StatementKind::Query | StatementKind::Session) {

@@ -305,6 +305,7 @@ impl<'a> Inspector<'a> {
     pub fn add_read_table(&mut self, path: &[&str]) {
         let table = create_table_name(path);
         self.analysis.reads_unknown_tables |= table.is_none();
+        self.analysis.reads_unknown_rows |= table.is_none();
         self.analysis.read_tables.extend(table);
     }
 

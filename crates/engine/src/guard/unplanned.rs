@@ -239,6 +239,7 @@ impl Inspector<'_> {
                 // No plan has shown what the trigger does (I17).
                 self.analysis.needs_checkpoint |= reaches_trigger;
                 self.analysis.reads_unknown_tables |= reaches_trigger;
+                self.analysis.reads_unknown_rows |= reaches_trigger;
                 self.analysis.writes_unknown_tables |= reaches_trigger;
                 if reaches_trigger || substitute.ends_with("RETURNING 1") {
                     self.returning_tables

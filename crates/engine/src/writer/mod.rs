@@ -15,6 +15,7 @@ pub mod replay;
 pub mod staging;
 pub mod stored_types;
 pub mod tables;
+pub mod uncommitted_rows;
 pub mod vacuum;
 pub mod view_comments;
 pub mod wal_buffer;

@@ -23,6 +23,10 @@ pub struct Options {
     /// Acknowledged appends that may wait in memory for the engine. Writers wait beyond that.
     #[arg(long, value_name = "SIZE", default_value = "1GiB")]
     pub max_backlog_size: ByteSize,
+    /// An explicit transaction applies all waiting appends when it begins, unless those of the busy
+    /// tables that its first statement does not use exceed this size.
+    #[arg(long, value_name = "SIZE", default_value = "8MiB")]
+    pub transaction_apply_limit: ByteSize,
     /// Checkpoints of the busiest tables between two seals, while statements run. Each shortens the
     /// longest pause of statements, and adds small row groups to the snapshot.
     #[arg(long, value_name = "COUNT", default_value_t = 2)]

@@ -325,6 +325,30 @@ impl EngineConnection for ModelConnection {
     }
 
     /// As in DuckDB, the rows end up behind those of any transaction that commits meanwhile.
+    async fn find_next_uncommitted_row_id(&mut self, table: &TableName) -> EngineResult<u64> {
+        self.database.begin_call().await?;
+        Ok(self.get_rows(&table.name)?.len() as u64)
+    }
+
+    async fn delete_uncommitted_rows(
+        &mut self,
+        table: &TableName,
+        row_ids: std::ops::Range<u64>,
+    ) -> EngineResult<u64> {
+        self.database.begin_call().await?;
+        let positions = row_ids.start as usize..row_ids.end as usize;
+        let rows = self.get_rows(&table.name)?[positions].to_vec();
+        let transaction = self.transaction.as_mut().expect("it has inserted the rows");
+        for change in &mut transaction.changes {
+            if let Change::Insert(name, inserted_rows) = change
+                && *name == table.name
+            {
+                inserted_rows.retain(|row| !rows.contains(row));
+            }
+        }
+        Ok(rows.len() as u64)
+    }
+
     async fn rewrite_last_rows(&mut self, table: &TableName, row_count: u64) -> EngineResult<u64> {
         self.database.begin_call().await?;
         let rows = self.get_rows(&table.name)?;

@@ -82,6 +82,7 @@ impl<'a> Statement<'a> {
             read_tables: read_tables.into_iter().map(create_name).collect(),
             fallback_tables: Vec::new(),
             reads_unknown_tables: false,
+            reads_unknown_rows: false,
             writes_database: kind != StatementKind::Query,
             uses_temporary_objects: false,
             uses_sequences: false,

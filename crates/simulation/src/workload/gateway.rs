@@ -83,6 +83,9 @@ pub async fn run_gateway(boot: Boot, history: History, slot: EngineSlot) -> anyh
     }
     // The size of a load that has two batches, each with one row.
     sequencer_options.staging_threshold.0 = boot.random.choose(&[1056, 1056, 8 << 20, 512 << 20]);
+    if sequencer_options.staging_threshold.0 < 1 << 20 {
+        sequencer_options.transaction_apply_limit.0 = 0;
+    }
     let gateway = Gateway::new(GatewayContext {
         cluster: Cluster::connect(&boot.context),
         database_name: boot.context.config.database.clone(),

@@ -39,8 +39,10 @@ const RETRY_DELAY: Duration = Duration::from_millis(100);
 const MAX_ATTEMPTS: u32 = 300;
 
 pub struct Applier {
-    runtime: Arc<Runtime>,
-    log: Arc<CommitLog>,
+    pub(super) runtime: Arc<Runtime>,
+    pub(super) log: Arc<CommitLog>,
+    /// In KiB. It bounds the appends that open transactions keep in memory after their apply.
+    pub(super) skipped_space: Arc<tokio::sync::Semaphore>,
     pub backlog: Arc<Backlog>,
     /// Its exclusive holder suspends the background applies.
     pub background_lock: Arc<tokio::sync::RwLock<()>>,
@@ -55,6 +57,7 @@ impl Applier {
         Arc::new(Self {
             runtime: runtime.clone(),
             log: log.clone(),
+            skipped_space: Arc::new(tokio::sync::Semaphore::new(backlog.get_limit_bytes() >> 10)),
             backlog: backlog.clone(),
             background_lock: Default::default(),
             low_memory_lock: Default::default(),
@@ -68,7 +71,11 @@ impl Applier {
         self.apply_up_to(tables, self.log.get_last_position()).await
     }
 
-    async fn apply_up_to(self: &Arc<Self>, tables: &TableSet, last: CommitSequence) -> Result<()> {
+    pub(super) async fn apply_up_to(
+        self: &Arc<Self>,
+        tables: &TableSet,
+        last: CommitSequence,
+    ) -> Result<()> {
         let queues = self.backlog.summarize(tables, last);
         if queues.is_empty() {
             return Ok(());

@@ -42,6 +42,10 @@ struct TableQueue {
     tail_row_count: u64,
     /// The rows above the last seal's cut, applied or not.
     unsealed_row_count: u64,
+    /// It also gained rows in the interval that the last seal has ended.
+    is_busy: bool,
+    /// A transaction has failed because it began without these appends.
+    is_always_applied: bool,
 }
 
 impl TableQueue {
@@ -75,6 +79,8 @@ pub struct QueueSummary {
     /// The further rows that would fill a row group together with the queue and the tail.
     pub missing_row_count: u64,
     pub unsealed_row_count: u64,
+    /// A transaction that does not use the table at once may begin without these appends.
+    pub may_skip: bool,
 }
 
 struct Limit {
@@ -263,6 +269,7 @@ impl Backlog {
             missing_row_count: ROW_GROUP_ROWS
                 .saturating_sub(queue.tail_row_count + queue.row_count),
             unsealed_row_count: queue.unsealed_row_count,
+            may_skip: queue.is_busy && !queue.is_always_applied,
             size_bytes: queue.size_bytes,
             first_position: queue.appends[0].0.position,
         });
@@ -302,6 +309,12 @@ impl Backlog {
         }
     }
 
+    /// Makes every later transaction apply the queue of `table` when it begins.
+    pub(super) fn forbid_skipping(&self, table: &TableName) {
+        let mut queues = self.queues.lock();
+        queues.entry(table.clone()).or_default().is_always_applied = true;
+    }
+
     pub(super) fn remove_applied(&self, table: &TableName, last_position: CommitSequence) {
         let mut queues = self.queues.lock();
         let Some(queue) = queues.get_mut(table) else {
@@ -336,6 +349,7 @@ impl Backlog {
         let pending = self.summarize(&TableSet::all(), cut);
         assert!(pending.is_empty(), "an append below cut {cut} is pending");
         self.queues.lock().retain(|_, queue| {
+            queue.is_busy = queue.unsealed_row_count > 0;
             queue.unsealed_row_count = queue.row_count;
             !queue.appends.is_empty() || queue.tail_row_count > 0
         });

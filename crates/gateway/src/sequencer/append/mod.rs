@@ -4,8 +4,10 @@ mod appender;
 mod apply;
 mod backlog;
 mod recovery;
+mod skipped;
 
 pub use self::appender::{Appender, Load, rename_columns};
 pub use self::apply::Applier;
 pub use self::backlog::{Backlog, PendingAppend, QueueSummary};
 pub use self::recovery::recover;
+pub use self::skipped::SkippedAppends;

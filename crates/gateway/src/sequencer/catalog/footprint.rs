@@ -73,6 +73,10 @@ impl std::fmt::Display for TableSet {
 pub struct Footprint {
     /// Their acknowledged appends are applied first.
     pub read: TableSet,
+    /// Whether `read.is_all` stands for the rows of tables, and not only for the catalog.
+    pub reads_unknown_rows: bool,
+    /// Later statements of the transaction may use any table.
+    pub has_unknown_statements: bool,
     /// Only gain rows, so other writers continue.
     pub inserted: TableSet,
     /// Other writes to them wait from the start of the operation until its commit.
@@ -110,6 +114,7 @@ impl Footprint {
             || analysis.written_tables.iter().any(TableName::is_temporary);
         let mut footprint = Self {
             read: TableSet::new(&analysis.read_tables, analysis.reads_unknown_tables),
+            reads_unknown_rows: analysis.reads_unknown_rows,
             changes_catalog: is_definition && analysis.writes_database,
             writes_database: analysis.writes_database,
             needs_checkpoint: analysis.needs_checkpoint && analysis.writes_database,
@@ -170,8 +175,15 @@ impl Footprint {
         used
     }
 
+    /// The tables whose rows it reads.
+    pub fn get_scanned(&self) -> TableSet {
+        TableSet::new(&self.read.names, self.reads_unknown_rows)
+    }
+
     pub fn extend(&mut self, other: &Self) {
         self.read.extend(&other.read);
+        self.reads_unknown_rows |= other.reads_unknown_rows;
+        self.has_unknown_statements |= other.has_unknown_statements;
         self.inserted.extend(&other.inserted);
         self.exclusive.extend(&other.exclusive);
         self.redefined.extend(&other.redefined);

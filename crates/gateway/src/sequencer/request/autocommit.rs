@@ -22,7 +22,7 @@ use crate::sequencer::transaction::{
 };
 
 const MAX_ATTEMPTS: usize = 16;
-/// Planning a longer script twice costs more than applying every table's appends.
+/// Planning a longer script twice costs more than beginning it with unknown statements.
 const MAX_PREDICTED_STATEMENT_COUNT: usize = 16;
 
 pub struct Autocommit {
@@ -104,10 +104,11 @@ impl Autocommit {
             let prediction = self
                 .predict_script(lease, operations, first_plan, &mut expected.sequences)
                 .await;
-            (expected.read, expected.needs_checkpoint) = prediction
-                .map_or((TableSet::all(), false), |footprint| {
-                    (footprint.get_used(), footprint.needs_checkpoint)
-                });
+            expected.has_unknown_statements = prediction.is_none();
+            if let Some(footprint) = prediction {
+                expected.read = footprint.get_used();
+                expected.needs_checkpoint = footprint.needs_checkpoint;
+            }
             return Ok(expected);
         }
         for operation in &operations[1..] {
@@ -262,6 +263,8 @@ impl Write<'_> {
             });
         }
         metrics::counter!("pagelayer_gateway_conflict_retries_total").increment(is_conflict.into());
+        // The next attempt skips no table's appends.
+        self.expected.reads_unknown_rows |= is_conflict && self.expected.has_unknown_statements;
         // After repeated conflicts, or a commit that timed out on a lock, the locks come first.
         if is_conflict
             && (self.attempts_left < MAX_ATTEMPTS

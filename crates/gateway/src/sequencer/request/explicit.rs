@@ -283,8 +283,8 @@ impl ExplicitTransactions {
         let begin = async {
             let plan = plan_until_cancelled(first, &mut lease, &self.catalog, cancellation);
             let mut expected: Footprint = plan.await?.footprint;
-            // Its later statements may read any table, and its commit may record a key.
-            expected.read.is_all = true;
+            expected.has_unknown_statements = true;
+            // Its commit may record a key.
             self.log.create_protected_tables().await?;
             self.transactions
                 .begin(&mut *lease, &Owner::new(&self.log), &expected, cancellation)

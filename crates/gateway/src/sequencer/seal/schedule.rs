@@ -139,6 +139,7 @@ mod tests {
             row_group_end: None,
             missing_row_count,
             unsealed_row_count: 45_000,
+            may_skip: false,
         }
     }
 

@@ -1,7 +1,8 @@
 //! One engine transaction of a client: the statement path.
 //!
 //! - On the tables that it uses, its snapshot is a prefix of the commit sequence with every append
-//!   that was logged before it began (I15). An operation that uses another table conflicts.
+//!   that was logged before it began (I15). An operation that uses another table conflicts, unless
+//!   the statements were unknown: `SkippedAppends` then supplies what the snapshot lacks.
 //! - It takes an exclusive lock only on tables that nobody wrote since its snapshot, and holds it
 //!   until its commit record is logged. So no logged append meets a table that has changed (I5).
 
@@ -21,11 +22,11 @@ use super::sequence_undo::SequenceUndo;
 use crate::engine::EngineConnection;
 use crate::sequencer::activity::track_wait;
 use crate::sequencer::api::Outcome;
-use crate::sequencer::append::Applier;
+use crate::sequencer::append::{Applier, SkippedAppends};
 use crate::sequencer::cancellation::Cancellation;
 use crate::sequencer::catalog::{Catalog, CatalogVersion, Footprint, TableSet, WriteTime};
 use crate::sequencer::commit::{
-    CommitLog, KeyRecord, LockMode, LockOwner, TableLock, UNKNOWN_SEQUENCE,
+    CommitGuard, CommitLog, KeyRecord, LockMode, LockOwner, TableLock, UNKNOWN_SEQUENCE,
 };
 use crate::sequencer::error::{Result, SequencerError};
 use crate::sequencer::rows::ROW_GROUP_ROWS;
@@ -72,8 +73,8 @@ impl Transactions {
             self.runtime.check_writable()?;
             self.log.create_protected_tables().await?;
         }
-        let class = match (expected.read.is_all, expected.needs_checkpoint) {
-            // The tables of later statements are unknown.
+        let may_use_any_table = expected.read.is_all || expected.has_unknown_statements;
+        let class = match (may_use_any_table, expected.needs_checkpoint) {
             (true, _) => TransactionClass::MultiStatement,
             (false, true) => TransactionClass::Priority,
             (false, false) => TransactionClass::Ordinary,
@@ -93,25 +94,39 @@ impl Transactions {
         transaction.applied_tables = expected.get_used();
         transaction.readable_tables = expected.read.clone();
         transaction.readable_tables.extend(&expected.exclusive);
+        if expected.has_unknown_statements {
+            transaction.applied_tables = TableSet::all();
+            transaction.readable_tables = TableSet::all();
+        }
         transaction.snapshot_time = self.catalog.get_time();
-        let apply = async {
-            self.applier
-                .apply_pending(&transaction.applied_tables)
-                .await?;
-            // Nothing else commits to a table under its exclusive lock.
-            if expected.read.is_subset(&expected.exclusive) {
-                return Ok(None);
-            }
-            self.applier
-                .lock_prefix(expected.read.clone())
-                .await
-                .map(Some)
-        };
-        let _locks = track_wait(async { transaction.wait(cancellation, apply).await? }).await?;
+        let (skipped, _locks) =
+            (transaction.wait(cancellation, self.apply_appends(expected))).await??;
+        transaction.skipped = skipped;
         let version = self.catalog.get_version();
         connection.begin().await?;
         transaction.catalog_version = version.filter(|_| version == self.catalog.get_version());
         Ok(transaction)
+    }
+
+    /// Brings the tables of `expected` up to date. Take the snapshot while the guard is held.
+    async fn apply_appends(
+        &self,
+        expected: &Footprint,
+    ) -> Result<(SkippedAppends, Option<Arc<CommitGuard>>)> {
+        let applier = &self.applier;
+        if expected.has_unknown_statements {
+            let mut used_tables = expected.get_scanned();
+            used_tables.extend(&expected.get_written());
+            let (skipped, guard) = SkippedAppends::lock_snapshot(applier, &used_tables).await?;
+            return Ok((skipped, Some(guard)));
+        }
+        applier.apply_pending(&expected.get_used()).await?;
+        // Nothing else commits to a table under its exclusive lock.
+        let guard = match expected.read.is_subset(&expected.exclusive) {
+            true => None,
+            false => Some(applier.lock_prefix(expected.read.clone()).await?),
+        };
+        Ok((SkippedAppends::default(), guard))
     }
 
     /// Never holds an exclusive lock while a seal delays admission, because appends would wait too.
@@ -150,6 +165,7 @@ impl Transactions {
                 exclusive_tables: exclusive_tables.clone(),
                 readable_tables: TableSet::default(),
                 applied_tables: TableSet::default(),
+                skipped: SkippedAppends::default(),
                 updated_tables: TableSet::default(),
                 catalog_version: None,
                 checkpoint_lock: None,
@@ -176,8 +192,9 @@ pub struct Transaction {
     exclusive_tables: TableSet,
     /// The tables on which its snapshot is a prefix of the commit sequence.
     readable_tables: TableSet,
-    /// The tables whose earlier appends its snapshot holds.
+    /// The tables whose earlier appends are in its snapshot or in `skipped`.
     applied_tables: TableSet,
+    skipped: SkippedAppends,
     /// The tables in which it may have updated rows that it has inserted itself.
     updated_tables: TableSet,
     /// The catalog of its snapshot, if that is known.
@@ -311,6 +328,8 @@ impl Transaction {
                 )));
             }
         }
+        self.prepare_tables(connection, &plan.footprint, cancellation)
+            .await?;
         let sequences = &self.manager.log.sequences;
         (self.sequence_undo)
             .prepare_operation(connection, sequences, operation, plan)
@@ -351,6 +370,22 @@ impl Transaction {
             measure_change_memory(connection, &self.manager.runtime).await?;
         }
         Ok(outcome)
+    }
+
+    /// Accounts for the skipped appends of the tables of `footprint`.
+    async fn prepare_tables(
+        &mut self,
+        connection: &mut dyn EngineConnection,
+        footprint: &Footprint,
+        cancellation: &Cancellation,
+    ) -> Result<()> {
+        let applier = &self.manager.applier;
+        let writes = self.skipped.prepare_writes(applier, footprint);
+        self.wait(cancellation, writes).await??;
+        (self
+            .skipped
+            .insert_copies(applier, connection, &footprint.get_scanned()))
+        .await
     }
 
     /// Fails if the WAL of the commit and the next checkpoint may not fit on the storage nodes.
@@ -411,16 +446,35 @@ impl Transaction {
                 .await
                 .map(Some)
         } else {
-            connection
-                .commit()
+            self.commit_read(connection, cancellation)
                 .await
                 .map(|()| None)
-                .map_err(SequencerError::from)
         };
         if result.is_err() {
             self.rollback(connection).await?;
         }
         result
+    }
+
+    async fn commit_read(
+        &mut self,
+        connection: &mut dyn EngineConnection,
+        cancellation: &Cancellation,
+    ) -> Result<()> {
+        let mut _guard = None;
+        if self.skipped.has_copies() {
+            if !self.footprint.changes_session {
+                return Ok(connection.rollback().await?);
+            }
+            (self
+                .skipped
+                .delete_copies(&self.manager.applier, connection))
+            .await?;
+            // DuckDB counts it as a writer, so its commit may create the WAL (I18).
+            let lock = self.manager.log.order.lock_shared();
+            _guard = Some(self.wait(cancellation, lock).await?);
+        }
+        Ok(connection.commit().await?)
     }
 
     async fn commit_write(
@@ -429,6 +483,10 @@ impl Transaction {
         keys: Vec<KeyRecord>,
         cancellation: &Cancellation,
     ) -> Result<CommitSequence> {
+        (self
+            .skipped
+            .delete_copies(&self.manager.applier, connection))
+        .await?;
         self.check_commit_size(connection).await?;
         self.check_updated_inserts(connection).await?;
         let Transactions { catalog, log, .. } = &*self.manager;

@@ -47,7 +47,9 @@ impl SequenceUndo {
     pub fn new(expected: &Footprint) -> Self {
         Self {
             known_sequences: expected.sequences.clone(),
-            has_unknown_statements: expected.read.is_all || expected.sequences.is_all,
+            has_unknown_statements: expected.has_unknown_statements
+                || expected.read.is_all
+                || expected.sequences.is_all,
             ..Self::default()
         }
     }
