@@ -57,6 +57,14 @@ impl Plan {
     }
 }
 
+/// Whether the optimizer has removed an aggregation, as it does if the statistics rule out all rows.
+/// Its plan then does not show the formula for other rows.
+pub fn has_pruned_aggregation(json: &str, optimized_json: &str) -> bool {
+    let count_aggregations =
+        |json: &str| json.matches(r#":"LOGICAL_AGGREGATE_AND_GROUP_BY""#).count();
+    count_aggregations(optimized_json) < count_aggregations(json)
+}
+
 /// Whether the optimizer could have replaced this average by a division.
 fn is_replaceable(call: &Value) -> bool {
     call["aggregate_type"] == "NON_DISTINCT" && call["filter"].is_null()

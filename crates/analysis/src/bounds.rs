@@ -6,8 +6,8 @@
 use std::sync::Arc;
 
 use crate::data_type::{DAY_MICROSECONDS, DataType, MINUTE_MICROSECONDS};
-use crate::error::{Result, Unsupported, require_support};
-use crate::expression::{Expression, Kind, join_expressions};
+use crate::error::Unsupported;
+use crate::expression::{Expression, Kind};
 use crate::plan::Plan;
 use crate::relation::Operator;
 use crate::time_set::{TimeRange, TimeSet};
@@ -19,7 +19,6 @@ const MAX_STORED_VALUE: u64 = 1 << 62;
 
 /// DuckDB's optimizer assumes that no change is larger, and loses rows around one that is.
 const MAX_OFFSET_CHANGE: u64 = 120 * MINUTE_MICROSECONDS as u64;
-const MAX_TIME_COUNT: usize = 1000;
 
 /// Names the offsets that a cast adds from the day before `day` to the day after it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -81,10 +80,6 @@ impl OffsetRequest {
 
 type GetOffsets<'a> = dyn FnMut(OffsetRequest) -> Option<Offsets> + 'a;
 
-fn is_unevaluated_time(node: &Expression) -> bool {
-    node.data_type.is_temporal() && !node.arguments.is_empty() && node.is_constant()
-}
-
 /// DuckDB's optimizer removes the branches that a constant rules out.
 fn may_become_constant(node: &Expression) -> bool {
     match (&node.kind, &*node.arguments) {
@@ -95,43 +90,6 @@ fn may_become_constant(node: &Expression) -> bool {
 }
 
 impl Plan {
-    fn list_unevaluated_times(&mut self) -> Vec<Expression> {
-        let mut times = Vec::new();
-        self.visit_expressions(&mut |expression| {
-            expression.replace_nodes(&mut |node| {
-                is_unevaluated_time(node).then(|| {
-                    let is_new = times.len() <= MAX_TIME_COUNT && !times.contains(node);
-                    times.extend(is_new.then(|| node.clone()));
-                    node.clone()
-                })
-            });
-        });
-        times
-    }
-
-    /// A query with one column for each constant date or timestamp, for [`Self::set_times`].
-    pub fn get_times_sql(&mut self) -> Result<Option<String>> {
-        let times = self.list_unevaluated_times();
-        require_support(
-            times.len() <= MAX_TIME_COUNT,
-            "more than 1,000 constant times",
-        )?;
-        let list = join_expressions(&times, ", ")?;
-        Ok((!list.is_empty()).then(|| format!("SELECT {list}")))
-    }
-
-    /// `values` has the stored value of each column of [`Self::get_times_sql`], unless it is NULL.
-    pub fn set_times(&mut self, values: &[Option<i64>]) {
-        let times = self.list_unevaluated_times();
-        self.visit_expressions(&mut |expression| {
-            *expression = expression.replace_nodes(&mut |node| {
-                let value = values.get(times.iter().position(|time| time == node)?)?;
-                let kind = value.map_or(Kind::Constant(None), Kind::Time);
-                Some(Expression::new(kind, node.data_type.clone(), []))
-            });
-        });
-    }
-
     /// Whether `date_trunc` of a TIMESTAMPTZ is compared with a constant. DuckDB turns that into a
     /// range of the column, which is wrong at a local time that occurs twice.
     pub fn has_truncation_bound(&mut self) -> bool {

@@ -1,7 +1,7 @@
 //! The reason for which a query runs as its original SQL.
 
 /// Users see the text as the explanation of a full execution.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, thiserror::Error)]
 #[error("{0}")]
 pub struct Unsupported(pub String);
 

@@ -47,13 +47,15 @@ const PARTIAL_FUNCTIONS: [&str; 14] = [
 /// The SQL that names a column. It is unique in a plan.
 pub type ColumnName = Arc<str>;
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum Kind {
     Column(ColumnName),
     /// The text that casts to the value, or `None` for NULL.
     Constant(Option<Arc<str>>),
     /// A temporal constant by its stored value.
     Time(i64),
+    /// A constant that differs between the requests of a cached plan.
+    Hole(Hole),
     Cast,
     TryCast,
     /// A comparison, `AND` or `OR`.
@@ -75,8 +77,16 @@ pub enum Kind {
     Unsupported(Unsupported),
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Hole {
+    /// The value of `now()`.
+    Clock,
+    /// The index of a [`HoleValue`](crate::HoleValue).
+    Value(usize),
+}
+
 /// DuckDB's two formulas for the average of integers or decimals can differ in the last bit.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum AverageFormula {
     /// `sum(x) / count(x)`.
     Division,
@@ -86,7 +96,7 @@ pub enum AverageFormula {
     Undecided,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Expression {
     /// About the length of its SQL.
     size_bytes: usize,
@@ -222,17 +232,29 @@ impl Expression {
 
     /// Replaces the outermost nodes for which `replace` returns an expression.
     pub fn replace_nodes(&self, replace: &mut impl FnMut(&Self) -> Option<Self>) -> Self {
-        replace(self).unwrap_or_else(|| {
-            let arguments = self
-                .arguments
-                .iter()
-                .map(|item| item.replace_nodes(replace));
-            Self::new(
-                self.kind.clone(),
-                self.data_type.clone(),
-                Arc::from_iter(arguments),
-            )
+        self.find_replacement(replace)
+            .unwrap_or_else(|| self.clone())
+    }
+
+    /// `None` if nothing is replaced. Only the ancestors of a replaced node are allocated again.
+    fn find_replacement(&self, replace: &mut impl FnMut(&Self) -> Option<Self>) -> Option<Self> {
+        replace(self).or_else(|| {
+            let mut arguments = None;
+            for (index, item) in self.arguments.iter().enumerate() {
+                if let Some(replacement) = item.find_replacement(replace) {
+                    arguments.get_or_insert_with(|| self.arguments.to_vec())[index] = replacement;
+                }
+            }
+            arguments.map(|items| Self::new(self.kind.clone(), self.data_type.clone(), items))
         })
+    }
+
+    /// Visits the outermost nodes for which `matches` holds.
+    pub fn visit_outermost(&self, matches: &impl Fn(&Self) -> bool, visit: &mut impl FnMut(&Self)) {
+        match matches(self) {
+            true => visit(self),
+            false => (self.arguments.iter()).for_each(|item| item.visit_outermost(matches, visit)),
+        }
     }
 
     pub fn split_conjuncts(self) -> Vec<Self> {
@@ -258,6 +280,7 @@ impl Expression {
             // A bare literal could select another overload, or be read as a position.
             Kind::Constant(Some(text)) => format!("CAST({} AS {data_type})", quote_string(text)),
             Kind::Time(value) => data_type.format_stored_value(*value),
+            Kind::Hole(_) => return Err(Unsupported::from_construct("a hole without a value")),
             Kind::Cast | Kind::TryCast => {
                 let prefix = if self.kind == Kind::TryCast {
                     "TRY_"
@@ -304,6 +327,10 @@ impl Expression {
 
 pub fn measure_expressions<'a>(expressions: impl IntoIterator<Item = &'a Expression>) -> usize {
     expressions.into_iter().map(|item| item.size_bytes).sum()
+}
+
+pub fn estimate_memory_bytes<'a>(expressions: impl IntoIterator<Item = &'a Expression>) -> usize {
+    measure_expressions(expressions) * size_of::<Expression>().div_ceil(NODE_BYTES)
 }
 
 pub fn qualify_function(name: &str) -> String {

@@ -10,13 +10,13 @@ use crate::expression::{ColumnName, Expression};
 
 pub const COLUMN_PREFIX: &str = "__pl";
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Relation {
     pub operator: Operator,
     pub inputs: Vec<Relation>,
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Operator {
     /// With the stored name of each column.
     Scan {

@@ -32,16 +32,13 @@ impl Plan {
     pub fn get_negative_zero_sql(&mut self) -> Result<Option<String>> {
         let mut constants = Vec::new();
         self.visit_expressions(&mut |expression| {
-            expression.replace_nodes(&mut |node| {
-                node.is_constant().then(|| {
-                    if has_float(&node.data_type)
-                        && constants.len() <= MAX_CONSTANT_COUNT
-                        && !constants.contains(node)
-                    {
-                        constants.push(node.clone());
-                    }
-                    node.clone()
-                })
+            expression.visit_outermost(&Expression::is_constant, &mut |node| {
+                if has_float(&node.data_type)
+                    && constants.len() <= MAX_CONSTANT_COUNT
+                    && !constants.contains(node)
+                {
+                    constants.push(node.clone());
+                }
             });
         });
         if constants.len() < 2 || !constants.iter().any(may_be_negative_zero) {

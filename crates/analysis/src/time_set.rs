@@ -3,7 +3,7 @@
 use crate::data_type::DataType;
 
 /// Both ends are included. `i64::MIN` and `i64::MAX` stand for no bound.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
 pub struct TimeRange {
     pub min: i64,
     pub max: i64,
@@ -36,7 +36,7 @@ impl TimeRange {
 }
 
 /// Sorted ranges, of which none is empty, overlaps another or is adjacent to one.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct TimeSet(Vec<TimeRange>);
 
 impl FromIterator<TimeRange> for TimeSet {

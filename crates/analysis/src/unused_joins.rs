@@ -95,6 +95,21 @@ fn find_unused_key(
 }
 
 impl Plan {
+    /// The keys for which [`Self::remove_unused_joins`] would ask.
+    pub fn list_unused_join_keys(&mut self) -> Vec<TableRead> {
+        let (mut keys, mut has_left_join) = (Vec::new(), false);
+        self.relation.visit_operators(&mut |operator| {
+            has_left_join |= matches!(operator, Operator::Join(JoinKind::Left, _));
+        });
+        if has_left_join {
+            self.remove_unused_joins(&mut |key| {
+                keys.push(key);
+                false
+            });
+        }
+        keys
+    }
+
     /// Asks `is_unique` whether the values of a key, apart from NULL, are distinct in the snapshot.
     pub fn remove_unused_joins(&mut self, is_unique: &mut impl FnMut(TableRead) -> bool) {
         let mut use_counts = BTreeMap::new();

@@ -25,6 +25,8 @@ pub struct TableSummary {
     pub row_group_count: u64,
     /// One for each of [`Table::list_stored_columns`]. DuckDB skips tables by them too.
     pub column_bounds: Vec<Option<Bounds>>,
+    /// For the same columns, whether each may have a NULL, and whether it may have another value.
+    pub null_flags: Vec<[bool; 2]>,
 }
 
 impl TableSummary {
@@ -33,12 +35,14 @@ impl TableSummary {
         Ok(Self {
             row_group_count: reader.remaining_count,
             column_bounds: reader.column_bounds,
+            null_flags: reader.null_flags,
         })
     }
 }
 
 pub struct RowGroupReader<'a> {
     column_bounds: Vec<Option<Bounds>>,
+    null_flags: Vec<[bool; 2]>,
     reader: Reader<'a>,
     column_count: u64,
     remaining_count: u64,
@@ -53,8 +57,12 @@ impl<'a> RowGroupReader<'a> {
                 .list_stored_columns()
                 .map(|column| &column.column_type),
         );
+        let (null_flags, column_bounds) = read_table_statistics(&mut reader, &types)?
+            .into_iter()
+            .unzip();
         Ok(Self {
-            column_bounds: read_table_statistics(&mut reader, &types)?,
+            column_bounds,
+            null_flags,
             remaining_count: reader.read_word()?,
             reader,
             column_count: types.len() as u64,

@@ -37,13 +37,22 @@ pub fn read_statistics(
     column_type: Option<&ColumnType>,
     limit: DepthLimit,
 ) -> Result<Option<Bounds>> {
+    Ok(read_flags_and_bounds(reader, column_type, limit)?.1)
+}
+
+/// The flags say whether the column may have a NULL, and whether it may have another value.
+fn read_flags_and_bounds(
+    reader: &mut Reader,
+    column_type: Option<&ColumnType>,
+    limit: DepthLimit,
+) -> Result<([bool; 2], Option<Bounds>)> {
     reader.expect_field(100)?;
     let may_have_null = match column_type {
         // The values' flag only repeats their mask's, and DuckDB sets it when it rewrites old metadata.
         Some(_) => reader.read_unrecorded(Reader::read_boolean)?,
         None => reader.read_boolean()?,
     };
-    let _may_have_value = reader.expect_field(101)?.read_boolean()?;
+    let may_have_value = reader.expect_field(101)?.read_boolean()?;
     let _distinct_count = reader.expect_field(102)?.read_unsigned()?;
     reader.expect_field(103)?;
     let bounds = match column_type {
@@ -52,10 +61,11 @@ pub fn read_statistics(
     };
     reader.end_object()?;
     reader.end_object()?;
-    Ok(bounds.map(|bounds| Bounds {
+    let bounds = bounds.map(|bounds| Bounds {
         may_have_null,
         ..bounds
-    }))
+    });
+    Ok(([may_have_null, may_have_value], bounds))
 }
 
 fn read_type_statistics(
@@ -131,9 +141,9 @@ fn read_bound(reader: &mut Reader, id: u8, scalar_type: ScalarType) -> Result<Op
 pub fn read_column_statistics(
     reader: &mut Reader,
     column_type: &ColumnType,
-) -> Result<Option<Bounds>> {
+) -> Result<([bool; 2], Option<Bounds>)> {
     ensure!(reader.read_boolean()?, "a column has no statistics");
-    let bounds = read_statistics(
+    let bounds = read_flags_and_bounds(
         reader.expect_field(100)?,
         Some(column_type),
         DepthLimit::MAX,
@@ -142,11 +152,11 @@ pub fn read_column_statistics(
     reader.end_object().map(|()| bounds)
 }
 
-/// Reads a `TableStatistics`. Returns the bounds of each stored column, and skips the sample of the rows.
+/// Reads a `TableStatistics`. Returns each stored column's flags and bounds, and skips the sample of the rows.
 pub fn read_table_statistics(
     reader: &mut Reader,
     column_types: &[&ColumnType],
-) -> Result<Vec<Option<Bounds>>> {
+) -> Result<Vec<([bool; 2], Option<Bounds>)>> {
     let (limit, mut bounds) = (DepthLimit::MAX, Vec::new());
     reader
         .expect_field(100)?

@@ -1,5 +1,6 @@
 //! The requests of a query service to an engine whose database is read-only.
 
+use std::ops::Range;
 use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
@@ -54,6 +55,8 @@ pub enum ReaderRequest {
     SerializePlan {
         sql: String,
         is_optimized: bool,
+        /// Requests [`SerializedPlan::marked_query`].
+        candidates: Option<Vec<HoleCandidate>>,
     },
     Fetch,
     RunSharedScan(SharedScan),
@@ -109,6 +112,38 @@ pub struct SerializedPlan {
     pub column_names: Vec<String>,
     /// As SQL.
     pub column_types: Vec<String>,
+    pub reads_clock: bool,
+    /// DuckDB may have folded a conversion to TIMETZ, which uses the zone's present offset.
+    pub may_use_present_offset: bool,
+    /// `None` unless it was requested, and every read of the clock can be marked.
+    pub marked_query: Option<MarkedQuery>,
+}
+
+/// A constant of a query that may differ between requests with one plan.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct HoleCandidate {
+    /// Identifies it in its marker.
+    pub index: usize,
+    pub source: HoleSource,
+    /// It looks like a time, so it may also be the argument of a function.
+    pub is_time: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum HoleSource {
+    /// The bytes of a string literal with its quotes, or of an integer literal.
+    Literal(Range<usize>),
+    /// The index of a column of the parameters.
+    Parameter(usize),
+}
+
+/// A query in which a volatile marker encloses each hole, so that DuckDB cannot fold it.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct MarkedQuery {
+    /// Empty if the query has no hole.
+    pub sql: String,
+    /// The indexes of the candidates that it marks, besides the clock.
+    pub candidate_indexes: Vec<usize>,
 }
 
 /// What determines a query's valid results, besides the snapshot, the settings and the parameters.

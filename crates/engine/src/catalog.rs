@@ -185,7 +185,7 @@ fn query_json(connection: &Connection, query: &str, sql: &str) -> EngineResult<O
     }
 }
 
-fn parse_json(text: &str) -> Option<Value> {
+pub fn parse_json(text: &str) -> Option<Value> {
     let mut deserializer = serde_json::Deserializer::from_str(text);
     // DuckDB bounds the depth, and connection threads have a large stack.
     deserializer.disable_recursion_limit();

@@ -82,9 +82,7 @@ impl BoundQuery {
     }
 
     pub fn from_syntax(connection: &Connection, expected_syntax: Value) -> EngineResult<Self> {
-        let print_sql = "SELECT system.main.json_deserialize_sql(?::VARCHAR)";
-        let sql = (connection.query_value(print_sql, &[&expected_syntax.to_string()])?)
-            .unwrap_or_default();
+        let sql = print_query(connection, &expected_syntax)?;
         Ok(Self {
             syntax: parse_query(connection, &sql)?,
             sql,
@@ -98,7 +96,12 @@ impl BoundQuery {
     }
 }
 
-fn parse_query(connection: &Connection, sql: &str) -> EngineResult<Value> {
+pub fn print_query(connection: &Connection, syntax: &Value) -> EngineResult<String> {
+    let sql = "SELECT system.main.json_deserialize_sql(?::VARCHAR)";
+    Ok((connection.query_value(sql, &[&syntax.to_string()])?).unwrap_or_default())
+}
+
+pub fn parse_query(connection: &Connection, sql: &str) -> EngineResult<Value> {
     serialize_query(connection, sql)?
         .ok_or_else(|| EngineError::invalid("DuckDB cannot serialize the query's syntax"))
 }

@@ -44,6 +44,11 @@ impl Grant {
         self.0.is_some()
     }
 
+    /// Whether it is limited, and still covers the catalog functions.
+    pub fn has_catalog_exception(&self) -> bool {
+        self.0.as_ref().is_some_and(|limit| limit.may_read_catalog)
+    }
+
     /// `None` if it covers all tables.
     pub fn list_patterns(&self) -> Option<Vec<String>> {
         let patterns = self.0.as_ref()?.list_patterns();

@@ -2,10 +2,12 @@
 
 mod calls;
 mod json;
+mod markers;
 mod operators;
 mod scalars;
 mod types;
 
+pub use self::markers::{format_marker, format_type};
 use self::operators::Converter;
 use crate::budget::Budget;
 use crate::error::{Result, Unsupported, require_support};

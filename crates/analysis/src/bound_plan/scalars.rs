@@ -1,11 +1,12 @@
 //! Converts serialized scalar expressions.
 
 use super::json::{self, Scalar};
+use super::markers::parse_marker;
 use super::types::{convert_constant, convert_type};
 use crate::budget::Budget;
 use crate::data_type::DataType;
 use crate::error::{Result, Unsupported, require_support};
-use crate::expression::{Expression, Kind, measure_expressions};
+use crate::expression::{Expression, Hole, Kind, measure_expressions};
 use crate::functions::{CLOCK_FUNCTIONS, is_deterministic_function};
 use crate::relation::SortKey;
 
@@ -119,9 +120,39 @@ impl Scope<'_> {
             .any(|part| self.reads_fallible_column(part))
     }
 
+    /// Converts `enclosed`, with `hole` instead of its value.
+    fn convert_hole(self, hole: Hole, enclosed: &Scalar) -> Result<Expression> {
+        let create_hole = |data_type| Expression::new(Kind::Hole(hole), data_type, []);
+        if hole == Hole::Clock {
+            // A macro, an alias or a column can have the name of a clock function.
+            let signature = (
+                get_function_name(enclosed)?,
+                convert_type(&enclosed.return_type)?,
+            );
+            let is_clock = enclosed.children.is_empty() && CLOCK_FUNCTIONS.contains(&signature);
+            require_support(is_clock, "another meaning of a clock function's name")?;
+            return Ok(create_hole(DataType::TimestampTz).cast_to(&signature.1));
+        }
+        let value = self.convert_scalar(enclosed);
+        match (&value.kind, &*value.arguments) {
+            (Kind::Constant(Some(_)), []) => Ok(create_hole(value.data_type)),
+            // A typed parameter is a cast of its text.
+            (Kind::Cast, [text]) if matches!(text.kind, Kind::Constant(Some(_))) => {
+                Ok(match value.data_type.is_temporal() {
+                    true => create_hole(value.data_type),
+                    false => create_hole(text.data_type.clone()).cast_to(&value.data_type),
+                })
+            }
+            _ => Err(Unsupported::from_construct("a hole that is no constant")),
+        }
+    }
+
     fn try_convert_scalar(self, scalar: &Scalar) -> Result<Expression> {
         if let ("VALUE_CONSTANT", Some(constant)) = (&*scalar.r#type, &scalar.value) {
             return convert_constant(constant);
+        }
+        if let Some((hole, value)) = parse_marker(scalar) {
+            return self.convert_hole(hole, value);
         }
         let skips_failure = |part: &Scalar| self.reads_fallible_column(part);
         require_support(

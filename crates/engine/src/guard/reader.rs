@@ -66,15 +66,34 @@ impl Guard {
         connection: &Connection,
         sql: &str,
     ) -> EngineResult<Vec<String>> {
-        let references = self
-            .scanner
-            .scan(connection, &TokenCursor::new(connection, sql)?)?;
         let get_name = |reference| match reference {
             Reference::Name(name) => Some(name),
             _ => None,
         };
-        let reached = self.expand(connection, &references)?;
+        let reached = self.expand_text(connection, sql)?;
         Ok(Vec::from_iter(reached.0.into_iter().filter_map(get_name)))
+    }
+
+    pub fn get_text_determinism(
+        &self,
+        connection: &Connection,
+        sql: &str,
+        volatile_tables: &VolatileTables,
+    ) -> EngineResult<Determinism> {
+        Ok(self.get_determinism(&self.expand_text(connection, sql)?, volatile_tables))
+    }
+
+    /// Whether `sql` may convert a constant to TIMETZ, which takes the zone's present offset.
+    pub fn may_use_present_offset(&self, connection: &Connection, sql: &str) -> EngineResult<bool> {
+        let reached = self.expand_text(connection, sql)?;
+        let has_any_word = |words: &[&str]| words.iter().any(|word| reached.has_word(word));
+        Ok(has_any_word(&["timetz", "timetz_byte_comparable"])
+            || (has_any_word(&["time", "make_time"]) && has_any_word(&["zone", "timezone"])))
+    }
+
+    fn expand_text(&self, connection: &Connection, sql: &str) -> EngineResult<References> {
+        let cursor = TokenCursor::new(connection, sql)?;
+        self.expand(connection, &self.scanner.scan(connection, &cursor)?)
     }
 
     /// Approves a SELECT without listing its tables.

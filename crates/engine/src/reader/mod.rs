@@ -2,6 +2,7 @@
 
 mod decimal_rounding;
 mod decimal_widening;
+mod markers;
 mod plan;
 mod plan_size;
 mod settings;
@@ -137,7 +138,12 @@ impl ReaderSession {
                 self.start_prepared_query(sql, streams.collect(), output)?;
                 return self.fetch_rows();
             }
-            ReaderRequest::SerializePlan { sql, is_optimized } => {
+            ReaderRequest::SerializePlan {
+                sql,
+                is_optimized,
+                candidates,
+            } => {
+                let volatile_tables = self.get_volatile_tables()?;
                 let classified = self.get_classification(classified, sql)?;
                 let ClassifiedStatement {
                     sql,
@@ -162,13 +168,20 @@ impl ReaderSession {
                         "the query is rewritten to keep its decimal places",
                     ));
                 }
-                ReaderReply::Plan(plan::serialize_plan(
-                    connection,
-                    sql,
-                    approved,
-                    parameters,
-                    is_optimized,
-                )?)
+                let (mut plan, bound_query) =
+                    plan::serialize_plan(connection, sql, approved, parameters, is_optimized)?;
+                plan.reads_clock = *kind == ReaderStatementKind::Query(Determinism::ReadsClock);
+                if let Some(candidates) = candidates {
+                    let marker = markers::Marker {
+                        connection,
+                        guard: &self.database.guard,
+                        volatile_tables,
+                        sql,
+                        parameter_names: &approved.statement.get_parameter_names()?,
+                    };
+                    marker.add_marked_query(&mut plan, bound_query, &candidates)?;
+                }
+                ReaderReply::Plan(plan)
             }
             ReaderRequest::RunSharedScan(scan) => return self.run_shared_scan(&scan),
             ReaderRequest::Fetch => return self.fetch_rows(),

@@ -13,13 +13,14 @@ use crate::parameters::{BoundQuery, format_constants};
 /// A longer query is mostly literals, and serializing it would take longer than reuse can save.
 const MAX_SQL_BYTES: usize = 64 << 10;
 
+/// Also returns the query that it has bound, if that has values for parameters.
 pub fn serialize_plan(
     connection: &Connection,
     sql: &str,
     approved: &ApprovedStatement,
     parameters: Option<RecordBatch>,
     is_optimized: bool,
-) -> EngineResult<SerializedPlan> {
+) -> EngineResult<(SerializedPlan, Option<BoundQuery>)> {
     check_size(sql.len())?;
     let names = approved.statement.get_parameter_names()?;
     let list_names = |signature: &Signature| {
@@ -28,8 +29,8 @@ pub fn serialize_plan(
     // DuckDB gives this name to the result of a query that it cannot bind without the values.
     let bound_names =
         (approved.signature.as_ref().map(list_names)).filter(|names| names != &["unknown"]);
-    let sql = match parameters.filter(|batch| batch.num_columns() > 0) {
-        None if names.is_empty() => sql.to_owned(),
+    let bound_query = match parameters.filter(|batch| batch.num_columns() > 0) {
+        None if names.is_empty() => None,
         Some(batch) if batch.num_rows() == 1 && batch.num_columns() == names.len() => {
             let constants = format_constants(connection, batch)?;
             // A parameter can keep the type of its context, where the literal NULL loses it.
@@ -49,7 +50,7 @@ pub fn serialize_plan(
                     "DuckDB cannot print the query exactly with the values of its parameters",
                 ));
             }
-            query.sql
+            Some(query)
         }
         _ => {
             return Err(EngineError::invalid(
@@ -57,12 +58,13 @@ pub fn serialize_plan(
             ));
         }
     };
+    let sql = bound_query.as_ref().map_or(sql, |query| &query.sql);
     check_size(sql.len())?;
     let rebound_signature;
     let signature = match &approved.signature {
         Some(signature) if names.is_empty() => signature,
         _ => {
-            rebound_signature = connection.bind(&connection.parse_one(&sql)?)?;
+            rebound_signature = connection.bind(&connection.parse_one(sql)?)?;
             (rebound_signature.as_ref())
                 .ok_or_else(|| EngineError::invalid("the query has no result types"))?
         }
@@ -80,19 +82,23 @@ pub fn serialize_plan(
     };
     let query = format!(
         "SELECT system.main.json_serialize_plan({}, optimize := {is_optimized}), system.main.epoch_us(system.main.now())",
-        quote_string(&sql)
+        quote_string(sql)
     );
     let [json, now] = connection
         .query_strings(&query, &[])?
         .pop()
         .unwrap_or_default();
-    Ok(SerializedPlan {
+    let plan = SerializedPlan {
         now_microseconds: (now.parse())
             .map_err(|_| EngineError::invalid(format!("now() has the value {now:?}")))?,
         json,
         column_names,
         column_types: list_column_types(signature),
-    })
+        reads_clock: false,
+        may_use_present_offset: false,
+        marked_query: None,
+    };
+    Ok((plan, bound_query))
 }
 
 pub fn list_column_types(signature: &Signature) -> Vec<String> {

@@ -76,6 +76,7 @@ pub async fn list_fact_scans(
     let request = ReaderRequest::SerializePlan {
         sql: sql.to_owned(),
         is_optimized: false,
+        candidates: None,
     };
     let (ReaderReply::Plan(serialized), _) = connection.call(request, &[]).await? else {
         unreachable!("the reply is a plan");
@@ -85,11 +86,14 @@ pub async fn list_fact_scans(
         serialized.column_names,
         serialized.now_microseconds,
     )?;
-    if let Some(sql) = plan.get_times_sql()? {
+    let times = plan.list_times()?;
+    if !times.is_empty() {
+        let sql = pagelayer_analysis::ConstantTime::format_query(&times)?;
         let row = query_batch(connection, sql).await?;
-        plan.set_times(&Vec::from_iter(
-            (0..row.num_columns()).map(|index| read_integers(&row, index)[0]),
-        ));
+        plan.set_times(
+            &times,
+            &Vec::from_iter((0..row.num_columns()).map(|index| read_integers(&row, index)[0])),
+        );
     }
     let mut offsets = Vec::new();
     loop {

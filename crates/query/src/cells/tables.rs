@@ -83,7 +83,7 @@ async fn is_table_needed(
     }
 }
 
-async fn wait_for_read<T>(
+pub async fn wait_for_read<T>(
     table: &TableName,
     layout: impl Future<Output = FormatResult<T>>,
 ) -> Result<T> {

@@ -189,10 +189,12 @@ impl Execution {
         &mut self,
         query: &Query,
         is_optimized: bool,
+        candidates: Option<Vec<HoleCandidate>>,
     ) -> Result<SerializedPlan> {
         let request = ReaderRequest::SerializePlan {
             sql: query.key.sql.clone(),
             is_optimized,
+            candidates,
         };
         let parameters = query.parameters.clone().map(Rows::from);
         match self.call(request, parameters.as_slice()).await?.0 {

@@ -5,6 +5,8 @@
 //! - I24: any error of a generated statement leads to the client's SQL, and so to its error.
 
 mod analyser;
+mod cache;
+mod constants;
 mod frequent;
 mod gate;
 mod joined_tables;
@@ -20,7 +22,8 @@ use pagelayer_engine_protocol::reader::{Determinism, ReaderStatementKind};
 use pagelayer_frontend::{Description, ExecutionKind, Result};
 use tokio::time::Instant;
 
-use self::analyser::{Analysis, PlanCache};
+use self::analyser::Analysis;
+use self::cache::PlanCache;
 pub use self::frequent::FrequentQueries;
 use self::gate::Gate;
 use self::strategy::{Failure, Reuse, Subject};
@@ -30,7 +33,6 @@ use crate::execute::{Classification, Execution, Executor, Output, Query, Request
 use crate::options::Options;
 use crate::snapshot::Snapshot;
 use crate::stages::{Stage, enter_stage};
-use crate::statements;
 
 pub struct Planner {
     pub executor: Arc<Executor>,
@@ -53,9 +55,9 @@ impl Planner {
     pub fn new(executor: Arc<Executor>, options: &Options, environment: Environment) -> Self {
         let cells = Arc::new(Cells::new(executor.clone(), options));
         Self {
-            cache: ResultCache::new(options.get_cache_bytes(), environment),
+            cache: ResultCache::new(options.get_cache_bytes(), environment.clone()),
             frequent_queries: FrequentQueries::default(),
-            plans: PlanCache::default(),
+            plans: PlanCache::new(executor.clone(), environment),
             reuse: Reuse::new(executor.clone(), cells.clone(), options),
             executor,
             is_analysis_forced: options.reuse_min_rows == 0,
@@ -180,12 +182,7 @@ impl Planner {
                 let analysis =
                     match refusal.or_else(|| self.find_obstacle(query, determinism).map(Err)) {
                         Some(refusal) => refusal,
-                        None => {
-                            (self
-                                .plans
-                                .analyse_query(&mut execution, snapshot, query, determinism))
-                            .await
-                        }
+                        None => (self.plans.analyse_query(&mut execution, snapshot, query)).await,
                     };
                 (determinism, analysis, Some(execution))
             }
