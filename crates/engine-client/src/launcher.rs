@@ -15,6 +15,8 @@ const DEFAULT_REOPEN_ROWS: u64 = 2_000_000_000;
 const MIN_REDUCED_MEMORY_BYTES: u64 = 512 << 20;
 /// For DuckDB's metadata, plans and vectors, and for the rows of the calls in progress.
 const UNTRACKED_MEMORY_BYTES: u64 = 2 << 30;
+/// DuckDB's own bound of its default.
+const MAX_ASYNC_THREAD_COUNT: usize = 256;
 const SERVICE_SETTINGS: [(&str, &str); 3] = [
     ("async_threads", "0"),
     // The worker threads alternate between queries, so a short one does not wait for a scan.
@@ -132,13 +134,16 @@ impl ProcessLauncher {
 
     pub(super) fn create_settings(&self, spill_directory: &Path) -> EngineResult<InstanceSettings> {
         let memory_limit = self.options.engine_memory_limit;
+        // DuckDB's own defaults count every core of the host, whatever the CPU affinity.
+        let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+        let async_thread_count = (4 * core_count).min(MAX_ASYNC_THREAD_COUNT);
         Ok(InstanceSettings {
             spill_directory: std::path::absolute(spill_directory).map_err(EngineError::fatal)?,
             memory_limit_bytes: memory_limit
                 .map_or_else(|| get_memory_bytes() / 4, |limit| limit.as_u64()),
-            thread_count: self.options.engine_threads,
+            thread_count: Some(self.options.engine_threads.unwrap_or(core_count)),
             uses_direct_io: false,
-            options: Vec::new(),
+            options: vec![("async_threads".into(), async_thread_count.to_string())],
         })
     }
 
