@@ -11,7 +11,7 @@ use super::ports::PortReservations;
 use crate::bundle::Bundle;
 
 const METADATA_NODE_COUNT: usize = 3;
-const MIN_STORAGE_NODE_COUNT: usize = 3;
+pub const MIN_STORAGE_NODE_COUNT: usize = 3;
 const GATEWAY_COUNT: usize = 2;
 
 #[derive(Serialize)]
@@ -24,6 +24,9 @@ pub struct ClusterLayout {
     pub gateways: Vec<GatewayLayout>,
     pub query_services: Vec<QueryServiceLayout>,
     pub processes: Vec<ProcessLayout>,
+    /// Whether the directory had no storage node.
+    #[serde(skip)]
+    pub is_new: bool,
 }
 
 #[derive(Serialize)]
@@ -107,6 +110,7 @@ pub fn prepare_layout(
         mounts: Vec::new(),
         gateways: Vec::new(),
         processes: Vec::new(),
+        is_new: existing_storage_count == 0,
     };
     let executable = get_path_text(&std::env::current_exe()?)?;
     for (role, count, extra_arguments) in [

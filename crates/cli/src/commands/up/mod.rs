@@ -3,32 +3,27 @@
 mod children;
 mod layout;
 mod ports;
+mod readiness;
 
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, bail};
-use pagelayer_client::Cluster;
-use pagelayer_core::Config;
 use pagelayer_core::disk::{LocalDisk, create_private_directory};
-use pagelayer_rpc::ProcessContext;
-use pagelayer_rpc::protocol::gateway::Seal;
-use pagelayer_rpc::protocol::metadata::GetStatus;
 use pagelayer_storage::NotMemberError;
+use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
 
 use self::children::Children;
 use self::layout::{ClusterLayout, prepare_layout};
 use self::ports::PortReservations;
-use super::seal::SEAL_TIMEOUT;
+use self::readiness::wait_until_ready;
 use crate::GlobalOptions;
 use crate::bundle::{SettingsOptions, write_private_file};
 use crate::output::print_report;
 use crate::roles::cancel_on_signal;
 
 const START_TIMEOUT: Duration = Duration::from_secs(600);
-const POLL_INTERVAL: Duration = Duration::from_millis(25);
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -96,12 +91,7 @@ async fn supervise(
         .processes
         .iter_mut()
         .try_for_each(|process| children.spawn(process))?;
-    let storage_nodes = layout
-        .processes
-        .iter()
-        .filter(|process| process.role == "storage");
-    let storage_count = AtomicUsize::new(storage_nodes.count());
-    let mut removed_names = Vec::new();
+    let removed_names = Mutex::new(Vec::new());
     let wait_for_failure = async {
         loop {
             let (name, status) = children.wait_for_exit().await?;
@@ -109,12 +99,11 @@ async fn supervise(
                 return anyhow::Ok((name, status));
             }
             eprintln!("{name} is no longer a member of the cluster, so it does not run");
-            removed_names.push(name);
-            storage_count.fetch_sub(1, Ordering::Relaxed);
+            removed_names.lock().push(name);
         }
     };
     tokio::select! {
-        ready = tokio::time::timeout(START_TIMEOUT, wait_until_ready(layout, &storage_count)) => {
+        ready = tokio::time::timeout(START_TIMEOUT, wait_until_ready(layout, &removed_names)) => {
             ready.with_context(|| format!("the cluster is not ready after {START_TIMEOUT:?}; see {}", children.get_log_path("*").display()))??;
         }
         exit = wait_for_failure => {
@@ -125,7 +114,7 @@ async fn supervise(
             bail!("{name} exited during start-up ({status}); {} ends with:\n{}", log_path.display(), last_lines.join("\n"));
         }
     }
-    (layout.processes).retain(|process| !removed_names.contains(&process.name));
+    (layout.processes).retain(|process| !removed_names.lock().contains(&process.name));
     write_private_file(layout_path, &serde_json::to_string_pretty(layout)?)?;
     print_report(
         global.json,
@@ -139,58 +128,6 @@ async fn supervise(
             children.get_log_path(&name).display()
         );
     }
-}
-
-/// Waits until every process has joined and each mount shows every acknowledged write.
-async fn wait_until_ready(
-    layout: &ClusterLayout,
-    storage_count: &AtomicUsize,
-) -> anyhow::Result<()> {
-    let cluster = Cluster::connect(&ProcessContext::from_config(Config::load(&layout.config)?)?);
-    loop {
-        match cluster.call(GetStatus).await {
-            Ok(status) => {
-                let database = status
-                    .databases
-                    .iter()
-                    .find(|database| database.name == layout.database);
-                let has_gateways = database.is_some_and(|database| {
-                    database.active_gateway.is_some()
-                        && database.gateways.len() >= layout.gateways.len()
-                });
-                if has_gateways
-                    && status.unreachable_metadata_nodes.is_empty()
-                    && status.storage_reports.len() >= storage_count.load(Ordering::Relaxed)
-                {
-                    break;
-                }
-            }
-            Err(error) if error.is_retryable() => {}
-            Err(error) => return Err(error.into()),
-        }
-        tokio::time::sleep(POLL_INTERVAL).await;
-    }
-    let database_id = cluster.find_database(&layout.database).await?;
-    match cluster.call_gateway(database_id, Seal, SEAL_TIMEOUT).await {
-        // The gateway is halted. Readers and `recover` need the cluster to stay up.
-        Err(pagelayer_client::ClientError::Rejected(reason)) => eprintln!("warning: {reason}"),
-        result => drop(result?),
-    }
-    for mount_point in &layout.mounts {
-        while tokio::fs::read_link(mount_point.join(&layout.database).join("latest"))
-            .await
-            .is_err()
-        {
-            tokio::time::sleep(POLL_INTERVAL).await;
-        }
-    }
-    for service in &layout.query_services {
-        let address = service.http_uri.trim_start_matches("http://");
-        while tokio::net::TcpStream::connect(address).await.is_err() {
-            tokio::time::sleep(POLL_INTERVAL).await;
-        }
-    }
-    Ok(())
 }
 
 fn format_instructions(layout: &ClusterLayout, layout_path: &Path) -> String {
