@@ -17,9 +17,10 @@ def get_status_code(uri, token):
 def test_revoked_token_stays_refused(start_cluster, name):
     cluster = start_cluster(mounts=0)
     token, uri = cluster.description["reader_token"], cluster.get_process(name)["metrics_uri"]
+    # The quorum of the revocation then includes metadata-2, whose log could otherwise lack it.
+    cluster.kill_process("metadata-0")
     cluster.run_cli("token", "revoke", "reader")
     wait_until(lambda: get_status_code(uri, token) == 401, "the token is refused")
-    for metadata_name in cluster.get_process_names("metadata")[:2]:
-        cluster.kill_process(metadata_name)
+    cluster.kill_process("metadata-1")
     cluster.restart_process(name)
     assert wait_until(lambda: get_status_code(uri, token), f"{name} answers") != 200
