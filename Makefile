@@ -15,8 +15,8 @@ CLIENT_dlt := dlt==1.34.0
 CLIENT_sqlmesh := sqlmesh==0.228.4
 CLIENT_streamlit := streamlit==1.59.1
 CLIENTS := dbt dlt sqlmesh streamlit
-# Each test worker runs a cluster of ten processes.
-TEST_WORKERS ?= $(shell n=$$(nproc); echo $$((n < 3 ? 3 : n > 8 ? 8 : n)))
+# Each test worker runs up to three clusters of ten processes, which mostly wait (journal/test-speed.md).
+TEST_WORKERS ?= $(shell n=$$(nproc); echo $$((n < 3 ? 3 : n > 32 ? 32 : n)))
 
 .PHONY: build dist fixtures test-browser test-deployment test-drivers test-superset test test-rust test-python demo bench history replay differential differential-postgres differential-connect differential-reuse simulate fuzz fuzz-requests lint tools libduckdb check-prerequisites install-test-packages
 
@@ -29,7 +29,9 @@ dist: build .venv/installed
 # The packages come first, because sudo may ask for a password.
 test: install-test-packages test-rust test-python
 
+# With --jobs, `nice` lets the release build finish first, because the Python tests wait for it.
 test-rust: libduckdb
+	nice -n 19 cargo test --workspace --locked --no-run
 	cargo test --workspace --locked
 
 # Debian installs haproxy outside a non-root user's PATH.
@@ -95,7 +97,7 @@ fuzz-requests: build .venv/installed
 
 lint: check-prerequisites .venv/installed
 	cargo fmt --check
-	cargo clippy --workspace --all-targets --locked -- -D warnings
+	nice -n 19 cargo clippy --workspace --all-targets --locked -- -D warnings
 	$(VENV)/ruff check .
 	$(VENV)/ruff format --check .
 	$(VENV)/mypy $(PYTHON_SOURCES)

@@ -20,7 +20,7 @@ from harness import reaper
 from harness.commands import CommandError, run_cli, run_cli_json
 from harness.endpoints import Endpoints, Rows
 from harness.processes import ProcessGroup
-from harness.tools import get_binary_path, is_listening, wait_until
+from harness.tools import get_binary_path, is_listening, send_get_request, wait_until
 
 CRASH_POINT_VARIABLE = "PAGELAYER_CRASH_POINT_DIR"
 START_TIMEOUT_SECONDS = 120
@@ -242,6 +242,17 @@ class Cluster(ProcessGroup):
 
     def wait_for_process_state(self, name: str, state: str) -> None:
         wait_until(lambda: self.get_process_state(name) == state, f"{name} is {state}", 60, 0.01)
+
+    def wait_until_ready(self, name: str) -> None:
+        """Waits until `/ready` of the process returns 200."""
+        uri = urllib.parse.urljoin(self.get_process(name)["metrics_uri"], "/ready")
+
+        def is_ready() -> bool:
+            with contextlib.suppress(OSError):
+                return send_get_request(uri)[0] == 200
+            return False
+
+        wait_until(is_ready, f"{name} is ready")
 
     def get_process_tree(self, name: str) -> list[psutil.Process]:
         """Returns the process and then its descendants, such as a gateway's engine."""

@@ -1,20 +1,14 @@
 """Starts nodes that `pagelayer up` did not, for `pagelayer node add`."""
 
-import socket
 import tomllib
 from pathlib import Path
 
 from harness.cluster import Cluster
-from harness.tools import get_binary_path
+from harness.tools import find_free_port, get_binary_path
 
 
 def reserve_address() -> str:
-    """Returns a free loopback address. TIME_WAIT keeps the kernel from assigning it again."""
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        host, port = listener.getsockname()
-        with socket.create_connection((host, port)):
-            listener.accept()[0].close()
-    return f"{host}:{port}"
+    return f"127.0.0.1:{find_free_port()}"
 
 
 def get_server_config_path(cluster: Cluster) -> Path:

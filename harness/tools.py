@@ -41,7 +41,10 @@ def wait_until(
 
 
 def find_free_port() -> int:
+    """Returns a free loopback port. TIME_WAIT keeps the kernel from assigning it again."""
     with socket.create_server(("127.0.0.1", 0)) as listener:
+        with socket.create_connection(listener.getsockname()):
+            listener.accept()[0].close()
         return int(listener.getsockname()[1])
 
 
