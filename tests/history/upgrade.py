@@ -68,6 +68,8 @@ class UpgradeRunner(MaintenanceRunner):
             self.upgrade_process(name)
         for role in self.lane_locks:
             self.restart_exited_processes(role)
+        self.cluster.run_cli("raise-format-level")
+        time.sleep(STEP_SECONDS)
         if time.time() > period.end_time:
             self.records.append(Failure("the upgrade outlasted the clients: raise --duration"))
 

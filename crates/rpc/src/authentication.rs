@@ -23,9 +23,10 @@ pub struct Principal {
 
 /// What a limited token needs to find its gateway, to seal and for `status`. None of them returns a page, a
 /// value of a table or another token's SQL, or pins a snapshot.
-const LIMITED_TOKEN_METHODS: [&str; 9] = [
+const LIMITED_TOKEN_METHODS: [&str; 10] = [
     "gateway.seal",
     "metadata.get_active_gateway",
+    "metadata.get_format_levels",
     "metadata.get_gateway_silence",
     "metadata.get_latest",
     "metadata.get_status",

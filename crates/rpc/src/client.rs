@@ -7,6 +7,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use pagelayer_core::encoding;
 
+use crate::level_declaration::{DECLARATION_METHOD, encode_declaration};
 use crate::recipient::{ADDRESSED_METHOD, encode_addressed};
 use crate::{Lane, Recipient, Request, RpcError};
 
@@ -67,6 +68,18 @@ impl RpcClient {
         address: &str,
         request: &R,
     ) -> Result<Bytes, RpcError> {
+        if R::DECLARES_FORMAT_LEVEL {
+            let body = encode_declaration(request);
+            match (self
+                .0
+                .send(address, request.lane(), DECLARATION_METHOD, body))
+            .await
+            {
+                // A server of release 0.3.1, so the cluster has the initial level.
+                Err(error) if error == RpcError::unknown_method(DECLARATION_METHOD) => {}
+                reply => return reply,
+            }
+        }
         let body = encoding::encode(request).into();
         self.0.send(address, request.lane(), R::METHOD, body).await
     }

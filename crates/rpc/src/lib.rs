@@ -6,6 +6,7 @@ mod context;
 pub mod delivery;
 mod frame;
 pub mod http;
+pub mod level_declaration;
 pub mod listener;
 pub mod memory;
 pub mod protocol;

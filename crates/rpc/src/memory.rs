@@ -8,12 +8,15 @@ use bytes::Bytes;
 use pagelayer_core::Token;
 use parking_lot::Mutex;
 
-use crate::{Lane, Router, RpcClient, RpcError, Transport};
+use crate::level_declaration::DECLARATION_METHOD;
+use crate::protocol::metadata::GetFormatLevels;
+use crate::{Lane, Request, Router, RpcClient, RpcError, Transport};
 
 #[derive(Default)]
 struct NetworkState {
     routers: BTreeMap<String, Arc<Router>>,
     blocked_links: BTreeSet<(String, String)>,
+    initial_level_addresses: BTreeSet<String>,
 }
 
 #[derive(Clone, Default)]
@@ -41,6 +44,21 @@ impl MemoryNetwork {
         } else {
             blocked_links.remove(&link);
         }
+    }
+
+    /// Makes the process at `address` appear as one of release 0.3.1, which neither declares nor
+    /// reports a format level, or ends that.
+    pub fn set_initial_level(&self, address: &str, is_initial: bool) {
+        let addresses = &mut self.0.lock().initial_level_addresses;
+        if is_initial {
+            addresses.insert(address.to_owned());
+        } else {
+            addresses.remove(address);
+        }
+    }
+
+    fn has_initial_level(&self, address: &str) -> bool {
+        self.0.lock().initial_level_addresses.contains(address)
     }
 
     pub fn create_client(&self, source_address: &str, token: &Token) -> RpcClient {
@@ -81,6 +99,12 @@ impl Transport for MemoryTransport {
         self.network.cross_link(&self.source_address, address).await;
         let router = self.network.0.lock().routers.get(address).cloned();
         let router = router.ok_or_else(|| RpcError::unreachable(address, "connection refused"))?;
+        if [DECLARATION_METHOD, GetFormatLevels::METHOD].contains(&method)
+            && (self.network.has_initial_level(address)
+                || self.network.has_initial_level(&self.source_address))
+        {
+            return Err(RpcError::unknown_method(method));
+        }
         let token_hash = self.token_hash.clone();
         let reply =
             tokio::spawn(async move { router.dispatch(&token_hash, method, body).await }).await;

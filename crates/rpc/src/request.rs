@@ -24,18 +24,22 @@ pub trait Request: Serialize + DeserializeOwned + Send + Sync + 'static {
     type Response: Serialize + DeserializeOwned + Send + 'static;
     const METHOD: &'static str;
     const REQUIRED_ROLE: Role;
+    /// Whether the request is sent with a [`crate::level_declaration`].
+    const DECLARES_FORMAT_LEVEL: bool = false;
 
     fn lane(&self) -> Lane;
 }
 
 /// Implements [`Request`]: `define_request!(Type => Response, "service.method", Reader, Control)`.
+/// A last argument, `DECLARES_FORMAT_LEVEL`, sets that constant.
 #[macro_export]
 macro_rules! define_request {
-    ($request:ty => $response:ty, $method:expr, $role:ident, $lane:ident) => {
+    ($request:ty => $response:ty, $method:expr, $role:ident, $lane:ident $(, $flag:ident)?) => {
         impl $crate::Request for $request {
             type Response = $response;
             const METHOD: &'static str = $method;
             const REQUIRED_ROLE: $crate::Role = $crate::Role::$role;
+            $(const $flag: bool = true;)?
 
             fn lane(&self) -> $crate::Lane {
                 $crate::Lane::$lane

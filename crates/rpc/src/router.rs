@@ -6,13 +6,15 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use pagelayer_core::{Role, encoding};
+use pagelayer_core::{FormatLevel, Role, encoding};
 
+use crate::level_declaration::{DECLARATION_METHOD, decode_declaration};
 use crate::recipient::{ADDRESSED_METHOD, decode_addressed};
 use crate::{Authenticator, Principal, Recipient, Request, RpcError};
 
-type Handler =
-    dyn Fn(Principal, Bytes) -> BoxFuture<'static, Result<Bytes, RpcError>> + Send + Sync;
+type Handler = dyn Fn(Principal, FormatLevel, Bytes) -> BoxFuture<'static, Result<Bytes, RpcError>>
+    + Send
+    + Sync;
 
 #[derive(Clone)]
 pub struct Router {
@@ -63,10 +65,42 @@ impl Router {
         S: Clone + Send + Sync + 'static,
         F: Future<Output = R::Response> + Send + 'static,
     {
+        self.insert_route(state, move |state, principal, _, request| {
+            handler(state, principal, request)
+        })
+    }
+
+    /// Like `add_route`, for a response that depends on the format level that the caller supports.
+    pub fn add_route_with_format_level<R, S, F>(
+        &mut self,
+        state: &S,
+        handler: impl Fn(S, FormatLevel, R) -> F + Send + Sync + 'static,
+    ) -> &mut Self
+    where
+        R: Request,
+        S: Clone + Send + Sync + 'static,
+        F: Future<Output = R::Response> + Send + 'static,
+    {
+        const { assert!(R::DECLARES_FORMAT_LEVEL) };
+        self.insert_route(state, move |state, _, level, request| {
+            handler(state, level, request)
+        })
+    }
+
+    fn insert_route<R, S, F>(
+        &mut self,
+        state: &S,
+        handler: impl Fn(S, Principal, FormatLevel, R) -> F + Send + Sync + 'static,
+    ) -> &mut Self
+    where
+        R: Request,
+        S: Clone + Send + Sync + 'static,
+        F: Future<Output = R::Response> + Send + 'static,
+    {
         let state = state.clone();
-        let decode_and_handle = move |principal, body: Bytes| {
-            let response =
-                encoding::decode(&body).map(|request| handler(state.clone(), principal, request));
+        let decode_and_handle = move |principal, level, body: Bytes| {
+            let response = encoding::decode(&body)
+                .map(|request| handler(state.clone(), principal, level, request));
             async move {
                 let response = response.map_err(|error| {
                     RpcError::Protocol(format!("request {}: {error}", R::METHOD))
@@ -92,20 +126,26 @@ impl Router {
         method: &str,
         body: Bytes,
     ) -> Result<Bytes, RpcError> {
+        if method == DECLARATION_METHOD {
+            let (level, method, request) = decode_declaration(&body)?;
+            return (self.run_handler(token_hash, level, &method, body.slice_ref(request))).await;
+        }
+        let level = FormatLevel::INITIAL;
         if method != ADDRESSED_METHOD {
-            return self.run_handler(token_hash, method, body).await;
+            return self.run_handler(token_hash, level, method, body).await;
         }
         let (recipient, method, body) = decode_addressed(&body)?;
         if self.identity.as_ref() != Some(&recipient) {
             let reason = "another process answers at its address";
             return Err(RpcError::unreachable(&recipient.to_string(), reason));
         }
-        self.run_handler(token_hash, &method, body).await
+        self.run_handler(token_hash, level, &method, body).await
     }
 
     async fn run_handler(
         &self,
         token_hash: &str,
+        caller_level: FormatLevel,
         method: &str,
         body: Bytes,
     ) -> Result<Bytes, RpcError> {
@@ -113,6 +153,6 @@ impl Router {
             (self.routes.get(method)).ok_or_else(|| RpcError::unknown_method(method))?;
         let principal = (self.authenticator).authorize_hash(token_hash, *required_role)?;
         principal.check_method(method)?;
-        handler(principal, body).await
+        handler(principal, caller_level, body).await
     }
 }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use pagelayer_core::{Checksum, Epoch, SnapshotId, SnapshotRecord, encoding};
 use pagelayer_rpc::Request;
+use pagelayer_rpc::level_declaration::{DECLARATION_METHOD, decode_declaration};
 use pagelayer_rpc::protocol::metadata::{
     AcquireGateway, Acquisition, CommitCompaction, CommitSeal, MetadataResult,
 };
@@ -91,7 +92,11 @@ impl History {
 
     /// Records the grants, seals and compactions among the calls on the network.
     pub fn observe_call(&self, method: &str, request: &[u8], reply: &[u8]) {
-        if method == AcquireGateway::METHOD
+        if method == DECLARATION_METHOD
+            && let Ok((_, method, request)) = decode_declaration(request)
+        {
+            self.observe_call(&method, request, reply);
+        } else if method == AcquireGateway::METHOD
             && let Ok(MetadataResult::Ok(Acquisition::Granted(grant))) = encoding::decode(reply)
         {
             let snapshot_id = grant.snapshot.map(|record| record.id);

@@ -4,6 +4,7 @@ mod backup;
 mod branch;
 mod database;
 mod export;
+mod format_level;
 mod import;
 pub mod init;
 mod lease;
@@ -29,6 +30,8 @@ pub enum ClientCommand {
     /// Add, drain or remove a storage or metadata node.
     #[command(subcommand)]
     Node(node::Command),
+    /// Finish an upgrade: permit this release's stored formats, and refuse servers that lack them. It cannot be undone.
+    RaiseFormatLevel,
     /// Seal a snapshot now, and return once it is published.
     Seal,
     /// Run SQL through the gateway.
@@ -86,6 +89,7 @@ pub async fn run(context: &CommandContext, command: ClientCommand) -> anyhow::Re
         ClientCommand::Lease(command) => lease::run(context, command).await,
         ClientCommand::Verify => verify::run(context).await,
         ClientCommand::Node(command) => node::run(context, command).await,
+        ClientCommand::RaiseFormatLevel => format_level::raise_level(context).await,
         ClientCommand::Token(command) => token::run(context, command).await,
         ClientCommand::Table(command) => table::run(context, command).await,
         ClientCommand::Seal => seal::run(context).await,

@@ -201,9 +201,12 @@ async fn remove_node(
 }
 
 /// Repeats `request` while it fails with `Conflict`, and reports the reason on standard error.
-async fn repeat_until_complete<R>(context: &CommandContext, request: R) -> anyhow::Result<()>
+pub(super) async fn repeat_until_complete<R, T>(
+    context: &CommandContext,
+    request: R,
+) -> anyhow::Result<T>
 where
-    R: Request<Response = MetadataResult<()>> + Clone,
+    R: Request<Response = MetadataResult<T>> + Clone,
 {
     let mut next_report_at = Instant::now() + PROGRESS_INTERVAL / 5;
     loop {

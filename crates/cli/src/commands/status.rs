@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use anyhow::ensure;
 use bytesize::ByteSize;
+use pagelayer_core::FormatLevel;
 use pagelayer_rpc::protocol::metadata::{
     ProcessKey, ReportGateway, ReportMount, ReportQueryService, SeriesValues,
 };
@@ -25,23 +26,29 @@ const LEADER_TIMEOUT: Duration = Duration::from_secs(25);
 struct Report {
     #[serde(flatten)]
     status: StatusReport,
+    /// `None` if no metadata node has reported it in time.
+    format_level: Option<FormatLevel>,
+    newest_format_level: FormatLevel,
     oldest_duckdb_versions: ReaderVersions,
     partitioning_hints: Vec<PartitioningHint>,
 }
 
 pub async fn run(context: &CommandContext) -> anyhow::Result<()> {
-    let (status, oldest_duckdb_versions, tables) = tokio::join!(
+    let (status, format_level, oldest_duckdb_versions, tables) = tokio::join!(
         wait_for_status(context),
+        context.cluster.fetch_format_level(),
         collect_reader_versions(&context.cluster),
         try_list_tables(context)
     );
     let report = Report {
         status: status?,
+        format_level: format_level.ok(),
+        newest_format_level: FormatLevel::NEWEST,
         oldest_duckdb_versions,
         partitioning_hints: create_hints(context, tables.unwrap_or_default()),
     };
     context.print_report(&report, || {
-        format_status(&report.status)
+        format_status(&report.status, report.format_level)
             + "\n"
             + &format_reader_versions(&report.oldest_duckdb_versions)
             + &format_hints(&report.partitioning_hints)
@@ -133,7 +140,7 @@ fn format_nodes(nodes: &[NodeReport]) -> String {
     format_table(headings, nodes.iter().map(format_node))
 }
 
-fn format_status(report: &StatusReport) -> String {
+fn format_status(report: &StatusReport, format_level: Option<FormatLevel>) -> String {
     let latest = match (report.latest_snapshot_id, report.seal_age_seconds) {
         (Some(id), Some(age_seconds)) => format!(
             "{id}, sealed {age_seconds:.1} s ago, {}",
@@ -180,6 +187,19 @@ fn format_status(report: &StatusReport) -> String {
         [
             "under-replicated pages".to_owned(),
             report.under_replicated_page_count.to_string(),
+        ],
+        [
+            "format level".to_owned(),
+            match format_level {
+                None => "-".to_owned(),
+                Some(level) if level < FormatLevel::NEWEST => {
+                    format!(
+                        "{level}; `pagelayer raise-format-level` sets {}",
+                        FormatLevel::NEWEST
+                    )
+                }
+                Some(level) => level.to_string(),
+            },
         ],
     ];
     let nodes = format_nodes(&report.nodes);

@@ -1,6 +1,7 @@
 //! A process's connection to the cluster: the metadata service, the view, and shared read state.
 
 mod broadcast;
+mod format_level;
 mod gateway_absence;
 mod health;
 mod metadata;
@@ -10,7 +11,7 @@ use std::time::Duration;
 
 pub(crate) use health::{NodeHealth, race_nodes};
 use metadata::MetadataClient;
-use pagelayer_core::{DatabaseId, NodeId};
+use pagelayer_core::{DatabaseId, FormatLevel, NodeId};
 use pagelayer_rpc::protocol::gateway::GatewayError;
 use pagelayer_rpc::protocol::metadata::{
     ClusterView, GetActiveGateway, MetadataError, MetadataResult, WatchCluster,
@@ -37,6 +38,8 @@ struct ClusterConnection {
     health: NodeHealth,
     chunk_cache: ChunkCache,
     garbage_scans: GarbageScans,
+    /// The highest level that a metadata node has reported.
+    format_level: parking_lot::Mutex<FormatLevel>,
     _watcher: AbortOnDropHandle<()>,
 }
 
@@ -108,6 +111,7 @@ impl Cluster {
             health: NodeHealth::default(),
             chunk_cache: ChunkCache::default(),
             garbage_scans: GarbageScans::default(),
+            format_level: Default::default(),
         };
         Self(Arc::new(shared), None)
     }

@@ -14,23 +14,19 @@ use std::sync::Arc;
 use anyhow::ensure;
 use openraft::storage::{IOFlushed, RaftLogStorage};
 use openraft::{EntryPayload, LogState, RaftLogReader};
-use pagelayer_core::Environment;
 use pagelayer_core::disk::Disk;
-use pagelayer_core::encoding::StoredFormat;
+use pagelayer_core::{Environment, FormatLevel};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot};
 
 use super::record_file::{
-    append_record, is_padding, pad_to_blocks, read_file, replace_file, retry_write, take_record,
+    append_record, decode_record, is_padding, pad_to_blocks, read_file, replace_file, retry_write,
+    take_record,
 };
 use super::{Entry, LogId, StoredMembership, Types, Vote};
 
 const FILE_NAME: &str = "raft.log";
-const FORMAT: StoredFormat = StoredFormat {
-    name: "the Raft log",
-    version: 1,
-};
 const MAX_PENDING_WRITE_COUNT: usize = 1024;
 
 /// The owner of a data directory.
@@ -47,6 +43,16 @@ enum Record {
     Entry(Entry),
     TruncateAfter(Option<LogId>),
     Purge(LogId),
+}
+
+impl Record {
+    fn append_to(&self, buffer: &mut Vec<u8>) {
+        let level = match self {
+            Self::Entry(entry) => super::get_required_level(entry),
+            _ => FormatLevel::INITIAL,
+        };
+        append_record(buffer, level, self);
+    }
 }
 
 #[derive(Default)]
@@ -81,7 +87,7 @@ impl Log {
             .chain(self.vote.map(Record::Vote))
             .chain(self.last_purged_id.map(Record::Purge))
             .chain(self.entries.values().cloned().map(Record::Entry))
-            .for_each(|record| append_record(&mut bytes, FORMAT, &record));
+            .for_each(|record| record.append_to(&mut bytes));
         bytes
     }
 }
@@ -120,7 +126,7 @@ impl LogStore {
             if is_padding(body) {
                 continue;
             }
-            let record = FORMAT.decode(body)?;
+            let (_, record) = decode_record("the Raft log", body)?;
             if let Record::Identity(found) = &record {
                 ensure!(
                     *found == identity,
@@ -212,7 +218,7 @@ impl LogStore {
         let mut log = self.log.lock();
         let mut bytes = Vec::new();
         for record in records {
-            append_record(&mut bytes, FORMAT, &record);
+            record.append_to(&mut bytes);
             log.apply_record(record);
         }
         if is_whole_file {

@@ -15,7 +15,8 @@ mod tests;
 use std::time::Duration;
 
 use openraft::alias::{EntryOf, LogIdOf, StoredMembershipOf, VoteOf};
-use openraft::{Config, SnapshotPolicy};
+use openraft::{Config, EntryPayload, SnapshotPolicy};
+use pagelayer_core::FormatLevel;
 use pagelayer_core::config::MetadataNode;
 use serde::{Deserialize, Serialize};
 
@@ -59,6 +60,14 @@ pub fn resolve_address(config: &pagelayer_core::Config, id: u64, stored_address:
     configured
         .map_or(stored_address, |node| &node.address)
         .to_owned()
+}
+
+/// The level that a node must support to apply `entry`.
+fn get_required_level(entry: &Entry) -> FormatLevel {
+    match &entry.payload {
+        EntryPayload::Normal(proposal) => proposal.command.get_required_level(),
+        _ => FormatLevel::INITIAL,
+    }
 }
 
 pub fn list_members(membership: &Membership) -> Vec<MetadataNode> {

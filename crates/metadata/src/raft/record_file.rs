@@ -1,23 +1,38 @@
 //! Files of checksummed records.
 //!
 //! A record is a little-endian `u32` length, the 16-byte checksum of the body, and the body: a
-//! `u16` format version and postcard. A body with version 0 is padding.
+//! `u16` format version and postcard. The version is the format level that a node must support to
+//! use the record (I34). A body with version 0 is padding.
 
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
 use pagelayer_core::disk::Disk;
-use pagelayer_core::encoding::StoredFormat;
-use pagelayer_core::{Checksum, Environment};
+use pagelayer_core::encoding::{DecodeError, StoredFormat, encode_after};
+use pagelayer_core::{Checksum, Environment, FormatLevel};
 use serde::Serialize;
+use serde::de::DeserializeOwned;
 
 const HEADER_BYTES: usize = size_of::<u32>() + size_of::<Checksum>();
 const BLOCK_BYTES: usize = 4096;
 const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 
-pub fn append_record<T: Serialize>(buffer: &mut Vec<u8>, format: StoredFormat, value: &T) {
-    append_body(buffer, &format.encode(value));
+pub fn append_record<T: Serialize>(buffer: &mut Vec<u8>, level: FormatLevel, value: &T) {
+    append_body(buffer, &encode_after(level.0.to_le_bytes().to_vec(), value));
+}
+
+/// Returns the level and the value of a record's `body`. `name` names the file in an error.
+pub fn decode_record<T: DeserializeOwned>(
+    name: &'static str,
+    body: &[u8],
+) -> Result<(FormatLevel, T), DecodeError> {
+    let level = (body.first_chunk().copied())
+        .map(|version| FormatLevel(u16::from_le_bytes(version)))
+        .filter(|level| level.is_supported())
+        .unwrap_or(FormatLevel::NEWEST);
+    let version = level.0;
+    Ok((level, StoredFormat { name, version }.decode(body)?))
 }
 
 /// Returns a padding record and then `records`, which together fill whole blocks. A torn write of

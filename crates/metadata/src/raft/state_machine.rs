@@ -14,22 +14,19 @@ use openraft::alias::{SnapshotMetaOf, SnapshotOf};
 use openraft::storage::{EntryResponder, RaftStateMachine};
 use openraft::{EntryPayload, RaftSnapshotBuilder};
 use pagelayer_core::disk::Disk;
-use pagelayer_core::encoding::StoredFormat;
-use pagelayer_core::{Environment, RaftIndex};
+use pagelayer_core::{Environment, FormatLevel, RaftIndex};
 use pagelayer_rpc::Authenticator;
 use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
-use super::record_file::{append_record, read_file, replace_file, retry_write, take_record};
-use super::{Entry, LogId, StoredMembership, Types, list_members};
+use super::record_file::{
+    append_record, decode_record, read_file, replace_file, retry_write, take_record,
+};
+use super::{Entry, LogId, StoredMembership, Types, get_required_level, list_members};
 use crate::state::{Outcome, State};
 
 const FILE_NAME: &str = "raft.snapshot";
-const FORMAT: StoredFormat = StoredFormat {
-    name: "the Raft snapshot",
-    version: 1,
-};
 
 type Snapshot = SnapshotOf<Types, Bytes>;
 
@@ -42,8 +39,13 @@ pub struct AppliedState {
 
 impl AppliedState {
     fn decode(mut bytes: &[u8]) -> io::Result<Option<Self>> {
-        let result = take_record(&mut bytes).map(|body| FORMAT.decode(body));
-        result.transpose().map_err(io::Error::other)
+        let Some(body) = take_record(&mut bytes) else {
+            return Ok(None);
+        };
+        let (level, mut applied) =
+            decode_record::<Self>("the Raft snapshot", body).map_err(io::Error::other)?;
+        applied.state.format_level = level;
+        Ok(Some(applied))
     }
 
     fn create_snapshot(&self, bytes: Bytes) -> Snapshot {
@@ -170,7 +172,7 @@ impl RaftSnapshotBuilder<Types> for StateMachine {
     async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
         let snapshot = self.read(|applied| {
             let mut bytes = Vec::new();
-            append_record(&mut bytes, FORMAT, applied);
+            append_record(&mut bytes, applied.state.format_level, applied);
             applied.create_snapshot(bytes.into())
         });
         self.save_snapshot(snapshot.clone()).await;
@@ -191,6 +193,13 @@ impl RaftStateMachine<Types> for StateMachine {
         S: Stream<Item = io::Result<EntryResponder<Types>>> + Unpin + Send,
     {
         while let Some((entry, responder)) = entries.try_next().await? {
+            let level = get_required_level(&entry);
+            if !level.is_supported() {
+                return Err(io::Error::other(format!(
+                    "the cluster has format level {level}, but this release supports level {}",
+                    FormatLevel::NEWEST
+                )));
+            }
             let outcome = self.0.applied.write().apply_entry(entry);
             self.notify_watchers();
             if let Some(responder) = responder {

@@ -4,8 +4,8 @@ use openraft::storage::RaftLogStorage;
 use openraft::testing::log::{StoreBuilder, Suite};
 use openraft::{EntryPayload, StorageError};
 use pagelayer_core::Environment;
+use pagelayer_core::FormatLevel;
 use pagelayer_core::disk::Disk;
-use pagelayer_core::encoding::StoredFormat;
 use pagelayer_core::memory_disk::MemoryDisk;
 use pagelayer_rpc::Authenticator;
 
@@ -91,18 +91,11 @@ async fn another_cluster_and_a_newer_format_are_refused() {
     assert!(error.contains("of cluster first"), "{error}");
 
     let mut bytes = Vec::new();
-    append_record(
-        &mut bytes,
-        StoredFormat {
-            name: "",
-            version: 2,
-        },
-        &(),
-    );
+    append_record(&mut bytes, FormatLevel(99), &());
     replace_file(&disk, "raft.log", &bytes).unwrap();
     let error = open_log(&disk, "first").err().unwrap().to_string();
     assert!(
-        error.contains("the Raft log has format version 2"),
+        error.contains("the Raft log has format version 99"),
         "{error}"
     );
 }

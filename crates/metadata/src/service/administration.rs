@@ -6,10 +6,11 @@ use std::time::Duration;
 use openraft::async_runtime::WatchReceiver;
 use openraft::raft::Precondition;
 use openraft::{ChangeMembers, Instant};
-use pagelayer_core::validate_name;
+use pagelayer_core::{DatabaseId, validate_name};
 use pagelayer_rpc::protocol::metadata::*;
 use tokio::time::timeout;
 
+use super::format_level::check_support;
 use super::{Service, WRITE_TIMEOUT};
 use crate::raft::startup_check::GetMemberState;
 use crate::raft::{LogId, Member, Membership, Raft, resolve_address};
@@ -61,7 +62,7 @@ impl Service {
                     .map(|gateway| gateway.name.clone()),
                 gateways: (timers.gateways.iter())
                     .filter(|((database_id, _), _)| database_id == id)
-                    .map(|(_, (gateway, _))| gateway.clone())
+                    .map(|(_, contact)| contact.gateway.clone())
                     .collect(),
             });
             let databases = databases.collect();
@@ -106,6 +107,14 @@ impl Service {
             )));
         }
         self.write(Command::RevokeToken(request)).await
+    }
+
+    pub(super) async fn create_database(
+        &self,
+        request: CreateDatabase,
+    ) -> MetadataResult<DatabaseId> {
+        self.initialize_format_level().await?;
+        self.write(Command::CreateDatabase(request)).await
     }
 
     pub(super) async fn drop_database(
@@ -166,6 +175,13 @@ impl Service {
                     "already has a Raft log: start it with an empty data directory, and with the current members in its configuration",
                 )));
             }
+            let _guard = self.format_level_lock.lock().await;
+            let level = self.read(|state| Ok(state.format_level)).await?;
+            let supported_level =
+                (self.query_supported_level(node_id, &address).await).map_err(|error| {
+                    MetadataError::Conflict(describe_node(&format!("does not answer: {error}")))
+                })?;
+            check_support("metadata node", &name, supported_level, level)?;
             let member = Member {
                 name: name.clone(),
                 address: address.clone(),

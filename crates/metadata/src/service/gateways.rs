@@ -3,12 +3,13 @@
 
 use std::time::Duration;
 
-use pagelayer_core::DatabaseId;
+use pagelayer_core::{DatabaseId, FormatLevel};
 use pagelayer_rpc::protocol::metadata::*;
 use tokio::time::Instant;
 
 use super::Service;
-use super::timers::Timers;
+use super::format_level::check_support;
+use super::timers::{GatewayContact, Timers};
 use crate::state::{Command, Database};
 
 /// A gateway that has been silent for this long is no longer listed.
@@ -23,31 +24,45 @@ impl Timers {
         (self.gateway_epochs.get_elapsed(lease.epoch) < lease.duration).then_some(&lease.holder)
     }
 
-    fn record_gateway(&mut self, database_id: DatabaseId, gateway: &GatewayInfo) {
+    fn record_gateway(
+        &mut self,
+        database_id: DatabaseId,
+        gateway: &GatewayInfo,
+        supported_level: FormatLevel,
+    ) {
         if !gateway.is_gateway() {
             return;
         }
         self.gateway_contacts.renew(database_id);
         let key = (database_id, gateway.name.clone());
-        self.gateways.insert(key, (gateway.clone(), Instant::now()));
+        let contact = GatewayContact {
+            gateway: gateway.clone(),
+            supported_level,
+            received_at: Instant::now(),
+        };
+        self.gateways.insert(key, contact);
     }
 
     pub(super) fn forget_silent_gateways(&mut self) {
-        (self.gateways).retain(|_, (_, seen_at)| seen_at.elapsed() < GATEWAY_LISTING_TIMEOUT);
+        (self.gateways)
+            .retain(|_, contact| contact.received_at.elapsed() < GATEWAY_LISTING_TIMEOUT);
     }
 }
 
 impl Service {
     pub(super) async fn acquire_gateway(
         &self,
+        supported_level: FormatLevel,
         request: AcquireGateway,
     ) -> MetadataResult<Acquisition> {
-        let (term, replaced_epoch, answer) = self
+        let (term, level, replaced_epoch, answer) = self
             .read_with_timers(|state, timers| {
+                let level = state.format_level;
+                check_support("gateway", &request.gateway.name, supported_level, level)?;
                 let database = state.get_database(request.database_id)?;
-                timers.record_gateway(request.database_id, &request.gateway);
+                timers.record_gateway(request.database_id, &request.gateway, supported_level);
                 let Some(lease) = &database.gateway else {
-                    return Ok((timers.term, None, None));
+                    return Ok((timers.term, level, None, None));
                 };
                 let remaining = (timers.gateway_epochs).get_remaining(lease.epoch, lease.duration);
                 let answer = if lease.is_granted_for(&request) {
@@ -59,7 +74,7 @@ impl Service {
                     let holder = lease.holder.clone();
                     Some(Acquisition::Held { holder, remaining })
                 };
-                Ok((timers.term, Some(lease.epoch), answer))
+                Ok((timers.term, level, Some(lease.epoch), answer))
             })
             .await?;
         if let Some(answer) = answer {
@@ -71,7 +86,9 @@ impl Service {
             replaced_epoch,
             lease_duration: self.get_settings().gateway_lease_duration,
         };
-        let acquisition = self.write_in_term(term, command).await?;
+        let acquisition = self
+            .write_in_term(term, command.bind_to_level(level))
+            .await?;
         if let Acquisition::Granted(grant) = &acquisition {
             tracing::info!(gateway = gateway_name, epoch = %grant.epoch, "granted the gateway lease");
             metrics::counter!("pagelayer_metadata_gateway_epochs_total").increment(1);
@@ -79,12 +96,22 @@ impl Service {
         Ok(acquisition)
     }
 
-    pub(super) async fn renew_gateway(&self, request: RenewGateway) -> MetadataResult<()> {
+    pub(super) async fn renew_gateway(
+        &self,
+        supported_level: FormatLevel,
+        request: RenewGateway,
+    ) -> MetadataResult<()> {
         self.read_with_timers(|state, timers| {
             let database = state.get_database(request.database_id)?;
             let lease = database.get_gateway_lease(request.epoch)?;
+            check_support(
+                "gateway",
+                &lease.holder.name,
+                supported_level,
+                state.format_level,
+            )?;
             timers.gateway_epochs.renew(request.epoch);
-            timers.record_gateway(request.database_id, &lease.holder);
+            timers.record_gateway(request.database_id, &lease.holder, supported_level);
             Ok(())
         })
         .await

@@ -10,6 +10,7 @@ mod activity;
 mod administration;
 mod cancellations;
 mod discovery;
+mod format_level;
 mod gateways;
 mod leases;
 mod maintenance;
@@ -66,6 +67,8 @@ pub struct Service {
     query_services: Mutex<query_services::QueryServiceTable>,
     /// Orders the check of a storage node's new failure domain with the other such changes.
     domain_change_lock: tokio::sync::Mutex<()>,
+    /// Orders a rise of the format level with the addition of a Raft member.
+    format_level_lock: tokio::sync::Mutex<()>,
     publication_stage_changed: Notify,
     read_sender: mpsc::Sender<ReadWaiter>,
     /// Whether Raft considers this node the leader. A hint.
@@ -90,6 +93,7 @@ impl Service {
             cancellations: Default::default(),
             query_services: Mutex::default(),
             domain_change_lock: Default::default(),
+            format_level_lock: Default::default(),
             publication_stage_changed: Notify::new(),
             read_sender,
             is_leader: watch::Sender::new(false),

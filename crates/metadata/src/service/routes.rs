@@ -32,10 +32,16 @@ pub fn add_routes(router: &mut Router, service: &Arc<Service>) {
             });
         )*};
     }
+    macro_rules! add_handlers_with_format_level {
+        ($($name:ident => $method:ident),* $(,)?) => {$(
+            router.add_route_with_format_level(service, async |service, level, request: $name| {
+                service.$method(level, request).await
+            });
+        )*};
+    }
     add_writes!(
         DrainStorageNode,
         CreateToken,
-        CreateDatabase,
         CloneDatabase,
         ReleaseGateway,
         StartLogSegment,
@@ -50,8 +56,6 @@ pub fn add_routes(router: &mut Router, service: &Arc<Service>) {
         RevokeLease
     );
     add_handlers!(
-        RegisterStorageNode => register_storage_node,
-        ReportStorageNode => report_storage_node,
         CheckStorageNodeDrained => check_storage_node_drained,
         CheckStorageNodeFilled => check_storage_node_filled,
         RemoveStorageNode => remove_storage_node,
@@ -59,13 +63,13 @@ pub fn add_routes(router: &mut Router, service: &Arc<Service>) {
         RemoveMetadataNode => remove_metadata_node,
         RemoveRedundantMetadataNode => remove_redundant_metadata_node,
         RevokeToken => revoke_token,
+        RaiseFormatLevel => raise_format_level,
+        CreateDatabase => create_database,
         DropDatabase => drop_database,
         GetStatus => get_status,
         RelayCancellation => relay_cancellation,
         WatchCancellations => watch_cancellations,
         GetReports => get_reports,
-        AcquireGateway => acquire_gateway,
-        RenewGateway => renew_gateway,
         GetActiveGateway => get_active_gateway,
         ListGateways => list_gateways,
         GetGatewaySilence => get_gateway_silence,
@@ -83,6 +87,12 @@ pub fn add_routes(router: &mut Router, service: &Arc<Service>) {
         AnnounceQueryService => announce_query_service,
         RenewUpload => renew_upload,
         SetPeerAddress => set_peer_address,
+    );
+    add_handlers_with_format_level!(
+        RegisterStorageNode => register_storage_node,
+        ReportStorageNode => report_storage_node,
+        AcquireGateway => acquire_gateway,
+        RenewGateway => renew_gateway,
     );
     add_handlers_with_principal!(
         CreateLease => create_lease,
@@ -107,6 +117,9 @@ pub fn add_routes(router: &mut Router, service: &Arc<Service>) {
         .add_route(service, async |service, _: GetLeaseDuration| {
             let duration = service.get_settings().lease_duration;
             service.read(|_| Ok(duration)).await
+        })
+        .add_route(service, async |service, GetFormatLevels| {
+            service.get_format_levels()
         })
         .add_route(service, async |service, GetWallTime| {
             (

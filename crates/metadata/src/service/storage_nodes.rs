@@ -3,11 +3,12 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use pagelayer_core::NodeId;
+use pagelayer_core::{FormatLevel, NodeId};
 use pagelayer_rpc::protocol::metadata::*;
 use tokio::time::Instant;
 
 use super::Service;
+use super::format_level::check_support;
 use super::timers::{Heartbeat, Timers};
 use crate::state::placement::{
     NodeHealth, PlacementNode, PlacementNodes, plan_initial_placement, plan_next_placement,
@@ -25,7 +26,7 @@ pub(super) struct PlacementInputs {
 }
 
 impl Timers {
-    fn get_heartbeat(&self, node_id: NodeId, node: &StorageNode) -> Option<&Heartbeat> {
+    pub(super) fn get_heartbeat(&self, node_id: NodeId, node: &StorageNode) -> Option<&Heartbeat> {
         let heartbeat = self.heartbeats.get(&node_id);
         heartbeat.filter(|heartbeat| heartbeat.boot_id == node.boot_id)
     }
@@ -147,20 +148,32 @@ impl Service {
 
     pub(super) async fn register_storage_node(
         &self,
+        supported_level: FormatLevel,
         request: RegisterStorageNode,
     ) -> MetadataResult<NodeId> {
-        let changes_domain = self.read(|state| {
+        self.initialize_format_level().await?;
+        let check_node = |state: &State| {
+            check_support(
+                "storage node",
+                &request.name,
+                supported_level,
+                state.format_level,
+            )?;
             let node = state.cluster.find_node(&request.name);
-            Ok(node.is_some_and(|(_, node)| node.failure_domain != request.failure_domain))
-        });
+            let changes_domain =
+                node.is_some_and(|(_, node)| node.failure_domain != request.failure_domain);
+            Ok((state.format_level, changes_domain))
+        };
+        let (level, changes_domain) = self.read(check_node).await?;
+        let command = Command::RegisterStorageNode(request.clone()).bind_to_level(level);
         // The check is not in the state machine, because a node of release 0.3.0 must apply the same.
-        let node_id = if changes_domain.await? {
+        let node_id = if changes_domain {
             let _guard = self.domain_change_lock.lock().await;
             self.read(|state| check_domain_change(&state.cluster.view, &request))
                 .await?;
-            self.write(Command::RegisterStorageNode(request)).await?
+            self.write(command).await?
         } else {
-            self.write(Command::RegisterStorageNode(request)).await?
+            self.write(command).await?
         };
         // A delayed registration must not revive the report of a dead process.
         self.timers.lock().heartbeats.remove(&node_id);
@@ -171,6 +184,7 @@ impl Service {
 
     pub(super) async fn report_storage_node(
         &self,
+        supported_level: FormatLevel,
         request: ReportStorageNode,
     ) -> MetadataResult<()> {
         let ReportStorageNode {
@@ -187,6 +201,14 @@ impl Service {
                     node.name
                 )));
             }
+            // After a `Conflict` the node registers again, and exits with that refusal.
+            check_support(
+                "storage node",
+                &node.name,
+                supported_level,
+                state.format_level,
+            )
+            .map_err(|error| MetadataError::Conflict(error.to_string()))?;
             let previous = timers.get_heartbeat(node_id, node);
             let previous_version = previous.and_then(|heartbeat| heartbeat.complete_version);
             let complete_version = (report.missing_page_count == Some(0))
@@ -194,6 +216,7 @@ impl Service {
                 .max(previous_version.filter(|_| report.cluster_version > 0));
             let heartbeat = Heartbeat {
                 boot_id,
+                supported_level,
                 report,
                 received_at: Instant::now(),
                 complete_version,

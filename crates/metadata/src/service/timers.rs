@@ -9,7 +9,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use pagelayer_core::{BootId, DatabaseId, Epoch, LeaseId, NodeId, SnapshotId};
+use pagelayer_core::{BootId, DatabaseId, Epoch, FormatLevel, LeaseId, NodeId, SnapshotId};
 use pagelayer_rpc::protocol::metadata::{GatewayInfo, StorageReport};
 use tokio::time::Instant;
 
@@ -85,10 +85,17 @@ impl PublicationTimes {
 /// What the running process of a storage node has reported.
 pub struct Heartbeat {
     pub boot_id: BootId,
+    pub supported_level: FormatLevel,
     pub report: StorageReport,
     pub received_at: Instant,
     /// The highest cluster version at which the node lacked no page.
     pub complete_version: Option<u64>,
+}
+
+pub struct GatewayContact {
+    pub gateway: GatewayInfo,
+    pub supported_level: FormatLevel,
+    pub received_at: Instant,
 }
 
 pub struct Timers {
@@ -117,7 +124,7 @@ pub struct Timers {
     pub storage_outages: TimerSet<NodeId>,
     pub heartbeats: BTreeMap<NodeId, Heartbeat>,
     /// The last contact with each gateway, active or standby.
-    pub gateways: BTreeMap<(DatabaseId, String), (GatewayInfo, Instant)>,
+    pub gateways: BTreeMap<(DatabaseId, String), GatewayContact>,
     /// Since the last contact with any gateway of each database.
     pub gateway_contacts: TimerSet<DatabaseId>,
     /// The boot time at which the last successful confirmation of leadership started.

@@ -20,7 +20,7 @@ pub struct Cluster {
     pub view: ClusterView,
     /// The version of `view` that last changed the placement.
     pub placement_version: u64,
-    last_node_id: NodeId,
+    pub(super) last_node_id: NodeId,
     /// Recognizes the delayed registration of a process that has been replaced. Newest first.
     replaced_boot_ids: BTreeMap<NodeId, Vec<BootId>>,
 }

@@ -4,6 +4,8 @@
 //! - A command that fails leaves the state unchanged.
 //! - A duplicate of a command, however late it arrives, never undoes a later command.
 //! - Epochs, segment ids, lease ids, node ids and database ids are never reused.
+//! - The format level never decreases. At the initial level, release 0.3.1 decodes the state and
+//!   every command (I34).
 
 mod cluster;
 mod database;
@@ -20,8 +22,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use pagelayer_core::{
-    DatabaseId, Epoch, LeaseId, NodeId, RaftIndex, SegmentId, SnapshotId, Timestamp, TokenRecord,
-    encoding,
+    DatabaseId, Epoch, FormatLevel, LeaseId, NodeId, RaftIndex, SegmentId, SnapshotId, Timestamp,
+    TokenRecord, encoding,
 };
 use pagelayer_rpc::protocol::metadata::*;
 use serde::{Deserialize, Serialize};
@@ -33,6 +35,9 @@ pub use self::leases::Lease;
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct State {
     pub raft_index: RaftIndex,
+    /// Stored as the version of the Raft snapshot.
+    #[serde(skip)]
+    pub format_level: FormatLevel,
     pub cluster: Cluster,
     /// Includes the dropped databases, which `list_databases` and `get_database` omit.
     pub databases: BTreeMap<DatabaseId, Database>,
@@ -113,6 +118,27 @@ pub enum Command {
     CloseLogSegment(CloseLogSegment),
     MoveLogReplica(MoveLogReplica),
     DropDatabase(DropDatabase),
+    RaiseFormatLevel(FormatLevel),
+    /// A command whose sender was checked against this level. At any other level it is refused.
+    AtFormatLevel(FormatLevel, Box<Command>),
+}
+
+impl Command {
+    /// Wraps a registration or an acquisition whose sender supports `level`, the cluster's.
+    pub fn bind_to_level(self, level: FormatLevel) -> Self {
+        match level {
+            FormatLevel::INITIAL => self,
+            _ => Self::AtFormatLevel(level, Box::new(self)),
+        }
+    }
+
+    /// The level that a metadata node must support to apply the command.
+    pub fn get_required_level(&self) -> FormatLevel {
+        match self {
+            Self::RaiseFormatLevel(level) | Self::AtFormatLevel(level, _) => *level,
+            _ => FormatLevel::INITIAL,
+        }
+    }
 }
 
 /// The encoded result of a command. Its type depends on the command.
@@ -121,17 +147,41 @@ pub type Outcome = MetadataResult<Vec<u8>>;
 impl State {
     /// Applies `proposal`, which the leader of `entry_term` appended to the Raft log.
     pub fn apply(&mut self, entry_term: u64, proposal: Proposal) -> Outcome {
-        fn encode<T: Serialize>(result: MetadataResult<T>) -> Outcome {
-            result.map(|value| encoding::encode(&value))
-        }
         if proposal.term.is_some_and(|term| term != entry_term) {
             return Err(MetadataError::NotLeader {
                 leader_address: None,
             });
         }
+        let is_bound_to_level = matches!(
+            proposal.command,
+            Command::RegisterStorageNode(_)
+                | Command::AcquireGateway { .. }
+                | Command::AtFormatLevel(..)
+        );
+        if is_bound_to_level && proposal.command.get_required_level() != self.format_level {
+            return Err(MetadataError::Unavailable(format!(
+                "the format level has changed to {} during the request",
+                self.format_level
+            )));
+        }
+        self.apply_command(proposal)
+    }
+
+    fn apply_command(&mut self, proposal: Proposal) -> Outcome {
+        fn encode<T: Serialize>(result: MetadataResult<T>) -> Outcome {
+            result.map(|value| encoding::encode(&value))
+        }
         // Random, because an imported file holds the lineages of other clusters.
         let lineage = proposal.random >> 1;
         match proposal.command {
+            Command::RaiseFormatLevel(level) => {
+                self.format_level = self.format_level.max(level);
+                encode(Ok(self.format_level))
+            }
+            Command::AtFormatLevel(_, command) => self.apply_command(Proposal {
+                command: *command,
+                ..proposal
+            }),
             Command::RegisterStorageNode(request) => encode(self.cluster.register_node(request)),
             Command::SetStorageNodeUp { node_id, is_up } => {
                 encode(self.cluster.set_node_up(node_id, is_up))
@@ -207,6 +257,11 @@ impl State {
                 encode(Ok(()))
             }
         }
+    }
+
+    /// Whether the cluster has never had a storage node or a database.
+    pub fn is_new(&self) -> bool {
+        self.cluster.last_node_id == NodeId(0) && self.last_database_id == DatabaseId(0)
     }
 
     /// Whether any uploader can have written a page.

@@ -5,13 +5,15 @@ use std::time::Duration;
 
 use pagelayer_core::config::Settings;
 use pagelayer_core::*;
-use pagelayer_rpc::protocol::metadata::{BeginUpload, CreateDatabase, CreateLease, MetadataError};
+use pagelayer_rpc::protocol::metadata::{
+    BeginUpload, CreateDatabase, CreateLease, MetadataError, RegisterStorageNode,
+};
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
 
-use super::State;
 use super::history::History;
 use super::placement::*;
+use super::{Command, Proposal, State};
 
 fn create_nodes(domains: impl IntoIterator<Item = u32>) -> PlacementNodes {
     let nodes = domains.into_iter().map(|domain| PlacementNode {
@@ -226,5 +228,35 @@ proptest! {
                 Err(_) => prop_assert_eq!(expected_id, None),
             }
         }
+    }
+}
+
+#[test]
+fn registration_that_was_checked_before_a_rise_of_the_format_level_is_refused() {
+    let mut state = State::default();
+    let mut apply_command = |command| {
+        let proposal = Proposal {
+            term: None,
+            time: Timestamp(0),
+            random: 0,
+            command,
+        };
+        state.apply(1, proposal)
+    };
+    let create_registration = |level| {
+        let request = RegisterStorageNode {
+            name: "a".to_owned(),
+            address: "a".to_owned(),
+            failure_domain: "a".to_owned(),
+            boot_id: BootId(1),
+        };
+        Command::RegisterStorageNode(request).bind_to_level(level)
+    };
+    assert!(apply_command(create_registration(FormatLevel::INITIAL)).is_ok());
+    for level in [2, 3] {
+        apply_command(Command::RaiseFormatLevel(FormatLevel(level))).unwrap();
+        let result = apply_command(create_registration(FormatLevel(level - 1)));
+        assert!(matches!(result, Err(MetadataError::Unavailable(_))));
+        assert!(apply_command(create_registration(FormatLevel(level))).is_ok());
     }
 }

@@ -3,6 +3,7 @@
 mod administration;
 mod databases;
 mod fixtures;
+mod format_level;
 mod gateways;
 mod leases;
 mod raft;

@@ -64,7 +64,7 @@ pub struct RegisterStorageNode {
     pub failure_domain: String,
     pub boot_id: BootId,
 }
-define_metadata_request!(RegisterStorageNode => NodeId, "register_storage_node", Administrator);
+define_metadata_request!(RegisterStorageNode => NodeId, "register_storage_node", Administrator, DECLARES_FORMAT_LEVEL);
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StorageReport {
@@ -117,7 +117,7 @@ pub struct ReportStorageNode {
     pub boot_id: BootId,
     pub report: StorageReport,
 }
-define_metadata_request!(ReportStorageNode => (), "report_storage_node", Administrator);
+define_metadata_request!(ReportStorageNode => (), "report_storage_node", Administrator, DECLARES_FORMAT_LEVEL);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct DatabaseStatus {

@@ -94,7 +94,7 @@ pub struct AcquireGateway {
     /// Random for each attempt; a retry with the same value gets the same epoch.
     pub request_id: u64,
 }
-define_metadata_request!(AcquireGateway => Acquisition, "acquire_gateway", Administrator);
+define_metadata_request!(AcquireGateway => Acquisition, "acquire_gateway", Administrator, DECLARES_FORMAT_LEVEL);
 
 /// Restarts the lease's timer. Success also confirms that `epoch` was current during the call.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -102,7 +102,7 @@ pub struct RenewGateway {
     pub database_id: DatabaseId,
     pub epoch: Epoch,
 }
-define_metadata_request!(RenewGateway => (), "renew_gateway", Administrator);
+define_metadata_request!(RenewGateway => (), "renew_gateway", Administrator, DECLARES_FORMAT_LEVEL);
 
 /// Ends the epoch, so that a standby need not wait for the lease to expire.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -1,5 +1,6 @@
 //! Requests to the metadata service. Except for those in `activity`, `process_health` and
-//! `service_statements`, only the Raft leader answers, and every read is linearizable.
+//! `service_statements`, and for `GetFormatLevels`, only the Raft leader answers, and every read is
+//! linearizable.
 //!
 //! A client retries a request whose reply was lost, so every request is idempotent.
 
@@ -7,6 +8,7 @@ mod activity;
 mod administration;
 mod cancellations;
 mod cluster;
+mod format_level;
 mod gateway;
 mod layers;
 mod leases;
@@ -19,6 +21,7 @@ pub use activity::*;
 pub use administration::*;
 pub use cancellations::*;
 pub use cluster::*;
+pub use format_level::*;
 pub use gateway::*;
 pub use layers::*;
 pub use leases::*;
@@ -62,8 +65,8 @@ pub enum MetadataError {
 }
 
 macro_rules! define_metadata_request {
-    ($request:ty => $response:ty, $method:literal, $role:ident) => {
-        crate::define_request!($request => super::MetadataResult<$response>, concat!("metadata.", $method), $role, Control);
+    ($request:ty => $response:ty, $method:literal, $role:ident $(, $flag:ident)?) => {
+        crate::define_request!($request => super::MetadataResult<$response>, concat!("metadata.", $method), $role, Control $(, $flag)?);
     };
 }
 use define_metadata_request;
