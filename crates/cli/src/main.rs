@@ -1,6 +1,5 @@
 //! The `pagelayer` command.
 
-mod backup;
 mod bundle;
 mod commands;
 mod context;

@@ -3,6 +3,8 @@
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use crate::Checksum;
+
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum DecodeError {
     #[error("malformed encoding: {0}")]
@@ -61,6 +63,29 @@ impl StoredFormat {
             .ok_or_else(|| DecodeError::Malformed(format!("{} has no version", self.name)))?;
         self.check_version(u16::from_le_bytes(*version))?;
         decode(body)
+    }
+
+    /// Like [`Self::encode`], followed by the checksum of those bytes.
+    pub fn encode_checked<T: Serialize>(self, value: &T) -> Vec<u8> {
+        let mut bytes = self.encode(value);
+        bytes.extend(Checksum::compute(&bytes).0);
+        bytes
+    }
+
+    pub fn decode_checked<T: DeserializeOwned>(self, bytes: &[u8]) -> Result<T, DecodeError> {
+        // Another version may store its checksum elsewhere.
+        if let Some(version) = bytes.first_chunk() {
+            self.check_version(u16::from_le_bytes(*version))?;
+        }
+        match bytes.split_last_chunk() {
+            Some((body, checksum)) if Checksum::compute(body) == Checksum(*checksum) => {
+                self.decode(body)
+            }
+            _ => Err(DecodeError::Malformed(format!(
+                "the {} does not match its checksum",
+                self.name
+            ))),
+        }
     }
 
     pub fn check_version(self, found: u16) -> Result<(), DecodeError> {

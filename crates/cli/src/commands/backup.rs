@@ -5,21 +5,21 @@ use std::num::NonZeroUsize;
 use anyhow::{Context, ensure};
 use bytesize::ByteSize;
 use futures::{StreamExt, TryStreamExt, stream};
+use pagelayer_backup::create::{ProgressCallback, create_backup};
+use pagelayer_backup::inventory::list_complete_backups;
+use pagelayer_backup::naming::StartTimes;
+use pagelayer_backup::prune::prune_backups;
+use pagelayer_backup::repository::{Repository, ignore_damage};
+use pagelayer_backup::restore::stream_backup_pages;
 use pagelayer_client::SnapshotReader;
 use pagelayer_core::{SnapshotId, SnapshotSelector};
 use serde::Serialize;
 
 use super::seal::print_snapshot;
-use crate::backup::create::create_backup;
-use crate::backup::inventory::list_complete_backups;
-use crate::backup::naming::StartTimes;
-use crate::backup::prune::prune_backups;
-use crate::backup::repository::{Repository, ignore_damage};
-use crate::backup::restore::stream_backup_pages;
 use crate::context::CommandContext;
 use crate::output::format_table;
 use crate::transfer::importer::{ImportSource, ResumeOptions, import_database};
-use crate::transfer::with_pinned_snapshot;
+use crate::transfer::{Progress, with_pinned_snapshot};
 
 const CONCURRENT_MANIFEST_COUNT: usize = 16;
 
@@ -116,7 +116,15 @@ async fn run_create(
             pinned_at,
         };
         let repository = Repository::open(url, true)?;
-        create_backup(&repository, &context.database_name, reader, is_full, times).await
+        create_backup(
+            &repository,
+            &context.database_name,
+            reader,
+            is_full,
+            times,
+            start_progress,
+        )
+        .await
     };
     let report = with_pinned_snapshot(context, "backup", selector, create).await?;
     context.print_report(&report, || {
@@ -129,6 +137,11 @@ async fn run_create(
             ByteSize(report.sent_bytes)
         )
     })
+}
+
+fn start_progress(total_bytes: u64) -> ProgressCallback {
+    let progress = Progress::start("backing up", total_bytes);
+    Box::new(move |byte_count| progress.add_bytes(byte_count))
 }
 
 async fn run_list(context: &CommandContext, url: &str) -> anyhow::Result<()> {

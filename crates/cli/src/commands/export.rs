@@ -11,12 +11,13 @@ use anyhow::{Context, ensure};
 use bytesize::ByteSize;
 use futures::TryStreamExt;
 use pagelayer_client::SnapshotReader;
+use pagelayer_core::task::run_in_task;
 use pagelayer_core::{FileId, SnapshotSelector, TableDigest};
 use pagelayer_rpc::protocol::storage::ReadPriority;
 
 use super::import::get_file_path;
 use crate::context::CommandContext;
-use crate::transfer::{CONCURRENT_PAGE_COUNT, Progress, run_in_task, with_pinned_snapshot};
+use crate::transfer::{CONCURRENT_PAGE_COUNT, Progress, with_pinned_snapshot};
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -64,7 +65,7 @@ async fn export_snapshot(reader: &SnapshotReader, path: &Path) -> anyhow::Result
         }
     }
     let progress = Progress::start("exporting", record.file_sizes.total_bytes());
-    let mut pages = (reader.stream_pages().err_into())
+    let mut pages = (reader.stream_pages().err_into::<anyhow::Error>())
         .map_ok(|(key, page)| {
             let reader = reader.clone();
             run_in_task(async move {

@@ -1,6 +1,5 @@
 //! What the commands that copy whole databases share.
 
-pub mod checked_record;
 pub mod duckdb_file;
 pub mod importer;
 pub mod replacement;
@@ -63,14 +62,6 @@ pub async fn with_pin<T>(
     let result = work(&reader, &pin).await;
     pin.lease().release().await;
     result
-}
-
-/// Starts `work` on another core. Dropping the result cancels it.
-pub fn run_in_task<T: Send + 'static>(
-    work: impl Future<Output = anyhow::Result<T>> + Send + 'static,
-) -> impl Future<Output = anyhow::Result<T>> {
-    let task = AbortOnDropHandle::new(tokio::spawn(work));
-    async { task.await? }
 }
 
 /// Drops `work` on SIGINT or SIGTERM, so that its temporary files are removed.

@@ -8,8 +8,6 @@ use pagelayer_core::encoding::{DecodeError, StoredFormat};
 use pagelayer_core::{Checksum, Epoch, LayerRef, PageKey, SnapshotId};
 use serde::{Deserialize, Serialize};
 
-use super::checked_record::{decode_checked, encode_checked};
-
 const STATE_FORMAT: StoredFormat = StoredFormat {
     name: "import state",
     version: 1,
@@ -46,7 +44,7 @@ impl StateFile {
     /// Returns `None` for an absent or damaged file: the import then starts from the beginning.
     pub fn load(&self) -> anyhow::Result<Option<ResumeState>> {
         let bytes = std::fs::read(&self.0).unwrap_or_default();
-        match decode_checked(STATE_FORMAT, &bytes) {
+        match STATE_FORMAT.decode_checked(&bytes) {
             Err(DecodeError::Malformed(_)) => Ok(None),
             result => Ok(Some(result.with_context(|| self.0.display().to_string())?)),
         }
@@ -57,7 +55,7 @@ impl StateFile {
             let directory = self.0.parent().expect("the path has a file name");
             std::fs::create_dir_all(directory)?;
             let mut file = tempfile::NamedTempFile::new_in(directory)?;
-            file.write_all(&encode_checked(STATE_FORMAT, state))?;
+            file.write_all(&STATE_FORMAT.encode_checked(state))?;
             file.as_file().sync_data()?;
             file.persist(&self.0)?;
             Ok(())

@@ -20,7 +20,6 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::format::*;
-use crate::transfer::checked_record::{decode_checked, encode_checked};
 
 /// The default of `AWS_TIMEOUT`. It lets every concurrent pack upload finish on a link of 1 MB/s.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(600);
@@ -309,7 +308,7 @@ impl Repository {
     ) -> anyhow::Result<T> {
         let read = async { self.store.get(&path).await?.bytes().await };
         let bytes = read.await.map_err(convert_error)?;
-        decode_checked(format, &bytes).with_context(|| format!("cannot read {path}"))
+        (format.decode_checked(&bytes)).with_context(|| format!("cannot read {path}"))
     }
 
     async fn write_record(
@@ -318,7 +317,7 @@ impl Repository {
         path: ObjectPath,
         value: &impl Serialize,
     ) -> anyhow::Result<()> {
-        let payload = encode_checked(format, value).into();
+        let payload = format.encode_checked(value).into();
         self.store
             .put(&path, payload)
             .await

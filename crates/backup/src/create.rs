@@ -14,8 +14,9 @@ use futures::stream::Peekable;
 use futures::{StreamExt, TryStreamExt, future, stream};
 use pagelayer_client::duckdb_metadata::load_catalog;
 use pagelayer_client::{PageTableStream, SnapshotReader};
+use pagelayer_core::task::run_in_task;
 use pagelayer_core::{FileId, PageKey, PageRef, SnapshotId, TableDigest};
-use pagelayer_gateway::engine::PROTECTED_SCHEMA;
+use pagelayer_engine_protocol::types::PROTECTED_SCHEMA;
 use pagelayer_rpc::protocol::storage::ReadPriority;
 use parking_lot::Mutex;
 use serde::Serialize;
@@ -26,7 +27,6 @@ use super::inventory::{Inventory, References};
 use super::naming::{StartTimes, choose_backup_name};
 use super::repository::{ObjectListing, Repository, ignore_damage, ignore_missing};
 use super::restore::read_run;
-use crate::transfer::{Progress, run_in_task};
 
 const RESEND_NOTICE: &str = "sending its pages again";
 const MAX_ATTEMPT_COUNT: usize = 5;
@@ -34,6 +34,9 @@ const MAX_ATTEMPT_COUNT: usize = 5;
 const PACK_PAGE_COUNT: usize = 32;
 const CONCURRENT_PACK_COUNT: usize = 16;
 const CONCURRENT_RANGE_COUNT: usize = 16;
+
+/// Receives the plain bytes of the pages that were just copied or verified.
+pub type ProgressCallback = Box<dyn Fn(u64) + Send + Sync>;
 
 #[derive(Serialize)]
 pub struct BackupReport {
@@ -55,18 +58,20 @@ struct Backup {
     references: Mutex<References>,
     is_full: bool,
     pack_permits: Semaphore,
-    progress: Progress,
+    report_progress: ProgressCallback,
     sent_page_count: AtomicU64,
     sent_bytes: AtomicU64,
 }
 
-/// With `is_full`, the backup shares no object with earlier ones.
+/// With `is_full`, the backup shares no object with earlier ones. Each attempt calls
+/// `start_progress` with the snapshot's size in bytes.
 pub async fn create_backup(
     repository: &Repository,
     database_name: &str,
     reader: &SnapshotReader,
     is_full: bool,
     start_times: StartTimes,
+    start_progress: impl Fn(u64) -> ProgressCallback,
 ) -> anyhow::Result<BackupReport> {
     check_location(repository, database_name, reader).await?;
     let mut name = None;
@@ -77,6 +82,7 @@ pub async fn create_backup(
             reader,
             is_full,
             start_times,
+            &start_progress,
             &mut name,
         );
         if let Some(report) = attempt.await? {
@@ -164,6 +170,7 @@ async fn attempt_backup(
     reader: &SnapshotReader,
     is_full: bool,
     start_times: StartTimes,
+    start_progress: impl Fn(u64) -> ProgressCallback,
     attempt_name: &mut Option<String>,
 ) -> anyhow::Result<Option<BackupReport>> {
     let (record, environment) = (reader.record(), &reader.cluster().context().environment);
@@ -191,7 +198,7 @@ async fn attempt_backup(
         references: Mutex::default(),
         is_full,
         pack_permits: Semaphore::new(CONCURRENT_PACK_COUNT),
-        progress: Progress::start("backing up", record.file_sizes.total_bytes()),
+        report_progress: start_progress(record.file_sizes.total_bytes()),
         sent_page_count: AtomicU64::new(0),
         sent_bytes: AtomicU64::new(0),
     });
@@ -333,7 +340,7 @@ impl Backup {
         match ignore_missing(read_run(self.repository.clone(), run.clone()).await) {
             Ok(Some(_)) => {
                 let plain_lengths = run.iter().map(|entry| u64::from(entry.plain_length));
-                self.progress.add_bytes(plain_lengths.sum());
+                (self.report_progress)(plain_lengths.sum());
                 return Ok(run);
             }
             Ok(None) => {}
@@ -404,7 +411,7 @@ impl Backup {
         (self.sent_page_count).fetch_add(entries.len() as u64, Ordering::Relaxed);
         self.sent_bytes.fetch_add(offset.into(), Ordering::Relaxed);
         let plain_lengths = entries.iter().map(|entry| u64::from(entry.plain_length));
-        self.progress.add_bytes(plain_lengths.sum());
+        (self.report_progress)(plain_lengths.sum());
         Ok(entries)
     }
 }

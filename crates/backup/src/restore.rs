@@ -2,22 +2,23 @@
 
 use anyhow::anyhow;
 use bytes::Bytes;
+use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt, stream};
+use pagelayer_core::task::run_in_task;
 use pagelayer_core::{Checksum, EncodedPage, PageId, PageKey, PageRef};
 
 use super::format::{PACK_DIRECTORY, RangeTable, TableEntry};
 use super::repository::Repository;
-use crate::transfer::importer::SourcePages;
-use crate::transfer::run_in_task;
 
 const CONCURRENT_TABLE_COUNT: usize = 4;
 const CONCURRENT_READ_COUNT: usize = 16;
 
+/// Returns the pages after `after_key` in ascending key order, each with the checksum of its bytes.
 pub fn stream_backup_pages(
     repository: Repository,
     table_names: Vec<String>,
     after_key: Option<PageKey>,
-) -> SourcePages {
+) -> BoxStream<'static, anyhow::Result<(PageKey, Bytes, Checksum)>> {
     let table_repository = repository.clone();
     let read_table = move |name: String| {
         let repository = table_repository.clone();
