@@ -1,5 +1,6 @@
 """No two modules with the same parent import each other, directly or through their siblings."""
 
+import ast
 import graphlib
 import re
 from collections import defaultdict
@@ -9,6 +10,7 @@ from pathlib import Path
 import pytest
 
 CRATES = Path(__file__).parent.parent / "crates"
+PACKAGE = CRATES.parent / "clients/python/src/pagelayer"
 Module = tuple[str, ...]
 
 
@@ -46,6 +48,21 @@ def find_cycle(directory: Path) -> list[Module] | None:
 @pytest.mark.parametrize("crate", sorted(path.name for path in CRATES.iterdir()))
 def test_crate_has_no_import_cycle(crate: str) -> None:
     assert find_cycle(CRATES / crate / "src") is None
+
+
+def test_python_package_has_no_import_cycle() -> None:
+    """Its modules also form no cycle with the subpackage `dbapi` as a whole."""
+    graph = defaultdict(set)
+    for file in PACKAGE.rglob("*.py"):
+        module = file.relative_to(PACKAGE.parent).with_suffix("").parts
+        for node in ast.walk(ast.parse(file.read_text())):
+            if isinstance(node, ast.ImportFrom) and node.module.startswith("pagelayer"):
+                for alias in node.names:
+                    path = (*node.module.split("."), alias.name)
+                    length = 3 if module[:2] == path[:2] else 2
+                    graph[module[:length]].add(path[:length])
+    assert ("pagelayer", "tokens") in graph["pagelayer", "dbapi"]
+    graphlib.TopologicalSorter(graph).prepare()
 
 
 def test_query_stages_import_only_later_ones() -> None:

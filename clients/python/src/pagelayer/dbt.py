@@ -13,8 +13,8 @@ from pagelayer.dbapi.connection import Connection
 from pagelayer.dbapi.local import LocalInstance, check_setting_is_local
 from pagelayer.dbapi.request import Request
 from pagelayer.dbapi.resolver import Variables
-from pagelayer.dbapi.tokens import quote_literal
 from pagelayer.discovery import list_gateways, load_config
+from pagelayer.tokens import quote_literal
 
 # How the adapter's macros restrict a catalog query to one database.
 DATABASE_FILTER_PATTERN = re.compile(

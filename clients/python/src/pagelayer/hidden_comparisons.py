@@ -6,8 +6,8 @@ in crates/engine/src/guard/planner_faults/zoned_casts.rs.
 
 import json
 
-from pagelayer.dbapi.tokens import Tokens
 from pagelayer.positional_joins import Node
+from pagelayer.tokens import Tokens
 
 # It returns its only argument, and the optimizer does not remove it.
 IDENTITY_FUNCTION = "system.main.least"

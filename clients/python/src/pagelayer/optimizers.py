@@ -9,7 +9,7 @@ from typing import TypeVar
 
 import duckdb
 
-from pagelayer.dbapi.tokens import quote_literal
+from pagelayer.tokens import quote_literal
 
 # With the first version of DuckDB that has each.
 FAULTY_OPTIMIZERS = {

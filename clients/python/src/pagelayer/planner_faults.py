@@ -11,11 +11,11 @@ from typing import Any
 
 import duckdb
 
-from pagelayer.dbapi.pipes import is_readable_once
-from pagelayer.dbapi.tokens import Tokens, quote_literal
+from pagelayer.files import is_readable_once
 from pagelayer.hidden_comparisons import hide_comparisons, hides_all_local_times, is_same_plan
 from pagelayer.optimizers import DUCKDB_VERSION, OptimizerSwitch
 from pagelayer.positional_joins import Node, check_positional_joins
+from pagelayer.tokens import Tokens, quote_literal
 from pagelayer.zoned_times import (
     NANOSECOND_TYPE,
     ZONED_TYPES,

@@ -10,9 +10,9 @@ from typing import Any, BinaryIO, Self
 
 import duckdb
 
-from pagelayer.dbapi.tokens import quote_identifier, quote_literal
 from pagelayer.optimizers import OptimizerSwitch, add_faulty_optimizers
 from pagelayer.planner_faults import HAS_PLANNER_FAULTS, WORKAROUND_SETTINGS, StatementExecutor
+from pagelayer.tokens import quote_identifier, quote_literal
 
 # A snapshot id, "latest", a tag, or a time with a time zone.
 Snapshot = int | str | datetime.datetime

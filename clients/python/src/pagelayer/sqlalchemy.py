@@ -11,9 +11,9 @@ import sqlalchemy
 from duckdb_engine import ConnectionWrapper
 
 import pagelayer
-from pagelayer.dbapi.tokens import quote_literal
 from pagelayer.reader import Reader, Snapshot
 from pagelayer.shared_reader import SharedReader, SnapshotConnection
+from pagelayer.tokens import quote_literal
 
 
 class _ReaderAdapter:

@@ -7,8 +7,8 @@ from collections.abc import Iterator
 
 import duckdb
 
-from pagelayer.dbapi.tokens import Tokens
 from pagelayer.positional_joins import Node
+from pagelayer.tokens import Tokens
 
 NANOSECOND_TYPE = "TIMESTAMPTZ_NS"
 ZONED_TYPES = ("TIMESTAMP WITH TIME ZONE", NANOSECOND_TYPE)

@@ -9,7 +9,7 @@ from pagelayer.dbapi.definitions import Definition, Definitions, expand_call, in
 from pagelayer.dbapi.functions import list_words
 from pagelayer.dbapi.pipes import get_first_argument, may_read_during_bind
 from pagelayer.dbapi.request import Request
-from pagelayer.dbapi.tokens import Tokens
+from pagelayer.tokens import Tokens
 
 FILE_FUNCTION_PREFIXES = ("read_", "sniff_")
 TABLE_KEYWORDS = (

@@ -10,8 +10,8 @@ from collections.abc import Collection, Mapping, Sequence
 from typing import Any
 
 from pagelayer.dbapi.syntax import Syntax
-from pagelayer.dbapi.tokens import Tokens
 from pagelayer.dbapi.values import get_parameter_type
+from pagelayer.tokens import Tokens
 
 # A cast to one of these keeps the type of its input, or depends on its width.
 TYPE_SENSITIVE_PATTERN = re.compile(r"\b(BIT|UNION|VARIANT)\b")

@@ -8,8 +8,8 @@ import duckdb
 
 from pagelayer.dbapi.request import replace_references
 from pagelayer.dbapi.syntax import QUERY_WORDS, Syntax
-from pagelayer.dbapi.tokens import Tokens, quote_identifier, quote_literal
 from pagelayer.dbapi.tree import Reference
+from pagelayer.tokens import Tokens, quote_identifier, quote_literal
 
 IS_PARTITIONED = """({}, {}, {}) IN (
     SELECT database_name, schema_name, split_part(table_name, '__pagelayer_partition_', 1)

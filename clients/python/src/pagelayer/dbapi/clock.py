@@ -4,7 +4,7 @@ import duckdb
 
 from pagelayer.dbapi.functions import CLOCK_FUNCTION_TYPES
 from pagelayer.dbapi.session import Phase, Session
-from pagelayer.dbapi.tokens import quote_literal
+from pagelayer.tokens import quote_literal
 
 
 class Clock:

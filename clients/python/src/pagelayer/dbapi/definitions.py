@@ -7,7 +7,7 @@ from typing import NamedTuple
 
 import duckdb
 
-from pagelayer.dbapi.tokens import Tokens, quote_identifier
+from pagelayer.tokens import Tokens, quote_identifier
 
 DEFINITIONS_QUERY = """
     SELECT [database_name, schema_name, view_name], 'view', [], sql

@@ -16,8 +16,8 @@ from duckdb.sqltypes import DuckDBPyType
 from pagelayer.dbapi.errors import create_unsupported_error
 from pagelayer.dbapi.request import Request, get_alias
 from pagelayer.dbapi.syntax import Syntax
-from pagelayer.dbapi.tokens import quote_identifier, quote_literal
 from pagelayer.dbapi.tree import Reference, list_expressions
+from pagelayer.tokens import quote_identifier, quote_literal
 
 CSV_PATTERN = re.compile(r"read_(single_)?csv|\.[ct]sv", re.IGNORECASE)
 SKIPPED_ROWS_PATTERN = re.compile(r"ignore_errors|rejects", re.IGNORECASE)

@@ -26,8 +26,8 @@ from pagelayer.dbapi.router import REFUSAL_ERRORS, Router
 from pagelayer.dbapi.session import Phase
 from pagelayer.dbapi.staging import STAGING_TABLE, open_staging_table
 from pagelayer.dbapi.syntax import Syntax
-from pagelayer.dbapi.tokens import quote_identifier, quote_literal
 from pagelayer.dbapi.values import format_casts
+from pagelayer.tokens import quote_identifier, quote_literal
 
 LOCAL_STATEMENT_TYPES = (StatementType.ATTACH, StatementType.DETACH, StatementType.LOAD)
 PARQUET_CLAUSE_PATTERN = re.compile(

@@ -10,8 +10,8 @@ import pyarrow as pa
 from pagelayer.dbapi.functions import find_dependents, list_words
 from pagelayer.dbapi.local import LocalInstance
 from pagelayer.dbapi.session import Phase, Session
-from pagelayer.dbapi.tokens import quote_identifier, quote_literal
 from pagelayer.dbapi.values import import_table
+from pagelayer.tokens import quote_identifier, quote_literal
 
 MACROS_QUERY = """
     SELECT function_name, parameters, macro_definition FROM system.main.duckdb_functions()

@@ -26,8 +26,8 @@ from pagelayer.dbapi.functions import (
 from pagelayer.dbapi.macros import Macro
 from pagelayer.dbapi.pipes import PipeDetector
 from pagelayer.dbapi.syntax import Syntax, analyze_statement
-from pagelayer.dbapi.tokens import Tokens, quote_identifier, quote_literal
 from pagelayer.optimizers import add_faulty_optimizers
+from pagelayer.tokens import Tokens, quote_identifier, quote_literal
 
 # It only permits another order, so it is accepted and stays true.
 ORDER_SETTING = "preserve_insertion_order"

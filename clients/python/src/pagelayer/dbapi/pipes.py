@@ -5,13 +5,13 @@ Each bind of a CSV or JSON scan reads a sample of the file, which the later scan
 
 import os
 import re
-import stat
 from typing import Any
 
 import duckdb
 
 from pagelayer.dbapi.errors import create_unsupported_error
-from pagelayer.dbapi.tokens import Tokens
+from pagelayer.files import is_readable_once
+from pagelayer.tokens import Tokens
 
 PATH_SETTINGS = ("file_search_path", "home_directory")
 FILE_URI_PATTERN = re.compile(r"^file:(//localhost(?=/))?")
@@ -49,16 +49,6 @@ class PipeDetector:
                     f"{path} is a pipe or a device, which can be read only once: "
                     "load it with COPY table FROM, or save it to a file first"
                 )
-
-
-def is_readable_once(path: str) -> bool:
-    try:
-        status = os.stat(path)
-    except (OSError, ValueError):
-        return False
-    if stat.S_ISCHR(status.st_mode):
-        return not os.path.samestat(status, os.stat(os.devnull))
-    return stat.S_ISFIFO(status.st_mode) or stat.S_ISSOCK(status.st_mode)
 
 
 def may_read_during_bind(call: str, paths: Any) -> bool:

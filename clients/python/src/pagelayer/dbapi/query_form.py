@@ -11,7 +11,7 @@ from typing import Any
 
 import duckdb
 
-from pagelayer.dbapi.tokens import Tokens
+from pagelayer.tokens import Tokens
 
 
 class QueryForm:

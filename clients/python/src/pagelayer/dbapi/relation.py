@@ -7,19 +7,19 @@ writes its SQL. The placeholder's text is replaced by the query's when the relat
 import functools
 import uuid
 from collections.abc import Callable, Mapping
-from typing import TYPE_CHECKING, Any, NamedTuple
+from contextlib import AbstractContextManager
+from typing import Any, NamedTuple, Protocol
 
 import duckdb
 
 from pagelayer.dbapi.equivalence import refuse_lost_collation
 from pagelayer.dbapi.errors import create_unsupported_error
+from pagelayer.dbapi.executor import Executor
 from pagelayer.dbapi.request import Request, copy_parameter
 from pagelayer.dbapi.resolver import Query, Variables
-from pagelayer.dbapi.tokens import Tokens, quote_identifier
+from pagelayer.dbapi.session import Session
 from pagelayer.names import parse_table_name
-
-if TYPE_CHECKING:
-    from pagelayer.dbapi.connection import Connection
+from pagelayer.tokens import Tokens, quote_identifier
 
 STORING_METHODS = {"materialize", "to_csv", "to_parquet", "write_csv", "write_parquet"}
 # The methods that need the rows.
@@ -29,6 +29,21 @@ FETCH_METHODS = {
     *("to_arrow_reader", "to_arrow_table", "to_df", "to_dicts", "torch"),
     *STORING_METHODS,
 }
+
+
+class RelationOwner(Protocol):
+    """The part of `Connection` that its relations use."""
+
+    _executor: Executor
+    _outlines: duckdb.DuckDBPyConnection
+    _session: Session
+
+    @property
+    def _lock(self) -> AbstractContextManager[object]: ...
+
+    def _guard_call(self) -> AbstractContextManager[Executor]: ...
+
+    def sql(self, query: str, *, params: Any = None) -> "Relation | None": ...
 
 
 class KeptRows(NamedTuple):
@@ -44,7 +59,7 @@ class Relation(Query):
 
     def __init__(
         self,
-        connection: "Connection",
+        connection: RelationOwner,
         outline: Any,
         queries: Mapping[str, Callable[[], Request]],
         table_name: str | None = None,
@@ -62,7 +77,7 @@ class Relation(Query):
 
     @classmethod
     def from_request(
-        cls, connection: "Connection", request: Request, variables: Variables
+        cls, connection: RelationOwner, request: Request, variables: Variables
     ) -> "Relation":
         prefix, executor = uuid.uuid4().hex, connection._executor
         new_names = {name: f"p{prefix}_{name}" for name in request.values}
@@ -75,7 +90,7 @@ class Relation(Query):
     @classmethod
     def from_local(
         cls,
-        connection: "Connection",
+        connection: RelationOwner,
         relation: duckdb.DuckDBPyRelation,
         has_lost_collation: bool = False,
     ) -> "Relation":
@@ -95,7 +110,7 @@ class Relation(Query):
     @classmethod
     def _from_query(
         cls,
-        connection: "Connection",
+        connection: RelationOwner,
         resolve_query: Callable[[], Request],
         names: list[str],
         types: list[str],

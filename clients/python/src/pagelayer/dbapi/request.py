@@ -9,8 +9,8 @@ import duckdb
 
 from pagelayer.dbapi.errors import create_unsupported_error
 from pagelayer.dbapi.syntax import Syntax
-from pagelayer.dbapi.tokens import Tokens, quote_identifier
 from pagelayer.dbapi.tree import Reference
+from pagelayer.tokens import Tokens, quote_identifier
 
 
 @dataclasses.dataclass(frozen=True)

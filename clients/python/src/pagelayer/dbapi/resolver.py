@@ -16,8 +16,8 @@ from pagelayer.dbapi.functions import list_words
 from pagelayer.dbapi.request import Request, replace_references
 from pagelayer.dbapi.router import Router
 from pagelayer.dbapi.syntax import WRITE_WORDS, Syntax
-from pagelayer.dbapi.tokens import quote_identifier
 from pagelayer.dbapi.tree import Reference
+from pagelayer.tokens import quote_identifier
 
 SCANNED_PACKAGES = {"duckdb", "numpy", "pandas", "polars", "pyarrow"}
 # Their arguments name tables.

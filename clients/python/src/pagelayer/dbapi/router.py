@@ -44,7 +44,6 @@ from pagelayer.dbapi.semi_joins import SemiJoinWorkaround
 from pagelayer.dbapi.session import OTHER_STATE, Phase, Session, Upload
 from pagelayer.dbapi.staging import STAGING_TABLE, open_staging_table
 from pagelayer.dbapi.syntax import QUERY_WORDS, WRITE_WORDS, Syntax
-from pagelayer.dbapi.tokens import Tokens, quote_identifier, quote_literal
 from pagelayer.dbapi.tree import Reference
 from pagelayer.dbapi.uploads import (
     Uploads,
@@ -62,6 +61,7 @@ from pagelayer.dbapi.values import (
 )
 from pagelayer.frames import is_in_memory
 from pagelayer.retry import MAXIMUM_FAILOVER_COUNT
+from pagelayer.tokens import Tokens, quote_identifier, quote_literal
 
 # A table that a local statement reads is copied whole into this process's memory.
 MAXIMUM_DOWNLOAD_ROW_COUNT = 10_000_000

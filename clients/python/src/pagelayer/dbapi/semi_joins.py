@@ -2,8 +2,8 @@
 
 import duckdb
 
-from pagelayer.dbapi.tokens import Tokens
 from pagelayer.optimizers import DUCKDB_VERSION
+from pagelayer.tokens import Tokens
 
 INEQUALITY_COUNTS = {"<": 1, "<=": 1, ">": 1, ">=": 1, "between": 2}
 

@@ -32,10 +32,10 @@ from pagelayer.dbapi.errors import (
     create_transaction_error,
 )
 from pagelayer.dbapi.heartbeat import Heartbeat
-from pagelayer.dbapi.tokens import quote_literal
 from pagelayer.discovery import ClusterConfig, Gateway, refresh_gateways
 from pagelayer.failures import OutcomeUnknownError, ResultLostError, SessionLostError, parse_failure
 from pagelayer.retry import OUTAGE_REASONS, Outcome, Reason
+from pagelayer.tokens import quote_literal
 from pagelayer.watchdog import watch_call
 from pagelayer.writer import (
     DATABASE_OPTION,

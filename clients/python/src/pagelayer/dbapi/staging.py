@@ -7,7 +7,7 @@ from collections.abc import Iterator, Sequence
 import duckdb
 
 from pagelayer.dbapi.gateway_catalog import Column
-from pagelayer.dbapi.tokens import quote_identifier
+from pagelayer.tokens import quote_identifier
 
 STAGING_TABLE = "temp.main.pagelayer_staging"
 STAGING_SEQUENCE = "pagelayer_staging_sequence"

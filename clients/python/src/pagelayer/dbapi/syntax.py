@@ -6,8 +6,8 @@ import duckdb
 
 from pagelayer.dbapi.macros import Macros
 from pagelayer.dbapi.query_form import QueryForm
-from pagelayer.dbapi.tokens import Tokens
 from pagelayer.dbapi.tree import Reads, Scope, TreeReader
+from pagelayer.tokens import Tokens
 
 PIVOT_WORDS = ("pivot", "pivot_wider", "unpivot", "pivot_longer")
 QUERY_WORDS = ("select", "from", "with", "values", "table", "(", *PIVOT_WORDS)

@@ -10,8 +10,8 @@ from pagelayer.batches import open_replayable
 from pagelayer.dbapi.equivalence import CAST_BARRIER
 from pagelayer.dbapi.session import IngestMode, Phase, Session, Upload
 from pagelayer.dbapi.syntax import Syntax
-from pagelayer.dbapi.tokens import quote_identifier
 from pagelayer.dbapi.values import PLAIN_TYPES, format_casts, get_transfer_type
+from pagelayer.tokens import quote_identifier
 
 READ_BATCH_ROWS = 122_880
 

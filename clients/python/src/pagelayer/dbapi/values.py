@@ -9,7 +9,7 @@ import pyarrow as pa
 from duckdb.sqltypes import DuckDBPyType
 
 from pagelayer.dbapi.errors import create_unsupported_error
-from pagelayer.dbapi.tokens import quote_identifier, quote_literal
+from pagelayer.tokens import quote_identifier, quote_literal
 
 # The gateway's field metadata for a type that has no exact Arrow type.
 TYPE_KEY = b"pagelayer:duckdb_type"
