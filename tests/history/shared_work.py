@@ -74,8 +74,7 @@ def refresh_panels(emit, period, description, workload, index, tokens, first_sna
             emit(
                 ServiceAnswer(index, "http", started_at, *times, None, None, sql, snapshot_id, row)
             )
-            # A service of release 0.2.0 does not report it.
-            execution = reply.get("execution")
+            execution = reply["execution"]
             emit(PanelAnswer(allowed_table, table_name, snapshot_id, sql, requested_id, execution))
             if requested_id is None:
                 emit(LatestRead(f"query-{index}", latest_id := snapshot_id, *times))

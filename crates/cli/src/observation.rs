@@ -76,7 +76,7 @@ impl Observation {
         (self.health_reports.get(key)).map_or(0, |report| report.restart_count)
     }
 
-    /// `None` for a service of release 0.2.0.
+    /// `None` until the service's first health report.
     pub fn get_service_health(&self, name: &str) -> Option<&ServiceHealth> {
         let key = ProcessKey::from_service_name(name);
         self.health_reports.get(&key)?.service.as_ref()
@@ -182,7 +182,7 @@ pub async fn observe_cluster(
             cluster.call_with_timeout(ListLogs, leader_timeout)
         );
         let logs = match logs {
-            // During a rolling upgrade, the leader may not know the request yet.
+            // The leader refuses this request to a limited token.
             Err(ClientError::Rejected(_)) => Vec::new(),
             result => result?,
         };
@@ -254,8 +254,6 @@ async fn confirm_storage_reports(
     for (node_id, expected_boot_id, reply) in join_all(calls).await {
         let own_report = match reply {
             Ok((boot_id, report)) => (boot_id == expected_boot_id).then_some(report),
-            // During a rolling upgrade, the node may not know the request yet.
-            Err(error) if error == RpcError::unknown_method(GetReport::METHOD) => continue,
             Err(_) => {
                 silent_nodes.push((node_id, expected_boot_id));
                 None
@@ -323,14 +321,14 @@ async fn observe_database(
         );
         let health = match health {
             Ok(health) => Some(health),
-            // A gateway of an earlier release answers with a protocol error.
+            // A gateway that refuses the token is running.
             Err(error) => (!error.is_retryable()).then_some(GatewayHealth::Inactive),
         };
         let observation = GatewayObservation {
             flight_uri: gateway.flight_uri,
             health,
             report: None,
-            // Only an active gateway of this release answers.
+            // Only an active gateway answers.
             dropped_indexes: dropped_indexes
                 .ok()
                 .and_then(Result::ok)

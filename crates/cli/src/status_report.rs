@@ -175,7 +175,7 @@ pub async fn collect_status(
         age_seconds: now.duration_since(*time).as_secs_f64(),
         values: values.clone(),
     });
-    // Metadata nodes of release 0.2.0 refuse the requests for the services' statements.
+    // The metadata nodes refuse this request to a limited token.
     let (service_statements, snapshot_clients) = service_statements.unwrap_or_default();
     let lost_counts = (observation.lost_page_counts.iter()).map(|counts| counts.total_count);
     Ok(StatusReport {

@@ -119,7 +119,6 @@ pub struct TokenRecord {
 #[derive(Serialize, Deserialize)]
 struct StoredRecord {
     name: String,
-    #[serde(serialize_with = "serialize_role")]
     role: StoredRole,
     hash: String,
     #[serde(default)]
@@ -135,23 +134,8 @@ enum StoredRole {
     Administrator,
     Limited(Role, Vec<TablePattern>),
     WithTimeout(Role, Option<Vec<TablePattern>>, Duration),
-    /// Only in configuration files.
     #[serde(rename = "query-service")]
     QueryService,
-}
-
-/// Release 0.2.0 cannot decode a further variant, and creates no token with a timeout of 0. It
-/// takes a query service's token for a reader's, so a cluster of both releases works.
-fn serialize_role<S: serde::Serializer>(
-    role: &StoredRole,
-    serializer: S,
-) -> Result<S::Ok, S::Error> {
-    match role {
-        StoredRole::QueryService if !serializer.is_human_readable() => {
-            StoredRole::WithTimeout(Role::Reader, None, Duration::ZERO).serialize(serializer)
-        }
-        _ => role.serialize(serializer),
-    }
 }
 
 impl From<TokenRecord> for StoredRecord {
@@ -181,6 +165,7 @@ impl From<StoredRecord> for TokenRecord {
             StoredRole::Reader => (Role::Reader, None, None),
             StoredRole::Writer => (Role::Writer, None, None),
             StoredRole::Administrator => (Role::Administrator, None, None),
+            // Releases 0.3.0 and 0.3.1 stored a query service's role in the second form.
             StoredRole::QueryService
             | StoredRole::WithTimeout(Role::Reader, None, Duration::ZERO) => {
                 (Role::QueryService, None, None)
@@ -231,14 +216,14 @@ mod tests {
     use crate::encoding::{decode, encode};
 
     #[test]
-    fn query_service_token_is_encoded_as_a_readers_with_a_timeout() {
+    fn query_service_token_decodes_from_both_stored_forms() {
         let record = TokenRecord::new("query", Role::QueryService, &Token::generate());
         let reader = TokenRecord {
             role: Role::Reader,
             statement_timeout: Some(Duration::ZERO),
             ..record.clone()
         };
-        assert_eq!(encode(&record), encode(&reader));
+        assert_eq!(decode::<TokenRecord>(&encode(&reader)).unwrap(), record);
         assert_eq!(decode::<TokenRecord>(&encode(&record)).unwrap(), record);
     }
 

@@ -50,16 +50,8 @@ impl RpcClient {
         request: &R,
         timeout: Duration,
     ) -> Result<R::Response, RpcError> {
-        let reply = async {
-            let body = encode_addressed(recipient, request);
-            match (self.0.send(address, request.lane(), ADDRESSED_METHOD, body)).await {
-                // During a rolling upgrade from 0.3.0, whose servers cannot check the recipient.
-                Err(error) if error == RpcError::unknown_method(ADDRESSED_METHOD) => {
-                    self.send_request(address, request).await
-                }
-                reply => reply,
-            }
-        };
+        let body = encode_addressed(recipient, request);
+        let reply = self.0.send(address, request.lane(), ADDRESSED_METHOD, body);
         Self::receive_reply::<R>(address, reply, timeout).await
     }
 

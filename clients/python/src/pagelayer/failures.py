@@ -9,7 +9,7 @@ from pagelayer.retry import Failure, Outcome, Reason
 
 NO_REPLY = Failure(Reason.NO_REPLY, Outcome.UNKNOWN)
 INVALID = Failure(Reason.INVALID, Outcome.NOT_APPLIED)
-# For an error without codes: one of the driver, of a proxy, or of a gateway of release 0.2.0.
+# For an error without codes: one of the driver or of a proxy.
 FAILURES_BY_GRPC_CODE = {
     None: INVALID,
     "Aborted": Failure(Reason.CONFLICT, Outcome.NOT_APPLIED),

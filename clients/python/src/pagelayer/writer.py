@@ -431,7 +431,7 @@ class Writer:
         """Names the database of the first gateway that answers in all later requests."""
         with watch_call(self._keepalive):
             options = json.loads(connection.adbc_connection.get_option(SESSION_OPTIONS_OPTION))
-        # A gateway of 0.3.0 does not name it.
+        # The option is absent if the server names no database.
         if name := options.get("database"):
             connection.adbc_connection.set_options(**{DATABASE_OPTION: name})
             self._options[DATABASE_OPTION] = name

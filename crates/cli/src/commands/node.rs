@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use anyhow::{bail, ensure};
+use anyhow::bail;
 use pagelayer_client::ClientError;
+use pagelayer_rpc::Request;
 use pagelayer_rpc::protocol::metadata::*;
-use pagelayer_rpc::{Request, RpcError};
 use tokio::time::{Instant, sleep};
 
 use crate::context::CommandContext;
@@ -171,21 +171,10 @@ async fn remove_node(
         ),
         (true, false) => {
             let name = name.to_owned();
-            if !allows_single_metadata_node {
-                let request = RemoveRedundantMetadataNode { name: name.clone() };
-                let unknown_method = RpcError::unknown_method(RemoveRedundantMetadataNode::METHOD);
-                match repeat_until_complete(context, request).await {
-                    // During a rolling upgrade, the leader may not know the request.
-                    Err(error)
-                        if error.downcast_ref() == Some(&ClientError::from(unknown_method)) => {}
-                    result => return result,
-                }
-                ensure!(
-                    view.metadata_nodes.len() != 2,
-                    describe_single_voter_refusal(&name)
-                );
+            match allows_single_metadata_node {
+                true => repeat_until_complete(context, RemoveMetadataNode { name }).await,
+                false => repeat_until_complete(context, RemoveRedundantMetadataNode { name }).await,
             }
-            repeat_until_complete(context, RemoveMetadataNode { name }).await
         }
         (false, true) => {
             drain_storage_node(context, name).await?;

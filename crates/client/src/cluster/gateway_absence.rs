@@ -25,7 +25,7 @@ impl Cluster {
         if waiting_since.elapsed() < STARTUP_TIMEOUT {
             return Ok(());
         }
-        // During a rolling upgrade, the leader may not know the request.
+        // The caller's own retry handles an outage of the metadata service.
         let silence = self.call(GetGatewaySilence { database_id }).await;
         if silence.unwrap_or_default() < SILENCE_TIMEOUT.max(waiting_since.elapsed()) {
             return Ok(());

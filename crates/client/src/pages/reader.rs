@@ -112,7 +112,7 @@ impl Cluster {
         let attempt = |node_id| async move {
             let tracker = self.health().start_request(node_id, priority);
             let reply = self.call_node(node_id, request, ATTEMPT_TIMEOUT).await;
-            // A node of an earlier release lacks the method, and is healthy.
+            // A node that refuses the request is responsive.
             tracker.finish(!reply.as_ref().is_err_and(|error| error.is_retryable()));
             reply.ok().flatten().ok_or(())
         };

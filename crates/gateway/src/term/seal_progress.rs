@@ -26,7 +26,7 @@ pub(super) async fn report_seal_progress(
                 epoch: sequencer.get_epoch(),
                 next_cut_time,
             };
-            // A lost report only delays lookups, and a leader of release 0.3.0 refuses each.
+            // A lost report only delays lookups.
             drop(cluster.call_with_timeout(report, REPORT_TIMEOUT).await);
         }
         sleep(REPORT_INTERVAL).await;

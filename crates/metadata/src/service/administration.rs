@@ -252,7 +252,9 @@ impl Service {
         if !allows_single_voter
             && final_ids.is_some_and(|ids| ids.len() == 2 && ids.contains(&node_id))
         {
-            return Err(MetadataError::Invalid(describe_single_voter_refusal(name)));
+            return Err(MetadataError::Invalid(format!(
+                "without metadata node {name:?}, one disk would have the only copy of the metadata: add a metadata node first, or pass --allow-single-metadata-node"
+            )));
         }
         let reachable_ids: Vec<_> = voter_ids.intersection(&members.reachable_ids).collect();
         if reachable_ids.len() <= voter_ids.len() / 2 {

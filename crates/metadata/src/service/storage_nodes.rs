@@ -166,7 +166,7 @@ impl Service {
         };
         let (level, changes_domain) = self.read(check_node).await?;
         let command = Command::RegisterStorageNode(request.clone()).bind_to_level(level);
-        // The check is not in the state machine, because a node of release 0.3.0 must apply the same.
+        // The check is not in the state machine, because a stored log must replay as it was applied.
         let node_id = if changes_domain {
             let _guard = self.domain_change_lock.lock().await;
             self.read(|state| check_domain_change(&state.cluster.view, &request))

@@ -23,7 +23,7 @@ const MAX_SEAL_DURATION: Duration = Duration::from_secs(15);
 const MAX_CLOCK_OFFSET: Duration = Duration::from_secs(2);
 const CLOCK_QUERY_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// Returns a metadata node's id and its wall time. A node of release 0.3.0 refuses it.
+/// Returns a metadata node's id and its wall time.
 #[derive(Serialize, Deserialize)]
 pub(super) struct GetWallTime;
 define_request!(GetWallTime => (u64, Timestamp), "metadata.get_wall_time", Administrator, Control);

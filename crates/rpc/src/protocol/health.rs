@@ -66,7 +66,7 @@ pub struct TermHealth {
     /// The age of the oldest acknowledged write that no published snapshot holds, or zero.
     pub data_age: Duration,
     pub seal_interval: Duration,
-    /// Only a gateway of release 0.2.0 sets it.
+    /// Always false. Release 0.3.1 decodes the field.
     pub are_seals_suspended: bool,
     /// The age of the oldest unfinished apply, commit or checkpoint in the engine.
     pub stall_duration: Duration,

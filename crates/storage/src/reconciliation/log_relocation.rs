@@ -81,7 +81,6 @@ async fn close_if_due(
         && if restarted_ids.contains(&peers.local_id) {
             restarted_ids.len() == 1 || started_at.elapsed() >= GATEWAY_START_TIMEOUT
         } else {
-            // During a rolling upgrade, the leader may not know the request.
             is_replica
                 && checks_idleness
                 && (cluster.call(GetGatewaySilence { database_id }).await)

@@ -24,7 +24,6 @@ from pagelayer.dbapi.attached_paths import PathFinder
 from pagelayer.dbapi.catalog import copy_attached_rows, rewrite_catalog_reads
 from pagelayer.dbapi.clock import Clock
 from pagelayer.dbapi.errors import (
-    ConnectionResultLostError,
     FailoverError,
     convert_stream_errors,
     create_transaction_error,
@@ -274,11 +273,6 @@ class Router:
         if table.num_columns:
             return self.create_result(table)
         if syntax.verb in WRITE_WORDS or (syntax.object_type == "table" and syntax.source):
-            # A gateway of release 0.2.0 answers a duplicate without rows or an error.
-            if has_returning:
-                raise ConnectionResultLostError(
-                    "the statement has taken effect, but its rows are lost"
-                )
             return self.create_result(create_count_table(row_count), row_count)
         return self.create_result(create_count_table(-1) if syntax.verb == "create" else None)
 

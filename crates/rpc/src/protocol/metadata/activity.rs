@@ -25,7 +25,7 @@ pub enum Series {
     AcknowledgmentP99Seconds,
     RefreshP50Seconds,
     RefreshP99Seconds,
-    // Release 0.2.0 cannot decode these, so only the messages in `process_health` have them.
+    // Only the messages in `process_health` have these.
     QueryP50Seconds,
     QueryP99Seconds,
     QueryErrorsPerSecond,

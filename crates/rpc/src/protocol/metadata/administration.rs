@@ -50,19 +50,12 @@ pub struct RemoveMetadataNode {
 }
 define_metadata_request!(RemoveMetadataNode => (), "remove_metadata_node", Administrator);
 
-/// Like [`RemoveMetadataNode`], and also refused if only one voter would remain. A leader of release
-/// 0.3.0 does not know it.
+/// Like [`RemoveMetadataNode`], and also refused if only one voter would remain.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RemoveRedundantMetadataNode {
     pub name: String,
 }
 define_metadata_request!(RemoveRedundantMetadataNode => (), "remove_redundant_metadata_node", Administrator);
-
-pub fn describe_single_voter_refusal(name: &str) -> String {
-    format!(
-        "without metadata node {name:?}, one disk would have the only copy of the metadata: add a metadata node first, or pass --allow-single-metadata-node"
-    )
-}
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CreateToken {

@@ -89,7 +89,7 @@ impl ReaderKind {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PreparationTarget {
     pub snapshot_id: SnapshotId,
-    /// A reader of release 0.2.0 reports this often until it has prepared the snapshot.
+    /// Unused. Release 0.3.1 decodes the field.
     pub report_interval: Duration,
 }
 
