@@ -6,6 +6,7 @@ import json
 import re
 import subprocess
 import urllib.parse
+import uuid
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -94,7 +95,11 @@ class SqlClient:
         return reply
 
     def wait_until_serving(self):
-        wait_until(lambda: not self.send_sql("SELECT 1").error, f"{self.address} answers", 90)
+        # A probe can run on an engine that is crashing, and a repeated text would be quarantined.
+        def send_probe():
+            return self.send_sql(f"SELECT 1 AS probe_{uuid.uuid4().hex}")
+
+        wait_until(lambda: not send_probe().error, f"{self.address} answers", 90)
         return self
 
     def open_session(self):
