@@ -93,6 +93,7 @@ The [manual](../README.md#documentation) describes the product as it is now. The
 
 | Entry | Decision |
 | --- | --- |
+| [format-level](format-level.md) | Store the format level as the version of Raft's records, and let gateways and storage nodes declare theirs |
 | [compaction-policy](compaction-policy.md) | Merge a layer when it has at most four times the entries of the newer ones |
 | [serving-cost](serving-cost.md) | Cut the system calls and wake-ups for each served page |
 | [raft-startup-check](raft-startup-check.md) | A metadata node asks its peers after every start, before it votes |
@@ -110,6 +111,7 @@ The [manual](../README.md#documentation) describes the product as it is now. The
 
 | Entry | Decision |
 | --- | --- |
+| [test-speed](test-speed.md) | Overlap the builds, and run the Python tests on 32 pinned workers |
 | [simulation](simulation.md) | Simulate each process in a paused runtime of its own, under one scheduler |
 | [history-checker](history-checker.md) | Check the promises on real processes under faults, and test the checker with planted bugs |
 | [rolling-upgrade](rolling-upgrade.md) | Rename the old installation instead of replacing its files, and check the upgrade with every client |

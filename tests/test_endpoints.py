@@ -28,6 +28,7 @@ READER_METHODS = {
     "metadata.cancel_service_statement",
     "metadata.create_lease",
     "metadata.get_active_gateway",
+    "metadata.get_format_levels",
     "metadata.get_gateway_silence",
     "metadata.get_health_reports",
     "metadata.get_latest",

@@ -32,7 +32,7 @@ def parse_arguments():
     add(
         "--old-package",
         type=Path,
-        help="the directory with the Python package of 0.3.0, on which the main jobs then run",
+        help="the directory with the Python package of 0.3.1, on which the main jobs then run",
     )
     add("--output-directory", type=Path, default=Path("target/history"), help="histories and logs")
     return parser.parse_args()

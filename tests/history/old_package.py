@@ -1,4 +1,4 @@
-"""Runs a task on release 0.3.0 of the Python package. Importing this module imports no release."""
+"""Runs a task on release 0.3.1 of the Python package. Importing this module imports no release."""
 
 import pickle
 import sys
