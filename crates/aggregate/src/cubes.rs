@@ -14,7 +14,7 @@ use crate::arrays::{VALUE_BYTES, measure_values, take_rows};
 use crate::attributes::{Attribute, Codes};
 use crate::error::{AggregateError, Result};
 use crate::groups::{Groups, KeyBuilder};
-use crate::packing::{Cardinality, Cube, Packer};
+use crate::packing::{Cube, Packer};
 use crate::states::{MergeFunction, merge_states};
 
 /// A cube of fewer rows costs more than it saves.
@@ -153,7 +153,6 @@ struct Aggregator<'a> {
     attributes: &'a [Attribute],
     measures: &'a [Measure],
     aggregations: &'a [Aggregation],
-    cardinalities: Vec<Cardinality>,
     /// The attributes of each aggregation.
     attribute_sets: Vec<Vec<usize>>,
     outcomes: Vec<Outcome>,
@@ -162,20 +161,26 @@ struct Aggregator<'a> {
 }
 
 impl Aggregator<'_> {
+    fn aggregate_separately(&mut self, input: &Relation, members: &[usize]) -> Result<()> {
+        (members.iter()).try_for_each(|&member| self.aggregate_member(input, member))
+    }
+
     fn aggregate_members(&mut self, input: &Relation, members: &[usize]) -> Result<()> {
-        if input.row_count < MIN_CUBE_INPUT_ROW_COUNT {
-            return (members.iter()).try_for_each(|&member| self.aggregate_member(input, member));
+        if input.row_count < MIN_CUBE_INPUT_ROW_COUNT || members.len() == 1 {
+            return self.aggregate_separately(input, members);
         }
-        let dimensions = input.dimensions.iter();
-        let packer = Packer {
-            cardinalities: &self.cardinalities,
-            source_code_counts: dimensions.map(|item| item.source_codes.len()).collect(),
-            row_count: input.row_count,
-        };
+        let dimensions = (input.dimensions.iter()).map(|item| (&*item.codes, &*item.source_codes));
+        let packer = Packer::new(input.row_count, dimensions, self.attributes);
         for cube in packer.pack_cubes(members, &self.attribute_sets) {
-            match *cube.members {
-                [member] => self.aggregate_member(input, member)?,
-                _ => self.aggregate_members(&self.build_cube(input, &cube)?, &cube.members)?,
+            if let [member] = *cube.members {
+                self.aggregate_member(input, member)?;
+                continue;
+            }
+            let rows = self.build_cube(input, &cube)?;
+            // After a wrong estimate, the same members could be packed together again.
+            match rows.row_count <= input.row_count / 2 || cube.members.len() < members.len() {
+                true => self.aggregate_members(&rows, &cube.members)?,
+                false => self.aggregate_separately(&rows, &cube.members)?,
             }
         }
         Ok(())
@@ -338,15 +343,10 @@ impl ScannedRows {
             indexes.dedup();
             indexes
         };
-        let get_cardinality = |attribute: &Attribute| Cardinality {
-            source_index: attribute.source_index,
-            code_count: attribute.codes.code_count,
-        };
         let mut aggregator = Aggregator {
             attributes: &self.attributes,
             measures: &self.measures,
             aggregations: &aggregations,
-            cardinalities: self.attributes.iter().map(get_cardinality).collect(),
             attribute_sets: aggregations.iter().map(list_attributes).collect(),
             outcomes: aggregations.iter().map(|_| Outcome::Postponed).collect(),
             max_output_bytes,

@@ -24,6 +24,7 @@ mod partial;
 mod plan;
 mod relation;
 mod scan_template;
+mod scan_values;
 mod signed_zeros;
 mod sql;
 mod time_set;

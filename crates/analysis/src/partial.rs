@@ -14,6 +14,7 @@ use crate::fact::{Branch, FACT_ALIAS};
 use crate::minutes::{find_minute_column, truncate_to_minute};
 use crate::relation::{COLUMN_PREFIX, Call, list_columns};
 use crate::scan_template::{LazyTemplate, get_native_merge};
+use crate::scan_values::Join;
 use crate::sql::{format_call, format_grouping, format_join};
 use crate::time_set::{TimeRange, TimeSet};
 use crate::transport::{encode_value, get_transport_type};
@@ -135,22 +136,24 @@ impl PartialQuery {
                 .iter()
                 .flat_map(|(_, dimension)| &dimension.conditions),
         ));
-        let (mut joins, mut dimensions) = (Vec::new(), Vec::new());
+        let (mut joins, mut dimensions, mut scan_joins) = (Vec::new(), Vec::new(), Vec::new());
         for (kind, dimension) in &branch.joins {
             let alias = format!(" AS {}", dimension.alias);
             let mut prefix = format_join(*kind, &alias, &dimension.conditions)?;
             let suffix = prefix.split_off(prefix.find(&alias).expect("the join has its source"));
             joins.push([prefix, suffix]);
-            let columns = dimension
-                .stored_names
-                .iter()
-                .filter(|(name, _)| names.remove(*name));
-            let columns = columns
-                .map(|(_, stored_name)| stored_name.clone())
-                .collect();
+            let columns = dimension.stored_names.clone().into_iter();
+            let columns = Vec::from_iter(columns.filter(|(name, _)| names.remove(name)));
             dimensions.push(TableRead {
                 table: dimension.table.clone(),
+                columns: Vec::from_iter(columns.iter().map(|(_, name)| name.clone())),
+            });
+            scan_joins.push(Join {
+                kind: *kind,
+                table: dimension.table.clone(),
+                alias: dimension.alias.clone(),
                 columns,
+                conditions: dimension.conditions.clone(),
             });
         }
         let time_name = time_column.as_ref().and_then(Expression::get_column);
@@ -185,8 +188,7 @@ impl PartialQuery {
             let (keys, states) = (encode_keys(&outer_keys)?, merge_states(inner_keys.len())?);
             regrouping = Some(SelectList { keys, states });
         }
-        let has_joins = !dimensions.is_empty();
-        let mut query = Self {
+        let query = Self {
             joins,
             dimensions,
             columns,
@@ -200,12 +202,14 @@ impl PartialQuery {
                 states: merge_states(keys.len())?,
             },
             merge_functions: states.iter().map(get_native_merge).collect(),
-            scan_template: LazyTemplate::default(),
+            scan_template: LazyTemplate::new(
+                time_name.map(|name| name.to_string()),
+                conditions,
+                keys,
+                states,
+                scan_joins,
+            ),
         };
-        if !has_joins {
-            let time_column_sql = time_name.map(|name| name.to_string());
-            query.scan_template = LazyTemplate::new(time_column_sql, conditions, keys, states);
-        }
         Ok((query, window))
     }
 
@@ -283,6 +287,7 @@ impl PartialQuery {
         SharedScan {
             source_sql: format!("{} AS {FACT_ALIAS} WHERE {condition}", table.to_sql()),
             row_id_sql: format!("{FACT_ALIAS}.rowid"),
+            renamed_tables: Vec::new(),
             row_group_ends: leaves.iter().map(|leaf| leaf.end).collect(),
             outputs,
             applies_common_conditions: true,

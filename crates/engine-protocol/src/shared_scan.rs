@@ -7,7 +7,7 @@ use std::sync::Arc;
 use pagelayer_aggregate::{AggregateError, MergeFunction};
 use serde::{Deserialize, Serialize};
 
-use crate::types::EngineError;
+use crate::types::{EngineError, TableName};
 
 impl From<AggregateError> for EngineError {
     fn from(error: AggregateError) -> Self {
@@ -15,14 +15,16 @@ impl From<AggregateError> for EngineError {
     }
 }
 
-/// The column that [`Lookup::sql`] reads.
-pub const LOOKUP_COLUMN: &str = "c0";
+/// The alias of a lookup's input, whose column `c0` has the distinct values.
+pub const LOOKUP_ALIAS: &str = "__pl_input";
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct SharedScan {
     /// What follows `FROM`: the table, and a `WHERE` clause.
     pub source_sql: String,
     pub row_id_sql: String,
+    /// Each [`LookupJoin::table`] that has another name in this database, with that name.
+    pub renamed_tables: Vec<(TableName, TableName)>,
     /// The rowid after each of the selected row groups, in ascending order.
     pub row_group_ends: Vec<u64>,
     pub outputs: Vec<SharedOutput>,
@@ -75,13 +77,13 @@ pub enum ScanFunction {
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct ScanValue {
-    /// Computes it for each row of the scan.
+    /// Computes it for each row of the scan, unless its lookup is required.
     pub row_sql: String,
     pub lookup: Option<Lookup>,
 }
 
 /// Computes a value once for each distinct value of the only column that it depends on.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Lookup {
     pub column_sql: String,
     pub sql: String,
@@ -91,4 +93,21 @@ pub struct Lookup {
     /// DuckDB could take one of its constants for another, so no statement may have a second value
     /// with such a constant.
     pub is_isolated: bool,
+    pub join: Option<Arc<LookupJoin>>,
+}
+
+impl Lookup {
+    /// Whether the value cannot be computed for each row instead.
+    pub fn is_required(&self) -> bool {
+        self.is_isolated || self.join.is_some()
+    }
+}
+
+/// A left join of a lookup's input. The scan fails if it finds two rows for one value.
+#[derive(Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct LookupJoin {
+    pub table: TableName,
+    pub select_list: String,
+    pub alias: String,
+    pub condition_sql: String,
 }

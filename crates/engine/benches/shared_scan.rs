@@ -1,6 +1,6 @@
 //! Measures the engine's CPU time for the partial rows of a table's templates, by their own SQL and
 //! by one shared scan. `python -m bench.panels.templates DIRECTORY` writes its input:
-//! `cargo bench -p pagelayer-engine --bench shared_scan -- DIRECTORY [METHOD]`.
+//! `cargo bench -p pagelayer-engine --bench shared_scan -- DIRECTORY [METHOD [ENGINE_BINARY]]`.
 
 #[path = "../tests/engine/templates.rs"]
 mod templates;
@@ -32,7 +32,7 @@ fn read_cpu_nanoseconds(process: &EngineProcess) -> u64 {
         .sum()
 }
 
-/// The median CPU time of `run`.
+/// The least CPU time of `run`. Other processes on the same cores only add to it.
 async fn measure_nanoseconds(process: &EngineProcess, mut run: impl AsyncFnMut()) -> u64 {
     let mut durations = Vec::new();
     for _ in 0..REPEAT_COUNT {
@@ -40,8 +40,7 @@ async fn measure_nanoseconds(process: &EngineProcess, mut run: impl AsyncFnMut()
         run().await;
         durations.push(read_cpu_nanoseconds(process) - start);
     }
-    durations.sort_unstable();
-    durations[REPEAT_COUNT / 2]
+    durations.into_iter().min().unwrap()
 }
 
 #[tokio::main]
@@ -56,7 +55,7 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
         engine_threads: Some(1),
         ..EngineOptions::default()
     };
-    let binary = env!("CARGO_BIN_EXE_pagelayer-engine");
+    let binary = (arguments.get(2)).map_or(env!("CARGO_BIN_EXE_pagelayer-engine"), String::as_str);
     let launcher = ProcessLauncher::new(options).with_binary(binary.into());
     let process = open_engine(
         launcher,

@@ -183,6 +183,29 @@ const ADDENDS: &[&str] = &[
     "CASE WHEN status = 'open' THEN 1 ELSE 0.0 END",
     "length(code)",
 ];
+/// Each join with some values of its table. The tables are so large that the partial query has the join.
+const JOINS: &[(&str, &[&str])] = &[
+    (
+        "JOIN places ON c0 = medium",
+        &["c1", "size", "size + medium", "coalesce(size, 9)"],
+    ),
+    (
+        "LEFT JOIN places ON c0 = medium + 1 AND size > 1",
+        &["c1", "size IS NULL", "c0"],
+    ),
+    ("JOIN places ON c0 = id // 1000003", &["c1 || size"]),
+    (
+        "LEFT JOIN labels ON name = status",
+        &["is_even", "name", "small"],
+    ),
+    (
+        "JOIN labels ON name = status LEFT JOIN places ON c0 = small",
+        &["is_even", "c1"],
+    ),
+    (REPEATING_JOIN, &["c1", "small"]),
+];
+const REPEATING_JOIN: &str = "LEFT JOIN places ON c0 % 6000 = medium";
+const EQUAL_CONSTANTS: [[&str; 2]; 2] = [["* 0.0::", "* -0.0::"], ["1 month", "30 days"]];
 /// Each fails for some rows.
 const FAILING_MEASURES: &[&str] = &[
     "sum(wide)",
@@ -219,6 +242,11 @@ fn format_table_sql(seed: u64) -> String {
     format!(
         "CREATE TABLE facts AS SELECT {} FROM range({ROW_COUNT});
         ALTER TABLE facts ALTER folded TYPE VARCHAR COLLATE NOCASE;
+        CREATE TABLE places AS SELECT (range - 10)::INTEGER AS c0, 'p' || range % 7 AS c1, nullif(range % 5, 0) AS size
+            FROM range(12000) WHERE range % 4 > 0;
+        CREATE TABLE labels AS SELECT CASE range WHEN 0 THEN 'open' WHEN 1 THEN 'é' WHEN 2 THEN NULL ELSE range::VARCHAR END AS name,
+            range % 2 = 0 AS is_even FROM range(12000);
+        INSERT INTO places SELECT 100000 + range, 'far', 1 FROM range(3000);
         DELETE FROM facts WHERE rowid BETWEEN 9000 AND 9999 OR rowid % 97 = 0; CHECKPOINT",
         Vec::from_iter(COLUMNS.iter().map(format_column)).join(", ")
     )
@@ -265,6 +293,17 @@ fn generate_query(random: &mut StdRng, time_bound: &str, common_condition: &str)
             false => call,
         });
     }
+    let mut join = "";
+    if random.random_bool(0.2) {
+        let values;
+        (join, values) = *JOINS.choose(random).unwrap();
+        let [key, argument] = [(); 2].map(|()| values.choose(random).unwrap());
+        items.extend([
+            key.to_string(),
+            format!("max({argument})"),
+            format!("count({argument})"),
+        ]);
+    }
     if random.random_bool(0.02) {
         items.push(FAILING_MEASURES.choose(random).unwrap().to_string());
     }
@@ -274,7 +313,7 @@ fn generate_query(random: &mut StdRng, time_bound: &str, common_condition: &str)
     ]
     .concat();
     format!(
-        "SELECT {} FROM facts WHERE {} GROUP BY ALL",
+        "SELECT {} FROM facts {join} WHERE {} GROUP BY ALL",
         items.join(", "),
         conditions.join(" AND ")
     )
@@ -409,6 +448,10 @@ async fn check_random_scan(case: &Case, seed: u64) -> usize {
             TIME_BOUNDS.choose(random).unwrap()
         };
         let sql = generate_query(random, time_bound, common_condition);
+        // The template's own SQL would confuse them, so it is no reference.
+        if (EQUAL_CONSTANTS.iter()).any(|pair| pair.iter().all(|text| sql.contains(text))) {
+            continue;
+        }
         let output = create_output(connection, &sql).await;
         let Some(mut output) = output.filter(|output| output.query.get_scan_template().is_some())
         else {
@@ -444,9 +487,8 @@ async fn check_random_scan(case: &Case, seed: u64) -> usize {
             Err(error) => {
                 let text = &texts[members[0]];
                 assert!(
-                    FAILING_MEASURES
-                        .iter()
-                        .any(|measure| text.contains(measure)),
+                    (FAILING_MEASURES.iter().chain([&REPEATING_JOIN]))
+                        .any(|item| text.contains(item)),
                     "{text}: {error}"
                 );
                 continue;
@@ -514,6 +556,34 @@ async fn every_key_is_shared_and_has_its_own_values() {
             let expected = run_own_sql(connection, &case.table, &leaves, output).await;
             assert_equal_rows(output, &result.unwrap(), &expected.unwrap(), key);
         }
+    }
+}
+
+#[tokio::test]
+async fn joins_by_one_column_are_shared_unless_a_key_repeats() {
+    let (case, leaves) = (Case::start(1).await, [0..3000, 3000..ROW_COUNT]);
+    let connection = &mut connect_in_zone(&case.process, "UTC").await;
+    let mut outputs = Vec::new();
+    for (join, values) in JOINS {
+        let sql = format!(
+            "SELECT {}, sum(price) FROM facts {join} GROUP BY ALL",
+            values.join(", ")
+        );
+        outputs.push(create_output(connection, &sql).await.unwrap());
+        assert!(!outputs.last().unwrap().query.get_dimensions().is_empty());
+    }
+    let error = run_shared_scan(connection, &case.table, &leaves, &outputs, true).await;
+    assert!(
+        error
+            .unwrap_err()
+            .message
+            .contains("several rows for one key")
+    );
+    outputs.pop();
+    let results = run_shared_scan(connection, &case.table, &leaves, &outputs, true).await;
+    for ((output, result), (join, _)) in outputs.iter().zip(results.unwrap()).zip(JOINS) {
+        let expected = run_own_sql(connection, &case.table, &leaves, output).await;
+        assert_equal_rows(output, &result.unwrap(), &expected.unwrap(), join);
     }
 }
 

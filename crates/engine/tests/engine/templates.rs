@@ -110,13 +110,18 @@ pub async fn list_fact_scans(
         let outputs = Vec::from_iter(outputs.into_iter().flatten());
         offsets.push((request, request.parse_offsets(&outputs)));
     }
-    let get_statistics = |table: &TableName| TableStatistics {
-        row_count: if table.name.starts_with("dim_") {
-            100
-        } else {
-            1 << 30
-        },
-        is_stable: true,
+    let sql = "SELECT table_name, estimated_size FROM duckdb_tables()";
+    let tables = query_batch(connection, sql.to_owned()).await?;
+    let (names, row_counts) = (
+        tables.column(0).as_string::<i32>(),
+        read_integers(&tables, 1),
+    );
+    let get_statistics = |table: &TableName| {
+        let index = names.iter().position(|name| name == Some(&table.name));
+        TableStatistics {
+            row_count: row_counts[index.unwrap()].unwrap() as u64,
+            is_stable: true,
+        }
     };
     Ok(plan.decompose(&get_statistics)?.scans)
 }

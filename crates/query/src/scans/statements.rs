@@ -1,5 +1,6 @@
 //! The two ways to scan a part: for many templates natively, or with the SQL of one.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
@@ -43,9 +44,16 @@ pub async fn run_shared_scan(
             max_row_count: output.max_row_count,
         }
     };
+    let dimensions = outputs
+        .iter()
+        .flat_map(|output| output.query.get_dimensions());
+    let names = BTreeSet::from_iter(dimensions.map(|read| &read.table)).into_iter();
+    let renamed_tables =
+        Vec::from_iter(names.map(|name| (name.clone(), source.get_table_name(name))));
     let (table, execution) = (&source.get_table_name(table), &mut source.execution);
     let shared_outputs = outputs.iter().map(convert_output).collect();
     let mut scan = (outputs[0].query).create_shared_scan(table, &part.row_ids, shared_outputs);
+    scan.renamed_tables = renamed_tables;
     scan.applies_common_conditions = applies_common_conditions;
     let create_error = || RequestError::Unavailable("the engine sent an unexpected reply".into());
     let request = ReaderRequest::RunSharedScan(scan);

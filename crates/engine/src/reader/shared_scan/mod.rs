@@ -17,13 +17,14 @@ use arrow::datatypes::{DataType, Field, Schema, UInt32Type};
 use pagelayer_aggregate::check_scan_size;
 use pagelayer_engine_protocol::frame::Rows;
 use pagelayer_engine_protocol::reader::{GeneratedOutput, ReaderReply, format_input_table};
-use pagelayer_engine_protocol::shared_scan::SharedScan;
+use pagelayer_engine_protocol::shared_scan::{LOOKUP_ALIAS, Lookup, LookupJoin, SharedScan};
 use pagelayer_engine_protocol::types::{EngineError, EngineResult};
 
 use self::collector::Collector;
 use self::plan::{LookupGroup, ScanPlan, SourceValue};
 use self::values::ScanValues;
 use super::ReaderSession;
+use crate::duckdb::{Input, set_thread_inputs};
 
 enum Collection<'a> {
     Complete(ScanValues<'a>),
@@ -31,23 +32,52 @@ enum Collection<'a> {
     Diverse(Vec<usize>),
 }
 
+fn format_join(scan: &SharedScan, join: &LookupJoin) -> String {
+    let LookupJoin {
+        table,
+        select_list,
+        alias,
+        condition_sql,
+    } = join;
+    let renamed = scan.renamed_tables.iter().find(|(name, _)| name == table);
+    let table = renamed.map_or(table, |(_, name)| name).to_sql();
+    format!(" LEFT JOIN (SELECT {select_list} FROM {table}) AS {alias} ON {condition_sql}")
+}
+
+/// The row of the result for each input. `input_indexes` has the input of each row.
+fn find_result_rows(input_indexes: &[u32], input_count: usize) -> EngineResult<Vec<u32>> {
+    let mut rows = vec![None; input_count];
+    for (&index, row) in input_indexes.iter().zip(0..) {
+        rows[index as usize] = Some(row);
+    }
+    Option::from_iter(rows)
+        .filter(|_| input_indexes.len() == input_count)
+        .ok_or_else(|| EngineError::invalid("a joined table has several rows for one key"))
+}
+
 impl ReaderSession {
     pub(super) fn run_shared_scan(
         &mut self,
         scan: &SharedScan,
     ) -> EngineResult<(ReaderReply, Vec<Rows>)> {
+        let result = self.compute_outputs(scan);
+        self.executor.discard_result();
+        result
+    }
+
+    fn compute_outputs(&mut self, scan: &SharedScan) -> EngineResult<(ReaderReply, Vec<Rows>)> {
         let mut diverse_columns = Vec::new();
         loop {
             let plan = ScanPlan::new(scan, &diverse_columns);
-            let collection = self.collect_rows(scan, &plan);
+            let collection = self.collect_rows(scan, &plan)?;
             self.executor.discard_result();
-            match collection? {
+            match collection {
                 Collection::Diverse(indexes) => diverse_columns.extend(
                     (indexes.into_iter()).filter_map(|index| plan.find_lookup_column(index)),
                 ),
                 Collection::Complete(mut values) => {
-                    for (group, expressions) in &plan.lookups {
-                        self.run_lookups(&mut values, group, expressions)?;
+                    for (group, lookups) in &plan.lookups {
+                        self.run_lookups(scan, &mut values, group, lookups)?;
                     }
                     let (statuses, streams) = values.compute_outputs()?;
                     return Ok((ReaderReply::SharedScan(statuses), streams));
@@ -89,19 +119,29 @@ impl ReaderSession {
 
     fn run_lookups<'a>(
         &mut self,
+        scan: &SharedScan,
         values: &mut ScanValues<'a>,
         group: &LookupGroup,
-        expressions: &BTreeSet<&'a str>,
+        lookups: &BTreeSet<&'a Lookup>,
     ) -> EngineResult<()> {
-        let ((field, inputs), indexes) = values.list_lookup_inputs(group)?;
-        let row_numbers = UInt32Array::from_iter_values(0..inputs.len() as u32);
+        let ((field, inputs), mut indexes) = values.list_lookup_inputs(group)?;
+        let input_count = inputs.len();
+        let input_indexes = Arc::new(UInt32Array::from_iter_values(0..input_count as u32));
         let schema = Schema::new([field, Arc::new(Field::new("", DataType::UInt32, false))]);
-        let input =
-            RecordBatch::try_new(schema.into(), vec![inputs, Arc::new(row_numbers.clone())])?;
-        let select_list = Vec::from_iter(expressions.iter().copied()).join(", ");
-        let sql = format!("SELECT {select_list}, c1 FROM {}", format_input_table(0));
+        let input = RecordBatch::try_new(schema.into(), vec![inputs, input_indexes])?.into();
+        let select_list = Vec::from_iter(lookups.iter().map(|lookup| &*lookup.sql)).join(", ");
+        let source = format!("{} AS {LOOKUP_ALIAS}", format_input_table(0));
+        let sql = format!("SELECT {select_list}, {LOOKUP_ALIAS}.c1 FROM {source}");
         self.calls.check_interrupt()?;
-        self.start_prepared_query(sql, vec![input.into()], GeneratedOutput::Intermediate)?;
+        match group.join {
+            None => self.start_prepared_query(sql, vec![input], GeneratedOutput::Intermediate)?,
+            // The name of its table differs in each slice, so no text recurs.
+            Some(join) => {
+                set_thread_inputs(vec![Input::register(input)?]);
+                let sql = sql + &format_join(scan, join);
+                self.start_generated_query(&sql, GeneratedOutput::Intermediate)?;
+            }
+        }
         let schema = self.result_schema.take().expect("a query has a schema");
         let (mut batches, mut size_bytes) = (Vec::new(), values.size_bytes);
         while let Some(batch) = self.executor.fetch_batch()? {
@@ -111,17 +151,13 @@ impl ReaderSession {
         }
         self.end_prepared_query(true);
         let results = concat_batches(&schema, &batches)?;
-        if results
-            .column(expressions.len())
-            .as_primitive::<UInt32Type>()
-            != &row_numbers
-        {
-            return Err(EngineError::invalid("a lookup has reordered its rows"));
-        }
-        for (index, &sql) in expressions.iter().enumerate() {
+        let input_indexes = results.column(lookups.len()).as_primitive::<UInt32Type>();
+        let rows = find_result_rows(input_indexes.values(), input_count)?;
+        (indexes.iter_mut()).for_each(|index| *index = rows[*index as usize]);
+        for (index, &lookup) in lookups.iter().enumerate() {
             let value = SourceValue {
                 source_index: group.source_index,
-                lookup_sql: Some(sql),
+                lookup: Some(lookup),
             };
             let result = (
                 schema.fields()[index].clone(),

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use indexmap::IndexSet;
 use pagelayer_aggregate::{Aggregation, MINUTE_SECONDS, MergeFunction, State, unite_granules};
 use pagelayer_engine_protocol::shared_scan::*;
-use rustc_hash::FxBuildHasher;
+use rustc_hash::{FxBuildHasher, FxHashMap};
 
 type Set<T> = IndexSet<T, FxBuildHasher>;
 
@@ -21,7 +21,7 @@ pub enum Source {
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub struct SourceValue<'a> {
     pub source_index: usize,
-    pub lookup_sql: Option<&'a str>,
+    pub lookup: Option<&'a Lookup>,
 }
 
 #[derive(PartialEq, Eq, Hash)]
@@ -57,6 +57,7 @@ pub struct LookupGroup<'a> {
     /// They are constant within each minute, so they need fewer evaluations than the source has codes.
     pub is_by_minute: bool,
     isolated_sql: Option<&'a str>,
+    pub join: Option<&'a LookupJoin>,
 }
 
 #[derive(Clone, Copy)]
@@ -84,27 +85,23 @@ pub struct ScanPlan<'a> {
     /// By the index of a [`Source::Spans`].
     pub span_limits: BTreeMap<usize, SpanLimits>,
     /// Sorted, so that equal sets of templates find their prepared statements.
-    pub lookups: BTreeMap<LookupGroup<'a>, BTreeSet<&'a str>>,
+    pub lookups: BTreeMap<LookupGroup<'a>, BTreeSet<&'a Lookup>>,
     pub attributes: Set<AttributePlan<'a>>,
     /// The first counts all rows.
     pub measures: Set<MeasurePlan<'a>>,
     /// One for each output.
     pub aggregations: Vec<Aggregation>,
-    /// The columns with too many distinct values for lookups.
-    diverse_columns: Vec<&'a str>,
+    /// The columns whose expressions are evaluated for each row.
+    row_columns: Vec<&'a str>,
 }
 
 fn list_common_conditions(outputs: &[SharedOutput]) -> Set<&str> {
     let sets = outputs.iter().map(|output| {
         let conditions = output.template.conditions.iter();
-        let is_isolated = |item: &ScanValue| {
-            item.lookup
-                .as_ref()
-                .is_some_and(|lookup| lookup.is_isolated)
-        };
+        let needs_lookup = |item: &ScanValue| item.lookup.as_ref().is_some_and(Lookup::is_required);
         Set::from_iter(
             conditions
-                .filter(|item| !is_isolated(item))
+                .filter(|item| !needs_lookup(item))
                 .map(|item| &*item.row_sql),
         )
     });
@@ -112,10 +109,43 @@ fn list_common_conditions(outputs: &[SharedOutput]) -> Set<&str> {
         .unwrap_or_default()
 }
 
+/// The columns that would be coded for one expression. That takes longer than its evaluation.
+fn list_columns_with_one_use(outputs: &[SharedOutput]) -> Vec<&str> {
+    let mut only_uses = FxHashMap::default();
+    for ScanTemplate {
+        conditions,
+        keys,
+        states,
+        ..
+    } in outputs.iter().map(|output| &*output.template)
+    {
+        let filters = states.iter().filter_map(|state| state.filter.as_ref());
+        let arguments = states.iter().filter_map(|state| match &state.function {
+            ScanFunction::Count(value) => value.as_ref(),
+            ScanFunction::Merge(_, value) => Some(value),
+        });
+        let arguments = arguments.filter(|value| value.lookup.is_some());
+        for value in conditions
+            .iter()
+            .chain(keys)
+            .chain(filters)
+            .chain(arguments)
+        {
+            let lookup = value.lookup.as_ref();
+            let column_sql = lookup.map_or(&value.row_sql, |lookup| &lookup.column_sql);
+            let only_use = only_uses.entry(&**column_sql).or_insert(lookup);
+            *only_use = only_use.filter(|_| *only_use == lookup);
+        }
+    }
+    only_uses.retain(|_, only_use| only_use.is_some());
+    only_uses.into_keys().collect()
+}
+
 impl<'a> ScanPlan<'a> {
+    /// `diverse_columns` have too many distinct values for lookups.
     pub fn new(scan: &'a SharedScan, diverse_columns: &[&'a str]) -> Self {
         let mut plan = Self {
-            diverse_columns: diverse_columns.to_vec(),
+            row_columns: [diverse_columns, &list_columns_with_one_use(&scan.outputs)].concat(),
             ..Self::default()
         };
         if scan.applies_common_conditions {
@@ -132,7 +162,9 @@ impl<'a> ScanPlan<'a> {
     /// The column of the source, if a plan with it in `diverse_columns` has fewer lookups.
     pub fn find_lookup_column(&self, source_index: usize) -> Option<&'a str> {
         let is_replaceable = |group: &LookupGroup| {
-            group.source_index == source_index && group.isolated_sql.is_none()
+            group.source_index == source_index
+                && group.isolated_sql.is_none()
+                && group.join.is_none()
         };
         match self.sources[source_index] {
             Source::Values(index) if self.lookups.keys().any(is_replaceable) => {
@@ -156,7 +188,7 @@ impl<'a> ScanPlan<'a> {
                 *granule = Some(unite_granules(granule.unwrap_or(seconds), seconds));
                 index
             }
-            None if self.diverse_columns.contains(&&*lookup.column_sql) && !lookup.is_isolated => {
+            None if self.row_columns.contains(&&*lookup.column_sql) && !lookup.is_required() => {
                 return None;
             }
             None => self.add_source(Source::Values, &lookup.column_sql),
@@ -165,18 +197,19 @@ impl<'a> ScanPlan<'a> {
             source_index,
             is_by_minute: lookup.granule_seconds == Some(MINUTE_SECONDS),
             isolated_sql: lookup.is_isolated.then_some(&lookup.sql),
+            join: lookup.join.as_deref(),
         };
-        self.lookups.entry(group).or_default().insert(&lookup.sql);
+        self.lookups.entry(group).or_default().insert(lookup);
         Some(SourceValue {
             source_index,
-            lookup_sql: Some(&lookup.sql),
+            lookup: Some(lookup),
         })
     }
 
     fn add_value(&mut self, value: &'a ScanValue) -> SourceValue<'a> {
         self.add_lookup(value).unwrap_or_else(|| SourceValue {
             source_index: self.add_source(Source::Values, &value.row_sql),
-            lookup_sql: None,
+            lookup: None,
         })
     }
 

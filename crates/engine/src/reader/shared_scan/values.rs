@@ -104,7 +104,7 @@ impl<'a> ScanValues<'a> {
         Ok(((field, times), indexes))
     }
 
-    /// `result` has a value for each input, and `indexes` are those of [`Self::list_lookup_inputs`].
+    /// `indexes` has the row of `result` for each code of the source.
     pub fn add_lookup_result(
         &mut self,
         value: SourceValue<'a>,
@@ -125,7 +125,7 @@ impl<'a> ScanValues<'a> {
 
     /// It has a value for each code of the source.
     fn get_source_values(&self, value: SourceValue<'a>) -> Column {
-        match (value.lookup_sql, &self.rows.distinct[value.source_index]) {
+        match (value.lookup, &self.rows.distinct[value.source_index]) {
             (None, Distinct::Values(values)) => {
                 (self.get_source_field(value.source_index), values.clone())
             }
