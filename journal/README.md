@@ -9,6 +9,7 @@ The [manual](../README.md#documentation) describes the product as it is now. The
 | --- | --- |
 | [query-service](query-service.md) | Run one warm engine process for each snapshot, and warm a snapshot before it is published |
 | [query-analysis](query-analysis.md) | Analyse DuckDB's bound plan, in types that reject anything unknown |
+| [plan-cache](plan-cache.md) | Keep bound plans with holes that a volatile marker proves, and evaluate a sliding bound once an hour |
 | [row-group-fingerprints](row-group-fingerprints.md) | Identify a row group by a hash of its content, from an exact parser of DuckDB's metadata |
 | [partial-results](partial-results.md) | Keep partial aggregates of row groups, and scan only new rows and the edges of a window |
 | [reuse-elsewhere](reuse-elsewhere.md) | What 0.3.0 costs the queries that gain nothing from reuse |

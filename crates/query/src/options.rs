@@ -135,6 +135,11 @@ impl Options {
         self.get_query_bytes() / 128
     }
 
+    /// The memory for plans and descriptions.
+    pub(crate) fn get_plan_cache_bytes(&self) -> u64 {
+        self.get_query_bytes() / 64
+    }
+
     pub(crate) fn get_thread_count(&self) -> usize {
         (self
             .engine_threads
@@ -152,6 +157,7 @@ impl Options {
         self.get_query_bytes()
             - self.get_layout_bytes()
             - self.get_joined_table_bytes()
+            - self.get_plan_cache_bytes()
             - self.get_result_bytes()
     }
 

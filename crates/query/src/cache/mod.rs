@@ -6,7 +6,6 @@ use arrow::array::Array;
 use pagelayer_core::{Environment, SnapshotId};
 use pagelayer_duckdb_format::Fingerprint;
 use pagelayer_engine_protocol::frame::Rows;
-use pagelayer_frontend::Description;
 use quick_cache::sync::{Cache, DefaultLifecycle, PlaceholderGuard};
 use quick_cache::{DefaultHashBuilder, Weighter};
 
@@ -61,14 +60,6 @@ impl Weighter<Fingerprint, Arc<Rows>> for SizeWeighter {
     }
 }
 
-impl Weighter<Key, Description> for SizeWeighter {
-    fn weight(&self, (_, _, query): &Key, description: &Description) -> u64 {
-        let schema_bytes = description.parameter_schema.fields().size()
-            + description.result_schema.fields().size();
-        (ENTRY_OVERHEAD_BYTES + query.get_size_bytes() + schema_bytes) as u64
-    }
-}
-
 /// Its holder runs the query. Dropping it lets the next equal query run.
 pub type Reservation<'a> = PlaceholderGuard<
     'a,
@@ -84,8 +75,6 @@ pub struct ResultCache {
     results: Cache<Key, CachedResult, SizeWeighter>,
     /// Keyed by all that the query reads, so an entry outlives its snapshot.
     results_by_content: Cache<Fingerprint, Arc<Rows>, SizeWeighter>,
-    /// Drivers prepare each statement before they run it.
-    descriptions: Cache<Key, Description, SizeWeighter>,
 }
 
 /// The columns of a reply share one allocation, so the buffers' capacities would count it repeatedly.
@@ -109,15 +98,10 @@ impl ResultCache {
         let entry_count = capacity_bytes as usize / (16 * ENTRY_OVERHEAD_BYTES);
         Self {
             environment,
-            results: Cache::with_weighter(entry_count.max(1), capacity_bytes / 8 * 5, SizeWeighter),
+            results: Cache::with_weighter(entry_count.max(1), capacity_bytes / 4 * 3, SizeWeighter),
             results_by_content: Cache::with_weighter(
                 entry_count / 4 + 1,
                 capacity_bytes / 4,
-                SizeWeighter,
-            ),
-            descriptions: Cache::with_weighter(
-                entry_count / 8 + 1,
-                capacity_bytes / 8,
                 SizeWeighter,
             ),
         }
@@ -126,24 +110,6 @@ impl ResultCache {
     fn create_key(&self, snapshot_id: SnapshotId, query: &Arc<QueryKey>) -> Key {
         let quarter_hour = self.environment.wall_time().0 / QUARTER_HOUR_MICROSECONDS;
         (snapshot_id, quarter_hour, query.clone())
-    }
-
-    pub fn get_description(
-        &self,
-        snapshot_id: SnapshotId,
-        query: &Arc<QueryKey>,
-    ) -> Option<Description> {
-        self.descriptions.get(&self.create_key(snapshot_id, query))
-    }
-
-    pub fn insert_description(
-        &self,
-        snapshot_id: SnapshotId,
-        query: Arc<QueryKey>,
-        description: Description,
-    ) {
-        self.descriptions
-            .insert(self.create_key(snapshot_id, &query), description);
     }
 
     pub fn get_by_content(&self, key: &Fingerprint) -> Option<Arc<Rows>> {
@@ -169,14 +135,11 @@ impl ResultCache {
     }
 
     pub fn remove_snapshot(&self, snapshot_id: SnapshotId) {
-        self.descriptions.retain(|(id, ..), _| *id != snapshot_id);
         self.results.retain(|(id, ..), _| *id != snapshot_id);
     }
 
     pub fn record_size(&self) {
-        metrics::gauge!("pagelayer_query_cache_bytes").set(
-            (self.results.weight() + self.results_by_content.weight() + self.descriptions.weight())
-                as f64,
-        );
+        metrics::gauge!("pagelayer_query_cache_bytes")
+            .set((self.results.weight() + self.results_by_content.weight()) as f64);
     }
 }

@@ -120,6 +120,7 @@ impl Executor {
     ) -> Result<Execution> {
         if slot.get_requester().is_client() {
             *self.last_engine_use.lock() = Some(Instant::now());
+            metrics::counter!("pagelayer_query_engine_uses_total").increment(1);
         }
         let instance = match self.try_get_engine(snapshot, get_engine_class(slot.is_bulk))? {
             Some(instance) => instance,

@@ -39,7 +39,7 @@ pub struct Planner {
     pub cache: ResultCache,
     pub frequent_queries: FrequentQueries,
     pub cells: Arc<Cells>,
-    plans: PlanCache,
+    pub plans: PlanCache,
     reuse: Reuse,
     gate: Gate,
     is_analysis_forced: bool,
@@ -57,7 +57,11 @@ impl Planner {
         Self {
             cache: ResultCache::new(options.get_cache_bytes(), environment.clone()),
             frequent_queries: FrequentQueries::default(),
-            plans: PlanCache::new(executor.clone(), environment),
+            plans: PlanCache::new(
+                executor.clone(),
+                options.get_plan_cache_bytes(),
+                environment,
+            ),
             reuse: Reuse::new(executor.clone(), cells.clone(), options),
             executor,
             is_analysis_forced: options.reuse_min_rows == 0,
@@ -73,21 +77,19 @@ impl Planner {
         query: &Query,
         requester: &Requester,
     ) -> Result<Description> {
-        if let Some(description) = self.cache.get_description(snapshot.id, &query.key) {
-            return Ok(description);
+        if let Some(result) = self.plans.find_description(snapshot, query).await {
+            return result;
         }
-        let (classification, mut execution) = self
-            .executor
-            .start_execution(snapshot, query, requester)
-            .await?;
-        let description = execution.describe(query, &classification).await?;
-        execution.release();
-        if let Classification::Statement(ReaderStatementKind::Query(Determinism::Deterministic)) =
-            classification
-        {
-            (self.cache).insert_description(snapshot.id, query.key.clone(), description.clone());
-        }
-        Ok(description)
+        let describe = async {
+            let (classification, mut execution) =
+                (self.executor.start_execution(snapshot, query, requester)).await?;
+            let description = execution.describe(query, &classification).await?;
+            execution.release();
+            Ok((classification, description))
+        };
+        let outcome = describe.await;
+        (self.plans.record_description(snapshot, query, &outcome)).await;
+        outcome.map(|(_, description)| description)
     }
 
     /// Answers a single query, with earlier work if possible. The caller has checked the lease.

@@ -327,17 +327,31 @@ impl<'a> Request<'a> {
             return match self.classify_control_statement(query, None).await {
                 Some((
                     end @ (Classification::Script(_) | Classification::Statement(Kind::End)),
-                    mut execution,
+                    _,
                 )) => {
-                    self.apply_statement(query, end, &mut execution, pending)
-                        .await
+                    self.apply_control(query, &end, pending).await?;
+                    Ok(Output::default())
                 }
                 _ => Err(error),
             };
         }
         let snapshot = self.get_snapshot().await;
-        let (classification, mut execution) = match (self.resume_execution(query).await?, snapshot)
+        let (resumed_execution, plans) = (
+            self.resume_execution(query).await?,
+            &self.database.planner.plans,
+        );
+        if let (None, Ok(snapshot)) = (&resumed_execution, &snapshot)
+            && let Some((classification, settings)) = plans.find_control(snapshot, query).await
         {
+            self.apply_control(query, &classification, pending).await?;
+            if let Some(settings) = settings {
+                self.keep_settings(Ok(settings))?;
+            }
+            return Ok(Output::default());
+        }
+        // The snapshot whose engine has classified the statement under the session's own settings.
+        let mut classifying_snapshot = None;
+        let (classification, mut execution) = match (resumed_execution, snapshot) {
             (Some(mut execution), Ok(_)) => (execution.classify(query).await, execution),
             (Some(execution), Err(error)) => (Err(error), execution),
             (None, Ok(snapshot)) => match (self.database.dispatcher)
@@ -367,6 +381,7 @@ impl<'a> Request<'a> {
                         .with_report(ExecutionKind::Full, Some(reason.into())));
                 }
                 Ok(Attempt::Classified(classification, execution)) => {
+                    classifying_snapshot = Some(snapshot);
                     (Ok(classification), execution)
                 }
             },
@@ -380,29 +395,41 @@ impl<'a> Request<'a> {
             (None, Err(error)) => return Err(error),
         };
         let apply = async {
-            self.apply_statement(query, classification?, &mut execution, pending)
-                .await
+            let classification = classification?;
+            let (output, settings) =
+                match self.apply_control(query, &classification, pending).await? {
+                    Some(kind) => self.run_buffered(query, kind, &mut execution).await?,
+                    None => Default::default(),
+                };
+            if let Some(snapshot) = classifying_snapshot.filter(|_| output.rows.is_none()) {
+                (plans.record_control(&snapshot, query, &classification, settings.as_ref())).await;
+            }
+            Ok(output)
         };
         let result = apply.await;
         self.finish_execution(execution, &result);
         result
     }
 
-    async fn apply_statement(
+    /// Returns the kind of the statement if an engine must run it.
+    async fn apply_control(
         &mut self,
         query: &Query,
-        classification: Classification,
-        execution: &mut Execution,
+        classification: &Classification,
         pending: &mut VecDeque<String>,
-    ) -> Result<Output> {
+    ) -> Result<Option<Kind>> {
         let invalid = |message: &str| Err(RequestError::Invalid(message.to_owned()));
         let kind = match classification {
             Classification::Script(_) if !query.key.parameters.is_empty() => {
                 return invalid("parameters need a single statement");
             }
             Classification::Script(statements) => {
-                *pending = statements.into_iter().chain(pending.drain(..)).collect();
-                return Ok(Output::default());
+                *pending = statements
+                    .iter()
+                    .cloned()
+                    .chain(pending.drain(..))
+                    .collect();
+                return Ok(None);
             }
             Classification::Statement(kind) => kind,
         };
@@ -453,17 +480,29 @@ impl<'a> Request<'a> {
                     "temporary objects and setseed() need a transaction, and end with it: run BEGIN first",
                 );
             }
-            kind => return self.run_buffered(query, kind, execution).await,
+            kind => return Ok(Some(kind.clone())),
         }
-        Ok(Output::default())
+        Ok(None)
     }
 
+    fn keep_settings(&mut self, captured: Result<Settings>) -> Result<Settings> {
+        let result = captured.and_then(|settings| {
+            (self.session).replace_settings(&self.activity.token_name, settings.clone())?;
+            Ok(settings)
+        });
+        if let (Err(_), Some(transaction)) = (&result, &mut self.transaction) {
+            transaction.fail("one of its variables could not be kept");
+        }
+        result
+    }
+
+    /// Also returns the session's new settings, if the statement changes them.
     async fn run_buffered(
         &mut self,
         query: &Query,
         kind: Kind,
         execution: &mut Execution,
-    ) -> Result<Output> {
+    ) -> Result<(Output, Option<Settings>)> {
         if kind
             != (Kind::Setting {
                 reads_tables: false,
@@ -481,22 +520,20 @@ impl<'a> Request<'a> {
                 "the result exceeds {MAX_BUFFERED_BYTES} bytes, the limit in a transaction with temporary objects"
             )));
         }
-        if let Kind::Setting { .. } = kind {
-            let replace =
-                |settings| (self.session).replace_settings(&self.activity.token_name, settings);
-            let result = capture_settings(execution).await.and_then(replace);
-            if let (Err(_), Some(transaction)) = (&result, &mut self.transaction) {
-                transaction.fail("one of its variables could not be kept");
-            }
-            result?;
-        }
         let output = Output::from_rows(rows);
         Ok(match kind {
+            Kind::Setting { .. } => (
+                output,
+                Some(self.keep_settings(capture_settings(execution).await)?),
+            ),
             Kind::Query { .. } | Kind::ExpandedQuery => {
                 let reason = "the transaction has temporary objects";
-                output.with_report(ExecutionKind::Full, Some(reason.into()))
+                (
+                    output.with_report(ExecutionKind::Full, Some(reason.into())),
+                    None,
+                )
             }
-            _ => output,
+            _ => (output, None),
         })
     }
 }

@@ -14,6 +14,7 @@ pub struct LexedText<'a> {
     pub body: Range<usize>,
     /// Strings without an inner quote, and integers without a sign that fit BIGINT.
     pub literals: Vec<(Range<usize>, HoleValue<'a>)>,
+    pub semicolons: Vec<usize>,
 }
 
 fn is_word_byte(byte: u8) -> bool {
@@ -60,6 +61,7 @@ pub fn lex_text(sql: &str) -> Option<LexedText<'_>> {
         return None;
     }
     let (mut body, mut literals, mut start) = (None::<Range<usize>>, Vec::new(), 0);
+    let mut semicolons = Vec::new();
     while let suffix @ [first, ..] = &bytes[start..] {
         let count_while =
             |matches: fn(u8) -> bool| suffix.iter().take_while(|byte| matches(**byte)).count();
@@ -90,11 +92,13 @@ pub fn lex_text(sql: &str) -> Option<LexedText<'_>> {
         if is_token {
             body.get_or_insert(range.clone()).end = range.end;
         }
+        semicolons.extend((*first == b';').then_some(start));
         start = range.end;
         literals.extend(value.map(|value| (range, value)));
     }
     Some(LexedText {
         body: body?,
+        semicolons,
         literals,
     })
 }

@@ -6,6 +6,8 @@
 //!   decide the authorization, so a hit is authorized too.
 
 mod binding;
+mod controls;
+mod descriptions;
 mod lexer;
 mod shape;
 mod validity;
@@ -20,6 +22,8 @@ use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 
 use self::binding::Binder;
+use self::controls::Control;
+use self::descriptions::DescriptionEntry;
 use self::shape::{HoleSet, Shape};
 use self::validity::Validity;
 use super::analyser::{Analysis, complete_analysis};
@@ -29,7 +33,7 @@ use crate::engines::Settings;
 use crate::execute::{Execution, Executor, Query};
 use crate::snapshot::Snapshot;
 
-const CAPACITY_BYTES: u64 = 32 << 20;
+const MAX_CONTROL_COUNT: usize = 2048;
 const ENTRY_OVERHEAD_BYTES: usize = 512;
 const MAX_SHAPE_COUNT: usize = 16_384;
 /// The sets of holes that are tried for one shape.
@@ -58,6 +62,12 @@ impl Weighter<Fingerprint, Arc<Entry>> for SizeWeighter {
     }
 }
 
+impl Weighter<Fingerprint, Arc<DescriptionEntry>> for SizeWeighter {
+    fn weight(&self, _: &Fingerprint, entry: &Arc<DescriptionEntry>) -> u64 {
+        (ENTRY_OVERHEAD_BYTES + entry.get_size_bytes()) as u64
+    }
+}
+
 pub struct PlanCache {
     environment: Environment,
     constants: Arc<ConstantEvaluator>,
@@ -68,6 +78,9 @@ pub struct PlanCache {
     entries: Cache<Fingerprint, Arc<Entry>, SizeWeighter>,
     /// The keys whose holes could not be proven, so that no request tries again.
     failed_proofs: Cache<Fingerprint, ()>,
+    /// By the key of a plan, or else by the key without holes.
+    descriptions: Cache<Fingerprint, Arc<DescriptionEntry>, SizeWeighter>,
+    controls: Cache<Fingerprint, Control>,
 }
 
 impl BoundPlan {
@@ -87,21 +100,23 @@ impl BoundPlan {
 
 /// `None` if `query` bypasses the cache.
 async fn get_shape<'a>(snapshot: &Snapshot, query: &'a Query) -> Option<Shape<'a>> {
-    if !query.can_reuse() || query.grant.has_catalog_exception() {
+    if !query.can_reuse() {
         return None;
     }
     Shape::from_query(query, snapshot.get_catalog_digest().await.ok()?)
 }
 
 impl PlanCache {
-    pub fn new(executor: Arc<Executor>, environment: Environment) -> Self {
-        let entry_count = CAPACITY_BYTES as usize / (8 << 10);
+    pub fn new(executor: Arc<Executor>, capacity_bytes: u64, environment: Environment) -> Self {
+        let entry_count = capacity_bytes as usize / (8 << 10);
         Self {
             environment,
             constants: Arc::new(ConstantEvaluator::new(executor)),
             unique_keys: UniqueKeys::default(),
             hole_sets: Cache::new(MAX_SHAPE_COUNT),
-            entries: Cache::with_weighter(entry_count, CAPACITY_BYTES, SizeWeighter),
+            entries: Cache::with_weighter(entry_count, capacity_bytes / 8 * 7, SizeWeighter),
+            descriptions: Cache::with_weighter(entry_count, capacity_bytes / 8, SizeWeighter),
+            controls: Cache::new(MAX_CONTROL_COUNT),
             failed_proofs: Cache::new(MAX_SHAPE_COUNT),
         }
     }
@@ -163,7 +178,7 @@ impl PlanCache {
         query: &Query,
         shape: &Shape<'_>,
     ) -> Option<Result<Analysis>> {
-        let entry = self.find_entry(snapshot, shape).await?;
+        let (_, entry) = self.find_entry(snapshot, shape).await?;
         let result = match &entry.outcome {
             Ok(bound) => {
                 if let Some(shared_work) = query.shared_work.as_ref().filter(|_| bound.reads_clock)
@@ -181,12 +196,17 @@ impl PlanCache {
         Some(result)
     }
 
-    async fn find_entry(&self, snapshot: &Snapshot, shape: &Shape<'_>) -> Option<Arc<Entry>> {
+    async fn find_entry(
+        &self,
+        snapshot: &Snapshot,
+        shape: &Shape<'_>,
+    ) -> Option<(Fingerprint, Arc<Entry>)> {
         for holes in &*self.hole_sets.get(&shape.digest)? {
-            if let Some(entry) = self.entries.get(&shape.compute_key(*holes))
+            let key = shape.compute_key(*holes);
+            if let Some(entry) = self.entries.get(&key)
                 && (entry.validity.holds(snapshot, self.environment.wall_time())).await
             {
-                return Some(entry);
+                return Some((key, entry));
             }
         }
         None
@@ -199,8 +219,10 @@ impl PlanCache {
         mut outcome: Result<BoundPlan>,
         validity: Validity,
     ) {
+        let key = shape.compute_key(holes);
         let size_bytes = match &mut outcome {
             Ok(bound) => {
+                self.copy_description(shape, key);
                 let texts = bound.column_types.iter().chain(&*bound.settings);
                 bound.plan.estimate_memory_bytes() + texts.map(String::len).sum::<usize>()
             }
@@ -211,8 +233,7 @@ impl PlanCache {
             validity,
             size_bytes: ENTRY_OVERHEAD_BYTES + size_bytes,
         };
-        self.entries
-            .insert(shape.compute_key(holes), Arc::new(entry));
+        self.entries.insert(key, Arc::new(entry));
         let known_sets = self.hole_sets.get(&shape.digest).unwrap_or_default();
         if !known_sets.contains(&holes) {
             let sets = std::iter::once(holes).chain(known_sets.iter().copied());

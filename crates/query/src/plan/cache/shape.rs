@@ -148,6 +148,7 @@ impl<'a> Shape<'a> {
             catalog_digest,
             &query.key.settings,
             &query.key.allowed_tables,
+            query.grant.has_catalog_exception(),
             needs_exact_decimals,
         )
             .hash(&mut key);
