@@ -45,11 +45,18 @@ struct CodeTables {
     long_bytes: usize,
 }
 
+#[inline(always)]
 fn find_or_insert<K: Hash + Eq>(codes: &mut FxHashMap<K, u32>, key: K, new_code: u32) -> u32 {
     match codes.get(&key) {
         Some(&code) => code,
-        None => *codes.entry(key).or_insert(new_code),
+        None => insert_code(codes, key, new_code),
     }
+}
+
+#[cold]
+fn insert_code<K: Hash + Eq>(codes: &mut FxHashMap<K, u32>, key: K, code: u32) -> u32 {
+    codes.insert(key, code);
+    code
 }
 
 /// Each method returns `code_count` for a new value.
@@ -105,17 +112,18 @@ impl CodeTables {
     ) -> Vec<u32> {
         let (mut new_rows, nulls) = (Vec::new(), column.nulls());
         let nulls = nulls.filter(|nulls| nulls.null_count() > 0);
-        output.extend(values.enumerate().map(|(row, value)| {
-            let code = match nulls.is_some_and(|nulls| nulls.is_null(row)) {
+        let start = output.len();
+        output.resize(start + column.len(), 0);
+        for (row, (code, value)) in output[start..].iter_mut().zip(values).enumerate() {
+            *code = match nulls.is_some_and(|nulls| nulls.is_null(row)) {
                 true => *self.null_code.get_or_insert(self.code_count),
                 false => encode(self, value),
             };
-            if code == self.code_count {
+            if *code == self.code_count {
                 self.code_count += 1;
                 new_rows.push(row as u32);
             }
-            code
-        }));
+        }
         new_rows
     }
 

@@ -6,10 +6,12 @@ use rustc_hash::FxHashMap;
 use crate::dictionary::{Dictionary, Equality};
 use crate::error::Result;
 
-/// Clearing this many table entries takes about as long as one lookup by hash.
-const DENSE_KEYS_PER_ROW: u64 = 32;
-/// 16 MiB.
-const MAX_DENSE_KEY_COUNT: u64 = 1 << 22;
+/// A table for this many keys for each row takes little time to clear.
+const DENSE_KEYS_PER_ROW: usize = 2;
+/// A larger table is allocated in pages, as its keys occur.
+const PAGE_KEY_COUNT: usize = 64;
+/// 32 MiB, if each page has a key.
+const MAX_PAGED_KEY_COUNT: usize = 1 << 23;
 
 /// The groups are numbered in the order of their first rows.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -20,7 +22,8 @@ pub struct Groups {
     pub first_rows: Vec<u32>,
 }
 
-/// A row's key is a number with one digit for each column.
+/// A row's key is a number with one digit for each column. It is fastest if the first column is the one
+/// with the most rare codes.
 pub struct KeyBuilder {
     keys: Vec<u32>,
     key_count: u32,
@@ -66,11 +69,24 @@ impl KeyBuilder {
             }
             *entry - 1
         };
-        let max_dense_count = (ids.len() as u64 * DENSE_KEYS_PER_ROW).min(MAX_DENSE_KEY_COUNT);
-        if u64::from(self.key_count) <= max_dense_count {
-            let mut entries = vec![0; self.key_count as usize];
+        let (key_count, dense_count) = (self.key_count as usize, ids.len() * DENSE_KEYS_PER_ROW);
+        if key_count <= dense_count {
+            let mut entries = vec![0; key_count];
             for (row, key) in ids.iter_mut().enumerate() {
                 *key = get_id(&mut entries[*key as usize], row);
+            }
+        } else if key_count <= (dense_count * PAGE_KEY_COUNT).min(MAX_PAGED_KEY_COUNT) {
+            // Each is the page's index plus 1, or 0.
+            let mut page_numbers = vec![0u32; key_count.div_ceil(PAGE_KEY_COUNT)];
+            let mut pages = Vec::<[u32; PAGE_KEY_COUNT]>::new();
+            for (row, key) in ids.iter_mut().enumerate() {
+                let page_number = &mut page_numbers[*key as usize / PAGE_KEY_COUNT];
+                if *page_number == 0 {
+                    pages.push([0; PAGE_KEY_COUNT]);
+                    *page_number = pages.len() as u32;
+                }
+                let page = &mut pages[*page_number as usize - 1];
+                *key = get_id(&mut page[*key as usize % PAGE_KEY_COUNT], row);
             }
         } else {
             let mut entries = FxHashMap::default();
@@ -99,7 +115,7 @@ mod tests {
 
     #[test]
     fn groups_do_not_depend_on_the_size_of_the_key_space() {
-        for code_count in [3, 1000, 1 << 20, u32::MAX as usize] {
+        for code_count in [3, 8, 1000, 1 << 20, u32::MAX as usize] {
             let (mut builder, last) = (KeyBuilder::new(5), code_count as u32 - 1);
             for codes in [
                 [last, 0, last, 0, last],

@@ -16,7 +16,7 @@ mod times;
 
 use arrow::array::{RecordBatch, RecordBatchOptions};
 
-pub use arrays::{measure_values, take_rows};
+pub use arrays::{ColumnBuilder, measure_values, take_rows};
 pub use attributes::{Attribute, Codes};
 pub use cubes::{Aggregation, Measure, Outcome, ScannedRows, State, check_scan_size};
 pub use dictionary::{Dictionary, Equality};

@@ -288,6 +288,7 @@ impl PartialQuery {
             source_sql: format!("{} AS {FACT_ALIAS} WHERE {condition}", table.to_sql()),
             row_id_sql: format!("{FACT_ALIAS}.rowid"),
             renamed_tables: Vec::new(),
+            first_row_id: leaves[0].start,
             row_group_ends: leaves.iter().map(|leaf| leaf.end).collect(),
             outputs,
             applies_common_conditions: true,

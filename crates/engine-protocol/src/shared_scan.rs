@@ -25,6 +25,7 @@ pub struct SharedScan {
     pub row_id_sql: String,
     /// Each [`LookupJoin::table`] that has another name in this database, with that name.
     pub renamed_tables: Vec<(TableName, TableName)>,
+    pub first_row_id: u64,
     /// The rowid after each of the selected row groups, in ascending order.
     pub row_group_ends: Vec<u64>,
     pub outputs: Vec<SharedOutput>,

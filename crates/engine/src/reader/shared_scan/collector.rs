@@ -4,9 +4,11 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use arrow::array::{ArrayRef, AsArray, Int64Array, RecordBatch};
-use arrow::compute::{CastOptions, cast_with_options, concat};
-use arrow::datatypes::{DataType, Int64Type};
-use pagelayer_aggregate::{Codes, Dictionary, Equality, Result, Span, SpanDictionary};
+use arrow::compute::{CastOptions, cast_with_options};
+use arrow::datatypes::{DataType, Int64Type, Schema};
+use pagelayer_aggregate::{
+    Codes, ColumnBuilder, Dictionary, Equality, Result, Span, SpanDictionary,
+};
 use pagelayer_engine_protocol::shared_scan::SharedScan;
 
 use super::plan::{Argument, MeasurePlan, ScanPlan, Source};
@@ -14,6 +16,8 @@ use super::plan::{Argument, MeasurePlan, ScanPlan, Source};
 /// Beyond these, a lookup takes longer than an evaluation for each row.
 const MAX_LOOKUP_VALUE_COUNT: usize = 16_384;
 const MAX_LOOKUP_BYTES: usize = 4 << 20;
+/// A vacuum can leave any gap between the rowids of two row groups.
+const MAX_RESERVED_ROW_COUNT: u64 = 1 << 18;
 /// A span and its entry in a hash table.
 const SPAN_BYTES: usize = 96;
 
@@ -44,8 +48,7 @@ pub struct Collector<'a> {
     row_count: usize,
     /// Each source, with the codes of the rows.
     sources: Vec<(Coder, Vec<u32>)>,
-    arguments: BTreeMap<usize, Vec<ArrayRef>>,
-    argument_bytes: usize,
+    arguments: BTreeMap<usize, ColumnBuilder>,
 }
 
 fn read_stored_values(column: &ArrayRef) -> Result<Int64Array> {
@@ -58,7 +61,7 @@ fn read_stored_values(column: &ArrayRef) -> Result<Int64Array> {
 }
 
 impl<'a> Collector<'a> {
-    pub fn new(scan: &'a SharedScan, plan: &ScanPlan) -> Self {
+    pub fn new(scan: &'a SharedScan, plan: &ScanPlan, schema: &Schema) -> Result<Self> {
         let create_coder = |(source_index, source): (usize, &Source)| match *source {
             Source::RowGroups => Coder::RowGroups,
             Source::Values(index) => Coder::Values(index, Dictionary::new(Equality::Bitwise)),
@@ -68,20 +71,35 @@ impl<'a> Collector<'a> {
                 Coder::Spans(index, spans)
             }
         };
+        let row_count = scan
+            .row_group_ends
+            .last()
+            .map_or(0, |end| end - scan.first_row_id);
+        let capacity = row_count.min(MAX_RESERVED_ROW_COUNT) as usize;
         let coders = plan.sources.iter().enumerate().map(create_coder);
         let arguments = plan.measures.iter().filter_map(|measure| match measure {
             MeasurePlan::Count(Some(Argument::Column(index)))
-            | MeasurePlan::Merge(_, Argument::Column(index)) => Some((*index, Vec::new())),
+            | MeasurePlan::Merge(_, Argument::Column(index)) => Some(*index),
             _ => None,
         });
-        Self {
+        let create_builder = |index| {
+            Ok((
+                index,
+                ColumnBuilder::new(schema.field(index).data_type(), capacity)?,
+            ))
+        };
+        let mut collector = Self {
             row_group_ends: &scan.row_group_ends,
             row_id_index: plan.columns.get_index_of(&*scan.row_id_sql),
             row_count: 0,
-            sources: coders.map(|coder| (coder, Vec::new())).collect(),
-            arguments: arguments.collect(),
-            argument_bytes: 0,
-        }
+            sources: coders
+                .map(|coder| (coder, Vec::with_capacity(capacity)))
+                .collect(),
+            arguments: Result::from_iter(arguments.map(create_builder))?,
+        };
+        // A dictionary takes its type from its first column.
+        collector.add_batch(&RecordBatch::new_empty(schema.clone().into()))?;
+        Ok(collector)
     }
 
     /// The runs of rows that are in one row group, each with that row group's index.
@@ -127,9 +145,8 @@ impl<'a> Collector<'a> {
                 }
             }
         }
-        for (&index, parts) in &mut self.arguments {
-            self.argument_bytes += batch.column(index).get_buffer_memory_size();
-            parts.push(batch.column(index).clone());
+        for (&index, builder) in &mut self.arguments {
+            builder.append_column(batch.column(index))?;
         }
         Ok(())
     }
@@ -154,10 +171,13 @@ impl<'a> Collector<'a> {
                     Coder::Spans(_, dictionary) => dictionary.spans.len() * SPAN_BYTES,
                 }
         };
-        self.argument_bytes + self.sources.iter().map(measure_source).sum::<usize>()
+        self.arguments
+            .values()
+            .map(ColumnBuilder::get_size_bytes)
+            .sum::<usize>()
+            + self.sources.iter().map(measure_source).sum::<usize>()
     }
 
-    /// It needs at least one batch, which can be empty.
     pub fn finish(self) -> Result<CollectedRows> {
         let (mut sources, mut all_distinct) = (Vec::new(), Vec::new());
         for (coder, codes) in self.sources {
@@ -183,17 +203,13 @@ impl<'a> Collector<'a> {
             sources.push(Codes { codes, code_count });
             all_distinct.push(distinct);
         }
-        let concatenate = |(index, parts): (usize, Vec<ArrayRef>)| {
-            Ok((
-                index,
-                concat(&Vec::from_iter(parts.iter().map(|part| &**part)))?,
-            ))
-        };
+        let arguments =
+            (self.arguments.into_iter()).map(|(index, builder)| Ok((index, builder.finish()?)));
         Ok(CollectedRows {
             row_count: self.row_count,
             sources,
             distinct: all_distinct,
-            arguments: Result::from_iter(self.arguments.into_iter().map(concatenate))?,
+            arguments: Result::from_iter(arguments)?,
         })
     }
 }

@@ -101,8 +101,7 @@ impl ReaderSession {
         self.calls.check_interrupt()?;
         self.start_generated_query(&sql, GeneratedOutput::Intermediate)?;
         let schema = self.result_schema.take().expect("a query has a schema");
-        let mut collector = Collector::new(scan, plan);
-        collector.add_batch(&RecordBatch::new_empty(schema.clone()))?;
+        let mut collector = Collector::new(scan, plan, &schema)?;
         while let Some(batch) = self.executor.fetch_batch()? {
             collector.add_batch(&batch)?;
             let mut indexes = Vec::from_iter(collector.list_diverse_sources());

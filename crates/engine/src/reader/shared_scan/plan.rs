@@ -152,6 +152,12 @@ impl<'a> ScanPlan<'a> {
             plan.common_conditions = list_common_conditions(&scan.outputs);
         }
         plan.measures.insert(MeasurePlan::Count(None));
+        // Late rows give times the most rare codes, so their sources come first (see `KeyBuilder`).
+        for sql in
+            (scan.outputs.iter()).filter_map(|output| output.template.time_column_sql.as_ref())
+        {
+            plan.add_source(Source::Spans, sql);
+        }
         plan.aggregations = Vec::from_iter(scan.outputs.iter().map(|item| plan.add_output(item)));
         if scan.row_group_ends.len() > 1 || plan.columns.is_empty() {
             plan.columns.insert(&scan.row_id_sql);
