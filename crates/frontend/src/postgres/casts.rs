@@ -457,6 +457,9 @@ fn has_other_meaning(name: &TypeName) -> bool {
 pub fn shorten_column_name(name: &str) -> &str {
     if name.contains("replace_type(_value,") {
         "numeric"
+    } else if name.contains('$') && (name.contains("~~") || name.contains("like_escape(")) {
+        // The value of a pattern's parameter decides which of the two the name has.
+        "?column?"
     } else if name.contains("TRY_CAST(_value AS DOUBLE)") {
         name.split('(')
             .find(|part| !part.is_empty())

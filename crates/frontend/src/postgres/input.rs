@@ -26,7 +26,10 @@ pub fn has_ambiguous_format(text: &str) -> bool {
         || (text.contains('\\') && parse_bytea(text).is_some())
         || (text.ends_with(" BC") && text.starts_with(|first: char| first.is_ascii_digit()))
         || parse_array(Scalar::Text, text).is_some()
-        || split_utc_offset(text).is_some_and(|(local, _)| !local.contains([' ', 'T']))
+        || split_utc_offset(text).is_some_and(|(local, offset)| {
+            !local.contains([' ', 'T'])
+                || (local.contains(':') && local.len() + offset.len() < text.len())
+        })
 }
 
 /// Whether `text` is a timestamp that a column of seconds or milliseconds would round. With more
@@ -60,7 +63,7 @@ fn starts_with_month(text: &str) -> bool {
 
 /// Splits a date, a time or a timestamp from the UTC offset that follows it.
 fn split_utc_offset(text: &str) -> Option<(&str, &str)> {
-    let (local, offset) = text.split_at(text.rfind(['+', '-'])?);
+    let (local, offset) = text.trim_end().split_at(text.rfind(['+', '-'])?);
     let has_only = |text: &str, symbols: &str| {
         text.chars()
             .all(|item| item.is_ascii_digit() || symbols.contains(item))
@@ -132,7 +135,10 @@ fn convert_datetime(text: &str, keeps_offset: bool) -> Option<String> {
     let mut output = match split_utc_offset(&without_era) {
         Some((local, _)) if !keeps_offset => local.to_owned(),
         Some((date, offset)) if !date.contains(':') => format!("{date} 00:00:00{offset}"),
-        _ => without_era.clone(),
+        // DuckDB reads no offset after a space, or after a time without seconds.
+        Some((local, offset)) if local.matches(':').count() == 1 => format!("{local}:00{offset}"),
+        Some((local, offset)) => format!("{local}{offset}"),
+        None => without_era.clone(),
     };
     if text.contains(" BC") {
         output.insert_str(output.find([' ', 'T']).unwrap_or(output.len()), " (BC)");

@@ -18,6 +18,7 @@ mod encode;
 mod error;
 mod foreign_data;
 mod input;
+mod like;
 mod numeric;
 mod parameters;
 mod portal;

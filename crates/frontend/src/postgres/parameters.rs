@@ -94,6 +94,10 @@ impl Parameter {
         self.is_string() && self.is_ambiguous() && !self.iterate_texts().any(has_ambiguous_format)
     }
 
+    pub fn has_backslash(&self) -> bool {
+        self.iterate_texts().any(|text| text.contains('\\'))
+    }
+
     fn keeps_nanoseconds(&self) -> bool {
         self.has_nanosecond_context
             && (self.iterate_texts()).any(|text| count_fraction_digits(text) > MICROSECOND_DIGITS)

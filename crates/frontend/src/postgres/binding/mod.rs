@@ -28,6 +28,7 @@ use super::casts::{FloatScale, RewrittenSql, rewrite_casts};
 use super::error::{
     Error, INDETERMINATE_DATATYPE, PROGRAM_LIMIT_EXCEEDED, QUERY_CANCELED, Result, contain_panic,
 };
+use super::like::add_escape_clauses;
 use super::parameters::{Parameter, create_value_error};
 use super::types::{Scalar, Type, VARIABLE_SCALE_KEY};
 use crate::{Backend, Reply, RequestContext};
@@ -463,5 +464,8 @@ fn format_statement<'t>(
             });
         format_parameter(value, &format!("${number}"))
     })?;
-    Ok((contain_panic(|| rewrite_casts(sql, float_scale))?, values))
+    let has_backslash =
+        |number| (values.get(usize::from(number) - 1)).is_none_or(|value| value.has_backslash());
+    let rewrite = || rewrite_casts(add_escape_clauses(sql, has_backslash)?, float_scale);
+    Ok((contain_panic(rewrite)?, values))
 }
