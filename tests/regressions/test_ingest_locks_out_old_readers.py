@@ -1,7 +1,5 @@
 """DuckDB 1.5 can open a database of storage version 1.5 after any ingest that was accepted."""
 
-import contextlib
-
 import pagelayer
 import pandas
 import pyarrow
@@ -32,8 +30,9 @@ def test_ingest_of_nanosecond_timestamps_with_a_time_zone(start_cluster):
     )
     with pagelayer.Writer(list(cluster.endpoints.flight_uris), cluster.endpoints.token) as writer:
         writer.execute("CREATE TABLE shipments AS SELECT 1 AS id")
-        with contextlib.suppress(Error):
-            writer.ingest("events", frame, mode="create")
+        writer.ingest("microseconds", frame, mode="create")
+        with pytest.raises(Error, match="could then not open it"):
+            writer.ingest("events", frame + pandas.Timedelta(1, "ns"), mode="create")
         for sql in [
             "CREATE TABLE times (times TIMESTAMPTZ_NS[])",
             "CREATE TABLE times AS PIVOT (SELECT now()::TIMESTAMPTZ_NS AS time, 1 AS id) ON id",

@@ -9,7 +9,6 @@ use crate::sequencer::append::Load;
 use crate::sequencer::catalog::{Catalog, TableSet};
 use crate::sequencer::commit::read_integers;
 use crate::sequencer::error::Result;
-use crate::sequencer::rows::Spool;
 use crate::sequencer::runtime::Runtime;
 use crate::sequencer::session::ConnectionLease;
 use crate::sequencer::transaction::Operation;
@@ -82,15 +81,13 @@ impl<'a> StagingSource<'a> {
     /// Returns `None` if the write does more than add rows to one stored table.
     pub(super) async fn find_target(
         &self,
-        runtime: &Runtime,
         catalog: &Catalog,
         lease: &mut ConnectionLease,
     ) -> Result<Option<StagingTarget>> {
         let (operation, replaces_table) = match self {
             Self::Loads(loads) => {
-                let rows = Spool::new(&runtime.spool_space, loads[0].rows.schema().clone());
                 let load = Load {
-                    rows: Arc::new(rows),
+                    rows: Arc::new(loads[0].rows.create_empty_copy()),
                     ..loads[0].clone()
                 };
                 (Operation::Load(load), loads[0].mode == IngestMode::Replace)

@@ -109,9 +109,8 @@ impl Loader {
         };
         let _retention = self.catalog.retain_change_times();
         for _ in 0..MAX_ATTEMPTS {
-            let Some(StagingTarget { table, .. }) = source
-                .find_target(&self.runtime, &self.catalog, lease)
-                .await?
+            let Some(StagingTarget { table, .. }) =
+                source.find_target(&self.catalog, lease).await?
             else {
                 return Ok(None);
             };
@@ -122,9 +121,7 @@ impl Loader {
             let staging = track_wait(request.cancellation.run(staging)).await?;
             // The previous load may have created the table.
             let planned_at = self.catalog.get_time();
-            let target = source
-                .find_target(&self.runtime, &self.catalog, lease)
-                .await?;
+            let target = source.find_target(&self.catalog, lease).await?;
             let Some(target) = target.filter(|target| target.table == table) else {
                 return Ok(None);
             };
@@ -299,7 +296,7 @@ impl StagedLoad<'_> {
                 let command = StagingCommand::CreateFromSchema {
                     staging: self.staging.clone(),
                 };
-                let schema = Some(loads[0].rows.schema().clone());
+                let schema = Some(loads[0].rows.get_table_schema());
                 self.run_step(lease.run_staging_command(command, schema))
                     .await
                     .map(drop)

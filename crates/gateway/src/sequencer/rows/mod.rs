@@ -8,6 +8,7 @@ mod result_stream;
 mod row_groups;
 mod spool;
 mod step_size;
+mod time_units;
 
 pub use self::decoded_size::{get_decoded_bytes, get_min_cell_bytes};
 pub use self::fingerprint::{combine_hashes, hash_parameters};

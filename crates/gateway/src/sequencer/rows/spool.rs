@@ -1,13 +1,14 @@
 //! Holds a client's input or a query's result outside the engine: in memory while it is small,
 //! and in an unlinked file otherwise.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use arrow::array::RecordBatch;
-use arrow::datatypes::SchemaRef;
+use arrow::datatypes::{Schema, SchemaRef};
 use futures::stream::{self, BoxStream, FuturesOrdered};
 use futures::{StreamExt, TryStreamExt};
 use pagelayer_core::Environment;
@@ -18,6 +19,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use super::decoded_size::get_expanded_bytes;
 use super::fingerprint::RowHasher;
 use super::ipc::{decode_batches, encode_batches};
+use super::time_units::{needs_zoned_nanoseconds, remove_zoned_nanoseconds};
 use crate::sequencer::error::{Result, SequencerError};
 use pagelayer_frontend::{BatchStream, Rows};
 
@@ -100,6 +102,8 @@ pub struct Spool {
     /// Once decoded.
     size_bytes: u64,
     hasher: Option<RowHasher>,
+    /// The indexes of the columns in which a time with a zone has a part of a microsecond.
+    nanosecond_columns: BTreeSet<usize>,
 }
 
 impl Spool {
@@ -115,7 +119,27 @@ impl Spool {
             row_count: 0,
             size_bytes: 0,
             hasher: None,
+            nanosecond_columns: BTreeSet::new(),
         }
+    }
+
+    /// A spool without rows that creates the same table.
+    pub fn create_empty_copy(&self) -> Self {
+        let mut copy = Self::new(&self.space, self.schema.clone());
+        copy.nanosecond_columns = self.nanosecond_columns.clone();
+        copy
+    }
+
+    /// The schema of a new table for the rows.
+    pub fn get_table_schema(&self) -> SchemaRef {
+        let fields = (self.schema.fields().iter().enumerate()).map(|(index, field)| {
+            match self.nanosecond_columns.contains(&index) {
+                true => field.clone(),
+                false => remove_zoned_nanoseconds(field).into(),
+            }
+        });
+        let metadata = self.schema.metadata().clone();
+        Arc::new(Schema::new_with_metadata(Vec::from_iter(fields), metadata))
     }
 
     /// Makes `get_hash` cover the rows that are added from now on.
@@ -193,6 +217,9 @@ impl Spool {
         if let Some(hasher) = &mut self.hasher {
             hasher.update(&batch)?;
         }
+        self.nanosecond_columns.extend(
+            (0..batch.num_columns()).filter(|&index| needs_zoned_nanoseconds(batch.column(index))),
+        );
         let batch_bytes = get_expanded_bytes(&batch) + batch.num_columns() * COLUMN_OVERHEAD_BYTES;
         self.row_count += batch.num_rows() as u64;
         self.size_bytes += batch_bytes as u64;

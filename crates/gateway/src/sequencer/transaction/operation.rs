@@ -389,7 +389,7 @@ impl Load {
                 ..table.to_reference()
             };
             connection
-                .create_table(&reference, schema.clone(), mode)
+                .create_table(&reference, self.rows.get_table_schema(), mode)
                 .await?;
         }
         connection.check_unique_indexes(table).await?;
