@@ -129,16 +129,23 @@ Each comes from reading, or from one run. None has a test.
 | --- | --- | --- |
 | 1 | new | [A DATE or TIMESTAMP bound on a TIMESTAMPTZ_NS column is read in UTC](date-bound-of-zoned-nanoseconds-ignores-the-zone.md) |
 | 1 | new | [A filter on the date of a TIMESTAMPTZ_NS loses rows on every day](zoned-cast-filter-skips-rows.md) |
+| 2 | new | [NULL order, `count(*)`'s name and `AT TIME ZONE 'BST'` are DuckDB's on the PostgreSQL port](postgres-port-has-duckdb-defaults.md) |
+| 2 | new | [Three time functions differ from PostgreSQL at a clock change](clock-changes-differ-from-postgres.md) |
+| 2 | new | [A LEFT JOIN that no row can match fails with an INTERNAL error](left-join-without-matches-fails.md) |
+| 2 | new | [A filter on `date_sub('month', ...)` loses rows at a month's end](month-count-filter-loses-rows.md) |
+| 2 | new | [A filter on `date_trunc('hour', ...)` of a DATE matches no row](hour-of-a-date-matches-nothing.md) |
+| 2 | new | [HAVING on an alias that GROUP BY names twice drops every group](group-named-twice-returns-no-rows.md) |
+| 2 | new | [COLUMNS with a lambda omits the key of a FULL JOIN](columns-omits-the-key-of-a-full-join.md) |
+| 2 | new | [A stock connection has the faults of `row_number()`, `strptime` and interval addition](stock-connection-has-faults-of-functions.md) |
+| 2 | new | [An upsert in a trigger or a WITH clause keeps the first row of a repeated key](nested-upsert-keeps-the-first-change.md) |
 | 2 | writes-38 | [A proxy that retries applies an HTTP write without a key twice](proxy-repeats-http-write.md) |
 | 2 | new | [`timestamptz::DATE = day` drops the rows of a day's 25th hour](date-filter-drops-the-25th-hour.md) |
 | 2 | new | [A filter on the date of a TIMESTAMPTZ column makes a join in WHERE a cross product](date-filter-makes-a-join-a-cross-product.md) |
 | 2 | new | [`extract(year FROM x) = 2020` matches no row of a TIMESTAMP_NS column](extract-from-nanoseconds-matches-no-row.md) |
 | 2 | answers-21 | [Another token's failed allocation arrives as a value](failed-allocation-arrives-as-a-value.md) |
 | 2 | new | [A filter on `date_trunc('hour', column)` matches two hours before the clocks go back](hour-filter-matches-the-repeated-hour.md) |
-| 2 | new | [A date_trunc filter with a folded bound matches the repeated hour](hour-filter-with-a-folded-bound.md) |
 | 2 | answers-22 | [POSITIONAL JOIN of a partitioned table pairs the wrong rows](positional-join-of-partitions-pairs-wrong-rows.md) |
 | 2 | new | [A reader's join in WHERE becomes a cross product on a 25-hour day](reader-join-beside-a-subquery-is-a-cross-product.md) |
-| 2 | new | [After a query, a reader's script drops a last result whose only column is named Count](reader-script-changes-its-last-result.md) |
 | 2 | new | [A semi join on inequalities turns NULLs into other values](semi-join-on-inequalities-loses-nulls.md) |
 | 2 | answers-25 | [Snapshots of two databases share size and mtime](two-databases-share-an-mtime.md) |
 | 2 | clients-22 | [The Python package of 0.2.0 reports a stored write as failed](old-package-denies-a-stored-write.md) |
@@ -263,6 +270,8 @@ Each comes from reading, or from one run. None has a test.
 | 2 | clients-27 | [A load guesses numbers and separators](load-guesses-numbers-and-separators.md) |
 | 2 | new | [A job that runs again after its key has expired stores its write twice](rerun-after-the-key-retention-writes-twice.md) |
 | 2 | new | [A stock client writes to another database that has taken over a gateway's address](stock-client-follows-a-reused-address.md) |
+| 2 | new | [A date_trunc filter with a folded bound matches the repeated hour](hour-filter-with-a-folded-bound.md) |
+| 2 | new | [After a query, a reader's script drops a last result whose only column is named Count](reader-script-changes-its-last-result.md) |
 | 2 | new | [Over HTTP, a row of parameters takes its types from the first row of an IN list](http-row-takes-the-types-of-one-list-item.md) |
 | 2 | new | [Over HTTP, an update with CASE rounds JSON numbers in the rows that it keeps](http-update-changes-kept-values.md) |
 | 2 | new | [Over HTTP, a default literal changes the value that INSERT ... SELECT stores](http-insert-select-changes-the-value.md) |

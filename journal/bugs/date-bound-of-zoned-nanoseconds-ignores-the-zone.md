@@ -6,7 +6,7 @@
 - Status: open
 - Found by: a model that tested the clients and connectors
 - Test: `tests/regressions/test_date_bound_of_zoned_nanoseconds_ignores_the_zone.py`
-- Known issue: On a stock DuckDB 2.0.1 connection outside UTC, such as `reader.connection`, a DATE or TIMESTAMP that is compared with a TIMESTAMPTZ_NS column is read in UTC. An ingest of pandas' `datetime64[ns, UTC]` creates that type. `reader.execute` refuses such a comparison, unless the statement has a PIVOT without IN, reads a pipe, or is an EXECUTE. Cast the bound to TIMESTAMPTZ, or create the column with that type.
+- Known issue: On a stock DuckDB 2.0.1 connection outside UTC, such as `reader.connection`, a DATE or TIMESTAMP that is compared with a TIMESTAMPTZ_NS column is read in UTC. An ingest creates that type for values with nanoseconds. `reader.execute` refuses such a comparison. Cast the bound to TIMESTAMPTZ, or create the column with that type.
 
 ## Symptom
 
@@ -27,9 +27,9 @@ So no statement is inspected, and views, parameters, lists, appends and Superset
 DuckDB runs a registered cast only with a connection, and a commit computes an index's keys without one: with such an index, an INSERT failed. It is therefore [refused, or dropped and reported](index-on-age-causes-failover.md).
 
 DuckDB's Python API cannot register a cast. The readers' `execute` refuses a statement whose bound plan has one of these, with the types of its parameters, and names the cast to add.
-Still open where DuckDB gives no plan, and on a stock connection, for which no setting avoids it.
+Where DuckDB gives no plan, it refuses a statement that names such a column and its table. Still open on a stock connection, for which no setting avoids it.
 
-An ingest still creates TIMESTAMPTZ_NS. With TIMESTAMPTZ for a first batch without nanoseconds, each later append would round its values silently, and existing columns would stay wrong.
+An ingest creates TIMESTAMPTZ_NS only for a column in which a value has a part of a microsecond (`crates/gateway/src/sequencer/rows/time_units.rs`). A later append rounds its values to the column's type, as for any table that SQL has created.
 
 ## Cost
 

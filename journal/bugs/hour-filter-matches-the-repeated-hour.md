@@ -6,7 +6,7 @@
 - Status: open
 - Found by: a model that tested the clients and connectors
 - Test: `tests/regressions/test_hour_filter_matches_the_repeated_hour.py`
-- Known issue: On a stock DuckDB 2.0.1 connection, such as `reader.connection`, `date_trunc('hour', column) = hour` on a TIMESTAMPTZ puts the first pass of a repeated hour into the hour before it. The same holds for days where the clocks go back to midnight. Use `reader.execute`, compare the column with TIMESTAMPTZ bounds, or add `expression_rewriter` to `disabled_optimizers`. A query service has the same fault on tables with 4 MiB of ENUM labels. So has `reader.execute` in a statement that reads a pipe, or in the select list of one that reads a pandas or Arrow table, unless the statement has that hour as a literal or a parameter; a day before a repeated midnight is missed even then.
+- Known issue: On a stock DuckDB 2.0.1 connection, such as `reader.connection`, `date_trunc('hour', column) = hour` on a TIMESTAMPTZ puts the first pass of a repeated hour into the hour before it. The same holds for days where the clocks go back to midnight. Use `reader.execute`, compare the column with TIMESTAMPTZ bounds, or add `expression_rewriter` to `disabled_optimizers`. `reader.execute` has the same fault in a statement that reads a pipe, or in the select list of one that reads a pandas or Arrow table, unless the statement has that hour as a literal or a parameter; a day before a repeated midnight is missed even then.
 
 ## Symptom
 
@@ -28,7 +28,7 @@ A model that tested the fix found that ordinary days then took 30 to 600 times a
 So a reader now needs a time near a change, and misses a range that no plan shows. Hiding every call in such statements was not tried: it would cost them the range on every day, and changes derived column names.
 
 Still open on a stock connection, where a test shows that the setting avoids it, and [no statement can be intercepted](date-filter-drops-the-25th-hour.md#fix).
-A query service also lacks the check where a plan is too large to inspect.
+Where a plan is too large to inspect, a query service outside UTC turns off its optimizer.
 The function itself is DuckDB's: it truncates 01:30 EDT to 01:00 EST, whereas PostgreSQL keeps the offset.
 
 ## Cost

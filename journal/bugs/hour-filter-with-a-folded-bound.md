@@ -3,10 +3,9 @@
 - Id: new
 - Section: answers
 - Rank: 2
-- Status: open
+- Status: fixed
 - Found by: a model that tested the last fixes before the release
 - Test: `tests/regressions/test_hour_filter_with_a_folded_bound.py`
-- Known issue: On a server, `date_trunc('hour', column) = bound` can include the first pass of a repeated hour if the bound is a CASE whose AND or OR has a deciding constant or, in a recurring query, a constant column of a UNION. Write the constant in the comparison.
 
 ## Symptom
 
@@ -18,8 +17,8 @@ The hour before the repeated one has twice its rows.
 
 ## Fix
 
-Not attempted.
+One constant operand makes an AND or an OR count as constant. The analysis takes any comparison of `date_trunc` for a bound if a projection or a union of the plan has a constant.
 
 ## Cost
 
-None.
+Outside UTC, such a query gets no incremental refresh.

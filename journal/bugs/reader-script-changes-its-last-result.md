@@ -3,10 +3,9 @@
 - Id: new
 - Section: answers
 - Rank: 2
-- Status: open
+- Status: fixed
 - Found by: a model that tested the fixes of answers
 - Test: `tests/regressions/test_reader_script_changes_its_last_result.py`
-- Known issue: In a script of `reader.execute`, an `EXECUTE` or `RETURNING` after a query returns that query's rows if its only column is named `Count`, and renames a repeated column. Run it in a call of its own.
 
 ## Symptom
 
@@ -18,7 +17,7 @@
 
 ## Fix
 
-Not attempted, for lack of time. The change that caused it stays, because a script without it got no planner workaround, and so wrong rows for more ordinary statements.
+A statement's type and tokens tell whether it returns rows, and for an EXECUTE those of its prepared statement. One that does runs as usual, so the view is gone.
 
 ## Cost
 

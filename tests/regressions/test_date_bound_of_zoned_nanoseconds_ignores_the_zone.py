@@ -1,6 +1,7 @@
 """A DATE bound means midnight in the session's zone, also beside pandas' zoned nanoseconds."""
 
 import datetime
+import os
 
 import duckdb
 import pandas as pd
@@ -49,10 +50,11 @@ PIVOT_QUERY = """FROM (PIVOT (SELECT day FROM {}.ns WHERE time < DATE '2026-06-1
 @pytest.fixture(scope="module")
 def schema(shared_cluster):
     with create_schema(shared_cluster) as schema, create_writer(shared_cluster) as writer:
+        writer.execute(f"CREATE TABLE {schema}.ns (time TIMESTAMPTZ_NS, day DATE)")
         for unit in ["ns", "us"]:
             times = pd.to_datetime(["2026-06-11 02:30:00Z"]).as_unit(unit)
             frame = pd.DataFrame({"time": times, "day": [datetime.date(2026, 6, 10)]})
-            writer.ingest(f"{schema}.{unit}", frame, "create")
+            writer.ingest(f"{schema}.{unit}", frame, "create_append")
         shared_cluster.seal()
         yield schema
 
@@ -85,6 +87,41 @@ def test_reader_refuses_the_cast(shared_cluster, schema, kind):
         assert list_missed_conditions(query, schema, "us", CONDITIONS) == []
         query("SET TimeZone = 'UTC'")
         assert query(QUERY.format(schema, "ns", CONDITIONS[0][0])) == [(0,)]
+
+
+def test_reader_refuses_a_statement_without_a_plan(shared_cluster, schema, tmp_path):
+    os.mkfifo(pipe := tmp_path / "days.csv")
+    condition = CONDITIONS[0][0]
+    with open_engine(shared_cluster, "reader") as query:
+        query(SET_ZONE)
+        for sql in [
+            PIVOT_QUERY.format(schema),
+            f"PREPARE counted AS {QUERY.format(schema, 'ns', condition)}; EXECUTE counted",
+            QUERY.format(schema, f"ns, read_csv('{pipe}')", condition),
+        ]:
+            with pytest.raises(duckdb.InvalidInputException, match="to TIMESTAMPTZ first"):
+                query(sql)
+        assert query(PIVOT_QUERY.format(schema).replace(".ns", ".us")) == [(1,)]
+        with pytest.raises(duckdb.BinderException, match="missing"):
+            query(f"SELECT time, missing FROM {schema}.ns")
+
+
+@pytest.mark.parametrize("threshold", ["1KiB", "1GiB"])
+def test_ingest_creates_nanoseconds_only_for_a_value_that_has_them(start_cluster, threshold):
+    cluster = start_cluster(f"--gateway-arg=--staging-threshold={threshold}")
+    zoned_type = pa.timestamp("ns", "UTC")
+    whole, precise = (pa.array([None, *[1000] * 5000, last], zoned_type) for last in (2000, 2001))
+    nested = pa.StructArray.from_arrays([whole], ["time"])
+    rows = pa.table({"whole": whole, "precise": precise, "nested": nested})
+    for mode in ["create", "replace"]:
+        cluster.ingest("scans", rows.to_reader(max_chunksize=1000), mode)
+        assert cluster.execute("SELECT column_type FROM (DESCRIBE scans)") == [
+            ("TIMESTAMP WITH TIME ZONE",),
+            ("TIMESTAMPTZ_NS",),
+            ('STRUCT("time" TIMESTAMP WITH TIME ZONE)',),
+        ]
+        sql = "SELECT epoch_ns(max(whole)), epoch_ns(max(precise)), count(nested.time) FROM scans"
+        assert cluster.execute(sql) == [(2000, 2001, 5001)]
 
 
 @pytest.mark.xfail(strict=True, raises=WrongOutcomeError, reason="no statement is checked there")

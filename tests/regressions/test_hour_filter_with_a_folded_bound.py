@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.regressions.outcome_support import WrongOutcomeError, check_one_of
+from tests.regressions.outcome_support import check_one_of
 from tests.regressions.planner_support import SERVERS, open_engine
 
 HOUR = "TIMESTAMPTZ '2025-11-02 04:00:00Z'"
@@ -28,7 +28,6 @@ def check_count(cluster, server, sql):
         check_one_of([query(f"{sql} LIMIT {limit}") for limit in range(1, 5)], [[(4,)]] * 4)
 
 
-@pytest.mark.xfail(strict=True, raises=WrongOutcomeError, reason="the bound counts as a column")
 def test_recurring_query_with_a_constant_column(scan_cluster):
     check_count(scan_cluster, "query_service", f"SELECT count(*) FROM {UNION} {FILTER} hour")
 
@@ -37,7 +36,6 @@ def test_constant_column_on_the_gateway(scan_cluster):
     check_count(scan_cluster, "gateway", f"SELECT count(*) FROM {UNION} {FILTER} hour")
 
 
-@pytest.mark.xfail(strict=True, raises=WrongOutcomeError, reason="OR counts as not constant")
 @pytest.mark.parametrize("server", SERVERS)
 def test_condition_with_a_deciding_constant(scan_cluster, server):
     bound = f"CASE WHEN NULL IS NULL OR is_even THEN {HOUR} ELSE time END"

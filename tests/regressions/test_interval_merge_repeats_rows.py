@@ -7,7 +7,7 @@ from tests.regressions.availability_support import EMBEDDED_CONFIG
 from tests.regressions.outcome_support import check_one_of
 
 
-@pytest.mark.parametrize("second_action", ["DELETE", "UPDATE SET stop_count = 5"])
+@pytest.mark.parametrize("second_action", ["DELETE", "UPDATE SET delay = '2 days'"])
 def test_result_matches_embedded_duckdb(shared_cluster, table_name, second_action):
     sql = f"""CREATE TABLE {table_name} (id BIGINT, delay INTERVAL, stop_count INTEGER);
         INSERT INTO {table_name} VALUES (1, '1 day', 0);

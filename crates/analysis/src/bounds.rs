@@ -85,6 +85,7 @@ fn may_become_constant(node: &Expression) -> bool {
     match (&node.kind, &*node.arguments) {
         (Kind::Column(_) | Kind::Unsupported(_), _) => false,
         (Kind::Case | Kind::Keyword("COALESCE"), [first, ..]) => may_become_constant(first),
+        (Kind::Infix("AND" | "OR"), arguments) => arguments.iter().any(may_become_constant),
         (_, arguments) => arguments.iter().all(may_become_constant),
     }
 }
@@ -98,13 +99,21 @@ impl Plan {
                 && node.data_type == DataType::TimestampTz
                 && !node.is_constant()
         };
+        // A filter that is pushed through a projection or a union gets its constants.
+        let mut has_constant_column = false;
+        self.relation.visit_operators(&mut |operator| {
+            if let Operator::UnionAll(columns) = operator {
+                let mut values = columns.iter().flat_map(|(_, values)| values);
+                has_constant_column |= values.any(may_become_constant);
+            }
+        });
         let is_bound = |node: &Expression| {
             let operands = &node.arguments;
             matches!(node.kind, Kind::Infix(_))
                 && operands
                     .iter()
                     .all(|item| item.data_type == DataType::TimestampTz)
-                && operands.iter().any(may_become_constant)
+                && (has_constant_column || operands.iter().any(may_become_constant))
                 && node.has_node(&is_truncation)
         };
         let mut is_found = false;

@@ -27,7 +27,7 @@ pub use self::prepared_queries::{PooledQuery, PreparedQueries};
 pub use self::reader_state::ReaderState;
 use crate::database::spill_limit::{SPILL_LIMIT_SETTING, SpillLimit};
 use crate::duckdb::{Connection, Instance, STREAMING_SETTING, convert_path};
-use crate::guard::planner_faults::WORKAROUND_SETTINGS;
+use crate::guard::planner_faults::{RuleSwitch, WORKAROUND_SETTINGS};
 use crate::guard::{Guard, SESSION_SETTINGS};
 use crate::writer::checkpoint_threads::{CheckpointThreads, THREADS_SETTING};
 use crate::writer::index_repair::{repair_indexes, repair_unstable_indexes};
@@ -47,6 +47,7 @@ pub struct Database {
     /// Has no database file, so casts on it never wait for a checkpoint or for storage.
     pub cast_instance: Instance,
     pub guard: Guard,
+    pub rule_switch: RuleSwitch,
     pub spill_limit: SpillLimit,
     pub memory_limit_bytes: u64,
     /// `None` if the database is read-only.
@@ -170,6 +171,7 @@ impl Database {
             Ok(Self {
                 writer: options.writer.as_ref().map(create_writer).transpose()?,
                 reader: ReaderState::default(),
+                rule_switch: RuleSwitch::new(&instance),
                 instance,
                 cast_instance,
                 guard,

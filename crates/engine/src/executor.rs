@@ -22,6 +22,7 @@ use crate::duckdb::{Connection, Parameters, QueryResult, StatementType, TypedNam
 use crate::executor::bulk_insert::{BulkInsert, restore_parameter_types};
 use crate::executor::variables::VariableCharge;
 use crate::guard::planner_faults::Workarounds;
+use crate::guard::suspected_faults::Fault;
 use crate::guard::{ApprovedStatement, Guard, mark_transaction_as_writing};
 use crate::interrupt::CallState;
 use crate::memory::memory_ceiling::{AllocationCheck, run_planning};
@@ -180,10 +181,19 @@ impl StatementExecutor {
     pub fn store_query(&mut self, table_sql: &str, query: &str) -> EngineResult<()> {
         let approved = &self.approve(query)?.approved;
         let connection = &self.connection;
-        let replacement = run_planning(|| {
-            (self.workarounds).apply(connection, approved, None, self.is_in_transaction)
+        let applied = run_planning(|| {
+            (self.workarounds).apply(
+                &self.database.rule_switch,
+                connection,
+                approved,
+                None,
+                self.is_in_transaction,
+            )
         })?;
-        let query = replacement.map_or(Ok(query.to_owned()), |statement| statement.get_text())?;
+        let query = applied
+            .replacement
+            .as_ref()
+            .map_or(Ok(query.to_owned()), |statement| statement.get_text())?;
         let allocation_check = (approved.catches_allocation_failures).then(AllocationCheck::start);
         let statement = connection.parse_one(&format!("CREATE TABLE {table_sql} AS {query}"))?;
         run_planning(|| connection.start(&statement, &Parameters::default()))?.drain()?;
@@ -321,17 +331,19 @@ impl StatementExecutor {
             approved.statement.get_type()? == StatementType::DUCKDB_V2_STATEMENT_TYPE_MULTI;
         let restore_types = |batch| restore_parameter_types(&self.caster, approved, batch);
         let parameters = parameters.map(restore_types).transpose()?;
-        let replacement = run_planning(|| {
+        let applied = run_planning(|| {
             (self.workarounds).apply(
+                &self.database.rule_switch,
                 &self.connection,
                 approved,
                 parameters.as_ref(),
                 self.is_in_transaction,
             )
         })?;
-        let statement = replacement.as_ref().unwrap_or(&approved.statement);
+        let statement = applied.replacement.as_ref().unwrap_or(&approved.statement);
         if let Some(batch) = &parameters
-            && replacement.is_none()
+            && applied.replacement.is_none()
+            && approved.repeated_key_check.is_none()
             && let Some(insert) =
                 BulkInsert::prepare(&self.connection, self.get_guard(), approved, batch)?
         {
@@ -371,13 +383,18 @@ impl StatementExecutor {
             };
             run_definition(&self.connection, defined_tables, || {
                 match &approved.partition_statement {
-                    Some(statement) => partition::execute(
-                        &self.connection,
-                        statement,
-                        &parameter_rows,
-                        &mut output,
-                    ),
+                    Some(statement) => {
+                        (parameter_rows.iter())
+                            .try_for_each(|row| self.check_keys(approved, row))?;
+                        partition::execute(
+                            &self.connection,
+                            statement,
+                            &parameter_rows,
+                            &mut output,
+                        )
+                    }
                     None => (parameter_rows.iter().enumerate()).try_for_each(|(index, row)| {
+                        self.check_keys(approved, row)?;
                         if let Some(update) = &approved.interval_update {
                             update.mark_rows(&self.connection, row, index == 0)?;
                         }
@@ -410,6 +427,15 @@ impl StatementExecutor {
         let (schema, batches) = output.rows.map(|rows| (rows.schema, rows.batches)).unzip();
         self.result = batches.map(|batches| OpenResult::Buffered(batches.into()));
         Ok((changed_row_count, schema))
+    }
+
+    fn check_keys(&self, approved: &ApprovedStatement, row: &Parameters) -> EngineResult<()> {
+        if let Some(check) = &approved.repeated_key_check
+            && check.run(&self.connection, row)?
+        {
+            (self.workarounds).add(&self.connection, Fault::UpdateInPlace)?;
+        }
+        Ok(())
     }
 
     /// Makes [`Self::fetch_batch`] return the rows of `result`.

@@ -7,6 +7,7 @@ import contextlib
 import itertools
 import json
 import re
+from collections.abc import Callable
 from typing import Any
 
 import duckdb
@@ -15,13 +16,23 @@ from pagelayer.files import is_readable_once
 from pagelayer.hidden_comparisons import hide_comparisons, hides_all_local_times, is_same_plan
 from pagelayer.optimizers import DUCKDB_VERSION, OptimizerSwitch
 from pagelayer.positional_joins import Node, check_positional_joins
+from pagelayer.time_macros import (
+    COMPOUND_INTERVAL_PATTERN,
+    MAX_OPERATOR_DEPTH,
+    OPERATOR_NAMES,
+    STRPTIME_NAMES,
+    check_operators,
+    format_operator_macro,
+    format_strptime_macro,
+    is_zoned_format_list,
+    may_misorder_interval,
+)
 from pagelayer.tokens import Tokens, quote_literal
 from pagelayer.zoned_times import (
     NANOSECOND_TYPE,
     ZONED_TYPES,
     check_zoned_casts,
     compares_truncated_column,
-    has_local_time,
     is_utc,
     list_parameter_values,
     list_zoned_constants,
@@ -35,11 +46,12 @@ PLANNED_STATEMENT_TYPES = {
     "UPDATE",
 }
 QUERY_STATEMENT_TYPES = ("CALL", "EXPLAIN", "SELECT")
-# The column names of a result without rows of its own.
-STATUS_COLUMN_NAMES = (["Count"], ["Success"])
+# A statement that DuckDB expands to several is a query unless it has one of them.
+WRITE_VERBS = ("alter", "copy", "create", "delete", "insert", "merge", "set", "update")
+PREPARED_SQL_QUERY = """SELECT statement FROM system.main.duckdb_prepared_statements()
+    WHERE system.main.lower(name) = ?"""
 # It has no effect, but makes DuckDB run the statement before it to its end, and store the rows.
 NO_OP_SQL = "DEALLOCATE __pagelayer_no_op"
-RESULT_VIEW_NAME = "__pagelayer_result"
 PLAN_QUERY = """SELECT system.main.current_setting('TimeZone'), system.main.json_serialize_plan(
     ?::VARCHAR, skip_null := true, skip_empty := true, skip_default := true)"""
 OPTIMIZED_PLAN_QUERY = "SELECT system.main.json_serialize_plan(?::VARCHAR, optimize := true)"
@@ -89,9 +101,13 @@ DEFINITIONS_QUERY = """
     UNION ALL SELECT type_name, logical_type FROM system.main.duckdb_types() WHERE NOT internal
     UNION ALL SELECT table_name, sql FROM system.main.duckdb_tables()
         WHERE system.main.contains(sql, 'GENERATED')
+    UNION ALL SELECT name, statement FROM system.main.duckdb_prepared_statements()
 """
+ZONED_NANOSECOND_COLUMNS_QUERY = """SELECT table_name, column_name FROM system.main.duckdb_columns()
+    WHERE system.main.contains(data_type, 'TIMESTAMPTZ_NS')"""
 # The words of which a cast to a date or to a time without a zone needs one.
 TIME_CAST_PATTERN = re.compile(r"\b(date|datetime|timestamp(_\w+)?|timestamptz_ns|cast_to_type)\b")
+ROW_NUMBER_PATTERN = re.compile("row_number")
 TRUNCATION_PATTERN = re.compile("date_?trunc")
 
 DATE_PART_NAMES = ("date_part", "datepart")
@@ -144,32 +160,42 @@ class StatementExecutor:
         has_rows = False
         for index, statement in enumerate(statements):
             is_last = index == len(statements) - 1
-            is_query = statement.type.name in QUERY_STATEMENT_TYPES
+            returns_rows = len(statements) > 1 and self._returns_rows(statement)
+            if statement.type.name == "PRAGMA" and (has_rows or not is_last):
+                # Only its execution shows whether it has rows, and then it has no effect.
+                relation = self._connection.sql(statement)
+                if relation is None or relation.columns == ["Success"]:
+                    continue
+                returns_rows = True
             values = parameters if is_last else None
             self._reset_workarounds()
             with contextlib.ExitStack() as stack:
                 statement = self._apply_workarounds(stack, statement, values)
-                if has_rows and not is_query:
-                    self._execute_after_result(statement, values)
+                if has_rows and not returns_rows:
+                    self._fetch_rows(statement, values)
                 elif is_last:
                     self._connection.execute(statement, values)
                 else:
-                    result = self._connection.execute(f"{statement.query}\n;{NO_OP_SQL}")
-                    names = [column[0] for column in result.description or []]
-                    has_rows = is_query or names not in STATUS_COLUMN_NAMES
+                    self._connection.execute(f"{statement.query}\n;{NO_OP_SQL}")
+            has_rows |= returns_rows
         return self._connection
 
-    def _execute_after_result(self, statement: duckdb.Statement, parameters: object) -> None:
-        """Replaces the connection's result only if `statement` returns rows."""
-        relation = self._connection.sql(statement, params=parameters)
-        if relation is not None and relation.columns not in STATUS_COLUMN_NAMES:
-            self._connection.register(RESULT_VIEW_NAME, relation)
-            try:
-                self._connection.execute(f"FROM temp.main.{RESULT_VIEW_NAME};{NO_OP_SQL}")
-            finally:
-                self._connection.unregister(RESULT_VIEW_NAME)
+    def _returns_rows(self, statement: duckdb.Statement) -> bool:
+        type_name, tokens = statement.type.name, Tokens(statement.query)
+        if type_name == "EXECUTE":
+            rows = self._fetch_rows(PREPARED_SQL_QUERY, [tokens.get_word(1).strip('"')])
+            return any(
+                self._returns_rows(*self._connection.extract_statements(*row)) for row in rows
+            )
+        words = {token.word for token in tokens.items if token.depth == 0}
+        if type_name == "COPY":
+            return any(token.word in ("return_files", "return_stats") for token in tokens.items)
+        is_pivot = type_name == "MULTI" and words.isdisjoint(WRITE_VERBS)
+        return type_name in QUERY_STATEMENT_TYPES or is_pivot or "returning" in words
 
-    def _fetch_rows(self, sql: str, parameters: object = None) -> list[tuple[Any, ...]]:
+    def _fetch_rows(
+        self, sql: str | duckdb.Statement, parameters: object = None
+    ) -> list[tuple[Any, ...]]:
         """Unlike `connection.execute`, it keeps the stored result of an earlier statement."""
         relation = self._connection.sql(sql, params=parameters)
         return [] if relation is None else relation.fetchall()
@@ -189,10 +215,15 @@ class StatementExecutor:
             return statement
         can_plan = not names_pipe(sql, parameters)
         time_zone, nodes = self._list_bound_nodes(sql if can_plan else "")
+        literal_sql, literal_nodes = sql, nodes
+        # A plan lacks the values of parameters and their casts, and without them there may be none.
+        has_values = isinstance(parameters, list | tuple | dict) and bool(parameters)
+        if can_plan and has_values and (nodes is None or any(map(may_depend_on_parameter, nodes))):
+            literal_sql = self._inline_parameters(sql, parameters, max_item_count=1)
+            literal_nodes = self._list_bound_nodes(literal_sql)[1] or nodes
         must_disable_pushdown = must_disable_rewriter = False
         if not is_utc(time_zone):
-            if can_plan:
-                self._check_zoned_casts(sql, parameters, nodes, time_zone)
+            self._check_zoned_casts(sql, parameters, literal_nodes, time_zone, can_plan)
             must_disable_rewriter = self._may_have_wrong_range(sql, parameters, nodes, can_plan)
         if self._may_extract_from_nanoseconds(nodes):
             must_disable_pushdown = not self._try_date_part_macro(sql, has_plan=nodes is not None)
@@ -204,6 +235,12 @@ class StatementExecutor:
                 statement, sql = replacement, replacement.query
             else:
                 must_disable_pushdown = True
+        if (
+            is_joined_row_number(literal_nodes)
+            if literal_nodes
+            else self._may_reach_text(sql, ROW_NUMBER_PATTERN)
+        ):
+            stack.enter_context(self._optimizer_switch.disable(["top_n_window_elimination"]))
         if must_disable_rewriter:
             stack.enter_context(self._optimizer_switch.disable(["expression_rewriter"]))
         if must_disable_pushdown:
@@ -212,6 +249,7 @@ class StatementExecutor:
         if nodes is None or any(node.get("join_type") in ("SEMI", "ANTI") for node in nodes):
             operators = self._list_operators(sql, parameters) if can_plan else None
         check_positional_joins(nodes, operators or [])
+        self._replace_time_functions(literal_sql, literal_nodes)
         if self._may_have_complex_semi_join(sql, operators):
             query = "SELECT system.main.current_setting('nested_loop_join_threshold')"
             [(threshold,)] = self._fetch_rows(query)
@@ -262,17 +300,19 @@ class StatementExecutor:
 
     def _may_reach_text(self, sql: str, pattern: re.Pattern[str]) -> bool:
         """Whether `sql`, or a definition that it may use, matches `pattern` in lowercase."""
+        texts = self._list_reached_texts(sql)
+        return any(pattern.search(text) or COMPUTED_SOURCE_PATTERN.search(text) for text in texts)
+
+    def _list_reached_texts(self, sql: str) -> list[str]:
+        """Returns `sql` and the definitions that it may use, in lowercase."""
         definitions = self._fetch_rows(DEFINITIONS_QUERY)
-        texts = [sql]
-        while texts:
-            text = texts.pop().lower()
-            if pattern.search(text) or COMPUTED_SOURCE_PATTERN.search(text):
-                return True
+        texts = [sql.lower()]
+        for text in texts:
             # A name with a quote is escaped in `text`.
             flags = [re.split("['\"]", name.lower())[0] in text for name, _ in definitions]
-            texts += [definition for _, definition in itertools.compress(definitions, flags)]
+            texts += [body.lower() for _, body in itertools.compress(definitions, flags)]
             definitions = [item for item, flag in zip(definitions, flags, strict=True) if not flag]
-        return False
+        return texts
 
     def _list_bound_nodes(self, sql: str) -> tuple[str, list[Node] | None]:
         """Returns the time zone, and each object in the unoptimized plan, if DuckDB gives one."""
@@ -307,21 +347,46 @@ class StatementExecutor:
         return not self._fetch_rows(QUALIFIED_DATE_PART_QUERY, [sql])
 
     def _check_zoned_casts(
-        self, sql: str, parameters: object, nodes: list[Node] | None, time_zone: str
+        self, sql: str, parameters: object, nodes: list[Node] | None, time_zone: str, can_plan: bool
     ) -> None:
-        """The plan `nodes` lacks the casts of parameters, so it is made again with their types."""
         check_zoned_casts(nodes or [], time_zone)
-        if nodes is not None and not any(node.get("id") == NANOSECOND_TYPE for node in nodes):
-            return
-        insertions = []
-        for (start, end), value in list_parameter_values(sql, parameters):
-            # As a literal does, a string takes the type of what it is compared with.
-            if has_local_time(value) or (nodes is None and not isinstance(value, str | None)):
-                [(type_name,)] = self._fetch_rows("SELECT system.main.typeof(?)", [value])
-                insertions += [((start, start), " CAST("), ((end, end), f" AS {type_name}) ")]
-        if insertions:
-            typed_nodes = self._list_bound_nodes(Tokens(sql).replace_spans(insertions))[1]
-            check_zoned_casts(typed_nodes or [], time_zone)
+        if nodes is None and (column := self._find_zoned_nanoseconds(sql)):
+            if can_plan and "pivot" not in sql.lower():
+                # It raises the error of an invalid statement.
+                self._fetch_rows(f"EXPLAIN\n{sql}", parameters)
+            raise duckdb.InvalidInputException(
+                f"Invalid Input Error: DuckDB gives no plan that shows whether it would convert "
+                f"{column} in UTC, not in the time zone {time_zone}: cast it to TIMESTAMPTZ first, "
+                "in a temporary table, or use no PIVOT without IN, pipe, DataFrame or EXECUTE"
+            )
+
+    def _find_zoned_nanoseconds(self, sql: str) -> str | None:
+        """Describes a value of the type TIMESTAMPTZ_NS that `sql` may name."""
+        columns = self._fetch_rows(ZONED_NANOSECOND_COLUMNS_QUERY)
+        texts = self._list_reached_texts(sql) if columns else [sql.lower()]
+        for table, column in columns:
+            patterns = [rf"(?<!\w){re.escape(name.lower())}(?!\w)" for name in (table, column)]
+            if all(any(re.search(pattern, text) for text in texts) for pattern in patterns):
+                return f"the TIMESTAMPTZ_NS column {table}.{column}"
+        return "a TIMESTAMPTZ_NS" if any("timestamptz_ns" in text for text in texts) else None
+
+    def _replace_time_functions(self, sql: str, nodes: list[Node] | None) -> None:
+        if any(map(is_zoned_format_list, nodes)) if nodes else "strptime" in sql.lower():
+            self._add_macros(STRPTIME_NAMES, format_strptime_macro)
+        if COMPOUND_INTERVAL_PATTERN.search(sql) or any(map(may_misorder_interval, nodes or [])):
+            # Without a plan, all operators count as one chain.
+            words = [token.word for token in Tokens(sql).items]
+            if nodes:
+                check_operators(nodes)
+            if nodes or sum(map(words.count, OPERATOR_NAMES)) <= MAX_OPERATOR_DEPTH:
+                self._add_macros(OPERATOR_NAMES, format_operator_macro)
+
+    def _add_macros(self, names: tuple[str, ...], format_macro: Callable[[str], str]) -> None:
+        # It would hide a user's macro. DuckDB does not plan to drop its own function.
+        if not any(self._list_bound_nodes(f'DROP MACRO "{name}"')[1] for name in names):
+            for name in names:
+                self._reset_statements.append(f'DROP MACRO IF EXISTS temp.main."{name}"')
+                self._fetch_rows(f'CREATE TEMP MACRO "{name}"{format_macro(name)}')
 
     def _may_have_wrong_range(
         self, sql: str, parameters: object, nodes: list[Node] | None, can_plan: bool
@@ -367,10 +432,14 @@ class StatementExecutor:
             times += [time for text in texts for time in TIME_LITERAL_PATTERN.findall(text)]
         return times
 
-    def _inline_parameters(self, sql: str, parameters: object) -> str:
+    def _inline_parameters(
+        self, sql: str, parameters: object, max_item_count: int | None = None
+    ) -> str:
         """Returns `sql` with a constant for each parameter, to be planned but never executed."""
         replacements = []
         for span, value in list_parameter_values(sql, parameters):
+            if isinstance(value, list):
+                value = value[:max_item_count]
             if isinstance(value, str):
                 literal = quote_literal(value)
             elif isinstance(value, int | None):
@@ -502,6 +571,18 @@ def is_unprotected_nanosecond_part(node: Node) -> bool:
         return False
     value = node["children"][-1].get("case_checks", [{}])[0].get("then_expr", {})
     return bool(value.get("qname", {}).get("path") != ["system", "main", "list_aggregate"])
+
+
+def may_depend_on_parameter(node: Node) -> bool:
+    return node.get("id") == NANOSECOND_TYPE or may_misorder_interval(node)
+
+
+def is_joined_row_number(nodes: list[Node]) -> bool:
+    """The rule for a filter on it can return the join key for another column."""
+    types = {str(node.get("type")) for node in nodes}
+    return "WINDOW_ROW_NUMBER" in types and any(
+        name.endswith(("_JOIN", "_CROSS_PRODUCT")) for name in types
+    )
 
 
 def is_complex_semi_join(details: Node) -> bool:

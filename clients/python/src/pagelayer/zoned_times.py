@@ -61,17 +61,6 @@ def check_zoned_casts(nodes: list[Node], time_zone: str) -> None:
                 )
 
 
-def has_local_time(value: object) -> bool:
-    """Whether the parameter `value` is or contains a date, or a time without a zone."""
-    if isinstance(value, dict):
-        return any(map(has_local_time, value.values()))
-    if isinstance(value, list | tuple):
-        return any(map(has_local_time, value))
-    if isinstance(value, datetime.datetime):
-        return value.tzinfo is None
-    return isinstance(value, datetime.date | duckdb.Value) or hasattr(value, "dtype")
-
-
 def list_parameter_values(sql: str, parameters: object) -> list[tuple[tuple[int, int], object]]:
     """Returns the span of each parameter marker in `sql` that has a value, with that value."""
     if isinstance(parameters, list | tuple):

@@ -24,6 +24,7 @@ impl Database {
         let limits = ["memory_limit", SPILL_LIMIT_SETTING];
         lock_instance(&instance, &[&SESSION_SETTINGS[..], &limits].concat())?;
         Ok(Self {
+            rule_switch: super::RuleSwitch::new(&instance),
             cast_instance: instance.clone(),
             instance,
             guard,

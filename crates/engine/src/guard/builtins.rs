@@ -100,6 +100,23 @@ pub const GENERATING_FUNCTIONS: &[&str] = &[
     "rpad",
 ];
 
+pub const STRPTIME_NAMES: [&str; 2] = ["strptime", "try_strptime"];
+
+/// The words of which an interval with months or days needs one, unless it is a difference of times.
+pub const INTERVAL_WORDS: &[&str] = &[
+    "age",
+    "getvariable",
+    "interval",
+    "to_centuries",
+    "to_days",
+    "to_decades",
+    "to_millennia",
+    "to_months",
+    "to_quarters",
+    "to_weeks",
+    "to_years",
+];
+
 pub const SEQUENCE_FUNCTIONS: &[&str] = &["currval", "nextval", "setval"];
 
 /// The functions that the binder looks up by name for `a[i]`, `a[i:j]`, `a.b`, `a -> b` and `[a]`.

@@ -12,16 +12,21 @@ use crate::sql::TokenCursor;
 
 /// It is on every search path.
 const DEFAULT_SCHEMA: &str = "main";
-/// A table's name reaches these words of its generated columns, which may trigger a planner fault.
-const GENERATED_COLUMN_WORDS: [&str; 10] = [
+/// A table's name reaches these words of its columns, which may trigger a planner fault.
+const COLUMN_WORDS: [&str; 15] = [
     "date",
     "date_part",
     "date_trunc",
     "datepart",
     "datetrunc",
     "extract",
+    "interval",
+    "strptime",
     "timestamp",
+    "try_strptime",
     COARSE_TIME_CAST,
+    COMPOUND_INTERVAL,
+    OPEN_ADDITION,
     QUALIFIED_DATE_PART,
     TIMESTAMP_CAST,
 ];
@@ -79,6 +84,8 @@ impl Scanner {
             UNION ALL SELECT 'trigger', schema_name, table_name, sql, false FROM system.main.duckdb_triggers()
             UNION ALL SELECT 'table', schema_name, table_name, sql, false FROM system.main.duckdb_tables()
                 WHERE system.main.contains(sql, 'GENERATED ALWAYS')
+            UNION ALL SELECT 'table', schema_name, table_name, 'INTERVAL', false FROM system.main.duckdb_tables()
+                WHERE system.main.contains(sql, 'INTERVAL')
             UNION ALL SELECT 'type', schema_name, type_name, 'DATE', false FROM system.main.duckdb_types()
                 WHERE NOT internal AND system.main.regexp_matches(logical_type, '^(DATE|TIMESTAMP)')
             UNION ALL SELECT function_type, schema_name, function_name, macro_definition, internal
@@ -186,8 +193,7 @@ impl Scanner {
                 (key, Some(Reference::ComputedTable))
             }
             "table" => {
-                let words =
-                    (GENERATED_COLUMN_WORDS.into_iter()).filter(|word| references.has_word(word));
+                let words = (COLUMN_WORDS.into_iter()).filter(|word| references.has_word(word));
                 let keywords = words.map(|word| Reference::Keyword(word.to_owned()));
                 let keywords = BTreeSet::from_iter(keywords);
                 // The target of an UPDATE, DELETE or MERGE is no `Reference::Name`.

@@ -20,6 +20,7 @@ mod definition;
 mod expansion;
 mod foreign_keys;
 mod index_types;
+mod joined_updates;
 mod literals;
 mod macros;
 mod plan;
@@ -51,7 +52,7 @@ use self::seed::{SEED_FUNCTION, check_seed_calls, create_seed_error};
 pub use self::syntax::{check_spelling, get_control_kind, normalize_name};
 use crate::duckdb::StatementType::*;
 use crate::duckdb::{Connection, Signature, Statement};
-use crate::guard::suspected_faults::{Fault, SuspectedFaults, phrases};
+use crate::guard::suspected_faults::{Fault, IntervalSource, SuspectedFaults, phrases};
 use crate::sql::TokenCursor;
 use crate::writer::equal_intervals::{
     IntervalUpdate, has_only_other_checks, has_referenced_table, list_stored_columns,
@@ -59,6 +60,7 @@ use crate::writer::equal_intervals::{
 use crate::writer::index_records::check_unique_indexes;
 use crate::writer::new_views::ViewChange;
 use crate::writer::partition::{self, PartitionStatement, Rewrite};
+use crate::writer::repeated_keys::RepeatedKeyCheck;
 
 const SERIALIZING_FUNCTIONS: &[&str] = &["json_serialize_sql", "json_serialize_plan"];
 
@@ -83,6 +85,7 @@ pub struct ApprovedStatement {
     pub view_change: Option<ViewChange>,
     pub suspected_faults: Option<SuspectedFaults>,
     pub interval_update: Option<IntervalUpdate>,
+    pub repeated_key_check: Option<RepeatedKeyCheck>,
     /// It may update an INTERVAL, and needs no `interval_update` if it deletes and inserts its rows.
     must_reinsert_rows: bool,
     /// It calls a function that returns a failed allocation as its value.
@@ -124,11 +127,12 @@ impl ApprovedStatement {
 
     /// Approves `sql`, which must differ only in literal rows. `None` if it needs its own analysis.
     pub fn substitute(&self, connection: &Connection, sql: &str) -> Option<Self> {
-        // The last two belong to a trigger's statement.
+        // The last three belong to a trigger's statement.
         if self.partition_statement.is_some()
             || self.names_sequence_function
             || self.suspected_faults.is_some()
             || self.interval_update.is_some()
+            || self.repeated_key_check.is_some()
         {
             return None;
         }
@@ -142,6 +146,7 @@ impl ApprovedStatement {
             view_change: None,
             suspected_faults: None,
             interval_update: None,
+            repeated_key_check: None,
             must_reinsert_rows: false,
             catches_allocation_failures: false,
             has_planned_types: true,
@@ -205,6 +210,7 @@ impl Guard {
             view_change: None,
             suspected_faults: None,
             interval_update: None,
+            repeated_key_check: None,
             must_reinsert_rows: false,
             catches_allocation_failures: false,
             has_planned_types: true,
@@ -243,7 +249,7 @@ impl Guard {
         let planned = TokenCursor::new(connection, short_sql.as_deref().unwrap_or(planned_sql))?;
         let references = self.scan(connection, &planned)?;
         references.check_is_allowed()?;
-        let reached = self.expand(connection, &references)?;
+        let mut reached = self.expand(connection, &references)?;
         if reached.calls_any(&[SEED_FUNCTION]) {
             let mut others = references.clone();
             others.0.remove(&Reference::Call(SEED_FUNCTION.to_owned()));
@@ -268,7 +274,10 @@ impl Guard {
         if needs_rollback {
             connection.run("ROLLBACK")?;
         }
-        result?;
+        reached.0.extend(result?);
+        if let Some(check) = RepeatedKeyCheck::create_for_upsert(connection, &cursor)? {
+            approved.repeated_key_check = Some(check);
+        }
 
         approved.catches_allocation_failures = reached.calls_any(SERIALIZING_FUNCTIONS);
         let analysis = &mut approved.analysis;
@@ -276,8 +285,9 @@ impl Guard {
         // An index must not bind a workaround's temporary macro.
         let runs_query = analysis.kind != StatementKind::Definition
             || (cursor.is_at(0, &["create"]) && cursor.is_at(cursor.find_object_type(), &["type"]));
-        if runs_query && (reads_tables || approved.catches_allocation_failures) {
-            approved.suspected_faults = self.list_suspected_faults(planned.sql, &reached);
+        if runs_query {
+            approved.suspected_faults =
+                self.list_suspected_faults(planned.sql, &reached, reads_tables);
         }
         if approved.must_reinsert_rows {
             let suspected = (approved.suspected_faults).get_or_insert_with(|| SuspectedFaults {
@@ -285,7 +295,7 @@ impl Guard {
                 sql: (!approved.names_sequence_function).then(|| planned.sql.to_owned()),
                 zoned_type_pattern: None,
             });
-            suspected.faults.push(Fault::EqualInterval);
+            suspected.faults.push(Fault::UpdateInPlace);
         }
         // A second write is that of a WITH clause or of a trigger.
         let has_one_write = analysis.written_tables.len() == 1 && !analysis.repeats_write;
@@ -320,7 +330,12 @@ impl Guard {
         Ok(approved)
     }
 
-    fn list_suspected_faults(&self, sql: &str, reached: &References) -> Option<SuspectedFaults> {
+    fn list_suspected_faults(
+        &self,
+        sql: &str,
+        reached: &References,
+        reads_tables: bool,
+    ) -> Option<SuspectedFaults> {
         let has_any = |words: &[&str]| words.iter().any(|word| reached.has_word(word));
         let calls_date_part = has_any(&["extract", "date_part", "datepart"]);
         // The workaround would hide a user's macro.
@@ -328,7 +343,7 @@ impl Guard {
             calls_date_part && (self.has_macro("date_part") || self.has_macro("datepart"));
         let calls_serializer =
             reached.calls_any(&["json_serialize_sql"]) && !self.has_macro("json_serialize_sql");
-        let faults = [
+        let scan_faults = [
             has_any(&["semi", "anti"]).then_some(Fault::SemiJoin),
             (calls_date_part && !has_date_part_macro).then_some(Fault::NanosecondPart),
             (has_date_part_macro || has_any(&[phrases::QUALIFIED_DATE_PART]))
@@ -344,14 +359,31 @@ impl Guard {
                 "timestamp_us",
             ])
             .then_some(Fault::ZonedCast),
+            has_any(&["row_number"]).then_some(Fault::JoinedRowNumber),
+        ];
+        let can_replace = |names: [&str; 2]| !names.iter().any(|name| self.has_macro(name));
+        let interval_fault = (has_any(&[phrases::COMPOUND_INTERVAL])
+            .then_some(IntervalSource::Text))
+        .or(has_any(INTERVAL_WORDS).then_some(IntervalSource::Plan))
+        .or(has_any(&["?", "$"]).then_some(IntervalSource::Parameter))
+        .map(Fault::IntervalOrder);
+        let value_faults = [
+            (has_any(&STRPTIME_NAMES) && can_replace(STRPTIME_NAMES)).then_some(Fault::FormatList),
+            interval_fault
+                .filter(|_| has_any(&[phrases::OPEN_ADDITION]) && can_replace(["+", "-"])),
             calls_serializer.then_some(Fault::CaughtAllocation),
             has_any(&[phrases::QUALIFIED_SERIALIZER]).then_some(Fault::UnprotectedCaughtAllocation),
         ];
-        let faults = Vec::from_iter(faults.into_iter().flatten());
+        let faults = scan_faults.into_iter().filter(|_| reads_tables);
+        let faults = Vec::from_iter(faults.chain(value_faults).flatten());
         (!faults.is_empty()).then(|| SuspectedFaults {
             faults,
             sql: Some(sql.to_owned()),
-            zoned_type_pattern: match has_any(&[phrases::COARSE_TIME_CAST]) {
+            zoned_type_pattern: match has_any(&[
+                phrases::COARSE_TIME_CAST,
+                "date_trunc",
+                "datetrunc",
+            ]) {
                 true => Some("TIMESTAMP WITH TIME ZONE|TIMESTAMPTZ"),
                 false => has_any(&[phrases::TIMESTAMP_CAST]).then_some("TIMESTAMPTZ_NS"),
             },
@@ -418,6 +450,7 @@ impl Guard {
             view_change: None,
             suspected_faults: explained.suspected_faults,
             interval_update: None,
+            repeated_key_check: None,
             must_reinsert_rows: false,
             catches_allocation_failures: false,
             has_planned_types: true,
@@ -425,6 +458,7 @@ impl Guard {
     }
 
     /// Binds the statement in `cursor`, which stands for `approved.statement`, and completes `approved`.
+    /// Returns the word for a type of its plan that may trigger a fault.
     fn analyze(
         &self,
         connection: &Connection,
@@ -432,7 +466,7 @@ impl Guard {
         is_rewritten: bool,
         references: &References,
         approved: &mut ApprovedStatement,
-    ) -> EngineResult<()> {
+    ) -> EngineResult<Option<Reference>> {
         let reached = self.expand(connection, references)?;
         if reached.has(&Reference::ComputedQuery) || reached.has(&Reference::ComputedTable) {
             self.check_definitions(connection, references, &reached)?;
@@ -496,6 +530,9 @@ impl Guard {
         let alters_type = cursor.is_at(0, &["alter", "table"]) && references.has_word("type");
         approved.has_planned_types = inspector.has_plan && !alters_type;
         avoid_equal_intervals(cursor, &reached, &mut inspector, approved)?;
+        if reached.has_word(phrases::JOINED_UPDATE) {
+            approved.repeated_key_check = self.create_join_check(cursor, &inspector, approved)?;
+        }
         let is_query = inspector.analysis.kind == StatementKind::Query;
         let has_plan_hash = inspector.has_plan && !is_query;
         if (!is_query || inspector.analysis.sets_sequences)
@@ -504,8 +541,9 @@ impl Guard {
         {
             inspector.analysis.binding_hash = hash;
         }
+        let word = (inspector.has_interval_type).then(|| Reference::Keyword("interval".to_owned()));
         approved.analysis = inspector.finish()?;
-        Ok(())
+        Ok(word)
     }
 
     /// Whether the rows of the statement in `cursor` can depend on a `nextval` that the binder evaluates.

@@ -22,6 +22,7 @@ use crate::writer::equal_intervals::{
 };
 use crate::writer::new_views::ViewChange;
 use crate::writer::partition;
+use crate::writer::repeated_keys::Update;
 
 pub fn get_text<'a>(value: &'a Value, key: &str) -> &'a str {
     value[key].as_str().unwrap_or_default()
@@ -79,6 +80,9 @@ pub struct Inspector<'a> {
     pub returning_tables: Vec<TableName>,
     /// Those that the plan updates in place.
     pub interval_columns: Vec<IntervalColumn>,
+    /// Those in place.
+    pub updates: Vec<Update>,
+    pub has_interval_type: bool,
     /// Also in a trigger.
     pub has_several_matched_actions: bool,
 }
@@ -100,6 +104,8 @@ impl<'a> Inspector<'a> {
             late_scanned_table: None,
             returning_tables: Vec::new(),
             interval_columns: Vec::new(),
+            updates: Vec::new(),
+            has_interval_type: false,
             has_several_matched_actions: false,
         }
     }
@@ -155,6 +161,7 @@ impl<'a> Inspector<'a> {
                 .iter()
                 .try_for_each(|item| self.visit(item));
         };
+        self.has_interval_type |= value["id"] == "INTERVAL";
         if let Some(info) = fields.get("sequence_create_info") {
             self.analysis.uses_sequences = true;
             (self.references.0).insert(Reference::Sequence(get_path(info).join(".")));
@@ -236,6 +243,7 @@ impl<'a> Inspector<'a> {
                 || crate::writer::replay::may_extend_structs(self.connection, node)?;
         self.analysis.updates_in_place |=
             crate::catalog::list_updated_columns(node).next().is_some();
+        self.updates.extend(Update::from_operator(node));
         self.interval_columns.extend(list_planned_columns(node));
         self.has_several_matched_actions |= has_several_matched_actions(node);
         let mut path = get_path(&node["table_info"]);

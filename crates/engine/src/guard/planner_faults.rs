@@ -2,26 +2,34 @@
 //! bearable cost. A statement whose bound plan has a trigger runs with a change to its connection.
 
 mod bound_plan;
+mod time_functions;
+mod top_rows;
 mod zoned_casts;
 
+use std::cell::RefCell;
 use std::collections::BTreeSet;
 
 use arrow::array::RecordBatch;
+use arrow::datatypes::DataType;
 use pagelayer_engine_protocol::types::*;
 use serde_json::Value;
 
 use self::bound_plan::{BoundPlan, Planner};
+use self::time_functions::*;
+pub use self::top_rows::RuleSwitch;
+use self::top_rows::{DisabledRule, OPTIMIZERS_SETTING, numbers_joined_rows};
 use self::zoned_casts::{hide_comparisons, is_same_plan, list_faulty_comparisons};
-use crate::catalog::{get_items, get_type, visit_nodes};
+use crate::catalog::{get_items, get_type, parse_json, visit_nodes};
 use crate::duckdb::StatementType::DUCKDB_V2_STATEMENT_TYPE_MULTI;
 use crate::duckdb::{Connection, Statement};
 use crate::guard::ApprovedStatement;
-use crate::guard::suspected_faults::Fault;
+use crate::guard::suspected_faults::{Fault, IntervalSource};
 use crate::sql::TokenCursor;
 use crate::writer::replay::updates_interval_in_place;
 
 /// The guard denies them to clients.
-pub const WORKAROUND_SETTINGS: [&str; 3] = [
+pub const WORKAROUND_SETTINGS: [&str; 4] = [
+    OPTIMIZERS_SETTING,
     "debug_force_update_to_del_and_insert",
     "enable_optimizer",
     "nested_loop_join_threshold",
@@ -31,8 +39,11 @@ const MAX_NULL_COLUMN_COUNT: usize = 1000;
 const MAX_PIVOT_COUNT: usize = 16;
 
 impl Fault {
-    fn get_workaround_sql(self) -> EngineResult<&'static str> {
-        Ok(match self {
+    fn get_workaround_sql(self) -> EngineResult<String> {
+        let sql = match self {
+            Self::JoinedRowNumber => unreachable!("its workaround changes no connection"),
+            Self::FormatList => &format_strptime_macros(),
+            Self::IntervalOrder(_) => &format_operator_macros(),
             Self::SemiJoin => "SET SESSION nested_loop_join_threshold = 9223372036854775807",
             // The aggregate returns its only input, without statistics.
             Self::NanosecondPart => {
@@ -43,7 +54,7 @@ impl Fault {
             }
             // `disabled_optimizers` would apply to all connections.
             Self::ZonedCast | Self::UnprotectedNanosecondPart => "SET SESSION enable_optimizer = false",
-            Self::EqualInterval => "SET SESSION debug_force_update_to_del_and_insert = true",
+            Self::UpdateInPlace => "SET SESSION debug_force_update_to_del_and_insert = true",
             // Without the casts, the arguments would lose their names.
             Self::CaughtAllocation => {
                 r#"CREATE OR REPLACE TEMP MACRO json_serialize_sql(sql,
@@ -62,17 +73,25 @@ impl Fault {
                     "json_serialize_sql() with the qualifier `system` could return a failed allocation as its value: omit the qualifier",
                 ));
             }
-        })
+        };
+        Ok(sql.to_owned())
     }
 
     fn get_reset_sql(self) -> &'static str {
         match self {
+            Self::JoinedRowNumber => unreachable!("its workaround changes no connection"),
+            Self::FormatList => {
+                "DROP MACRO IF EXISTS temp.main.strptime; DROP MACRO IF EXISTS temp.main.try_strptime"
+            }
+            Self::IntervalOrder(_) => {
+                r#"DROP MACRO IF EXISTS temp.main."+"; DROP MACRO IF EXISTS temp.main."-""#
+            }
             Self::SemiJoin => "RESET SESSION nested_loop_join_threshold",
             Self::NanosecondPart => {
                 "DROP MACRO IF EXISTS temp.main.datepart; DROP MACRO IF EXISTS temp.main.date_part"
             }
             Self::ZonedCast | Self::UnprotectedNanosecondPart => "RESET SESSION enable_optimizer",
-            Self::EqualInterval => "RESET SESSION debug_force_update_to_del_and_insert",
+            Self::UpdateInPlace => "RESET SESSION debug_force_update_to_del_and_insert",
             Self::CaughtAllocation | Self::UnprotectedCaughtAllocation => {
                 "DROP MACRO IF EXISTS temp.main.json_serialize_sql"
             }
@@ -82,21 +101,34 @@ impl Fault {
 
 /// The workarounds that are in effect on one connection.
 #[derive(Default)]
-pub struct Workarounds(BTreeSet<Fault>);
+pub struct Workarounds(RefCell<BTreeSet<Fault>>);
+
+/// Keep it until the statement has been planned.
+#[derive(Default)]
+pub struct AppliedWorkarounds<'a> {
+    /// Runs instead of the approved statement.
+    pub replacement: Option<Statement>,
+    disabled_rule: Option<DisabledRule<'a>>,
+}
 
 impl Workarounds {
-    /// Returns the statement to run instead of the approved one, if there is one.
-    pub fn apply(
-        &mut self,
+    pub fn apply<'a>(
+        &self,
+        rule_switch: &'a RuleSwitch,
         connection: &Connection,
         approved: &ApprovedStatement,
         parameters: Option<&RecordBatch>,
         is_in_transaction: bool,
-    ) -> EngineResult<Option<Statement>> {
+    ) -> EngineResult<AppliedWorkarounds<'a>> {
+        let mut applied = AppliedWorkarounds::default();
         let Some(suspected) = &approved.suspected_faults else {
-            return Ok(None);
+            return Ok(applied);
         };
         let mut faults = suspected.faults.clone();
+        faults.retain(|fault| {
+            *fault != Fault::IntervalOrder(IntervalSource::Parameter)
+                || has_interval_parameter(approved, parameters)
+        });
         let zone_sql =
             "SELECT 1 WHERE system.main.current_setting('TimeZone') IN ('UTC', 'Etc/UTC')";
         if faults.contains(&Fault::ZonedCast) && connection.has_rows(zone_sql, &[])? {
@@ -119,9 +151,48 @@ impl Workarounds {
             Some(sql) if needs_plan => planner.plan_statement(sql)?,
             _ => None,
         };
-        let mut replacement = None;
+        let plan_pivot = |sql: &str| {
+            let plan = match planner.plan_statement(&remove_pivots(connection, sql, "")?)? {
+                None => {
+                    let columns = format_null_columns(connection, sql)?;
+                    planner.plan_statement(&remove_pivots(connection, sql, &columns)?)?
+                }
+                plan => plan,
+            };
+            EngineResult::Ok(plan)
+        };
+        let is_pivot = approved.statement.get_type()? == DUCKDB_V2_STATEMENT_TYPE_MULTI;
         for fault in faults {
             let is_triggered = match (fault, &plan, &suspected.sql) {
+                (Fault::JoinedRowNumber, ..) => {
+                    if (plan.as_ref()).is_none_or(|plan| numbers_joined_rows(&plan.root)) {
+                        applied.disabled_rule = Some(rule_switch.disable_rule(connection)?);
+                    }
+                    false
+                }
+                (Fault::FormatList, Some(plan), _) => has_node(&plan.root, is_zoned_format_list),
+                (Fault::IntervalOrder(source), plan, sql) => {
+                    let pivot_plan = match sql {
+                        Some(sql) if plan.is_none() && is_pivot => plan_pivot(sql)?,
+                        _ => None,
+                    };
+                    match plan.as_ref().or(pivot_plan.as_ref()) {
+                        Some(plan) => {
+                            let is_final = plan.has_final_constants;
+                            (source == IntervalSource::Text
+                                || has_node(&plan.root, |node| {
+                                    may_misorder_interval(node, is_final)
+                                }))
+                                && check_operators(&plan.root, is_final).map(|()| true)?
+                        }
+                        None => {
+                            let text = approved.statement.get_text()?;
+                            let tokens = connection.tokenize(&text)?;
+                            let operators = tokens.iter().filter(|token| token.is_any(&["+", "-"]));
+                            operators.count() <= MAX_OPERATOR_DEPTH
+                        }
+                    }
+                }
                 (Fault::SemiJoin, Some(plan), _) => has_node(&plan.root, is_complex_semi_join),
                 (Fault::NanosecondPart, Some(plan), _) => has_node(&plan.root, is_nanosecond_part),
                 (Fault::UnprotectedNanosecondPart, Some(plan), _) => {
@@ -130,35 +201,24 @@ impl Workarounds {
                 (Fault::UnprotectedNanosecondPart, None, _) => {
                     has_column_type(connection, "TIMESTAMP_NS")?
                 }
-                (Fault::EqualInterval, Some(plan), _) => {
+                (Fault::UpdateInPlace, Some(plan), _) => {
                     has_node(&plan.root, updates_interval_in_place)
                 }
                 (Fault::ZonedCast, Some(plan), Some(sql)) => {
                     let comparisons = list_faulty_comparisons(connection, plan)?;
                     if !comparisons.is_empty() {
-                        replacement =
+                        applied.replacement =
                             create_replacement(&planner, approved, sql, plan, &comparisons)?;
                     }
-                    !comparisons.is_empty() && replacement.is_none()
+                    !comparisons.is_empty() && applied.replacement.is_none()
                 }
-                (Fault::ZonedCast, None, Some(sql))
-                    if approved.statement.get_type()? == DUCKDB_V2_STATEMENT_TYPE_MULTI =>
-                {
-                    let plan = match planner.plan_statement(&remove_pivots(connection, sql, "")?)? {
-                        None => {
-                            let columns = format_null_columns(connection, sql)?;
-                            planner.plan_statement(&remove_pivots(connection, sql, &columns)?)?
-                        }
-                        plan => plan,
-                    };
-                    match plan {
-                        Some(mut plan) => {
-                            plan.has_exact_names = false;
-                            !list_faulty_comparisons(connection, &plan)?.is_empty()
-                        }
-                        None => true,
+                (Fault::ZonedCast, None, Some(sql)) if is_pivot => match plan_pivot(sql)? {
+                    Some(mut plan) => {
+                        plan.has_exact_names = false;
+                        !list_faulty_comparisons(connection, &plan)?.is_empty()
                     }
-                }
+                    None => true,
+                },
                 (Fault::ZonedCast, ..) => match suspected.zoned_type_pattern {
                     Some(pattern) => has_column_type(connection, pattern)?,
                     None => false,
@@ -166,9 +226,7 @@ impl Workarounds {
                 _ => true,
             };
             if is_triggered {
-                let sql = fault.get_workaround_sql()?;
-                self.0.insert(fault);
-                connection.run(sql)?;
+                self.add(connection, fault)?;
                 // The later checks need the plan with the macro.
                 if let (Fault::NanosecondPart, Some(_), Some(sql)) = (fault, &plan, &suspected.sql)
                     && has_several_faults
@@ -177,14 +235,62 @@ impl Workarounds {
                 }
             }
         }
-        Ok(replacement)
+        Ok(applied)
+    }
+
+    pub fn add(&self, connection: &Connection, fault: Fault) -> EngineResult<()> {
+        let sql = fault.get_workaround_sql()?;
+        self.0.borrow_mut().insert(fault);
+        connection.run(&sql).map(drop)
     }
 
     /// Call it after the statement's result has ended. It fails in an aborted transaction, and the
     /// next call then repeats it. A workaround that stays meanwhile changes no result.
     pub fn reset(&mut self, connection: &Connection) {
-        (self.0).retain(|fault| connection.run(fault.get_reset_sql()).is_err());
+        self.0
+            .get_mut()
+            .retain(|fault| connection.run(fault.get_reset_sql()).is_err());
     }
+}
+
+fn has_interval_parameter(approved: &ApprovedStatement, parameters: Option<&RecordBatch>) -> bool {
+    let mut expected = (approved.signature.iter()).flat_map(|signature| &signature.parameters);
+    let mut actual = (parameters.iter()).flat_map(|batch| batch.schema_ref().flattened_fields());
+    expected.any(|parameter| parameter.duckdb_type == "INTERVAL")
+        || actual.any(|field| {
+            matches!(
+                field.data_type(),
+                DataType::Interval(_) | DataType::Duration(_)
+            )
+        })
+}
+
+/// Refuses the serialized `plans` of a query if SQL that is generated from them would need a
+/// workaround, which only a client's statement gets.
+pub fn check_plan_is_printable(approved: &ApprovedStatement, plans: &str) -> EngineResult<()> {
+    let faults = (approved.suspected_faults.iter()).flat_map(|suspected| &suspected.faults);
+    let plan = std::cell::LazyCell::new(|| {
+        let plan =
+            parse_json(plans).and_then(|mut reply| reply.pointer_mut("/plans/0").map(Value::take));
+        plan.unwrap_or_default()
+    });
+    for fault in faults {
+        let construct = match fault {
+            Fault::JoinedRowNumber if numbers_joined_rows(&plan) => "row_number() over a join",
+            Fault::FormatList if has_node(&plan, is_zoned_format_list) => {
+                "strptime() with a list of formats and a time zone"
+            }
+            Fault::IntervalOrder(source)
+                if *source == IntervalSource::Text
+                    || has_node(&plan, |node| may_misorder_interval(node, true)) =>
+            {
+                "a TIMESTAMPTZ and an INTERVAL that may have a negative part beside another part"
+            }
+            _ => continue,
+        };
+        return Err(EngineError::invalid(format!("the query has {construct}")));
+    }
+    Ok(())
 }
 
 /// The statement with `comparisons` hidden from the optimizer. `None` unless that hides all of them,
@@ -279,7 +385,7 @@ fn has_column_type(connection: &Connection, type_pattern: &str) -> EngineResult<
     connection.has_rows(sql, &[type_pattern])
 }
 
-fn has_node(root: &Value, matches: fn(&Value) -> bool) -> bool {
+fn has_node(root: &Value, matches: impl Fn(&Value) -> bool) -> bool {
     let mut is_found = false;
     visit_nodes(root, &mut |node| is_found |= matches(node));
     is_found

@@ -14,7 +14,8 @@ use super::literals::{
 };
 pub use super::syntax::normalize_name;
 use crate::catalog::{get_items, serialize_query};
-use crate::duckdb::{Connection, TokenType};
+use crate::duckdb::{Connection, Token, TokenType};
+use crate::guard::suspected_faults::has_single_unit;
 use crate::guard::suspected_faults::phrases::*;
 use crate::sql::{TokenCursor, get_plain_string, is_number, is_string};
 
@@ -87,6 +88,43 @@ fn find_fault_phrase(cursor: &TokenCursor, index: usize, name: &str) -> Option<S
         _ => return None,
     };
     Some(phrase.to_owned())
+}
+
+/// The phrases for the `+` or `-` at `index`.
+fn list_addition_phrases(cursor: &TokenCursor, index: usize) -> &'static [&'static str] {
+    let is_compound = |text: &Token| {
+        let lowercase = text.text.to_ascii_lowercase();
+        is_string(text)
+            && !has_single_unit(text.text)
+            && (text.text.contains(" -")
+                || ["day", "week", "mon", "year"]
+                    .iter()
+                    .any(|unit| lowercase.contains(unit)))
+    };
+    let has_sum =
+        || (cursor.iterate_level(index + 2)).any(|index| cursor[index].is_any(&["+", "-"]));
+    let is_interval = |token: &Token| {
+        token.is_any(INTERVAL_WORDS) || token.is_any(&["to_hours", "to_minutes", "to_seconds"])
+    };
+    match &cursor[index + 1..] {
+        // A view's text has `CAST('...' AS INTERVAL)`.
+        rest if rest.iter().take(3).any(is_compound)
+            || is_compound(&cursor[index.saturating_sub(1)]) =>
+        {
+            &[COMPOUND_INTERVAL, OPEN_ADDITION, "interval"]
+        }
+        [open, first, ..] if open.is("(") && is_interval(first) && has_sum() => {
+            &[COMPOUND_INTERVAL, OPEN_ADDITION]
+        }
+        [number, ..] if is_number(number) && !cursor.is_at(index + 2, &["*"]) => &[],
+        [word, count, ..]
+            if word.is("interval") && !count.is("(") && has_single_unit(count.text) =>
+        {
+            &[]
+        }
+        [text, ..] if is_string(text) => &[OPEN_ADDITION, "interval"],
+        _ => &[OPEN_ADDITION],
+    }
 }
 
 /// `text` and each of its dot-separated parts, normalized.
@@ -241,6 +279,15 @@ impl Scanner {
             {
                 check_name_is_plain(cursor, target.name_range)?;
                 references.insert(Reference::Write(normalize_name(&target.reference.name)));
+                if token.is("merge")
+                    || (token.is("update") && cursor.find_clause(index, &["from"]).is_some())
+                {
+                    references.insert(Reference::Keyword(JOINED_UPDATE.to_owned()));
+                }
+            }
+            if token.is_any(&["+", "-"]) {
+                let phrases = list_addition_phrases(cursor, index).iter();
+                references.extend(phrases.map(|phrase| Reference::Keyword((*phrase).to_owned())));
             }
             if cursor.starts_subquery(index) {
                 references.insert(Reference::Subquery);

@@ -88,6 +88,7 @@ pub fn serialize_plan(
         .query_strings(&query, &[])?
         .pop()
         .unwrap_or_default();
+    crate::guard::planner_faults::check_plan_is_printable(approved, &json)?;
     let plan = SerializedPlan {
         now_microseconds: (now.parse())
             .map_err(|_| EngineError::invalid(format!("now() has the value {now:?}")))?,

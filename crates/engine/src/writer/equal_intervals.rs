@@ -2,7 +2,7 @@
 //!
 //! DuckDB skips such a value only in a vector without updates. So the rows that the statement may
 //! change first get two updates that cancel out. Statements that can delete and insert their rows
-//! do that instead (`Fault::EqualInterval`).
+//! do that instead (`Fault::UpdateInPlace`).
 
 use pagelayer_engine_protocol::constraints::CONSTRAINTS_SQL;
 use pagelayer_engine_protocol::types::*;
@@ -51,7 +51,7 @@ fn has_interval(column_type: &Value) -> bool {
 
 /// For RETURNING, a trigger or a CHECK, the binder sets further columns to their own values. Unlike a
 /// column in the statement's text, such a reference has no name.
-fn keeps_value(node: &Value, position: usize) -> bool {
+pub fn keeps_value(node: &Value, position: usize) -> bool {
     let (reference, projection) = (&node["expressions"][position], &node["children"][0]);
     let value = &projection["expressions"][reference["index"].as_u64().unwrap_or(0) as usize];
     node["type"] == "LOGICAL_UPDATE"

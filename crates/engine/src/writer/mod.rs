@@ -11,6 +11,7 @@ pub mod new_views;
 pub mod partition;
 pub mod partition_comments;
 pub mod reopen;
+pub mod repeated_keys;
 pub mod replay;
 pub mod staging;
 pub mod stored_types;

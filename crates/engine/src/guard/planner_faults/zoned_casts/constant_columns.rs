@@ -224,6 +224,7 @@ fn may_become_constant(expression: &Value, is_constant_column: &dyn Fn(&Value) -
         "BOUND_REF" => is_constant_column(expression),
         "CASE_EXPR" => check(&expression["case_checks"][0]["when_expr"]),
         "OPERATOR_COALESCE" => children.first().is_none_or(check),
+        "CONJUNCTION_AND" | "CONJUNCTION_OR" => children.iter().any(check),
         _ => children.iter().all(check),
     }
 }
