@@ -51,6 +51,7 @@ test-drivers: build .venv/installed .tools/node-postgres/installed
 	$(VENV)/pytest tests/postgres/check_drivers.py $(ARGS)
 
 test-superset: build .venv/installed .tools/superset/installed
+	.tools/superset/bin/pip install --quiet --disable-pip-version-check --editable clients/superset
 	$(VENV)/pytest tests/postgres/check_superset.py $(ARGS)
 
 # Run it once for each release. Later releases must open the result.

@@ -5,7 +5,9 @@ import subprocess
 
 from harness.tools import REPOSITORY_ROOT
 
-BINARY_DIRECTORY = REPOSITORY_ROOT / ".tools/superset/bin"
+SUPERSET_DIRECTORY = os.environ.get("SUPERSET_DIRECTORY", ".tools/superset")
+BINARY_DIRECTORY = REPOSITORY_ROOT / SUPERSET_DIRECTORY / "bin"
+SCHEME = "pagelayer:"
 CONFIG = 'SECRET_KEY = "a-key-that-only-this-test-uses-0123456789"\nWTF_CSRF_ENABLED = False\n'
 SCRIPT = """
 import sys
@@ -41,6 +43,15 @@ reply = call_api(
     "sqllab/execute/", database_id=database_id, schema="main", sql="SELECT name FROM carriers"
 )
 assert reply["data"] == [{"name": "North"}, {"name": "South"}], reply
+sql = "SELECT id FROM range(600) AS ids(id) "
+sql += "QUALIFY row_number() OVER (PARTITION BY floor(id / 10.0) ORDER BY id DESC) = 1"
+reply = call_api("sqllab/execute/", database_id=database_id, schema="main", sql=sql, queryLimit=100)
+assert sorted(row["id"] for row in reply["data"]) == list(range(9, 600, 10)), reply
+dataset = {"database": database_id, "schema": "main", "table_name": "latest", "sql": sql}
+query = {"metrics": [{"expressionType": "SQL", "sqlExpression": "count(*)", "label": "total"}]}
+source = {"id": call_api("dataset/", **dataset)["id"], "type": "table"}
+chart = call_api("chart/data", datasource=source, queries=[query])
+assert chart["result"][0]["data"] == [{"total": 60}], chart
 """
 
 
@@ -53,6 +64,6 @@ def test_superset_browses_and_draws_a_chart(postgres_uri, tmp_path):
         ["superset", "db", "upgrade"],
         ["superset", "fab", "create-admin", *account, "--email=admin@example.com"],
         ["superset", "init"],
-        ["python", "-c", SCRIPT, postgres_uri],
+        ["python", "-c", SCRIPT, postgres_uri.replace("postgresql:", SCHEME)],
     ]:
         subprocess.run([BINARY_DIRECTORY / program, *arguments], env=environment, check=True)

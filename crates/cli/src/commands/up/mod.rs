@@ -139,7 +139,7 @@ fn format_instructions(layout: &ClusterLayout, layout_path: &Path) -> String {
     text += "  pagelayer sql \"CREATE TABLE events AS SELECT 42 AS answer\" && pagelayer seal\n";
     if let Some(mount_point) = layout.mounts.first() {
         text += &format!(
-            "  duckdb.connect({:?}, read_only=True)\n",
+            "  duckdb.connect({:?}, read_only=True, config={{\"disabled_optimizers\": \"row_group_pruner,partial_aggregate_pushdown\"}})\n",
             mount_point.join(format!("{database}/latest/{database}.duckdb"))
         );
     }

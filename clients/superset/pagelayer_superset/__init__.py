@@ -1,0 +1,1 @@
+"""Connects Superset to a query service with PostgreSQL's protocol and DuckDB's SQL."""
