@@ -115,6 +115,7 @@ def test_interval_adds_its_months_first(query, sql):
 def test_interval_in_a_filter_and_in_a_parameter(query):
     sql = f"SELECT count(*) FROM shipments WHERE sent_at BETWEEN {MARCH} AND {MARCH} + "
     check_rows(query, f"{sql} INTERVAL '1 month -1 second'", [(31,)])
+    check_rows(query, f"{sql} ?::INTERVAL", [(30,)], ["30 days"])
     check_rows(query, f"{sql} ?::INTERVAL", [(31,)], ["1 month -1 second"])
     query("SET TimeZone = 'America/Chicago'")
     sql = "SELECT (TIMESTAMPTZ '2026-03-09 03:00:00' - ?)::TEXT"
